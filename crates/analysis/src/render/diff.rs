@@ -1,0 +1,57 @@
+//! Renders a diff.
+
+use super::document::{
+    Column::{Left, Right},
+    Document, Format,
+};
+use super::{format_counts, format_path};
+use crate::report::*;
+use thousands::Separable;
+
+/// Renders the ranked summary of a diff.
+pub(super) fn render_diff(diff: &Diff, format: Format) -> String {
+    Document::render(format, |document| {
+        let [lost, gained, changed] = format_counts([diff.lost_count, diff.gained_count, diff.changed_count]);
+        document.add_paragraph(&format!("Routes: {lost} lost, {gained} gained, {changed} with another next hop."));
+
+        let causes = diff.causes.iter().map(|cause| {
+            let qualifier = if cause.is_estimate { "about " } else { "" };
+            let count = format!("{qualifier}{}", cause.route_count.separate_with_commas());
+            [count, cause.kind.as_str().into(), cause.description.clone()]
+        });
+        let heading = match diff.causes.iter().any(|cause| cause.is_estimate) {
+            true => "By cause (\"about\" marks an estimate from a sample of the routes)",
+            false => "By cause",
+        };
+        document.add_table(heading, [Right("routes"), Left("change"), Left("cause")], causes);
+        add_groups(document, "region", &diff.regions);
+        add_groups(document, "prefix group", &diff.prefix_groups);
+        add_links(document, "Links that gain the most routes", &diff.links_gaining);
+        add_links(document, "Links that lose the most routes", &diff.links_losing);
+
+        let samples = diff.samples.iter().flat_map(|sample| {
+            [
+                [sample.kind.as_str().into(), format!("{} at {}: {}", sample.prefix, sample.router, sample.cause)],
+                ["  before".into(), format_path(&sample.old_path)],
+                ["  after".into(), format_path(&sample.new_path)],
+            ]
+        });
+        document.add_table("Sample paths", [Left("change"), Left("route")], samples);
+    })
+}
+
+fn add_groups(document: &mut Document, name: &str, groups: &[DiffGroup]) {
+    let rows = groups.iter().map(|group| {
+        let [lost, gained, changed] = format_counts([group.lost_count, group.gained_count, group.changed_count]);
+        [group.name.clone(), lost, gained, changed]
+    });
+    let columns = [Left(name), Right("lost"), Right("gained"), Right("changed")];
+    document.add_table(&format!("Most affected {name}s"), columns, rows);
+}
+
+fn add_links(document: &mut Document, heading: &str, links: &[LinkLoadChange]) {
+    let rows = links.iter().map(|link| {
+        [format!("{} {}", link.router, link.neighbor), format!("{:+}", link.route_count_change).separate_with_commas()]
+    });
+    document.add_table(heading, [Left("link"), Right("routes")], rows);
+}

@@ -1,0 +1,94 @@
+//! Looked-up routes and their explanations.
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Whether a router has a route to a prefix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RouteStatus {
+    Routed,
+    Prohibited,
+}
+
+/// One row of a routes CSV.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RouteRow {
+    #[schema(value_type = String)]
+    pub prefix: IpNet,
+    pub router: String,
+    pub status: RouteStatus,
+    pub next_hop: String,
+    /// Router names separated by spaces, from `router` to the origin.
+    pub path: String,
+    pub version: u64,
+    /// The address that was looked up; empty for a lookup by prefix.
+    pub address: String,
+    /// For a lookup by address: longer matches that are prohibited, separated by spaces.
+    pub prohibited_longer_matches: String,
+}
+
+/// Why a router selects its route to one destination.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Explanation {
+    pub router: String,
+    #[schema(value_type = String)]
+    pub prefix: IpNet,
+    pub status: RouteStatus,
+    /// The selected path, from `router` to the origin.
+    pub path: Vec<String>,
+    /// For a lookup by address: longer matches that are prohibited at `router`.
+    #[schema(value_type = Vec<String>)]
+    pub prohibited_longer_matches: Vec<IpNet>,
+    /// The routers that originate `prefix`.
+    pub origins: Vec<String>,
+    /// The router's origination and one entry for each link, best first.
+    pub candidates: Vec<Candidate>,
+    /// If the destination is prohibited: where routes were stopped, nearest to `router` first.
+    pub stops: Vec<Candidate>,
+}
+
+/// An origination, or a neighbor's route extended over one link.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Candidate {
+    /// The router that selects.
+    pub router: String,
+    /// The neighbor that offers, or `router` for an origination.
+    pub next_hop: String,
+    pub outcome: CandidateOutcome,
+    pub weight: Option<String>,
+    /// From `router` to the origin; empty if the neighbor has no route.
+    pub path: Vec<String>,
+    /// The component on which the candidate lost.
+    pub component: Option<String>,
+    /// The rule or action that prohibited the candidate, or the definition of `component`.
+    pub source: Option<SourceLine>,
+    /// The outcome in words.
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum CandidateOutcome {
+    Selected,
+    /// Ranks equal to the selected route and loses the tie-break.
+    Tied,
+    /// Ranks worse than the selected route.
+    Lost,
+    Prohibited,
+    /// The neighbor's path contains the router.
+    Loop,
+    /// The link is down or cut, or a router on it has crashed.
+    Down,
+    /// The neighbor has no route.
+    NoRoute,
+}
+
+/// A position in a policy, with the source text there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SourceLine {
+    pub file: String,
+    pub line: u32,
+    pub text: String,
+}
