@@ -53,7 +53,7 @@ pub struct DryRunReport {
 
 impl DryRunReport {
     /// Returns why the verdict is negative, or `None` if the change passes.
-    pub fn find_refusal_reason(&self, allow_loss: bool) -> Option<String> {
+    pub fn find_refusal_reason(&self, overrides: &crate::Overrides) -> Option<String> {
         let mut reasons = self.refused_rollouts.clone();
         if let Some((index, phase)) = self.phases.iter().enumerate().find(|(_, phase)| !phase.is_successful()) {
             reasons.push(match phase.converged {
@@ -63,7 +63,7 @@ impl DryRunReport {
         }
         let failed_assertions = self.assertions.iter().filter(|result| !result.holds);
         reasons.extend(failed_assertions.take(3).map(|result| format!("assertion `{}` failed", result.text)));
-        if let Some(diff) = self.diff.as_ref().filter(|diff| diff.lost_count > 0 && !allow_loss) {
+        if let Some(diff) = self.diff.as_ref().filter(|diff| diff.lost_count > 0 && !overrides.allow_loss) {
             let lost_count = diff.lost_count.separate_with_commas();
             reasons.push(format!("the change loses {lost_count} routes (--allow-loss accepts that)"));
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use metaroute_analysis::PhaseReport;
-use metaroute_api::{InjectRequest, RolloutRequest, Verdict, VerdictState};
+use metaroute_api::{InjectRequest, Overrides, RolloutRequest, Verdict, VerdictState};
 use metaroute_controller::leader::{Request, Response, Submission, Write};
 use metaroute_controller::state::State;
 use metaroute_network::{Event, Network};
@@ -52,8 +52,13 @@ impl Cluster {
         // Distinct sources identify the request that a version came from.
         *sources.files.get_mut(&sources.root).unwrap() += &format!("\n# {request_id}\n");
         let timeout = timeout_seconds.try_into().unwrap();
-        let request =
-            RolloutRequest { policy: Some(sources), request_id, allow_loss: true, timeout, ..Default::default() };
+        let request = RolloutRequest {
+            policy: Some(sources),
+            request_id,
+            overrides: Overrides::from_allow_loss(true),
+            timeout,
+            ..Default::default()
+        };
         let submission = Submission::prepare("admin".to_owned(), request).unwrap();
         self.send_submission(Submission { inventory: network.map(Blob::encode), ..submission });
     }

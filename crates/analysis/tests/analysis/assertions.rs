@@ -52,7 +52,10 @@ fn counts_and_examples_match_a_check_of_every_path() {
 #[test]
 fn business_relations_leave_no_valley() {
     let job = create_dry_run(&load_example("rasmark"), None, "", "valley-free");
-    assert_eq!(run_dry_run(&generate_files(5).files.parse().unwrap(), &job, 1).find_refusal_reason(false), None);
+    assert_eq!(
+        run_dry_run(&generate_files(5).files.parse().unwrap(), &job, 1).find_refusal_reason(&Default::default()),
+        None
+    );
 }
 
 #[test]
@@ -62,7 +65,7 @@ fn failure_names_its_first_phase() {
     let result = &report.assertions[0];
     assert_eq!((result.phase, result.violation_count), (Some(1), 2));
     assert_eq!(result.example.as_ref().unwrap().path, ["d", "a", "c"]);
-    assert_eq!(report.find_refusal_reason(true).unwrap(), "assertion `max delay_us 10` failed");
+    assert_eq!(report.find_refusal_reason(&Default::default()).unwrap(), "assertion `max delay_us 10` failed");
 }
 
 #[test]

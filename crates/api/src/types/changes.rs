@@ -1,13 +1,12 @@
 //! Verdicts, rollouts, events and membership changes.
 
 use super::{Timeout, generate_request_id};
-use metaroute_analysis::{DryRunReport, PhaseReport};
+use metaroute_analysis::PhaseReport;
+pub use metaroute_analysis::{Allowance, Overrides, Verdict, VerdictState};
 use metaroute_network::{Event, EventScript, NetworkFiles};
-use metaroute_policy::{Location, Sources};
-use metaroute_prover::Witness;
+use metaroute_policy::Sources;
 use metaroute_transport::NodeId;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
 /// A dry run of a policy on the intended network.
@@ -21,8 +20,8 @@ pub struct VerifyRequest {
     pub events: EventScript,
     /// The text of an assertions file to check instead of the stored one.
     pub assertions: Option<String>,
-    #[serde(default)]
-    pub allow_loss: bool,
+    #[serde(flatten)]
+    pub overrides: Overrides,
     #[serde(default)]
     pub timeout: Timeout,
 }
@@ -45,54 +44,11 @@ pub struct RolloutRequest {
     pub expect_version: Option<u64>,
     #[serde(default)]
     pub message: String,
-    #[serde(default)]
-    pub allow_loss: bool,
+    #[serde(flatten)]
+    pub overrides: Overrides,
     /// The controller's deadline to commit or refuse.
     #[serde(default)]
     pub timeout: Timeout,
-}
-
-/// The outcome of a dry run or rollout.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum VerdictState {
-    /// The dry run found no reason to refuse.
-    Passed,
-    /// The compiler could not prove the policy safe.
-    Rejected,
-    /// Nothing changed and nothing will.
-    #[default]
-    Refused,
-    /// Decided and durable, but an acknowledgment is outstanding.
-    Committed,
-    /// Every worker that is not stopped forwards by the version.
-    Deployed,
-}
-
-/// The answer to a [`VerifyRequest`] or [`RolloutRequest`].
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(default)]
-pub struct Verdict {
-    pub state: VerdictState,
-    /// Set unless the state is `passed` or `deployed`.
-    pub reason: Option<String>,
-    pub policy_name: String,
-    /// Each property of the policy: `holds`, `fails` or `unknown`.
-    pub properties: BTreeMap<String, String>,
-    /// The sub-expression that makes a rejected policy unsafe.
-    pub culprit: Option<Location>,
-    pub witness: Option<Witness>,
-    /// The version that `diff` compares with; 0 before the first.
-    pub base_version: u64,
-    /// The new version, once it is committed.
-    pub version: Option<u64>,
-    /// The ID under which the verdict is stored. The cluster chooses that of a dry run.
-    pub request_id: Option<String>,
-    /// The injected events in force.
-    pub events: Vec<String>,
-    #[serde(flatten)]
-    pub report: DryRunReport,
 }
 
 /// Events to apply to the running network, durably and all or none.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use metaroute_analysis::{Assertions, Job, JobOutput, JobReport, Slice, Task};
+use metaroute_analysis::{Assertions, Job, JobOutput, JobReport, Overrides, Slice, Task};
 use metaroute_api::{ApiError, ApiResult, Verdict, VerdictState};
 use metaroute_network::{EventScript, Network};
 use metaroute_policy::Sources;
@@ -128,12 +128,12 @@ impl JobPlan {
     }
 
     /// Completes the verdict of a policy check with the output of this dry run.
-    pub fn build_verdict(&self, check: Verdict, output: JobOutput, allow_loss: bool) -> ApiResult<Verdict> {
+    pub fn build_verdict(&self, check: Verdict, output: JobOutput, overrides: &Overrides) -> ApiResult<Verdict> {
         let JobReport::DryRun(mut report) = self.finish_job(output)? else {
             return Err(ApiError::internal("the job is not a dry run"));
         };
         report.warnings.extend_from_slice(&self.intent.warnings);
-        let reason = report.find_refusal_reason(allow_loss);
+        let reason = report.find_refusal_reason(overrides);
         let state = if reason.is_some() { VerdictState::Refused } else { VerdictState::Passed };
         Ok(Verdict {
             state,

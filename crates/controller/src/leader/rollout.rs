@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_analysis::{JobOutput, PhaseReport};
+use metaroute_analysis::{JobOutput, Overrides, PhaseReport};
 use metaroute_api::{ApiError, ApiResult, Verdict, VerdictState, VersionRecord};
 use metaroute_network::EventScript;
 use metaroute_policy::Sources;
@@ -88,9 +88,9 @@ impl Leader {
         if let (Some(rollout), Some(Attempt { plan: Some(plan), verdict, .. })) =
             (rollout, self.attempts.get_mut(request_id))
         {
-            *verdict = Some(
-                output.and_then(|output| plan.build_verdict(rollout.create_verdict(), output, rollout.allow_loss)),
-            );
+            *verdict = Some(output.and_then(|output| {
+                plan.build_verdict(rollout.create_verdict(), output, &Overrides::from_allow_loss(rollout.allow_loss))
+            }));
         }
     }
 

@@ -92,7 +92,7 @@ impl Leader {
             inventory: inventory.as_ref().map(Blob::id),
             // An update of the inventory must not revert a policy that is committed while it waits.
             expected_version: request.expect_version.or(keeps_policy.then_some(newest)),
-            allow_loss: request.allow_loss,
+            allow_loss: request.overrides.allow_loss,
             timeout: request.timeout.to_duration(),
             version: None,
             record: None,

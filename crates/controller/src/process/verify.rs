@@ -23,7 +23,7 @@ impl Controller {
     }
 
     async fn compute_verdict(&self, caller: &Caller, request: VerifyRequest) -> ApiResult<Verdict> {
-        let VerifyRequest { policy, events, assertions, allow_loss, .. } = request;
+        let VerifyRequest { policy, events, assertions, overrides, .. } = request;
         let intent = self.fetch_intent().await?;
         let plan_dry_run = move || {
             let (_, check) = check_policy(&policy)?;
@@ -42,7 +42,7 @@ impl Controller {
         let (check, plan) = run_computation(plan_dry_run).await?;
         let Some(plan) = plan else { return Ok(check) };
         let output = self.run_slices(caller, &plan).await?;
-        run_computation(move || plan.build_verdict(check, output, allow_loss)).await
+        run_computation(move || plan.build_verdict(check, output, &overrides)).await
     }
 }
 

@@ -3,6 +3,7 @@
 mod cluster;
 mod completions;
 mod inventory;
+mod overrides;
 mod policy;
 mod simulation;
 

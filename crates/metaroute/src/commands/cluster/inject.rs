@@ -5,6 +5,7 @@ use super::{
     text::summarize_list,
     verdict::{get_exit_status, render_outcome},
 };
+use crate::commands::overrides::OverrideArguments;
 use crate::output::{ExitStatus, Output, replace_controls};
 use metaroute_analysis::{Format, PhaseReport, render_phases};
 use metaroute_api::{ApiResult, Client, ErrorKind, InjectRequest, RolloutRequest, Verdict, generate_request_id};
@@ -20,9 +21,8 @@ pub(crate) struct Arguments {
     /// Undo all events
     #[arg(long)]
     reset: bool,
-    /// Accept `rollout` events that lose routes
-    #[arg(long)]
-    allow_loss: bool,
+    #[command(flatten)]
+    overrides: OverrideArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -94,7 +94,7 @@ impl Arguments {
                         policy: Some(sources),
                         request_id: generate_request_id(),
                         message: format!("{file_name}, line {}", step.line),
-                        allow_loss: self.allow_loss,
+                        overrides: self.overrides.to_overrides(),
                         timeout: self.cluster.timeout,
                         ..RolloutRequest::default()
                     })?);

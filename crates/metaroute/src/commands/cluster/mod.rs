@@ -15,6 +15,7 @@ mod status;
 mod text;
 mod tokens;
 mod verdict;
+mod verify;
 mod workers;
 
 pub(crate) use connection::ClusterArguments;
@@ -31,7 +32,7 @@ pub(crate) enum Command {
     /// Run one node of a cluster in the foreground
     Node(node::Arguments),
     /// Check, converge, audit and diff a policy on a cluster, changing nothing
-    Verify(rollout::VerifyArguments),
+    Verify(verify::Arguments),
     /// Verify a policy, then deploy it to every router
     Rollout(rollout::RolloutArguments),
     /// Show the stored verdict of an earlier `verify` or rollout

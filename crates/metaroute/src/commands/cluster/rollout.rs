@@ -1,52 +1,11 @@
-//! The commands that pass a change through the gate: `verify`, `rollout`, `rollback` and `network update`.
+//! The commands that create a version: `rollout`, `rollback` and `network update`.
 
-use super::{ClusterArguments, verdict::ReportArguments};
+use super::{ClusterArguments, verdict::GateArguments};
 use crate::output::{ExitStatus, Output};
-use metaroute_api::{ErrorKind, RolloutRequest, VerifyRequest, generate_request_id};
-use metaroute_network::{EventScript, NetworkFiles};
+use metaroute_api::{ErrorKind, RolloutRequest, generate_request_id};
+use metaroute_network::NetworkFiles;
 use metaroute_policy::Sources;
 use std::path::PathBuf;
-
-/// The flags of every command that judges a change.
-#[derive(clap::Args)]
-struct GateArguments {
-    /// Accept a change that loses routes
-    #[arg(long)]
-    allow_loss: bool,
-    #[command(flatten)]
-    report: ReportArguments,
-}
-
-#[derive(clap::Args)]
-pub(crate) struct VerifyArguments {
-    /// The policy file
-    policy: PathBuf,
-    /// Also simulate these events, after the initial convergence
-    #[arg(long, value_name = "FILE")]
-    events: Option<PathBuf>,
-    /// Check these assertions instead of the stored ones
-    #[arg(long, value_name = "FILE")]
-    assertions: Option<PathBuf>,
-    #[command(flatten)]
-    gate: GateArguments,
-    #[command(flatten)]
-    cluster: ClusterArguments,
-}
-
-impl VerifyArguments {
-    pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
-        self.gate.report.report_verdict(output, || {
-            let request = VerifyRequest {
-                policy: Sources::load(&self.policy)?,
-                events: self.events.map(EventScript::load).transpose()?.unwrap_or_default(),
-                assertions: self.assertions.as_deref().map(super::assertions::read_assertions).transpose()?,
-                allow_loss: self.gate.allow_loss,
-                timeout: self.cluster.timeout,
-            };
-            Ok(self.cluster.connect("Verify")?.verify_policy(&request)?)
-        })
-    }
-}
 
 /// The flags of every command that creates a version.
 #[derive(clap::Args)]
@@ -78,7 +37,7 @@ impl DeploymentArguments {
                 request_id: self.request_id.unwrap_or_else(generate_request_id),
                 expect_version: self.expect_version,
                 message: self.message.unwrap_or_default(),
-                allow_loss: self.gate.allow_loss,
+                overrides: self.gate.overrides.to_overrides(),
                 timeout: self.cluster.timeout,
                 ..load_change()?
             };

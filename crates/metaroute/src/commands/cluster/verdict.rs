@@ -1,6 +1,7 @@
 //! `metaroute verdict`, and the printing and exit status of any verdict.
 
 use super::{ClusterArguments, text::summarize_list};
+use crate::commands::overrides::OverrideArguments;
 use crate::output::{ExitStatus, Output, replace_controls};
 use crate::output_files::MarkdownFile;
 use anyhow::Context;
@@ -23,6 +24,15 @@ impl Arguments {
         let query = VerdictQuery { request_id: self.request_id };
         self.report.report_verdict(output, || Ok(self.cluster.connect("Reading the verdict")?.get_verdict(&query)?))
     }
+}
+
+/// The flags of every command that judges a change.
+#[derive(clap::Args)]
+pub(super) struct GateArguments {
+    #[command(flatten)]
+    pub(super) overrides: OverrideArguments,
+    #[command(flatten)]
+    pub(super) report: ReportArguments,
 }
 
 /// The flags of every command that ends in a verdict.

@@ -118,7 +118,7 @@ impl Arguments {
             let rows = analysis::list_routes(network, &lookups, get_version, get_selection);
             write_output_file(path, |file| Ok(analysis::write_routes_csv(rows, file)?))?;
         }
-        let reason = outcome.report.find_refusal_reason(true);
+        let reason = outcome.report.find_refusal_reason(&analysis::Overrides::from_allow_loss(true));
         self.write_verdict(if reason.is_some() { "failed" } else { "passed" }, reason.as_deref(), &outcome.report)?;
         outcome.print_report(output, reason.as_deref())?;
         Ok(if reason.is_some() { ExitStatus::NegativeVerdict } else { ExitStatus::Success })

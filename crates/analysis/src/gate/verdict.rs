@@ -1,0 +1,51 @@
+//! The answer to a proposed change.
+
+use crate::DryRunReport;
+use metaroute_policy::Location;
+use metaroute_prover::Witness;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use utoipa::ToSchema;
+
+/// The outcome of a dry run or rollout.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum VerdictState {
+    /// The dry run found no reason to refuse.
+    Passed,
+    /// The compiler could not prove the policy safe.
+    Rejected,
+    /// Nothing changed and nothing will.
+    #[default]
+    Refused,
+    /// Decided and durable, but an acknowledgment is outstanding.
+    Committed,
+    /// Every worker that is not stopped forwards by the version.
+    Deployed,
+}
+
+/// The result of a dry run or rollout. It is stored as JSON, and does not round-trip through postcard.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Verdict {
+    pub state: VerdictState,
+    /// Set unless the state is `passed` or `deployed`.
+    pub reason: Option<String>,
+    pub policy_name: String,
+    /// Each property of the policy: `holds`, `fails` or `unknown`.
+    pub properties: BTreeMap<String, String>,
+    /// The sub-expression that makes a rejected policy unsafe.
+    pub culprit: Option<Location>,
+    pub witness: Option<Witness>,
+    /// The version that `diff` compares with; 0 before the first.
+    pub base_version: u64,
+    /// The new version, once it is committed.
+    pub version: Option<u64>,
+    /// The ID under which the verdict is stored. The cluster chooses that of a dry run.
+    pub request_id: Option<String>,
+    /// The injected events in force.
+    pub events: Vec<String>,
+    #[serde(flatten)]
+    pub report: DryRunReport,
+}
