@@ -51,14 +51,24 @@ impl<'a> FilterWriter<'a> {
 
     fn render_action(&self, id: ComponentId, action: &Action) -> Vec<String> {
         match action {
-            Action::If { condition, then, otherwise } => match self.reduce_condition(condition) {
-                Residual::Constant(holds) => self.render_action(id, if holds { then } else { otherwise }),
-                Residual::Expression(expression) => {
-                    let [then, otherwise] =
-                        [then, otherwise].map(|branch| render_block(self.render_action(id, branch)));
-                    vec![format!("if {expression} then {then} else {otherwise}")]
+            Action::If { branches, otherwise } => {
+                let (mut chain, mut last) = (String::new(), &**otherwise);
+                for (condition, action) in branches {
+                    match self.reduce_condition(condition) {
+                        Residual::Constant(false) => {}
+                        Residual::Constant(true) => {
+                            last = action;
+                            break;
+                        }
+                        Residual::Expression(expression) => {
+                            chain +=
+                                &format!("if {expression} then {} else ", render_block(self.render_action(id, action)));
+                        }
+                    }
                 }
-            },
+                let last = self.render_action(id, last);
+                if chain.is_empty() { last } else { vec![chain + &render_block(last)] }
+            }
             Action::Match { operand, arms, default } => {
                 let arm = arms.iter().find(|(value, _)| *value == self.read_operand(operand)).map(|(_, arm)| arm);
                 self.render_action(id, arm.or(default.as_deref()).expect("a match is exhaustive"))

@@ -122,13 +122,23 @@ impl Writer<'_> {
     fn write_action(&mut self, action: &Action, is_symbol: bool) {
         self.tokens.push(Token::Action(discriminant(action)));
         match action {
-            Action::If { condition, then, otherwise } => {
-                if let Some(holds) = self.write_condition(condition) {
-                    self.tokens.pop();
-                    return self.write_action(if holds { then } else { otherwise }, is_symbol);
+            Action::If { branches, otherwise } => {
+                let (start, mut last) = (self.tokens.len(), &**otherwise);
+                for (condition, action) in branches {
+                    match self.write_condition(condition) {
+                        Some(false) => {}
+                        Some(true) => {
+                            last = action;
+                            break;
+                        }
+                        None => self.write_action(action, is_symbol),
+                    }
                 }
-                self.write_action(then, is_symbol);
-                self.write_action(otherwise, is_symbol);
+                if self.tokens.len() == start {
+                    self.tokens.pop();
+                    return self.write_action(last, is_symbol);
+                }
+                self.write_action(last, is_symbol);
             }
             Action::Match { operand, arms, default } => {
                 self.write_operand(*operand, false);

@@ -134,8 +134,8 @@ fn guard_denials(denials: &mut [Denial], guard: &Condition) {
 fn build_selection_condition(action: &Action, arm: Value) -> Condition {
     let guard = |condition, action| Condition::conjoin([condition, build_selection_condition(action, arm)]);
     match action {
-        Action::If { condition, then, otherwise } => {
-            Condition::disjoin([guard(condition.clone(), then), guard(condition.clone().negate(), otherwise)])
+        Action::If { branches, otherwise } => {
+            build_chain_condition(branches, build_selection_condition(otherwise, arm), arm)
         }
         Action::Match { operand, arms, default } => {
             let listed = arms.iter().map(|(value, action)| guard(Condition::In(*operand, vec![*value]), action));
@@ -147,4 +147,18 @@ fn build_selection_condition(action: &Action, arm: Value) -> Condition {
         Action::Apply(..) => Condition::Constant(true),
         Action::Steps(_) => unreachable!("the type checker rejects several actions in a selector"),
     }
+}
+
+/// [`build_selection_condition`] for a first-match list. Splitting it in halves keeps the depth logarithmic.
+fn build_chain_condition(branches: &[(Condition, Action)], otherwise: Condition, arm: Value) -> Condition {
+    let (first_half, second_half) = branches.split_at(branches.len().div_ceil(2));
+    let Some(((_, last), earlier)) = first_half.split_last() else { return otherwise };
+    let then = build_chain_condition(earlier, build_selection_condition(last, arm), arm);
+    let otherwise = build_chain_condition(second_half, otherwise, arm);
+    if then == otherwise {
+        return then;
+    }
+    let is_in_first_half = Condition::disjoin(first_half.iter().map(|(condition, _)| condition.clone()));
+    let first_case = Condition::conjoin([is_in_first_half.clone(), then]);
+    Condition::disjoin([first_case, Condition::conjoin([is_in_first_half.negate(), otherwise])])
 }

@@ -41,7 +41,12 @@ pub struct Analysis {
     pub references: Vec<Reference>,
 }
 
-/// Parses, type-checks and lowers a policy.
+/// Compiles a policy that a user supplies now: [`compile`], and the rules that stored sources are exempt from.
+pub fn compile_submission(sources: &Sources) -> Result<Policy, Diagnostics> {
+    compile(sources)
+}
+
+/// Parses, type-checks and lowers a policy. Whatever an earlier release stored compiles, with the same meaning.
 pub fn compile(sources: &Sources) -> Result<Policy, Diagnostics> {
     let Analysis { policy, mut errors, .. } = analyze(sources);
     policy.ok_or_else(|| {

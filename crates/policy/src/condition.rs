@@ -54,10 +54,40 @@ impl Condition {
 impl Action {
     /// `if condition then .. else ..`.
     pub(crate) fn build_if(condition: &Condition, then: Self, otherwise: Self) -> Self {
-        match condition {
-            Condition::Constant(true) => then,
-            Condition::Constant(false) => otherwise,
-            _ => Self::If { condition: condition.clone(), then: Box::new(then), otherwise: Box::new(otherwise) },
+        Self::build_first_match([(condition.clone(), then)], otherwise)
+    }
+
+    /// `if .. then .. else if .. else otherwise`.
+    pub(crate) fn build_first_match(rules: impl IntoIterator<Item = (Condition, Self)>, mut otherwise: Self) -> Self {
+        let mut branches = Vec::new();
+        for (condition, action) in rules {
+            match condition {
+                Condition::Constant(false) => {}
+                Condition::Constant(true) => {
+                    otherwise = action;
+                    break;
+                }
+                _ => branches.push((condition, action)),
+            }
         }
+        match otherwise {
+            _ if branches.is_empty() => otherwise,
+            Self::If { branches: later_branches, otherwise } => {
+                branches.extend(later_branches);
+                Self::If { branches, otherwise }
+            }
+            _ => Self::If { branches, otherwise: Box::new(otherwise) },
+        }
+    }
+
+    /// The direct sub-actions: the branches of an `If`, the arms of a `Match`, or the steps.
+    pub fn list_children(&self) -> impl Iterator<Item = &Self> {
+        let (branches, arms, others): (&[_], &[_], &[_]) = match self {
+            Self::If { branches, otherwise } => (branches, &[], std::slice::from_ref(&**otherwise)),
+            Self::Match { arms, default, .. } => (&[], arms, default.as_deref().map_or(&[], std::slice::from_ref)),
+            Self::Steps(steps) => (&[], &[], steps),
+            Self::Apply(..) => (&[], &[], &[]),
+        };
+        branches.iter().map(|(_, action)| action).chain(arms.iter().map(|(_, action)| action)).chain(others)
     }
 }

@@ -96,8 +96,9 @@ impl Program {
     ) -> Result<Span, Prohibition> {
         let mut run = |action: &Action| self.run_action(action, component, value, route, context);
         match action {
-            Action::If { condition, then, otherwise } => {
-                run(if self.evaluate_condition(condition, route, context) { then } else { otherwise })
+            Action::If { branches, otherwise } => {
+                let branch = branches.iter().find(|(condition, _)| self.evaluate_condition(condition, route, context));
+                run(branch.map_or(otherwise, |(_, action)| action))
             }
             Action::Match { operand, arms, default } => {
                 let subject = operand.evaluate(context);

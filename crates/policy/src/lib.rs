@@ -47,7 +47,7 @@ mod syntax;
 mod weight;
 
 pub use algebra::{Algebra, AlgebraKind};
-pub use compile::{Analysis, Policy, Reference, analyze, compile};
+pub use compile::{Analysis, Policy, Reference, analyze, compile, compile_submission};
 pub use diagnostic::{Diagnostic, DiagnosticReport, Diagnostics, RelatedSpan, Severity};
 pub use evaluate::{Context, Prohibition};
 pub use load::{LoadError, read_source_file};

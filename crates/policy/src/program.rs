@@ -142,9 +142,10 @@ pub enum Operand {
 /// How a component's weight is computed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
+    /// The action of the first branch whose condition holds, or `otherwise`. There is at least one branch, no
+    /// condition is a constant, and `otherwise` is not an `If`.
     If {
-        condition: Condition,
-        then: Box<Action>,
+        branches: Vec<(Condition, Action)>,
         otherwise: Box<Action>,
     },
     /// `arms` has distinct values, which may include [`ABSENT`]. Without `default` they are exhaustive.

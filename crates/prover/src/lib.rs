@@ -14,6 +14,7 @@
 //! # Ok::<(), metaroute_policy::Diagnostics>(())
 //! ```
 
+mod cancellation;
 mod circuit;
 mod encode;
 mod prefix_classes;
@@ -26,7 +27,8 @@ mod sampling;
 mod search;
 mod violation;
 
-pub use proof::{Finding, Proof, is_accepted, prove};
+pub use cancellation::{Cancellation, Cancelled};
+pub use proof::{Finding, Proof, is_accepted, is_accepted_cancellable, prove, prove_cancellable};
 pub use rejection::Rejection;
-pub use report::{CheckReport, Derivation, Properties, Repair, Verdict, Witness, check};
+pub use report::{CheckReport, Derivation, Properties, Repair, Verdict, Witness, check, check_cancellable};
 pub use violation::Violation;

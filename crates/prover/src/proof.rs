@@ -4,7 +4,7 @@ use metaroute_policy::{Algebra, Policy};
 
 use crate::encode::Layout;
 use crate::search::{Budget, Search, WORK_LIMIT};
-use crate::{Properties, Verdict, Violation};
+use crate::{Cancellation, Cancelled, Properties, Verdict, Violation};
 
 /// What is known about one property.
 #[derive(Clone, Debug)]
@@ -27,13 +27,25 @@ pub struct Proof {
 
 /// Whether the policy is proved strictly monotonic: the verdict of [`crate::check`], without the explanation.
 pub fn is_accepted(policy: &Policy) -> bool {
-    matches!(decide_verdict(&Layout::new(policy), policy), [_, Finding::Holds])
+    is_accepted_cancellable(policy, &Cancellation::default()) == Ok(true)
+}
+
+/// As [`is_accepted`], but stops soon after `cancellation` is set.
+pub fn is_accepted_cancellable(policy: &Policy, cancellation: &Cancellation) -> Result<bool, Cancelled> {
+    let [_, strictly_monotonic] = decide_verdict(&Layout::new(policy, cancellation), policy);
+    cancellation.validate_result(matches!(strictly_monotonic, Finding::Holds))
 }
 
 /// Derives the properties of the policy and of each of its sub-expressions.
 pub fn prove(policy: &Policy) -> Proof {
-    let layout = Layout::new(policy);
-    prove_algebra(&layout, &policy.algebra, Some(decide_verdict(&layout, policy)), &mut Budget(WORK_LIMIT))
+    prove_cancellable(policy, &Cancellation::default()).expect("the flag is never set")
+}
+
+/// As [`prove`], but stops soon after `cancellation` is set.
+pub fn prove_cancellable(policy: &Policy, cancellation: &Cancellation) -> Result<Proof, Cancelled> {
+    let layout = Layout::new(policy, cancellation);
+    let verdict = decide_verdict(&layout, policy);
+    cancellation.validate_result(prove_algebra(&layout, &policy.algebra, Some(verdict), &mut Budget(WORK_LIMIT)))
 }
 
 fn decide_verdict(layout: &Layout, policy: &Policy) -> [Finding; 2] {
@@ -41,6 +53,9 @@ fn decide_verdict(layout: &Layout, policy: &Policy) -> [Finding; 2] {
 }
 
 fn prove_algebra(layout: &Layout, algebra: &Algebra, verdict: Option<[Finding; 2]>, budget: &mut Budget) -> Proof {
+    if layout.cancellation.is_cancelled() {
+        budget.0 = 0;
+    }
     let search = Search::new(layout, algebra);
     let [monotonic, strictly_monotonic] = verdict
         .or_else(|| budget.spend_share(|share| search.decide_monotonicity(share, false)))

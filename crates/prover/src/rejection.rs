@@ -8,7 +8,7 @@ use metaroute_policy::{
 };
 
 use crate::repair::find_repair;
-use crate::{Finding, Proof, Repair, Violation, Witness};
+use crate::{Cancellation, Finding, Proof, Repair, Violation, Witness};
 
 /// Why a policy is rejected.
 #[derive(Clone, Debug)]
@@ -29,10 +29,11 @@ pub(crate) struct Culprit {
 
 impl Rejection {
     /// Explains `proof`, the result of [`crate::prove`]. Returns `None` if the policy is accepted.
-    pub fn explain(policy: &Policy, proof: &Proof) -> Option<Self> {
+    /// `cancellation` stops the search for a repair.
+    pub fn explain(policy: &Policy, proof: &Proof, cancellation: &Cancellation) -> Option<Self> {
         match &proof.strictly_monotonic {
             Finding::Holds => None,
-            Finding::Fails(violation) => Some(Self::from_violation(policy, violation)),
+            Finding::Fails(violation) => Some(Self::from_violation(policy, violation, cancellation)),
             Finding::Unknown => {
                 let message = format!("the proof that `{}` is strictly monotonic exceeded its budget", policy.name);
                 let diagnostic = Diagnostic::error(policy.body_span, message)
@@ -45,7 +46,7 @@ impl Rejection {
         }
     }
 
-    fn from_violation(policy: &Policy, violation: &Violation) -> Self {
+    fn from_violation(policy: &Policy, violation: &Violation, cancellation: &Cancellation) -> Self {
         let (program, before) = (&policy.program, &violation.weights[0]);
         let after = program.extend(before, &violation.to_context(program)).expect("a violation is not prohibited");
         let improved = program.find_deciding_component(before, &after);
@@ -80,7 +81,7 @@ impl Rejection {
             format!("`{}` is not strictly monotonic: a route can {effect} when it crosses a link", policy.name);
         let mut diagnostic =
             Diagnostic::error(culprit.span, message).with_label(label).with_note(describe_witness(&witness));
-        let repair = find_repair(policy, culprit, improved);
+        let repair = find_repair(policy, culprit, improved, cancellation);
         diagnostic.help = repair.as_ref().map(|repair| format!("the policy is accepted if you {}", repair.description));
         Self { diagnostic, witness: Some(witness), repair }
     }

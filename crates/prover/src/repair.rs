@@ -3,7 +3,7 @@
 use metaroute_policy::{AlgebraKind, ComponentId, Policy, Span, compile};
 
 use crate::rejection::Culprit;
-use crate::{Repair, is_accepted};
+use crate::{Cancellation, Repair, is_accepted_cancellable};
 
 const HOP_COUNT: &str = "distance(max = 255) { originate 0  extend add 1 }";
 /// The longest expression that is quoted in the description of a repair.
@@ -16,7 +16,12 @@ struct Edit {
 }
 
 /// `improved` is the first component that improves in the witness, or `None` for a tie.
-pub(crate) fn find_repair(policy: &Policy, culprit: Culprit, improved: Option<ComponentId>) -> Option<Repair> {
+pub(crate) fn find_repair(
+    policy: &Policy,
+    culprit: Culprit,
+    improved: Option<ComponentId>,
+    cancellation: &Cancellation,
+) -> Option<Repair> {
     let candidates = match improved {
         None => vec![
             replace_keyword(policy, culprit, "overflow", ["saturate", "prohibit"]),
@@ -35,15 +40,15 @@ pub(crate) fn find_repair(policy: &Policy, culprit: Culprit, improved: Option<Co
         ],
     };
     let Edit { span, replacement, description } =
-        candidates.into_iter().flatten().find(|edit| is_accepted_after(policy, edit))?;
+        candidates.into_iter().flatten().find(|edit| is_accepted_after(policy, edit, cancellation))?;
     Some(Repair { description, location: policy.sources.locate_span(span), replacement })
 }
 
-fn is_accepted_after(policy: &Policy, edit: &Edit) -> bool {
+fn is_accepted_after(policy: &Policy, edit: &Edit, cancellation: &Cancellation) -> bool {
     let mut sources = policy.sources.clone();
     let text = sources.files.values_mut().nth(edit.span.file as usize).expect("the span is in one of the files");
     text.replace_range(edit.span.range(), &edit.replacement);
-    compile(&sources).is_ok_and(|repaired| is_accepted(&repaired))
+    compile(&sources).is_ok_and(|repaired| is_accepted_cancellable(&repaired, cancellation) == Ok(true))
 }
 
 /// Changes `parameter = old` to `parameter = new` in the declaration of the culprit's component.

@@ -48,7 +48,7 @@ impl Budget {
         let mut result = self
             .run_solver(&mut encoder.circuit, &[goal], QUICK_CONFLICT_COUNT)
             .or_else(|| self.simplify_solution(encoder, goal).then_some(true));
-        while result.is_none() && self.0 > 0 && !encoder.circuit.is_oversized() {
+        while result.is_none() && self.0 > 0 && !encoder.circuit.is_aborted() {
             result = self.run_solver(&mut encoder.circuit, &[goal], MAX_CONFLICT_COUNT);
         }
         result

@@ -12,8 +12,9 @@ pub(super) enum Leaf<'a> {
 
 pub(super) fn list_action_leaves(action: &Action) -> Vec<Leaf<'_>> {
     match action {
-        Action::If { condition, then, otherwise } => {
-            [list_condition_leaves(condition), list_action_leaves(then), list_action_leaves(otherwise)].concat()
+        Action::If { branches, .. } => {
+            let conditions = branches.iter().flat_map(|(condition, _)| list_condition_leaves(condition));
+            conditions.chain(action.list_children().flat_map(list_action_leaves)).collect()
         }
         Action::Match { operand, arms, default } => {
             let actions = arms.iter().map(|(_, arm)| arm).chain(default.as_deref());
@@ -107,10 +108,7 @@ pub(super) fn find_invariant_member(component: &Component) -> Option<AttributeId
 /// Whether the last operation of `action` inserts `member` or prohibits the route.
 fn always_inserts(action: &Action, member: Operand) -> bool {
     match action {
-        Action::If { then, otherwise, .. } => always_inserts(then, member) && always_inserts(otherwise, member),
-        Action::Match { arms, default, .. } => {
-            arms.iter().map(|(_, arm)| arm).chain(default.as_deref()).all(|arm| always_inserts(arm, member))
-        }
+        Action::If { .. } | Action::Match { .. } => action.list_children().all(|child| always_inserts(child, member)),
         Action::Steps(steps) => steps.last().is_some_and(|step| always_inserts(step, member)),
         Action::Apply(Operation::Insert(operand), _) => *operand == member,
         Action::Apply(Operation::SetMembers(operands), _) => operands.contains(&member),

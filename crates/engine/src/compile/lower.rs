@@ -71,15 +71,20 @@ impl ComponentLowering<'_> {
     fn lower_action(&self, action: &Action, mut operand: Option<&mut Option<u64>>) -> Vec<Step> {
         self.arc.evaluation_count.update(|count| count + 1);
         match action {
-            Action::If { condition, then, otherwise } => match self.arc.lower_condition(condition) {
-                test if test == Test::ALWAYS => self.lower_action(then, operand),
-                test if test == Test::NEVER => self.lower_action(otherwise, operand),
-                test => {
-                    // The general case usually follows its exceptions, so it gets the operand.
-                    let otherwise = self.lower_action(otherwise, operand.as_deref_mut());
-                    Step::branch(test, self.lower_action(then, operand), otherwise)
+            Action::If { branches, otherwise } => {
+                let (mut undecided, mut last) = (Vec::new(), &**otherwise);
+                for (condition, action) in branches {
+                    match self.arc.lower_condition(condition) {
+                        test if test == Test::NEVER => {}
+                        test if test == Test::ALWAYS => {
+                            last = action;
+                            break;
+                        }
+                        _ => undecided.push((condition, action)),
+                    }
                 }
-            },
+                self.lower_branches(&undecided, last, operand)
+            }
             Action::Match { operand: subject, arms, default } => {
                 let subject = (self.arc.get_value)(*subject);
                 let arm = arms.iter().find(|(pattern, _)| *pattern == subject).map(|(_, arm)| arm);
@@ -92,6 +97,22 @@ impl ComponentLowering<'_> {
                 .collect(),
             Action::Apply(operation, _) => self.lower_operation(operation, operand),
         }
+    }
+
+    /// Lowers a first-match list by halves, so that the depth of the steps is logarithmic.
+    fn lower_branches(
+        &self,
+        branches: &[(&Condition, &Action)],
+        otherwise: &Action,
+        mut operand: Option<&mut Option<u64>>,
+    ) -> Vec<Step> {
+        let (first_half, second_half) = branches.split_at(branches.len().div_ceil(2));
+        let Some(((_, last), earlier)) = first_half.split_last() else { return self.lower_action(otherwise, operand) };
+        let conditions = first_half.iter().map(|&(condition, _)| condition.clone()).collect();
+        let test = self.arc.lower_condition(&Condition::Any(conditions));
+        // The general case usually follows its exceptions, so it gets the operand.
+        let otherwise = self.lower_branches(second_half, otherwise, operand.as_deref_mut());
+        Step::branch(test, self.lower_branches(earlier, last, operand), otherwise)
     }
 
     fn lower_operation(&self, operation: &Operation, operand: Option<&mut Option<u64>>) -> Vec<Step> {

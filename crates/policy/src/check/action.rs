@@ -7,10 +7,7 @@ use super::value::Absence;
 use super::{Checker, Phase, Term, ValueType, format_list};
 use crate::limits::MAX_INTEGER;
 use crate::syntax::ast::{Expr, ExprKind, Verb};
-use crate::{ABSENT, Action, ComponentKind, Condition, Diagnostic, Operand, Operation};
-
-/// The longest `else if` chain that is lowered as written. A longer one is split, to bound its depth.
-const MAX_LINEAR_BRANCH_COUNT: usize = 16;
+use crate::{ABSENT, Action, ComponentKind, Diagnostic, Operand, Operation};
 
 impl<'a> Checker<'a> {
     /// Checks an action, or in `originate` a value, which is lowered to the action that sets it.
@@ -19,10 +16,8 @@ impl<'a> Checker<'a> {
         let term = if is_value { self.expand_value(term, &signature.value_type)? } else { self.expand_term(term)? };
         let operation = match term.kind() {
             ExprKind::If { branches, otherwise } => {
-                let depth = branches.len().min(MAX_LINEAR_BRANCH_COUNT);
-                return self.check_nested(depth, term.span(), |checker| {
-                    checker.check_if(term, branches, otherwise, signature)
-                });
+                return self
+                    .check_nested(1, term.span(), |checker| checker.check_if(term, branches, otherwise, signature));
             }
             ExprKind::Match { subject, arms } => {
                 return self
@@ -60,7 +55,7 @@ impl<'a> Checker<'a> {
                 .zip(checker.check_action(term.with_expression(then), signature))
         });
         let otherwise = self.check_action(term.with_expression(otherwise), signature)?;
-        Some(build_if_chain(branches?, otherwise))
+        Some(Action::build_first_match(branches?, otherwise))
     }
 
     fn check_match(
@@ -200,18 +195,4 @@ impl<'a> Checker<'a> {
             }
         }
     }
-}
-
-/// Lowers `if .. else if ..`. A long chain first tests whether any condition of its first half holds, so a
-/// route map of thousands of clauses has logarithmic depth and no consumer overflows its stack.
-fn build_if_chain(mut branches: Vec<(Condition, Action)>, otherwise: Action) -> Action {
-    if branches.len() <= MAX_LINEAR_BRANCH_COUNT {
-        return branches
-            .into_iter()
-            .rfold(otherwise, |otherwise, (condition, then)| Action::build_if(&condition, then, otherwise));
-    }
-    let second_half = branches.split_off(branches.len() / 2);
-    let is_in_first_half = Condition::disjoin(branches.iter().map(|(condition, _)| condition.clone()));
-    let (_, last) = branches.pop().expect("the first half is not empty");
-    Action::build_if(&is_in_first_half, build_if_chain(branches, last), build_if_chain(second_half, otherwise))
 }

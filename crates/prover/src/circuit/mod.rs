@@ -5,6 +5,7 @@ mod word;
 use batsat::{Callbacks, ClauseKind, Lit, Solver, SolverInterface, SolverOpts, lbool};
 use foldhash::HashMap;
 
+use crate::Cancellation;
 pub(crate) use word::Word;
 
 pub(crate) type Bit = Lit;
@@ -15,7 +16,7 @@ const MAX_GATE_COUNT: u32 = 2_000_000;
 const MAX_REQUEST_COUNT: u64 = 100_000_000;
 
 /// Stops the solver after a number of conflicts. Unlike a timeout, it gives the same verdict on every machine.
-struct ConflictLimit(u64);
+struct ConflictLimit(u64, Cancellation);
 
 impl Callbacks for ConflictLimit {
     fn on_new_clause(&mut self, _: &[Lit], kind: ClauseKind) {
@@ -23,7 +24,7 @@ impl Callbacks for ConflictLimit {
     }
 
     fn stop(&self) -> bool {
-        self.0 == 0
+        self.0 == 0 || self.1.is_cancelled()
     }
 }
 
@@ -39,8 +40,8 @@ pub(crate) struct Circuit {
 }
 
 impl Circuit {
-    pub(crate) fn new() -> Self {
-        let mut solver = Solver::new(SolverOpts::default(), ConflictLimit(0));
+    pub(crate) fn new(cancellation: &Cancellation) -> Self {
+        let mut solver = Solver::new(SolverOpts::default(), ConflictLimit(0, cancellation.clone()));
         let true_bit = Lit::new(solver.new_var_default(), true);
         solver.add_clause_reuse(&mut vec![true_bit]);
         Self {
@@ -61,8 +62,11 @@ impl Circuit {
         self.solver.num_propagations()
     }
 
-    pub(crate) fn is_oversized(&self) -> bool {
-        self.solver.num_vars() >= MAX_GATE_COUNT || self.request_count >= MAX_REQUEST_COUNT
+    /// Whether the circuit has stopped growing, because of its size or a cancellation.
+    pub(crate) fn is_aborted(&self) -> bool {
+        self.solver.num_vars() >= MAX_GATE_COUNT
+            || self.request_count >= MAX_REQUEST_COUNT
+            || self.solver.cb().1.is_cancelled()
     }
 
     pub(crate) fn get_constant(&self, value: bool) -> Bit {
@@ -70,7 +74,7 @@ impl Circuit {
     }
 
     pub(crate) fn create_bit(&mut self) -> Bit {
-        if self.is_oversized() { self.true_bit } else { Lit::new(self.solver.new_var_default(), true) }
+        if self.is_aborted() { self.true_bit } else { Lit::new(self.solver.new_var_default(), true) }
     }
 
     /// Requires at least one of `bits` to be true.
@@ -96,7 +100,7 @@ impl Circuit {
             return if condition == self.true_bit { then } else { otherwise };
         }
         let (then, otherwise) = (substitute(then, true), substitute(otherwise, false));
-        if then == otherwise || self.is_oversized() {
+        if then == otherwise || self.is_aborted() {
             return then;
         } else if then == !otherwise && then.var() == self.true_bit.var() {
             return if then == self.true_bit { condition } else { !condition };
@@ -140,7 +144,7 @@ impl Circuit {
 
     /// Whether all of `assumptions` can be true, or `None` if that is not known after `max_conflict_count`.
     pub(crate) fn solve(&mut self, assumptions: &[Bit], max_conflict_count: u64) -> Option<bool> {
-        if self.is_oversized() {
+        if self.is_aborted() {
             return None;
         }
         self.solver.cb_mut().0 = max_conflict_count;

@@ -18,14 +18,10 @@ pub(super) struct Outcome {
 fn find_addition_mode(action: &Action) -> Option<bool> {
     let combine = |saturates, action| Some(find_addition_mode(action)? || saturates);
     match action {
-        Action::If { then, otherwise, .. } => [&**then, otherwise].into_iter().try_fold(false, combine),
-        Action::Match { arms, default, .. } => {
-            arms.iter().map(|(_, arm)| arm).chain(default.as_deref()).try_fold(false, combine)
-        }
-        Action::Steps(steps) => steps.iter().try_fold(false, combine),
         Action::Apply(Operation::Add { saturates, .. }, _) => Some(*saturates),
         Action::Apply(Operation::Keep | Operation::Prohibit, _) => Some(false),
         Action::Apply(..) => None,
+        _ => action.list_children().try_fold(false, combine),
     }
 }
 
@@ -61,11 +57,13 @@ impl Encoder<'_> {
         let false_bit = self.circuit.false_bit;
         let unchanged = Outcome { value: value.clone(), is_prohibited: false_bit, changes: [false_bit; 2] };
         match action {
-            _ if self.circuit.is_oversized() => unchanged,
-            Action::If { condition, then, otherwise } => {
-                let condition = self.encode_condition(condition);
-                let (then, otherwise) = (self.encode_action(then, id, value), self.encode_action(otherwise, id, value));
-                self.select_outcome(condition, &then, &otherwise)
+            _ if self.circuit.is_aborted() => unchanged,
+            Action::If { branches, otherwise } => {
+                let otherwise = self.encode_action(otherwise, id, value);
+                branches.iter().rfold(otherwise, |otherwise, (condition, then)| {
+                    let (condition, then) = (self.encode_condition(condition), self.encode_action(then, id, value));
+                    self.select_outcome(condition, &then, &otherwise)
+                })
             }
             Action::Match { operand, arms, default } => {
                 let default = default.as_ref().map_or(unchanged, |default| self.encode_action(default, id, value));

@@ -71,7 +71,7 @@ impl Encoder<'_> {
 
     pub(super) fn encode_condition(&mut self, condition: &Condition) -> Bit {
         match condition {
-            _ if self.circuit.is_oversized() => self.circuit.true_bit,
+            _ if self.circuit.is_aborted() => self.circuit.true_bit,
             Condition::Constant(value) => self.circuit.get_constant(*value),
             Condition::Not(operand) => !self.encode_condition(operand),
             Condition::All(operands) | Condition::Any(operands) => {

@@ -9,10 +9,12 @@ use metaroute_policy::{
 };
 
 use super::members::list_symbol_sources;
+use crate::Cancellation;
 use crate::prefix_classes::{PrefixClass, list_prefix_classes};
 
 pub(crate) struct Layout<'a> {
     pub program: &'a Program,
+    pub cancellation: &'a Cancellation,
     /// For each component, sorted: the operands whose membership the policy can observe or change.
     /// All other members of a set are interchangeable, so only their number matters.
     pub probes: Vec<Vec<Operand>>,
@@ -24,10 +26,11 @@ pub(crate) struct Layout<'a> {
 }
 
 impl<'a> Layout<'a> {
-    pub(crate) fn new(policy: &'a Policy) -> Self {
+    pub(crate) fn new(policy: &'a Policy, cancellation: &'a Cancellation) -> Self {
         let program = &policy.program;
         let mut layout = Self {
             program,
+            cancellation,
             probes: vec![Vec::new(); program.components.len()],
             insertions: BTreeSet::new(),
             activations: vec![Vec::new(); program.components.len()],
@@ -87,22 +90,15 @@ impl<'a> Layout<'a> {
     }
 
     fn visit_action(&mut self, action: &Action, id: ComponentId) {
+        action.list_children().for_each(|child| self.visit_action(child, id));
         match action {
-            Action::If { condition, then, otherwise } => {
-                self.visit_condition(condition);
-                self.visit_action(then, id);
-                self.visit_action(otherwise, id);
-            }
-            Action::Match { arms, default, .. } => {
-                arms.iter().map(|(_, arm)| arm).chain(default.as_deref()).for_each(|arm| self.visit_action(arm, id));
-            }
-            Action::Steps(steps) => steps.iter().for_each(|step| self.visit_action(step, id)),
+            Action::If { branches, .. } => branches.iter().for_each(|(condition, _)| self.visit_condition(condition)),
             Action::Apply(Operation::SetMembers(operands), _) => self.add_insertions(id, operands),
             Action::Apply(Operation::Insert(operand) | Operation::Prepend { operand, .. }, _) => {
                 self.add_insertions(id, &[*operand])
             }
             Action::Apply(Operation::Remove(operand), _) => self.probes[id].push(*operand),
-            Action::Apply(..) => {}
+            _ => {}
         }
     }
 

@@ -66,7 +66,7 @@ impl Encoder<'_> {
             let mut is_distinct = self.circuit.and(is_in_domain, !value.is_absent);
             self.circuit.add_clause(&[!is_member, is_distinct]);
             // Constants sort first and differ from each other.
-            let can_collide = operand.get_attribute().is_some() && !self.circuit.is_oversized();
+            let can_collide = operand.get_attribute().is_some() && !self.circuit.is_aborted();
             for earlier in probes.iter().take_while(|_| can_collide) {
                 let is_same = self.compare_operands(operand, Comparison::Equal, earlier.operand);
                 self.circuit.add_clause(&[!is_same, is_member, !earlier.is_member]);
@@ -147,7 +147,7 @@ impl Encoder<'_> {
         member: Operand,
         is_member: Bit,
     ) {
-        if self.circuit.is_oversized() {
+        if self.circuit.is_aborted() {
             return;
         }
         for (&probe, bit) in self.layout.probes[id].iter().zip(&mut value.members) {

@@ -67,7 +67,7 @@ pub(crate) struct Encoder<'a> {
 impl<'a> Encoder<'a> {
     pub(crate) fn new(layout: &'a Layout<'a>, components: Range<ComponentId>) -> Self {
         Self {
-            circuit: Circuit::new(),
+            circuit: Circuit::new(layout.cancellation),
             preferences: Vec::new(),
             layout,
             components,

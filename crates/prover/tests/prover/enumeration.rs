@@ -158,14 +158,9 @@ fn has_reset_inactive_arms(program: &Program, algebra: &Algebra, weight: &Weight
 
 fn is_inserted(action: &Action, constant: Operand) -> bool {
     match action {
-        Action::If { then, otherwise, .. } => is_inserted(then, constant) || is_inserted(otherwise, constant),
-        Action::Match { arms, default, .. } => {
-            arms.iter().map(|arm| &arm.1).chain(default.as_deref()).any(|arm| is_inserted(arm, constant))
-        }
-        Action::Steps(steps) => steps.iter().any(|step| is_inserted(step, constant)),
         Action::Apply(Operation::SetMembers(operands), _) => operands.contains(&constant),
         Action::Apply(Operation::Insert(operand) | Operation::Prepend { operand, .. }, _) => *operand == constant,
-        Action::Apply(..) => false,
+        _ => action.list_children().any(|child| is_inserted(child, constant)),
     }
 }
 

@@ -32,7 +32,7 @@ fn assert_explained(policy: &Policy, proof: &Proof, source: &str) {
     let ordering = program.compare(&program.extend(before, &violation.to_context(program)).unwrap(), before);
     assert!(ordering.is_le(), "{source}");
     assert_eq!(ordering.is_lt(), proof.monotonic.to_verdict() == Verdict::Fails, "{source}");
-    let witness = Rejection::explain(policy, proof).unwrap().witness.unwrap();
+    let witness = Rejection::explain(policy, proof, &Default::default()).unwrap().witness.unwrap();
     assert_eq!(witness.improved_component.is_some(), ordering.is_lt(), "{source}");
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use metaroute_plain::{Finding, WitnessValues, find_counterexample};
-use metaroute_policy::{DiagnosticReport, Diagnostics, Policy, Sources, compile};
+use metaroute_policy::{DiagnosticReport, Diagnostics, Policy, Sources, compile_submission};
 use metaroute_prover::{CheckReport, Witness, check};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -78,7 +78,7 @@ pub(super) fn run(arguments: &Arguments, output: Output) -> Result<ExitStatus> {
 
 fn check_file(path: &Path, counterexample_directory: Option<&Path>) -> FileReport {
     let compute_outcome = || -> Result<Outcome> {
-        let policy = compile(&Sources::load(path)?)?;
+        let policy = compile_submission(&Sources::load(path)?)?;
         let report = Box::new(check(&policy));
         let request = report.witness.as_ref().zip(counterexample_directory);
         let counterexample =
