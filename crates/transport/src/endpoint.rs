@@ -6,7 +6,12 @@ use crate::{
 };
 use anyhow::Context;
 use rustls::{ServerConfig, pki_types::ServerName};
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::{Ipv6Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
     net::{TcpListener, TcpStream},
     task::JoinSet,
@@ -18,6 +23,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, server::TlsStream};
 const MAX_PENDING_HANDSHAKES: usize = 2048;
 /// The delay after a failed `accept`, whose usual cause is the limit of open files.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One node's means to reach the others. Clones are cheap.
 #[derive(Clone)]
@@ -52,6 +58,7 @@ impl Endpoint {
         let handshake = async {
             let stream = TcpStream::connect(address).await?;
             configure_socket(&stream, &self.settings)?;
+            limit_retransmissions(&stream, &self.settings)?;
             self.connector.connect(server_name, stream).await.map_err(|error| explain_handshake_error(peer, error))
         };
         let stream = timeout(self.settings.connect_timeout(), handshake).await??;
@@ -70,7 +77,10 @@ impl Listener {
             let (stream, address) = self.0.accept().await;
             match read_peer_id(&stream) {
                 Some(peer) if check_protocol_version(peer, stream.get_ref().1).is_err() => {}
-                Some(peer) => return Connection::new(peer, stream.into()),
+                Some(peer) => match limit_retransmissions(stream.get_ref().0, &self.0.settings) {
+                    Ok(()) => return Connection::new(peer, stream.into()),
+                    Err(error) => tracing::warn!(%peer, %error, "cannot set TCP_USER_TIMEOUT"),
+                },
                 None => tracing::warn!(%address, "the peer's certificate has no node ID"),
             }
         }
@@ -93,7 +103,7 @@ pub struct TlsListener {
 impl TlsListener {
     /// Binds `address`.
     pub async fn bind(address: &str, config: Arc<ServerConfig>, settings: Settings) -> anyhow::Result<Self> {
-        let socket = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+        let socket = bind_socket(address).await.with_context(|| format!("cannot listen on {address}"))?;
         // The default backlog of 128 drops connections when 1,000 workers dial a new leader at once.
         socket2::SockRef::from(&socket).listen(MAX_PENDING_HANDSHAKES as i32)?;
         Ok(Self { socket, acceptor: config.into(), settings, handshakes: JoinSet::new() })
@@ -128,14 +138,48 @@ impl TlsListener {
     }
 }
 
-/// Makes a connection fail soon after a partition begins. Otherwise it would sit in TCP's retransmission backoff
-/// for up to two minutes after the partition heals.
+/// `0.0.0.0` stands for every address of the machine, because a host name may resolve to either IP version.
+async fn bind_socket(address: &str) -> io::Result<TcpListener> {
+    match address.parse::<SocketAddr>() {
+        Ok(wildcard) if wildcard.ip().is_unspecified() => {
+            TcpListener::bind([(Ipv6Addr::UNSPECIFIED, wildcard.port()).into(), wildcard].as_slice()).await
+        }
+        _ => TcpListener::bind(address).await,
+    }
+}
+
+/// Makes an idle connection fail soon after its other end has vanished.
 fn configure_socket(stream: &TcpStream, settings: &Settings) -> io::Result<()> {
-    let socket = socket2::SockRef::from(stream);
-    let interval = Duration::from_secs(1);
-    let idle_time = settings.failure_timeout().max(interval);
-    socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(idle_time).with_interval(interval))?;
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(2 * idle_time))?;
+    let keepalive = socket2::TcpKeepalive::new().with_time(get_idle_time(settings)).with_interval(KEEPALIVE_INTERVAL);
+    socket2::SockRef::from(stream).set_tcp_keepalive(&keepalive)?;
     stream.set_nodelay(true)
+}
+
+/// Makes a connection between nodes fail soon after a partition begins. Otherwise it would sit in TCP's retransmission
+/// backoff for up to two minutes after the partition heals. This also ends a connection whose reader pauses, so it is
+/// not for API clients.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn limit_retransmissions(stream: &TcpStream, settings: &Settings) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(stream).set_tcp_user_timeout(Some(2 * get_idle_time(settings)))?;
+    Ok(())
+}
+
+fn get_idle_time(settings: &Settings) -> Duration {
+    settings.failure_timeout().max(KEEPALIVE_INTERVAL)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn wildcard_address_accepts_each_ip_version_of_the_machine() {
+        let listener = bind_socket("0.0.0.0:0").await.unwrap();
+        for host in ["127.0.0.1", "::1"] {
+            let is_configured = TcpListener::bind((host, 0)).await.is_ok();
+            let result = TcpStream::connect((host, listener.local_addr().unwrap().port())).await;
+            assert_eq!(result.is_ok(), is_configured, "{host}");
+        }
+    }
 }

@@ -9,6 +9,7 @@ mod endpoint;
 mod files;
 mod host;
 mod node_id;
+mod panics;
 mod ports;
 mod protocol_version;
 mod provisioning;
@@ -21,6 +22,7 @@ pub use data_directory::{BootId, DataDirectory, fence_stopped_node, find_running
 pub use endpoint::{Endpoint, Listener, TlsListener};
 pub use host::Host;
 pub use node_id::{NodeId, Role};
+pub use panics::{abort_on_panic, catch_database_panic};
 pub use ports::{allocate_local_nodes, choose_loopback_address};
 /// Metrics registered in this library's default registry appear at `/metrics`.
 pub use prometheus;

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use metaroute_transport::catch_database_panic;
 use redb::{Database, ReadableDatabase, TableDefinition};
 
 use crate::{Blob, DurableState, Snapshot, encode_value};
@@ -29,8 +30,9 @@ impl Storage {
     /// Reads the database in `directory`. A missing one is empty.
     pub(super) fn open(directory: &Path) -> anyhow::Result<(Self, Snapshot)> {
         let mut storage = Self { path: directory.join(FILE_NAME), database: None };
-        let snapshot = storage.read_snapshot().with_context(|| {
-            format!("cannot read {} (without this file the worker catches up from a quorum)", storage.path.display())
+        let snapshot = catch_database_panic(|| storage.read_snapshot()).with_context(|| {
+            let path = storage.path.display();
+            format!("cannot read {path} (if it is damaged, move it away; the worker then catches up from a quorum)")
         })?;
         Ok((storage, snapshot))
     }

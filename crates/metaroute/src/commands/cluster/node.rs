@@ -1,7 +1,7 @@
 //! `metaroute node`.
 
 use crate::output::{ExitStatus, Output};
-use metaroute_transport::{ClusterConfig, NodeId, Role, initialize_logging};
+use metaroute_transport::{ClusterConfig, NodeId, Role, abort_on_panic, initialize_logging};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::{io, path::PathBuf};
 use tracing::level_filters::LevelFilter;
@@ -31,11 +31,7 @@ impl Arguments {
         config.get_node(self.id)?;
         initialize_logging(self.log_level);
         raise_open_file_limit();
-        // A node with a dead thread might keep sending heartbeats. The cluster recovers from a crash.
-        std::panic::set_hook(Box::new(|panic| {
-            tracing::error!("{panic}");
-            std::process::abort();
-        }));
+        abort_on_panic(|panic| tracing::error!("{panic}"));
         if self.exit_on_eof {
             std::thread::spawn(|| {
                 let result = io::copy(&mut io::stdin(), &mut io::sink());
