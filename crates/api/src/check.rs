@@ -1,8 +1,8 @@
 //! The first step of every verdict: compiling a policy and proving it safe.
 
-use crate::{ApiError, ApiResult, Verdict, VerdictState};
+use crate::{ApiError, ApiResult, Verdict, VerdictState, get_cancellation};
 use metaroute_policy::{DiagnosticReport, Policy, Sources, compile};
-use metaroute_prover::{CheckReport, check};
+use metaroute_prover::{CheckReport, check_cancellable};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -16,18 +16,19 @@ pub struct SourceReport {
 }
 
 impl SourceReport {
-    pub(crate) fn from_sources(sources: &Sources) -> Self {
-        match compile(sources).map(|policy| check(&policy)) {
-            Ok(report) => Self { diagnostics: report.diagnostics.clone(), check: Some(report) },
-            Err(diagnostics) => Self { diagnostics: diagnostics.to_reports(), check: None },
-        }
+    pub(crate) fn from_sources(sources: &Sources) -> ApiResult<Self> {
+        let report = match compile(sources) {
+            Ok(policy) => check_cancellable(&policy, &get_cancellation())?,
+            Err(diagnostics) => return Ok(Self { diagnostics: diagnostics.to_reports(), check: None }),
+        };
+        Ok(Self { diagnostics: report.diagnostics.clone(), check: Some(report) })
     }
 }
 
 /// Returns the compiled policy and a verdict that is `passed` or `rejected`. A syntax or type error is `BadInput`.
 pub fn check_policy(sources: &Sources) -> ApiResult<(Policy, Verdict)> {
     let policy = compile(sources).map_err(|diagnostics| ApiError::bad_input(diagnostics.to_string()))?;
-    let report = check(&policy);
+    let report = check_cancellable(&policy, &get_cancellation())?;
     let properties = report.properties.list_verdicts().map(|(name, value)| (name.replace(' ', "_"), value.to_string()));
     let diagnostics: Vec<_> = report.diagnostics.into_iter().map(|diagnostic| diagnostic.rendered).collect();
     let verdict = Verdict {

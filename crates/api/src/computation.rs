@@ -1,17 +1,109 @@
-//! Blocking work on behalf of requests.
+//! Blocking work on behalf of requests: bounded for each endpoint, and cancelled with its request.
 
 use crate::{ApiError, ApiResult};
+use metaroute_prover::{Cancellation, Cancelled};
+use std::{sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 
-const MAX_COMPUTATION_COUNT: usize = 64;
-static PERMITS: Semaphore = Semaphore::const_new(MAX_COMPUTATION_COUNT);
+/// The computations of one endpoint that run at the same time.
+const MAX_RUNNING_COUNT: usize = 4;
+/// The computations of one endpoint that run or wait.
+const MAX_ADMITTED_COUNT: usize = 128;
+const COMPUTATION_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Runs `compute` off the threads that send heartbeats, or fails with `Busy` if too many computations run already.
+tokio::task_local! {
+    /// The queue of the endpoint whose request is being served.
+    static QUEUE: ComputationQueue;
+    static CANCELLATION: Cancellation;
+}
+
+/// Each endpoint has its own queue, so that none can starve another.
+#[derive(Clone)]
+pub(crate) struct ComputationQueue {
+    admitted: Arc<Semaphore>,
+    running: Arc<Semaphore>,
+}
+
+impl Default for ComputationQueue {
+    fn default() -> Self {
+        Self { admitted: Semaphore::new(MAX_ADMITTED_COUNT).into(), running: Semaphore::new(MAX_RUNNING_COUNT).into() }
+    }
+}
+
+impl ComputationQueue {
+    /// Returns the queue of the request that is being served, or a new one outside a request.
+    pub(crate) fn get_current() -> Self {
+        QUEUE.try_with(Self::clone).unwrap_or_default()
+    }
+
+    /// Makes the computations of `operation` use this queue.
+    pub(crate) fn attach_to<F: Future>(self, operation: F) -> impl Future<Output = F::Output> {
+        QUEUE.scope(self, operation)
+    }
+}
+
+/// Runs `compute` off the threads that send heartbeats, or fails with `Busy` if the endpoint's queue is full.
+/// Dropping the future sets the flag that [`get_cancellation`] returns within `compute`.
 pub async fn run_computation<T: Send + 'static>(
     compute: impl FnOnce() -> ApiResult<T> + Send + 'static,
 ) -> ApiResult<T> {
-    let permit = PERMITS
-        .try_acquire()
-        .map_err(|_| ApiError::busy(format!("the controller is busy with {MAX_COMPUTATION_COUNT} requests")))?;
-    tokio::task::spawn_blocking(move || (compute(), permit)).await.map_err(ApiError::internal)?.0
+    let queue = ComputationQueue::get_current();
+    let _admission = queue.admitted.try_acquire().map_err(|_| {
+        ApiError::busy(format!("the controller is busy with {MAX_ADMITTED_COUNT} requests to this endpoint"))
+    })?;
+    let permit = queue.running.acquire_owned().await.map_err(ApiError::internal)?;
+    let cancellation = Cancellation::default();
+    let _guard = scopeguard::guard(cancellation.clone(), |cancellation| cancellation.cancel());
+    let task = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        CANCELLATION.sync_scope(cancellation, compute)
+    });
+    let result = tokio::time::timeout(COMPUTATION_TIMEOUT, task).await.map_err(|_| {
+        ApiError::timeout(format!("the request needs more than {COMPUTATION_TIMEOUT:?} of computation"))
+    })?;
+    result.map_err(ApiError::internal)?
+}
+
+/// Returns the flag of the enclosing [`run_computation`]. Outside one, the flag is never set.
+pub fn get_cancellation() -> Cancellation {
+    CANCELLATION.try_with(Cancellation::clone).unwrap_or_default()
+}
+
+/// Fails if the request of the enclosing [`run_computation`] is gone. Call it between the steps of a long computation.
+pub fn check_cancellation() -> ApiResult<()> {
+    if get_cancellation().is_cancelled() { Err(Cancelled.into()) } else { Ok(()) }
+}
+
+impl From<Cancelled> for ApiError {
+    fn from(error: Cancelled) -> Self {
+        Self::unavailable(error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ErrorKind;
+
+    fn wait_for_cancellation() -> ApiResult<()> {
+        loop {
+            check_cancellation()?;
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    #[tokio::test]
+    async fn full_queue_delays_no_other_and_drains_when_its_requests_are_dropped() {
+        let (queue, mut requests) = (ComputationQueue::default(), tokio::task::JoinSet::new());
+        for _ in 0..=MAX_ADMITTED_COUNT {
+            requests.spawn(queue.clone().attach_to(run_computation(wait_for_cancellation)));
+        }
+        assert_eq!(requests.join_next().await.unwrap().unwrap().unwrap_err().kind, ErrorKind::Busy);
+        assert_eq!(queue.running.available_permits(), 0);
+        assert_eq!(ComputationQueue::default().attach_to(run_computation(|| Ok(1))).await, Ok(1));
+
+        requests.shutdown().await;
+        let all_permits = queue.running.acquire_many(MAX_RUNNING_COUNT as u32);
+        assert!(tokio::time::timeout(Duration::from_secs(60), all_permits).await.is_ok());
+    }
 }

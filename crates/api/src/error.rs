@@ -2,8 +2,11 @@
 
 use metaroute_analysis::AnalysisError;
 use serde::{Deserialize, Serialize};
-use std::fmt::Display;
+use std::{borrow::Cow, fmt::Display};
 use utoipa::ToSchema;
+
+const MAX_LINE_BYTES: usize = 2 << 10;
+const MAX_MESSAGE_BYTES: usize = 64 << 10;
 
 /// The result of an operation.
 pub type ApiResult<T> = Result<T, ApiError>;
@@ -39,9 +42,14 @@ pub enum ErrorKind {
 }
 
 impl ApiError {
-    /// An error whose message includes the causes of `message`.
+    /// An error whose message includes the causes of `message`. It is shortened if it quotes a large input.
     pub fn new(kind: ErrorKind, message: impl Display) -> Self {
-        Self { kind, message: format!("{message:#}") }
+        let message = format!("{message:#}");
+        let lines: Vec<_> = shorten_text(&message, MAX_MESSAGE_BYTES)
+            .split('\n')
+            .map(|line| shorten_text(line, MAX_LINE_BYTES).into_owned())
+            .collect();
+        Self { kind, message: lines.join("\n") }
     }
 
     /// An error of kind [`ErrorKind::BadInput`].
@@ -68,6 +76,16 @@ impl ApiError {
     pub fn internal(message: impl Display) -> Self {
         Self::new(ErrorKind::Internal, message)
     }
+}
+
+/// Keeps `max_bytes` of `text`, from both ends: a message states its cause before or after the quoted input.
+fn shorten_text(text: &str, max_bytes: usize) -> Cow<'_, str> {
+    if text.len() <= max_bytes {
+        return text.into();
+    }
+    let (head_end, tail_start) =
+        (text.floor_char_boundary(max_bytes / 2), text.ceil_char_boundary(text.len() - max_bytes / 2));
+    format!("{} [...] {}", &text[..head_end], &text[tail_start..]).into()
 }
 
 impl From<AnalysisError> for ApiError {

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 pub(crate) const NDJSON_TYPE: &str = "application/x-ndjson";
 pub(crate) const STATE_ID_HEADER: HeaderName = HeaderName::from_static("metaroute-state-id");
-pub(crate) const MAX_BODY_BYTES: usize = 64 << 20;
+/// Holds the largest policy, even if JSON escapes double its size.
+pub(crate) const MAX_BODY_BYTES: usize = 160 << 20;
+const _: () = assert!(MAX_BODY_BYTES > 2 * metaroute_policy::limits::MAX_SOURCE_BYTES);
 /// A token with the right `deploy` may send a network inventory.
 pub(crate) const MAX_DEPLOY_BODY_BYTES: usize = 512 << 20;
 

@@ -14,7 +14,7 @@ mod validation;
 pub use async_trait::async_trait;
 pub use check::{SourceReport, check_policy};
 pub use client::Client;
-pub use computation::run_computation;
+pub use computation::{check_cancellation, get_cancellation, run_computation};
 pub use error::{ApiError, ApiResult, ErrorKind};
 pub use jiff::Timestamp;
 pub use regions::{Region, RegionGraph, RegionLink};

@@ -20,6 +20,8 @@ pub type CsvStream = BoxStream<'static, ApiResult<Bytes>>;
 pub struct Caller {
     /// The token's name: the author of a version, and the key for fair scheduling.
     pub name: String,
+    /// The `request_id` of the query string, which makes a write apply once.
+    pub request_id: Option<String>,
     pub(crate) progress: watch::Sender<ProgressUpdate>,
 }
 
@@ -37,9 +39,10 @@ pub trait NetworkReader: Send + Sync + 'static {
     /// Looks up a named token by its hash, in this node's own state. The server recognizes the admin token itself.
     fn find_token(&self, sha256: &str) -> Option<Identity>;
 
-    /// False while a restarted node has an old state, in which `find_token` may find a revoked token or miss a new one.
-    fn are_tokens_known(&self) -> bool {
-        true
+    /// Returns once `find_token` reflects every token that was created or revoked before this call. A worker must answer
+    /// without a quorum, so it uses the newest list that has reached it.
+    async fn refresh_tokens(&self) -> ApiResult<()> {
+        Ok(())
     }
 
     /// Returns the state of the cluster without waiting for convergence.
@@ -52,11 +55,16 @@ pub trait NetworkReader: Send + Sync + 'static {
     async fn read_routes(&self, request: RoutesRequest) -> ApiResult<RoutesResponse>;
 }
 
-/// The operations of a controller. Only `find_token` and `get_leadership` are called on a follower.
+/// The operations of a controller. A follower is asked only for tokens, `get_leadership` and `check_log`.
 #[async_trait]
 pub trait ControlPlane: NetworkReader {
     /// Returns this controller's own knowledge, with no I/O.
     fn get_leadership(&self) -> Leadership;
+
+    /// Fails while this controller lacks an entry that another node has seen, and has no leader to get it from.
+    fn check_log(&self) -> ApiResult<()> {
+        Ok(())
+    }
 
     /// Checks a policy, does a dry run and stores the verdict. A syntax or type error is `BadInput`.
     async fn verify_policy(&self, caller: Caller, request: VerifyRequest) -> ApiResult<Verdict>;
@@ -98,10 +106,10 @@ pub trait ControlPlane: NetworkReader {
     async fn list_tokens(&self) -> ApiResult<TokenList>;
 
     /// Stores a token. A name that exists with another hash is `BadInput`.
-    async fn create_token(&self, request: TokenRequest) -> ApiResult<()>;
+    async fn create_token(&self, caller: Caller, request: TokenRequest) -> ApiResult<()>;
 
     /// Removes a token, if it exists.
-    async fn revoke_token(&self, name: String) -> ApiResult<()>;
+    async fn revoke_token(&self, caller: Caller, name: String) -> ApiResult<()>;
 
     /// Returns the intended network, from which the server derives the region graph.
     async fn get_network(&self) -> ApiResult<Network>;

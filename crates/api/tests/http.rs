@@ -175,6 +175,8 @@ fn bad_requests_name_the_cause() {
         ("/v1/rollouts", r#"{"timeout": 1e300}"#.to_owned(), 400, "at most 86400"),
         ("/v1/events", r#"{"events": ["link-down a"]}"#.to_owned(), 400, "link-down ROUTER NEIGHBOR"),
         ("/v1/workers", r#"{"id": "controller-1", "action": "evict"}"#.to_owned(), 400, "not a worker"),
+        ("/v1/rollouts", format!(r#"{{"{}": 1}}"#, "é".repeat(1 << 20)), 400, "expected one of `policy`"),
+        ("/v1/events?request_id=", "{}".to_owned(), 400, "request_id has 0 bytes"),
         ("/v1/missing", String::new(), 404, "no endpoint POST /v1/missing"),
         ("/v1/status", String::new(), 405, "no endpoint POST /v1/status"),
     ] {
@@ -182,7 +184,7 @@ fn bad_requests_name_the_cause() {
         let response = request.body(body).send().unwrap();
         assert_eq!(response.status(), expected_status, "{expected_message}");
         let error: ApiError = serde_json::from_reader(response).unwrap();
-        assert!(error.message.contains(expected_message), "{error}");
+        assert!(error.message.contains(expected_message) && error.message.len() < 4096, "{error}");
     }
 }
 
@@ -190,7 +192,7 @@ fn bad_requests_name_the_cause() {
 fn follower_refuses_a_large_body_before_it_is_sent() {
     let cluster = MockCluster::start(false);
     let verify_token = cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap();
-    for (token, limit) in [(verify_token, 64 << 20), (cluster.read_admin_token(), 512 << 20)] {
+    for (token, limit) in [(verify_token, 160 << 20), (cluster.read_admin_token(), 512 << 20)] {
         assert_eq!(start_upload(&cluster, SECOND, &token, limit + 1).0, "413");
     }
 }
@@ -203,6 +205,16 @@ fn concurrent_uploads_are_limited_and_leave_room_for_small_requests() {
     assert_eq!(uploads.each_ref().map(|(status, _)| status), ["100", "100", "429", "100"]);
     drop(uploads);
     wait_until(|| start_upload(512 << 20).0 == "100");
+}
+
+#[test]
+fn uploads_of_a_weaker_token_do_not_use_the_budget_for_rollouts() {
+    let cluster = MockCluster::start(false);
+    let token = cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap();
+    let uploads = [(); 3].map(|()| start_upload(&cluster, FIRST, &token, 160 << 20));
+    assert_eq!(uploads.each_ref().map(|(status, _)| status), ["100", "100", "429"]);
+    let admin_uploads = [(); 2].map(|()| start_upload(&cluster, FIRST, &cluster.read_admin_token(), 512 << 20));
+    assert_eq!(admin_uploads.each_ref().map(|(status, _)| status), ["100", "100"]);
 }
 
 #[test]

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use metaroute_api::{ApiResult, Timestamp};
 use metaroute_controller::leader::{Environment, Input, Leader, LeaderOptions, Output, Request, RequestId, Response};
-use metaroute_controller::state::{Command, State};
+use metaroute_controller::state::{Change, Command, State};
 use metaroute_transport::{ClusterConfig, NodeConfig, NodeId};
 use metaroute_worker::{Bytes, Configuration, ControllerId, ControllerMessage, LogPosition, WorkerId, WorkerMessage};
 use rand::Rng;
 
+use crate::admin_writes::AdminHistory;
 use crate::cluster::ControlModel;
 use crate::promises::History;
 use crate::route_checks::Intent;
@@ -45,6 +46,9 @@ struct Client {
 pub(crate) struct Controllers {
     pub(crate) state: Arc<State>,
     pub(crate) history: History,
+    pub(crate) admin_history: AdminHistory,
+    /// Whether the leader is killed between the next commit of a client's write and its reply.
+    pub(crate) kills_leader_after_commit: bool,
     /// The size of all chunks of blobs that leaders have sent.
     pub(crate) chunk_byte_count: u64,
     initial_worker_count: u32,
@@ -206,12 +210,19 @@ impl Cluster {
         }
         self.leader.position.index += 1;
         let (position, previous) = (self.leader.position, self.leader.state.clone());
+        let is_client_write = command.changes.iter().any(|change| matches!(change, Change::RecordRequest(_)));
+        if command.revision == previous.revision {
+            self.leader.admin_history.record_command(&command);
+        }
         let records = Arc::make_mut(&mut self.leader.state).apply(position, command);
         self.leader.archive.0.lock().unwrap().extend(records);
         for rollout in &self.leader.state.rollouts {
             self.leader.submission_times.entry(rollout.request_id.clone()).or_insert(self.now);
         }
         self.check_transition(&previous);
+        if is_client_write && std::mem::take(&mut self.leader.kills_leader_after_commit) {
+            self.kill_leader_before_reply();
+        }
         if self.leader.term == term {
             self.drive_leader(term, Some(Input::Applied(position, self.leader.state.clone())));
         }

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod admin_writes;
 mod cluster;
 mod cluster_tests;
 mod controllers;

@@ -42,7 +42,7 @@ impl Cluster {
         cluster
     }
 
-    fn create_request_id(&mut self) -> String {
+    pub(crate) fn create_request_id(&mut self) -> String {
         self.leader.history.request_count += 1;
         self.leader.history.request_count.to_string()
     }

@@ -8,14 +8,12 @@ use crate::{ApiError, ApiResult, ErrorKind, Leadership};
 use futures_util::{Stream, StreamExt, stream};
 use metaroute_transport::NodeId;
 use std::{collections::BTreeMap, time::Duration};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout_at};
 
 const SEARCH_INTERVAL: Duration = Duration::from_millis(25);
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// How long every controller may refuse connections before the cluster counts as down. It covers a quick restart.
 pub(super) const RESTART_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a majority may reject the token before that is final: a follower may lag.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The API of one node.
 #[derive(Clone)]
@@ -42,7 +40,7 @@ pub(super) struct Discovery {
 enum Probe {
     Leader(Leader),
     Follower,
-    Recovering,
+    Unavailable(ApiError),
     Silent,
     Failed(ApiError),
 }
@@ -62,7 +60,7 @@ impl Discovery {
                 .values()
                 .filter_map(|probe| if let Probe::Failed(error) = probe { Some(error) } else { None })
                 .partition(|error| error.kind == ErrorKind::Unauthenticated);
-            if 2 * rejections.len() > answers.len() && start.elapsed() > CATCH_UP_TIMEOUT {
+            if 2 * rejections.len() > answers.len() {
                 return Err(rejections[0].clone());
             }
             if failures.len() == answers.len() && start.elapsed() > RESTART_TIMEOUT {
@@ -78,14 +76,19 @@ impl Discovery {
         let id = leader.server.id;
         let mut probes = self.poll_controllers(WATCH_INTERVAL);
         let timeout = timeout.max(self.probe_timeout);
-        let mut deadline = Instant::now() + timeout;
-        while let Ok(Some((_, probe))) = timeout_at(deadline, probes.next()).await {
-            match probe {
-                Probe::Leader(other) if other.server.id == id => deadline = Instant::now() + timeout,
-                Probe::Leader(other) if other.term > leader.term => {
-                    return ApiError::unavailable(format!("{} replaced {id} as the leader", other.server.id));
-                }
-                _ => {}
+        // Ticks count the silence, so that the time in which this process is blocked on its output is not part of it.
+        let (mut ticks, mut silence) = (interval(WATCH_INTERVAL), Duration::ZERO);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while silence <= timeout {
+            tokio::select! {
+                _ = ticks.tick() => silence += WATCH_INTERVAL,
+                Some((_, probe)) = probes.next() => match probe {
+                    Probe::Leader(other) if other.server.id == id => silence = Duration::ZERO,
+                    Probe::Leader(other) if other.term > leader.term => {
+                        return ApiError::unavailable(format!("{} replaced {id} as the leader", other.server.id));
+                    }
+                    _ => {}
+                },
             }
         }
         ApiError::timeout(format!("{id} did not answer for {timeout:?}, and no other controller became the leader"))
@@ -105,10 +108,11 @@ impl Discovery {
 
     async fn probe_controller(&self, server: &Server) -> ApiResult<Probe> {
         let response = self.http.get(format!("{}/v1/leader", server.url)).bearer_auth(&self.token).send().await?;
-        if response.status() == reqwest::StatusCode::SERVICE_UNAVAILABLE {
-            return Ok(Probe::Recovering);
-        }
-        let Leadership { leader, term } = read_result(check_status(response).await?, |_| ()).await?;
+        let response = match check_status(response).await {
+            Err(error) if error.kind == ErrorKind::Unavailable => return Ok(Probe::Unavailable(error)),
+            result => result?,
+        };
+        let Leadership { leader, term } = read_result(response, |_| ()).await?;
         Ok(if leader == Some(server.id) {
             Probe::Leader(Leader { server: server.clone(), term })
         } else {
@@ -119,8 +123,7 @@ impl Discovery {
 
 fn create_no_leader_error(answers: &BTreeMap<NodeId, Probe>) -> ApiError {
     let describe_answer = |(id, probe): (_, &Probe)| match probe {
-        Probe::Failed(error) => format!("\n  {id}: {error}"),
-        Probe::Recovering => format!("\n  {id}: recovering"),
+        Probe::Failed(error) | Probe::Unavailable(error) => format!("\n  {id}: {error}"),
         Probe::Silent => format!("\n  {id}: no answer"),
         Probe::Leader(_) | Probe::Follower => format!("\n  {id}: running, but not the leader"),
     };

@@ -82,7 +82,7 @@ impl Client {
 
     /// Adds, evicts or marks a worker.
     pub fn change_worker(&self, request: &WorkerRequest) -> ApiResult<()> {
-        self.post_json("/v1/workers", request)
+        self.send_write(Method::POST, "/v1/workers", encode_body(request)?)
     }
 
     /// Explains one route.
@@ -126,7 +126,7 @@ impl Client {
 
     /// Replaces the stored assertions.
     pub fn set_assertions(&self, assertions: &AssertionsFile) -> ApiResult<()> {
-        self.request_json(Method::PUT, "/v1/assertions", encode_body(assertions)?)
+        self.send_write(Method::PUT, "/v1/assertions", encode_body(assertions)?)
     }
 
     /// Lists the named tokens.
@@ -138,13 +138,18 @@ impl Client {
     pub fn create_token(&self, name: &str, right: Right) -> ApiResult<String> {
         let token = metaroute_transport::generate_token();
         let request = TokenRequest { name: name.to_owned(), right, sha256: metaroute_transport::hash_token(&token) };
-        self.post_json("/v1/tokens", &request).map(|()| token)
+        self.send_write(Method::POST, "/v1/tokens", encode_body(&request)?).map(|()| token)
     }
 
     /// Revokes the token `name`, if it exists.
     pub fn revoke_token(&self, name: &str) -> ApiResult<()> {
         crate::validation::validate_token_name(name)?;
-        self.request_json(Method::DELETE, &format!("/v1/tokens/{name}"), Bytes::new())
+        self.send_write(Method::DELETE, &format!("/v1/tokens/{name}"), Bytes::new())
+    }
+
+    /// Sends a write whose body has no request ID. Every retry has the same new one.
+    fn send_write<T: DeserializeOwned>(&self, method: Method, path: &str, body: Bytes) -> ApiResult<T> {
+        self.request_json(method, &format!("{path}?request_id={}", generate_request_id()), body)
     }
 
     fn get_json<T: DeserializeOwned>(&self, path: &str) -> ApiResult<T> {

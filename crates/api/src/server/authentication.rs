@@ -28,12 +28,9 @@ pub(super) async fn authenticate_request(
     let sha256 = hash_token(token.trim());
     let identity = if *sha256 == *authenticator.admin_token_sha256 {
         Some(Identity { name: ADMIN_TOKEN_NAME.to_owned(), right: Right::Admin })
-    } else if authenticator.reader.are_tokens_known() {
-        authenticator.reader.find_token(&sha256)
     } else {
-        return Err(ApiError::unavailable(
-            "the node is recovering, and accepts only the admin token until it has caught up",
-        ));
+        authenticator.reader.refresh_tokens().await?;
+        authenticator.reader.find_token(&sha256)
     };
     let identity =
         identity.ok_or_else(|| ApiError::new(ErrorKind::Unauthenticated, "the token is unknown or revoked"))?;

@@ -2,6 +2,7 @@
 
 use crate::{
     ApiError, ApiResult, Caller, ErrorKind, ProgressUpdate,
+    computation::ComputationQueue,
     http::{NDJSON_TYPE, StreamLine},
 };
 use axum::{
@@ -80,6 +81,13 @@ impl<S: Send + Sync> FromRequestParts<S> for Operation {
 }
 
 impl Operation {
+    /// Replaces the `request_id` of a body with that of the query string, if there is one.
+    pub(super) fn override_request_id(&self, request_id: &mut String) {
+        if let Some(query_request_id) = &self.caller.request_id {
+            request_id.clone_from(query_request_id);
+        }
+    }
+
     /// Runs the future that `start` returns, until it completes or the client disconnects.
     pub(super) async fn respond_with<T, F>(self, start: impl FnOnce(Caller) -> F) -> Response
     where
@@ -89,7 +97,8 @@ impl Operation {
         let progress = self.caller.progress.subscribe();
         let operation = start(self.caller);
         if self.is_streamed {
-            stream_progress(operation.boxed(), progress)
+            // The body is polled after the handler has returned.
+            stream_progress(ComputationQueue::get_current().attach_to(operation).boxed(), progress)
         } else {
             operation.await.map(Json).into_response()
         }

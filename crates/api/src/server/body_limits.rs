@@ -13,34 +13,44 @@ use axum::{
     response::Response,
 };
 use futures_util::TryStreamExt;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 
-/// The size of the bodies of all requests in progress.
-const MAX_TOTAL_BYTES: usize = 2 * MAX_DEPLOY_BODY_BYTES;
-/// This much of each body is outside that total, so that uploads never refuse an ordinary request.
+/// This much of each body is outside the budgets, so that uploads never refuse an ordinary request.
 const EXEMPT_BYTES: u64 = 1 << 20;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Has one permit for each byte.
-pub(super) fn create_budget() -> Arc<Semaphore> {
-    Semaphore::new(MAX_TOTAL_BYTES).into()
+/// A budget holds this many bodies of the largest size.
+const BUDGET_FACTOR: usize = 2;
+
+/// One permit for each byte of the requests in progress. Each right has its own, so that reads never delay rollouts.
+type Budgets = Arc<BTreeMap<Right, Arc<Semaphore>>>;
+
+pub(super) fn create_budgets() -> Budgets {
+    let rights = [Right::Read, Right::Verify, Right::Deploy, Right::Admin];
+    Arc::new(rights.map(|right| (right, Semaphore::new(BUDGET_FACTOR * get_body_limit(right)).into())).into())
+}
+
+fn get_body_limit(right: Right) -> usize {
+    if right >= Right::Deploy { MAX_DEPLOY_BODY_BYTES } else { MAX_BODY_BYTES }
 }
 
 /// A body that declares its length is refused at once. Any other counts as the largest, and is refused when it is read.
 pub(super) async fn limit_body(
-    State(budget): State<Arc<Semaphore>>,
+    State(budgets): State<Budgets>,
     Extension(identity): Extension<Identity>,
     mut request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    let limit = if identity.right >= Right::Deploy { MAX_DEPLOY_BODY_BYTES } else { MAX_BODY_BYTES };
+    let limit = get_body_limit(identity.right);
     let length = request.body().size_hint().exact().unwrap_or(limit as u64);
     if length > limit as u64 {
         return Err(create_too_large_error());
     }
+    let (right, budget) = (identity.right, budgets[&identity.right].clone());
     let permit = budget.try_acquire_many_owned(length.saturating_sub(EXEMPT_BYTES) as u32).map_err(|_| {
-        ApiError::busy(format!("the node is busy: its requests would exceed {} MiB", MAX_TOTAL_BYTES >> 20))
+        let budget_mib = (BUDGET_FACTOR * limit) >> 20;
+        ApiError::busy(format!("the node is busy: the requests of `{right}` tokens would exceed {budget_mib} MiB"))
     })?;
     DefaultBodyLimit::max(limit).apply(&mut request);
     Ok(attach_guard(next.run(request.map(|body| limit_idle_time(body, IDLE_TIMEOUT))).await, permit))

@@ -1,6 +1,7 @@
 //! The endpoints that only controllers have.
 
 use super::body::{Input, Operation, QueryInput, create_csv_response};
+use super::request_context::WriteQuery;
 use crate::{ApiResult, Caller, ControlPlane, RegionGraph, SourceReport, run_computation, types::*};
 use axum::{
     Extension, Json,
@@ -17,14 +18,14 @@ type Plane = State<Arc<dyn ControlPlane>>;
 
 /// This controller's knowledge of the leader; never forwarded
 #[utoipa::path(get, path = "/v1/leader", responses((status = OK, body = Leadership)))]
-pub(super) async fn get_leadership(plane: Plane) -> Json<Leadership> {
-    Json(plane.get_leadership())
+pub(super) async fn get_leadership(plane: Plane) -> ApiResult<Json<Leadership>> {
+    plane.check_log().map(|()| Json(plane.get_leadership()))
 }
 
 /// Compile a policy and derive its properties
 #[utoipa::path(post, path = "/v1/check", request_body = Sources, responses((status = OK, body = SourceReport)))]
 pub(super) async fn check_source(Input(sources): Input<Sources>) -> ApiResult<Json<SourceReport>> {
-    run_computation(move || Ok(Json(SourceReport::from_sources(&sources)))).await
+    run_computation(move || SourceReport::from_sources(&sources).map(Json)).await
 }
 
 /// Check, converge, audit and diff a policy, and store the verdict
@@ -34,12 +35,14 @@ pub(super) async fn verify_policy(plane: Plane, operation: Operation, request: I
 }
 
 /// Verify and deploy a policy, an earlier version or a network inventory
-#[utoipa::path(post, path = "/v1/rollouts", request_body = RolloutRequest, responses((status = OK, body = Verdict)))]
+#[utoipa::path(post, path = "/v1/rollouts", params(WriteQuery), request_body = RolloutRequest,
+    responses((status = OK, body = Verdict)))]
 pub(super) async fn roll_out(
     plane: Plane,
     operation: Operation,
-    request: Input<RolloutRequest>,
+    mut request: Input<RolloutRequest>,
 ) -> ApiResult<Response> {
+    operation.override_request_id(&mut request.0.request_id);
     request.0.validate()?;
     Ok(operation.respond_with(|caller| async move { plane.roll_out(caller, request.0).await }).await)
 }
@@ -59,18 +62,21 @@ pub(super) async fn validate_events(plane: Plane, Input(script): Input<EventScri
 }
 
 /// Apply events to the running network
-#[utoipa::path(post, path = "/v1/events", request_body = InjectRequest, responses((status = OK, body = InjectReport)))]
+#[utoipa::path(post, path = "/v1/events", params(WriteQuery), request_body = InjectRequest,
+    responses((status = OK, body = InjectReport)))]
 pub(super) async fn inject_events(
     plane: Plane,
     operation: Operation,
-    request: Input<InjectRequest>,
+    mut request: Input<InjectRequest>,
 ) -> ApiResult<Response> {
+    operation.override_request_id(&mut request.0.request_id);
     crate::validation::validate_request_id(&request.0.request_id)?;
     Ok(operation.respond_with(|caller| async move { plane.inject_events(caller, request.0).await }).await)
 }
 
 /// Add a worker, evict it, or mark it as stopped
-#[utoipa::path(post, path = "/v1/workers", request_body = WorkerRequest, responses((status = OK)))]
+#[utoipa::path(post, path = "/v1/workers", params(WriteQuery), request_body = WorkerRequest,
+    responses((status = OK)))]
 pub(super) async fn change_worker(
     plane: Plane,
     operation: Operation,
@@ -116,7 +122,8 @@ pub(super) async fn get_assertions(plane: Plane) -> ApiResult<Json<AssertionsFil
 }
 
 /// Replace the stored assertions
-#[utoipa::path(put, path = "/v1/assertions", request_body = AssertionsFile, responses((status = OK)))]
+#[utoipa::path(put, path = "/v1/assertions", params(WriteQuery), request_body = AssertionsFile,
+    responses((status = OK)))]
 pub(super) async fn set_assertions(
     plane: Plane,
     caller: Extension<Caller>,
@@ -132,17 +139,27 @@ pub(super) async fn list_tokens(plane: Plane) -> ApiResult<Json<TokenList>> {
 }
 
 /// Register a token by its hash
-#[utoipa::path(post, path = "/v1/tokens", request_body = TokenRequest, responses((status = OK)))]
-pub(super) async fn create_token(plane: Plane, Input(request): Input<TokenRequest>) -> ApiResult<Json<()>> {
+#[utoipa::path(post, path = "/v1/tokens", params(WriteQuery), request_body = TokenRequest,
+    responses((status = OK)))]
+pub(super) async fn create_token(
+    plane: Plane,
+    caller: Extension<Caller>,
+    Input(request): Input<TokenRequest>,
+) -> ApiResult<Json<()>> {
     request.validate()?;
-    plane.create_token(request).await.map(Json)
+    plane.create_token(caller.0, request).await.map(Json)
 }
 
 /// Revoke a token
-#[utoipa::path(delete, path = "/v1/tokens/{name}", params(("name" = String, Path)), responses((status = OK)))]
-pub(super) async fn revoke_token(plane: Plane, Path(name): Path<String>) -> ApiResult<Json<()>> {
+#[utoipa::path(delete, path = "/v1/tokens/{name}", params(("name" = String, Path), WriteQuery),
+    responses((status = OK)))]
+pub(super) async fn revoke_token(
+    plane: Plane,
+    caller: Extension<Caller>,
+    Path(name): Path<String>,
+) -> ApiResult<Json<()>> {
     crate::validation::validate_token_name(&name)?;
-    plane.revoke_token(name).await.map(Json)
+    plane.revoke_token(caller.0, name).await.map(Json)
 }
 
 /// The regions and the links between them, with health and version

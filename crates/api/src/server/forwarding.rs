@@ -75,6 +75,7 @@ pub(super) async fn route_to_leader(
     next: Next,
 ) -> ApiResult<Response> {
     let id = forwarder.id;
+    forwarder.plane.check_log()?;
     match forwarder.plane.get_leadership().leader {
         Some(leader) if leader == id => Ok(next.run(request).await),
         Some(leader) if !request.headers().contains_key(FORWARDED_HEADER) => {

@@ -8,6 +8,7 @@ mod forwarding;
 mod listener;
 mod metrics;
 mod read_handlers;
+mod request_context;
 mod routes;
 mod web_page;
 

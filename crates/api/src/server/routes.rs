@@ -2,11 +2,12 @@
 
 use super::{
     authentication::{Authenticator, authenticate_request, require_right},
-    body_limits::{create_budget, limit_body},
+    body_limits::{create_budgets, limit_body},
     control_handlers as control,
     forwarding::{Forwarder, route_to_leader},
     metrics::measure_request,
     read_handlers as read,
+    request_context::{ComputationQueues, attach_context},
     web_page::build_page_router,
 };
 use crate::{ApiError, ControlPlane, NetworkReader, ProgressUpdate, Right};
@@ -120,7 +121,8 @@ fn restrict_routes<S: Clone + Send + Sync + 'static>(right: Right, mut router: O
 fn authenticate_router(router: Router, config: &ClusterConfig, reader: Arc<dyn NetworkReader>) -> Router {
     let authenticator = Authenticator { admin_token_sha256: config.admin_token_sha256.as_str().into(), reader };
     router
-        .route_layer(from_fn_with_state(create_budget(), limit_body))
+        .route_layer(from_fn_with_state(ComputationQueues::default(), attach_context))
+        .route_layer(from_fn_with_state(create_budgets(), limit_body))
         .route_layer(map_request_with_state(authenticator, authenticate_request))
         .route_layer(from_fn(measure_request))
         .fallback(async |method, uri| (StatusCode::NOT_FOUND, create_route_error(&method, &uri)))

@@ -195,12 +195,12 @@ impl ControlPlane for MockController {
             .boxed())
     }
 
-    async fn create_token(&self, request: TokenRequest) -> ApiResult<()> {
+    async fn create_token(&self, _: Caller, request: TokenRequest) -> ApiResult<()> {
         self.lock_state().tokens.push(request);
         Ok(())
     }
 
-    async fn revoke_token(&self, name: String) -> ApiResult<()> {
+    async fn revoke_token(&self, _: Caller, name: String) -> ApiResult<()> {
         self.lock_state().tokens.retain(|token| token.name != name);
         Ok(())
     }

@@ -5,6 +5,7 @@ mod database;
 mod log_store;
 mod network;
 mod peers;
+mod read_barrier;
 mod restart_gate;
 mod snapshot;
 mod startup;
@@ -41,12 +42,11 @@ pub(crate) struct Consensus<S: ReplicatedState> {
     id: NodeId,
     network: Network,
     database: Database,
-    /// The last entry of the log when the process started.
-    initial_position: LogPosition,
     log_store: LogStore,
     state_machine: StateMachine<S>,
     gate: watch::Sender<RestartGate>,
     peers: watch::Sender<BTreeMap<NodeId, peers::PeerHealth>>,
+    read_barrier: tokio::sync::Mutex<read_barrier::ReadBarrier>,
     /// Set once the gate is passed.
     raft: OnceLock<Raft<RaftTypes, StateMachine<S>>>,
 }
@@ -69,12 +69,12 @@ impl<S: ReplicatedState> Consensus<S> {
         Ok(Self {
             id,
             network: Network { config, endpoint, required_position: watch::Sender::default() },
-            initial_position: log_store.get_last_log_id().map(types::to_position).unwrap_or_default(),
             log_store,
             state_machine: StateMachine::load(database.clone())?,
             database,
             gate: watch::Sender::new(gate),
             peers: watch::Sender::default(),
+            read_barrier: Default::default(),
             raft: OnceLock::new(),
         })
     }

@@ -24,6 +24,8 @@ const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
     Report,
+    /// Answered by the leader's applied position, once a quorum has confirmed the leadership.
+    ReadPosition,
     AppendEntries(AppendEntriesRequest<RaftTypes>),
     Vote {
         request: VoteRequest<RaftTypes>,
@@ -75,6 +77,10 @@ pub(super) struct PeerClient {
 impl PeerClient {
     pub(super) async fn fetch_report(&mut self) -> Result<PeerReport, Unreachable<RaftTypes>> {
         self.call_peer(Request::Report).await
+    }
+
+    pub(super) async fn fetch_read_position(&mut self) -> io::Result<LogPosition> {
+        self.exchange_messages(Request::ReadPosition).await
     }
 
     async fn call_peer<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Unreachable<RaftTypes>> {

@@ -94,6 +94,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let create_archive = || IncomingArchive::new(self.database.clone());
         Ok(match request {
             Request::Report => encode_message(&self.build_report()),
+            Request::ReadPosition => encode_message(&self.confirm_read_position().await?),
             Request::AppendEntries(request) => {
                 let result: StreamAppendResult<RaftTypes> = raft?.append_entries(request).await?.map_err(Into::into);
                 encode_message(&result)

@@ -15,15 +15,6 @@ const TERM_SKIP_RANGE: RangeInclusive<u64> = 1_000_000..=2_000_000;
 const NO_CONTROLLER: u64 = 0;
 
 impl<S: ReplicatedState> Consensus<S> {
-    /// Whether the state includes every entry that was confirmed before this process started. Until a leader says which
-    /// entries are committed, the state is that of the last snapshot.
-    pub(crate) fn has_recovered_state(&self) -> bool {
-        self.raft.get().is_some() && {
-            let required_position = self.initial_position.max(*self.network.required_position.borrow());
-            self.watch_state().borrow().position >= required_position
-        }
-    }
-
     pub(super) async fn run_raft(&self) -> anyhow::Result<()> {
         let bound = self.pass_gate().await;
         let mut log_store = self.log_store.clone();

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use metaroute_analysis::Scenario;
-use metaroute_api::{ApiError, ApiResult};
+use metaroute_api::{ApiError, ApiResult, check_cancellation, get_cancellation};
 use metaroute_engine::Model;
 use metaroute_network::{Event, EventScript, Network, Phase, Step, StepKind};
 use metaroute_policy::{Policy, compile};
+use metaroute_prover::is_accepted_cancellable;
 
 use super::Intent;
 use crate::state::State;
@@ -17,7 +18,9 @@ impl Intent {
     pub(crate) fn validate_events(&self, state: &State, script: &EventScript) -> ApiResult<()> {
         let policies = compile_policies(state)?;
         let programs = policies.iter().map(|policy| &policy.program).collect_vec();
-        script.validate(&self.network, &programs, metaroute_prover::is_accepted).map_err(ApiError::bad_input)?;
+        // A cancelled proof ends the validation with an error that no client reads.
+        let is_accepted = |policy: &Policy| is_accepted_cancellable(policy, &get_cancellation()).unwrap_or(false);
+        script.validate(&self.network, &programs, is_accepted).map_err(ApiError::bad_input)?;
         policies
             .into_iter()
             .try_for_each(|policy| check_batches(script, Scenario::new(self.network.clone(), policy, self.version)))
@@ -31,6 +34,7 @@ fn check_batches(script: &EventScript, mut scenario: Scenario) -> ApiResult<()> 
     for steps in
         script.phases.iter().flat_map(|phase| phase.steps.chunk_by(|step, next| is_event(step) && is_event(next)))
     {
+        check_cancellation()?;
         scenario.apply_phase(&script.file, &Phase { steps: steps.to_vec() })?;
         if let Some(step) = steps.iter().rfind(|step| !keeps_model_valid(step)) {
             check_model(&scenario.policy, &scenario.network)

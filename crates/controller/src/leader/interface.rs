@@ -106,7 +106,13 @@ pub enum Write {
     RollOut(Box<Submission>),
     /// Answered by `Injection`.
     Inject(InjectRequest),
-    /// This and the following are answered by `Done`.
+    /// Answered by `Done`.
+    Administer { request_id: String, action: AdminAction },
+}
+
+/// A change of the workers, tokens or assertions.
+#[derive(Clone, Debug)]
+pub enum AdminAction {
     ChangeWorker(WorkerRequest),
     CreateToken(TokenRequest),
     RevokeToken(String),

@@ -1,12 +1,12 @@
-//! Requests that change the replicated state. Each is compared with the state until the state satisfies it, so a retry
-//! or a lost proposal needs no special case.
+//! Requests that change the replicated state. The command that applies a write also records its request ID, so a retry
+//! is never applied again, whatever was written in between.
 
 use std::time::Duration;
 
 use metaroute_api::{ApiError, ApiResult, Identity, TokenRequest};
-use metaroute_worker::{Blob, encode_value};
+use metaroute_worker::{Blob, BlobId, encode_value};
 
-use super::{Leader, RequestId, Response, Write};
+use super::{AdminAction, Leader, RequestId, Response, Write};
 use crate::state::{Change, Fingerprint, format_injection_key, format_rollout_key};
 
 /// What a write needs next.
@@ -26,37 +26,41 @@ pub(super) struct PendingWrite {
     pub(super) id: RequestId,
     pub(super) write: Write,
     pub(super) start_time: Duration,
-    fingerprint: Option<Fingerprint>,
+    fingerprint: Fingerprint,
 }
 
 impl PendingWrite {
     pub(super) fn new(id: RequestId, write: Write, start_time: Duration) -> Self {
-        let parts = match &write {
-            Write::RollOut(submission) => {
-                Some((format_rollout_key(&submission.request.request_id), submission.content_id))
-            }
+        let (key, content_id) = match &write {
+            Write::RollOut(submission) => (format_rollout_key(&submission.request.request_id), submission.content_id),
             Write::Inject(request) => {
-                Some((format_injection_key(&request.request_id), Blob::encode(&(request.reset, &request.events)).id()))
+                (format_injection_key(&request.request_id), Blob::encode(&(request.reset, &request.events)).id())
             }
-            _ => None,
+            Write::Administer { request_id, action } => (format!("admin/{request_id}"), action.compute_content_id()),
         };
-        let fingerprint = parts.map(|(key, content_id)| Fingerprint {
-            key: format!("fingerprint/{key}"),
-            hash: encode_value(&content_id),
-        });
+        let fingerprint = Fingerprint { key: format!("fingerprint/{key}"), hash: encode_value(&content_id) };
         Self { id, write, start_time, fingerprint }
+    }
+}
+
+impl AdminAction {
+    fn compute_content_id(&self) -> BlobId {
+        let content = match self {
+            Self::ChangeWorker(request) => Blob::encode(&("worker", request.id, &request.action)),
+            Self::CreateToken(request) => Blob::encode(&("create-token", request)),
+            Self::RevokeToken(name) => Blob::encode(&("revoke-token", name)),
+            Self::SetAssertions(text) => Blob::encode(&("assertions", text)),
+        };
+        content.id()
     }
 }
 
 impl Leader {
     pub(super) fn advance_writes(&mut self) {
         for pending in std::mem::take(&mut self.writes) {
-            match self
-                .check_fingerprint(&pending)
-                .and_then(|()| self.plan_write(&pending.write, self.now - pending.start_time))
-            {
+            match self.plan_write(&pending) {
                 Ok(Step::Propose(mut changes)) => {
-                    changes.extend(pending.fingerprint.clone().map(Change::RecordRequest));
+                    changes.push(Change::RecordRequest(pending.fingerprint.clone()));
                     self.propose_changes(changes);
                     self.writes.push(pending);
                 }
@@ -68,29 +72,39 @@ impl Leader {
     }
 
     /// A different change must not get the answer of the request whose ID it reuses.
-    fn check_fingerprint(&self, pending: &PendingWrite) -> ApiResult<()> {
-        let Some(Fingerprint { key, hash }) = &pending.fingerprint else { return Ok(()) };
+    fn is_recorded(&self, Fingerprint { key, hash }: &Fingerprint) -> ApiResult<bool> {
         match self.options.environment.read_record(key).map_err(ApiError::unavailable)? {
             Some(first_hash) if first_hash != hash => {
                 Err(ApiError::bad_input("request_id was already used for a different change: use a new one"))
             }
-            _ => Ok(()),
+            first_hash => Ok(first_hash.is_some()),
         }
     }
 
-    fn plan_write(&self, write: &Write, elapsed: Duration) -> ApiResult<Step> {
-        let propose_if = |is_needed, change| Ok(if is_needed { Step::Propose(vec![change]) } else { Step::DONE });
-        match write {
+    fn plan_write(&self, pending: &PendingWrite) -> ApiResult<Step> {
+        let (is_recorded, elapsed) = (self.is_recorded(&pending.fingerprint)?, self.now - pending.start_time);
+        match &pending.write {
             Write::RollOut(submission) => {
                 self.plan_submission(submission, elapsed >= submission.request.timeout.to_duration())
             }
             Write::Inject(request) => self.plan_injection(request, elapsed),
-            Write::ChangeWorker(request) => self.plan_worker_change(request, elapsed >= request.timeout.to_duration()),
-            Write::CreateToken(request) => self.plan_token(request),
-            Write::RevokeToken(name) => propose_if(self.has_token(name), Change::RevokeToken { name: name.clone() }),
-            Write::SetAssertions(text) => {
-                propose_if(self.state.assertions != *text, Change::SetAssertions(text.clone()))
+            Write::Administer { .. } if is_recorded => Ok(Step::DONE),
+            Write::Administer { action, .. } => match self.plan_action(action, elapsed)? {
+                // An action that changes nothing now is recorded too, because its retry might.
+                Step::Respond(_) => Ok(Step::Propose(Vec::new())),
+                step => Ok(step),
+            },
+        }
+    }
+
+    fn plan_action(&self, action: &AdminAction, elapsed: Duration) -> ApiResult<Step> {
+        match action {
+            AdminAction::ChangeWorker(request) => {
+                self.plan_worker_change(request, elapsed >= request.timeout.to_duration())
             }
+            AdminAction::CreateToken(request) => self.plan_token(request),
+            AdminAction::RevokeToken(name) => Ok(Step::Propose(vec![Change::RevokeToken { name: name.clone() }])),
+            AdminAction::SetAssertions(text) => Ok(Step::Propose(vec![Change::SetAssertions(text.clone())])),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::Controller;
 use crate::{
-    leader::{Request, Response, Submission, Write},
+    leader::{AdminAction, Request, Response, Submission, Write},
     state::State,
 };
 use itertools::Itertools;
@@ -35,6 +35,11 @@ impl Service {
         self.0.confirm_durability().await.map(|()| response)
     }
 
+    async fn apply_action(&self, caller: &Caller, action: AdminAction) -> ApiResult<()> {
+        let request_id = caller.request_id.clone().unwrap_or_else(generate_request_id);
+        self.write_state(caller, Write::Administer { request_id, action }).await.map(drop)
+    }
+
     async fn read_network(&self, query: Query, timeout: Timeout) -> ApiResult<Result<LocalReport, ReadError>> {
         expect_variant!(
             Response::Read,
@@ -59,8 +64,10 @@ impl NetworkReader for Service {
         self.0.get_state().tokens.get(sha256).cloned()
     }
 
-    fn are_tokens_known(&self) -> bool {
-        self.0.consensus.has_recovered_state()
+    async fn refresh_tokens(&self) -> ApiResult<()> {
+        self.0.consensus.wait_for_current_state().await.map_err(|_| {
+            ApiError::unavailable("recovering or not in contact with a leader, so it accepts only the admin token")
+        })
     }
 
     async fn get_status(&self) -> ApiResult<Status> {
@@ -113,7 +120,7 @@ impl ControlPlane for Service {
     }
 
     async fn change_worker(&self, caller: Caller, request: WorkerRequest) -> ApiResult<()> {
-        self.write_state(&caller, Write::ChangeWorker(request)).await.map(drop)
+        self.apply_action(&caller, AdminAction::ChangeWorker(request)).await
     }
 
     async fn explain_route(&self, caller: Caller, request: ExplainRequest) -> ApiResult<Explanation> {
@@ -149,7 +156,7 @@ impl ControlPlane for Service {
     async fn set_assertions(&self, caller: Caller, AssertionsFile { text }: AssertionsFile) -> ApiResult<()> {
         let intent = self.0.fetch_intent().await?;
         let text = run_computation(move || intent.validate_assertions(&text).map(|()| text)).await?;
-        self.write_state(&caller, Write::SetAssertions(text)).await.map(drop)
+        self.apply_action(&caller, AdminAction::SetAssertions(text)).await
     }
 
     async fn list_tokens(&self) -> ApiResult<TokenList> {
@@ -157,12 +164,12 @@ impl ControlPlane for Service {
         Ok(TokenList { tokens: state.tokens.values().sorted_by_key(|token| &token.name).cloned().collect() })
     }
 
-    async fn create_token(&self, request: TokenRequest) -> ApiResult<()> {
-        self.write_state(&Caller::default(), Write::CreateToken(request)).await.map(drop)
+    async fn create_token(&self, caller: Caller, request: TokenRequest) -> ApiResult<()> {
+        self.apply_action(&caller, AdminAction::CreateToken(request)).await
     }
 
-    async fn revoke_token(&self, name: String) -> ApiResult<()> {
-        self.write_state(&Caller::default(), Write::RevokeToken(name)).await.map(drop)
+    async fn revoke_token(&self, caller: Caller, name: String) -> ApiResult<()> {
+        self.apply_action(&caller, AdminAction::RevokeToken(name)).await
     }
 
     async fn get_network(&self) -> ApiResult<Network> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use metaroute_analysis::{Executor, Job, JobReport, NetworkState, Progress, Slice};
 use metaroute_api::{InjectRequest, RolloutRequest, Timeout, WorkerAction, WorkerRequest};
-use metaroute_controller::leader::{Submission, Write};
+use metaroute_controller::leader::{AdminAction, Submission, Write};
 use metaroute_network::NetworkFiles;
 use metaroute_policy::Sources;
 use metaroute_transport::{ClusterConfig, NodeId};
@@ -36,7 +36,8 @@ pub(crate) enum Client {
 impl Client {
     pub(crate) fn create_write(self) -> Write {
         let change_worker = |id, action| {
-            Write::ChangeWorker(WorkerRequest { id: NodeId::worker(id), action, timeout: Timeout::default() })
+            let request = WorkerRequest { id: NodeId::worker(id), action, timeout: Timeout::default() };
+            Write::Administer { request_id: format!("{self:?}"), action: AdminAction::ChangeWorker(request) }
         };
         match self {
             Self::Rollout { number, expected_version } => {

@@ -1,7 +1,7 @@
 //! Random requests under random faults. `METAROUTE_SEED_COUNT` sets the number of runs.
 
-use metaroute_api::{ErrorKind, WorkerAction, WorkerRequest};
-use metaroute_controller::leader::{Request, Write};
+use metaroute_api::{WorkerAction, WorkerRequest};
+use metaroute_controller::leader::AdminAction;
 use metaroute_testing::{RandomCase, compile_policy, for_each_seed};
 use metaroute_transport::NodeId;
 use metaroute_worker::WorkerId;
@@ -29,6 +29,10 @@ impl Scenario {
 
     fn start_request(&mut self) {
         let (worker, Self { cluster, case, .. }) = (self.draw_worker(), &mut *self);
+        cluster.leader.kills_leader_after_commit = cluster.rng.random_bool(0.2);
+        for _ in 0..cluster.rng.random_range(0..3) {
+            cluster.start_random_admin_write();
+        }
         match cluster.rng.random_range(0..12) {
             0..4 => {
                 case.replace_policy();
@@ -55,12 +59,7 @@ impl Scenario {
             self.cluster.leader.history.exempt_workers.insert(worker);
         }
         let request = WorkerRequest { id: NodeId::worker(worker), action, timeout: 2.0.try_into().unwrap() };
-        self.cluster.start_client(
-            move || Request::Write(Write::ChangeWorker(request.clone())),
-            |_, response| {
-                assert!(!response.as_ref().is_err_and(|error| error.kind == ErrorKind::Internal), "{response:?}")
-            },
-        );
+        self.cluster.start_admin_write(AdminAction::ChangeWorker(request));
     }
 
     fn inject_fault(&mut self) {
@@ -147,6 +146,7 @@ fn every_promise_holds_under_random_requests_and_faults() {
         cluster.check_verdicts();
         cluster.check_convergence();
         cluster.check_active_versions();
+        cluster.check_admin_retries();
         cluster.check_final_audit(&case.network);
     });
 }
