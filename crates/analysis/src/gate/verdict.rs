@@ -1,6 +1,7 @@
 //! The answer to a proposed change.
 
 use crate::DryRunReport;
+use metaroute_merge::{InventoryDiff, SourceDiff};
 use metaroute_policy::Location;
 use metaroute_prover::Witness;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,14 @@ pub struct Verdict {
     pub witness: Option<Witness>,
     /// The version that `diff` compares with; 0 before the first.
     pub base_version: u64,
+    /// The version that was edited, if the edit was merged into `base_version`.
+    pub merge_base_version: Option<u64>,
+    /// How the policy differs from that of `base_version`.
+    pub source_diff: Option<SourceDiff>,
+    /// How the inventory differs from that of `base_version`.
+    pub inventory_diff: Option<InventoryDiff>,
+    /// The version that a rollback restores.
+    pub rollback_version: Option<u64>,
     /// The new version, once it is committed.
     pub version: Option<u64>,
     /// The ID under which the verdict is stored. The cluster chooses that of a dry run.

@@ -9,6 +9,16 @@ use metaroute_transport::NodeId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// A directory that `pull` wrote.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Checkout {
+    /// The version that was pulled.
+    pub version: u64,
+    /// Identifies the directory. Once its author has deployed from it, what they submitted is the base.
+    pub id: String,
+}
+
 /// A dry run of a policy on the intended network.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_analysis::{JobOutput, Overrides, PhaseReport};
+use metaroute_analysis::{JobOutput, PhaseReport};
 use metaroute_api::{ApiError, ApiResult, Verdict, VerdictState, VersionRecord};
 use metaroute_network::EventScript;
 use metaroute_policy::Sources;
@@ -88,9 +88,9 @@ impl Leader {
         if let (Some(rollout), Some(Attempt { plan: Some(plan), verdict, .. })) =
             (rollout, self.attempts.get_mut(request_id))
         {
-            *verdict = Some(output.and_then(|output| {
-                plan.build_verdict(rollout.create_verdict(), output, &Overrides::from_allow_loss(rollout.allow_loss))
-            }));
+            *verdict = Some(
+                output.and_then(|output| plan.build_verdict(rollout.create_verdict(), output, &rollout.overrides)),
+            );
         }
     }
 
@@ -186,7 +186,8 @@ impl Leader {
             Some(inventory) => Arc::new(Intent::replace_inventory(self.intent.as_deref(), &self.state, inventory)?),
             None => self.get_intent()?,
         };
-        let policy = self.state.blobs.decode(rollout.sources).map_err(ApiError::internal)?;
+        let policy =
+            self.state.blobs.decode(rollout.sources.expect("a rollout has sources")).map_err(ApiError::internal)?;
         let plan = intent.plan_dry_run(policy, EventScript::default(), intent.parse_assertions(None)?);
         let owner = Owner::Rollout(rollout.request_id.clone());
         self.scheduler.cancel_job(&owner);
@@ -263,7 +264,7 @@ fn create_proposal(rollout: &Rollout, version: u64, intent: &Intent) -> (Configu
     let mut blobs = intent.blobs.select_blobs(intent.reference.list_blobs());
     let configuration = Configuration {
         version,
-        sources: rollout.sources,
+        sources: rollout.sources.expect("a rollout has sources"),
         epoch: intent.epoch + u64::from(rollout.inventory.is_some()),
         network: intent.reference.clone(),
         placement: blobs.insert(Blob::encode(&intent.placement)),

@@ -86,16 +86,15 @@ impl Leader {
             request_id: request_id.clone(),
             author: author.clone(),
             message: request.message.clone(),
-            sources: sources.id(),
+            sources: Some(sources.id()),
             policy_name: check.policy_name,
             properties: check.properties,
             inventory: inventory.as_ref().map(Blob::id),
             // An update of the inventory must not revert a policy that is committed while it waits.
             expected_version: request.expect_version.or(keeps_policy.then_some(newest)),
-            allow_loss: request.overrides.allow_loss,
+            overrides: request.overrides.clone(),
             timeout: request.timeout.to_duration(),
-            version: None,
-            record: None,
+            ..Rollout::default()
         };
         // `sources` may be those of `newest`, so the rollout must not wait for a later expected version.
         if let Err(reason) = rollout.check_version(newest) {

@@ -25,6 +25,8 @@ pub(super) fn log_command(command: &Command) {
             Change::RevokeToken { name } => info!(name, "revoking a token"),
             Change::SetAssertions(_) => info!("replacing the assertions"),
             Change::ArchiveVerdict { .. }
+            | Change::ArchiveRecord { .. }
+            | Change::UpdateRollout(_)
             | Change::InsertBlob(_)
             | Change::RecordRequest(_)
             | Change::ReserveVersion

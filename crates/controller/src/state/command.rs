@@ -71,6 +71,13 @@ pub enum Change {
         request_id: String,
         verdict: Bytes,
     },
+    /// Replaces the rollout that has the same request ID.
+    UpdateRollout(Rollout),
+    /// Archives a part of the version that the same command commits.
+    ArchiveRecord {
+        key: String,
+        value: Bytes,
+    },
 }
 
 /// The hash of a request's content, and the archive key that its request ID determines.
@@ -94,7 +101,7 @@ impl State {
             (manifest.position, manifest.configuration.epoch) = (position, self.epoch);
         }
         let rollout_blobs =
-            self.rollouts.iter().flat_map(|rollout| rollout.inventory.into_iter().chain([rollout.sources]));
+            self.rollouts.iter().flat_map(|rollout| rollout.inventory.into_iter().chain(rollout.sources));
         let manifest_blobs = self.manifest.iter().flat_map(|manifest| manifest.configuration.list_blobs());
         self.blobs.retain_blobs(rollout_blobs.chain(manifest_blobs));
         records
@@ -104,6 +111,11 @@ impl State {
         match change {
             Change::InsertBlob(blob) => _ = self.blobs.insert(blob),
             Change::SubmitRollout(rollout) => self.rollouts.push(rollout),
+            Change::UpdateRollout(rollout) => {
+                let index = self.rollouts.iter().position(|other| other.request_id == rollout.request_id)?;
+                self.rollouts[index] = rollout;
+            }
+            Change::ArchiveRecord { key, value } => return Some((key, value)),
             Change::ReserveVersion => {
                 self.last_version += 1;
                 self.rollouts.first_mut()?.version = Some(self.last_version);

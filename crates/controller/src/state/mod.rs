@@ -2,14 +2,15 @@
 
 mod archive;
 mod command;
+mod rollout;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 pub use archive::*;
 pub use command::{Change, Command, Fingerprint};
 use metaroute_api::Identity;
-use metaroute_worker::{BlobId, BlobStore, Bytes, Configuration, LogPosition, Manifest, WorkerId};
+use metaroute_worker::{BlobStore, Configuration, LogPosition, Manifest, WorkerId};
+pub use rollout::Rollout;
 use serde::{Deserialize, Serialize};
 
 /// The result of applying the log. Finished rollouts are in the archive, so its size does not grow with their number.
@@ -46,26 +47,6 @@ pub struct WorkerRecord {
     pub is_stopped: bool,
     /// The entry that last set `boot_id` and `is_stopped`.
     pub position: LogPosition,
-}
-
-/// A rollout in progress.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rollout {
-    pub request_id: String,
-    pub author: String,
-    pub message: String,
-    pub sources: BlobId,
-    pub policy_name: String,
-    pub properties: BTreeMap<String, String>,
-    /// The `Network` that replaces the inventory.
-    pub inventory: Option<BlobId>,
-    pub expected_version: Option<u64>,
-    pub allow_loss: bool,
-    pub timeout: Duration,
-    /// Reserved when the prepare starts.
-    pub version: Option<u64>,
-    /// The `VersionRecord` in JSON, once the version is committed.
-    pub record: Option<Bytes>,
 }
 
 impl State {
