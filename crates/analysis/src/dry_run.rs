@@ -1,9 +1,7 @@
 //! The dry run: converge, audit, diff, then the same after each phase of events.
 
-use crate::assertions::count_violations;
-use crate::diff::{DiffOutput, count_changes};
-use crate::error::{AnalysisError, Result, check_cancellation};
-use crate::route_counter::RouteCounter;
+use crate::comparison::{ComparisonOutput, compare_simulations};
+use crate::error::{AnalysisError, Result};
 use crate::{Assertions, Base, DryRunReport, PhaseReport, Scenario, Slice};
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Simulation, Totals, Violation};
@@ -41,20 +39,10 @@ impl DryRun<'_> {
         }
         let (network, start) = (self.model.network(), Instant::now());
         let totals = Simulation::compute_totals(&self.model, &network.list_destinations().collect_vec(), self.progress);
-        let phase = PhaseOutput {
-            version: self.version,
-            seconds: start.elapsed().as_secs_f64(),
-            totals,
-            violations: Vec::new(),
-        };
+        let phase =
+            PhaseOutput { version: self.version, seconds: start.elapsed().as_secs_f64(), totals, comparison: None };
         let phases = vec![self.report_phase(phase, network)];
-        let output = DryRunOutput {
-            phases,
-            has_base: false,
-            diff: None,
-            refused_rollouts: Vec::new(),
-            warnings: self.list_warnings(false),
-        };
+        let output = DryRunOutput { phases, refused_rollouts: Vec::new(), warnings: self.list_warnings(false) };
         Ok(output.finish(self.assertions, network))
     }
 
@@ -68,14 +56,14 @@ impl DryRun<'_> {
         let mut scenario = Scenario::new(self.model.network().clone(), self.model.policy().clone(), self.version);
 
         let (base, start) = (self.base.take(), Instant::now());
-        let mut simulation = match &base {
+        let has_same_network = |base: &&Base| base.simulation.model().network().shares_state_with(self.model.network());
+        let mut simulation = match base.as_ref().filter(has_same_network) {
             Some(base) => base.simulation.apply_policy(self.model.clone(), self.progress),
             None => Simulation::converge(self.model.clone(), &destinations, self.progress),
         };
-        let mut phases = vec![self.check_phase(&simulation, base.as_ref(), &destinations, scenario.version, start)?];
-        let has_base = base.is_some();
-        let warnings = self.list_warnings(has_base);
-        let diff = base.map(|base| count_changes(&base.simulation, &simulation, &destinations));
+        let mut phases = vec![self.check_phase(&simulation, base.as_ref(), scenario.version, start)?];
+        let warnings = self.list_warnings(base.is_some());
+        drop(base);
 
         for phase in &self.events.phases {
             let old_count = scenario.network.destination_count() as DestinationId;
@@ -84,9 +72,9 @@ impl DryRun<'_> {
             destinations.extend(added.filter(|destination| destination % slice.count == slice.index));
             let start = Instant::now();
             simulation = self.converge_phase(simulation, &scenario, phase, &destinations)?;
-            phases.push(self.check_phase(&simulation, None, &destinations, scenario.version, start)?);
+            phases.push(self.check_phase(&simulation, None, scenario.version, start)?);
         }
-        Ok((DryRunOutput { phases, has_base, diff, refused_rollouts: scenario.refused_rollouts, warnings }, simulation))
+        Ok((DryRunOutput { phases, refused_rollouts: scenario.refused_rollouts, warnings }, simulation))
     }
 
     fn validate_inputs(&self, slice: Slice) -> Result<()> {
@@ -104,7 +92,7 @@ impl DryRun<'_> {
                 network.apply(event).map_err(AnalysisError::from_input)?;
             }
         }
-        self.assertions.validate_prefixes(&network)
+        self.assertions.validate(&network)
     }
 
     fn converge_phase(
@@ -129,15 +117,12 @@ impl DryRun<'_> {
         &self,
         simulation: &Simulation,
         base: Option<&Base>,
-        destinations: &[DestinationId],
         version: u64,
         start: Instant,
     ) -> Result<PhaseOutput> {
         let seconds = start.elapsed().as_secs_f64();
-        let checks: Vec<_> = self.assertions.bind_checks(simulation.model().network()).try_collect()?;
-        check_cancellation(self.progress)?;
-        let violations = count_violations(&checks, simulation, base, destinations)?;
-        let output = PhaseOutput { version, seconds, totals: simulation.totals().clone(), violations };
+        let comparison = Some(compare_simulations(base, simulation, self.assertions, &[], self.progress)?);
+        let output = PhaseOutput { version, seconds, totals: simulation.totals().clone(), comparison };
         Ok(self.report_phase(output, simulation.model().network()))
     }
 
@@ -164,9 +149,6 @@ pub(crate) fn build_model(policy: Arc<Policy>, network: &Network) -> Result<Arc<
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct DryRunOutput {
     phases: Vec<PhaseOutput>,
-    /// Whether the assertions had a base policy on the same network.
-    has_base: bool,
-    pub(crate) diff: Option<DiffOutput>,
     refused_rollouts: Vec<String>,
     pub(crate) warnings: Vec<String>,
 }
@@ -176,8 +158,7 @@ struct PhaseOutput {
     version: u64,
     seconds: f64,
     totals: Totals,
-    /// The routes that violate each assertion.
-    violations: Vec<RouteCounter>,
+    comparison: Option<ComparisonOutput>,
 }
 
 impl DryRunOutput {
@@ -185,26 +166,34 @@ impl DryRunOutput {
         for (phase, other) in self.phases.iter_mut().zip(other.phases) {
             phase.seconds = phase.seconds.max(other.seconds);
             phase.totals += other.totals;
-            RouteCounter::merge_each(&mut phase.violations, other.violations);
-        }
-        if let (Some(diff), Some(other)) = (&mut self.diff, other.diff) {
-            diff.merge(other);
+            if let (Some(comparison), Some(other)) = (&mut phase.comparison, other.comparison) {
+                comparison.merge(other);
+            }
         }
     }
 
     pub(crate) fn finish(self, assertions: &Assertions, network: &Network) -> DryRunReport {
-        let (phases, violations): (_, Vec<_>) = (self.phases.into_iter())
-            .map(|phase| {
-                (PhaseReport::from_totals(&phase.totals, phase.version, phase.seconds, network), phase.violations)
-            })
-            .unzip();
-        DryRunReport {
-            phases,
-            diff: self.diff.map(|diff| diff.finish(network)),
-            assertions: assertions.list_results(&violations, network, self.has_base),
-            refused_rollouts: self.refused_rollouts,
-            warnings: self.warnings,
+        let mut report =
+            DryRunReport { refused_rollouts: self.refused_rollouts, warnings: self.warnings, ..Default::default() };
+        for (index, phase) in (0..).zip(self.phases) {
+            report.phases.push(PhaseReport::from_totals(&phase.totals, phase.version, phase.seconds, network));
+            let comparison = phase.comparison.map(|output| output.finish(assertions, network)).unwrap_or_default();
+            if index == 0 {
+                report.warnings.extend(comparison.removed_routers.first().map(|name| {
+                    format!("the update removes {} routers, such as `{name}`", comparison.removed_routers.len())
+                }));
+                (report.diff, report.assertions) = (comparison.diff, comparison.assertions);
+                continue;
+            }
+            for failure in comparison.assertions.into_iter().filter(|result| !result.holds) {
+                if let Some(result) =
+                    report.assertions.iter_mut().find(|result| result.holds && result.line == failure.line)
+                {
+                    *result = crate::AssertionResult { phase: Some(index), ..failure };
+                }
+            }
         }
+        report
     }
 }
 

@@ -1,13 +1,12 @@
 //! Runs slices of jobs, and caches what jobs have in common.
 
 use crate::cache::Cache;
-use crate::diff::{count_network_changes, describe_removed_routers};
 use crate::dry_run::build_model;
 use crate::error::{AnalysisError, Result, check_cancellation};
 use crate::explain::explain_route;
 use crate::job::TaskOutput;
-use crate::selector::PrefixSelector;
-use crate::slice::{SliceLayout, count_dry_run_slices};
+use crate::selector::list_destinations_within;
+use crate::slice::{SliceLayout, count_dry_run_slices, list_base_destinations};
 use crate::sweep::{split_sweep_slice, sweep_slice};
 use crate::{Base, DiffRows, DryRun, Job, JobOutput, Slice, Task};
 use ipnet::IpNet;
@@ -77,12 +76,12 @@ impl Executor {
             Task::Explain(query) => TaskOutput::Explain(explain_route(&model, query, progress)?),
             Task::Sweep { query, assertions } => {
                 if slice.index == 0 {
-                    assertions.validate_prefixes(&state.network)?;
+                    assertions.validate(&state.network)?;
                 }
                 let (destination_slice, failure_slice) = split_sweep_slice(&state.network, slice);
                 let destinations = self.list_destinations(state, &[], destination_slice)?;
                 let simulation = Simulation::converge(model, &destinations, progress);
-                TaskOutput::Sweep(sweep_slice(&simulation, &destinations, failure_slice, query, assertions)?)
+                TaskOutput::Sweep(sweep_slice(&simulation, failure_slice, query, assertions)?)
             }
             Task::FullDiff { base, filter } => {
                 let destinations = self.list_destinations(state, &filter.prefixes, slice)?;
@@ -111,14 +110,11 @@ impl Executor {
             _ => return Err(AnalysisError::Internal("a network update is a dry run with a base and no events".into())),
         };
         let (model, destinations) = (self.load_model(state, &job.policy)?, self.list_destinations(state, &[], slice)?);
-        // `only-change` limits the effect of the policy alone, so it compares both policies on the new network.
-        let policy_base = (assertions.needs_base().then(|| self.load_model(state, base).ok()).flatten())
-            .map(|model| Base::new(Simulation::converge(model, &destinations, progress)));
-        let dry_run = DryRun { model, version, base: policy_base, events, assertions, progress, on_phase: &drop };
-        let (mut output, simulation) = dry_run.run_slice(slice, destinations.clone())?;
-        output.warnings.extend(describe_removed_routers(base_network, &state.network));
         let base_model = build_model(self.load_policy(base)?, base_network)?;
-        output.diff = Some(count_network_changes(base_model, &simulation, &destinations, slice, progress));
+        let base_destinations = list_base_destinations(base_network, &state.network, &destinations, slice);
+        let base = Some(Base::new(Simulation::converge(base_model, &base_destinations, progress)));
+        let dry_run = DryRun { model, version, base, events, assertions, progress, on_phase: &drop };
+        let (output, _) = dry_run.run_slice(slice, destinations)?;
         Ok(JobOutput(Box::new(TaskOutput::DryRun(output))))
     }
 
@@ -151,10 +147,7 @@ impl Executor {
     /// Returns `slice` of the destinations that `blocks` cover, or of all destinations if `blocks` is empty.
     fn list_destinations(&self, state: &NetworkState, blocks: &[IpNet], slice: Slice) -> Result<Vec<DestinationId>> {
         let layout = self.layouts.get_or_compute((state.epoch, blocks.to_vec()), || {
-            Ok(Arc::new(SliceLayout::new(
-                &state.network,
-                PrefixSelector::new(blocks).list_destinations(&state.network),
-            )))
+            Ok(Arc::new(SliceLayout::new(&state.network, list_destinations_within(&state.network, blocks))))
         })?;
         Ok(layout.list_destinations(slice))
     }

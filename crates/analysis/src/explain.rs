@@ -3,14 +3,17 @@
 use crate::error::{AnalysisError, Result};
 use crate::groups::get_table;
 use crate::path::{Path, list_names};
+use crate::prefix_tree::{find_covering_destinations, find_prefixes_within};
 use crate::replay::{evaluate_path, locate_source};
+use crate::routes::trace_packet;
 use crate::slice::list_origin_routers;
-use crate::{Candidate, CandidateOutcome, ExplainQuery, Explanation, Lookup, RouteStatus};
+use crate::{Candidate, CandidateOutcome, ExplainQuery, Explanation, ForwardingMatch, Lookup, RouteStatus};
+use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation, Table};
 use metaroute_network::{ArcId, DestinationId, RouterId};
 use metaroute_policy::Weight;
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, net::IpAddr, sync::Arc};
 
 /// The most stops that are reported, and the most that they are selected from.
 const STOP_LIMIT: usize = 10;
@@ -21,8 +24,25 @@ pub(crate) fn explain_route(model: &Arc<Model>, query: &ExplainQuery, progress: 
     let router = (network.find_router(&query.router))
         .ok_or_else(|| AnalysisError::Input(format!("unknown router `{}`", query.router)))?;
     let lookup: Lookup = query.destination.parse()?;
-    let matches = lookup.find_destinations(network);
-    let simulation = Simulation::converge(model.clone(), &matches, progress);
+    let mut matches = lookup.find_destinations(network);
+    let forwarding_address = match lookup {
+        Lookup::Address(address) => address,
+        Lookup::Prefix(prefix) => {
+            if matches.is_empty() {
+                matches.extend(find_covering_destinations(network, prefix));
+            }
+            let longer = network.prefixes().iter().copied().filter(|other| prefix.contains(other) && *other != prefix);
+            find_uncovered_address(prefix, &longer.sorted().collect_vec()).unwrap_or(prefix.addr())
+        }
+    };
+    let packet_matches = network.find_matching_destinations(forwarding_address).collect_vec();
+    let destinations = packet_matches.iter().copied().sorted().collect_vec();
+    let simulation = Simulation::converge(model.clone(), &destinations, progress);
+    let hops = trace_packet(network, router, &packet_matches, |router, id| simulation.get_selection(router, id));
+    let get_name = |router| network.get_router_name(router).to_owned();
+    let forwarding_matches = hops.iter().dedup_by(|left, right| left.1 == right.1).filter_map(|&(router, found)| {
+        Some(ForwardingMatch { router: get_name(router), prefix: network.get_prefix(found?) })
+    });
     let is_routed = |destination| simulation.get_selection(router, destination) != Selection::Prohibited;
     let found = lookup.select_match(network, &matches, is_routed);
 
@@ -31,6 +51,9 @@ pub(crate) fn explain_route(model: &Arc<Model>, query: &ExplainQuery, progress: 
         prefix: found.prefix,
         status: RouteStatus::Prohibited,
         path: Vec::new(),
+        forwarding_address,
+        forwarding_path: hops.iter().map(|&(router, _)| get_name(router)).collect(),
+        forwarding_matches: forwarding_matches.collect(),
         prohibited_longer_matches: found.prohibited_longer_matches,
         origins: Vec::new(),
         candidates: Vec::new(),
@@ -39,7 +62,7 @@ pub(crate) fn explain_route(model: &Arc<Model>, query: &ExplainQuery, progress: 
     if let Some(destination) = found.destination {
         let routes = Routes { model, destination, table: get_table(&simulation, destination) };
         let origins = list_origin_routers(network, destination).filter(|&origin| network.is_router_live(origin));
-        explanation.origins = origins.map(|origin| network.get_router_name(origin).to_owned()).collect();
+        explanation.origins = origins.map(get_name).collect();
         explanation.path = list_names(routes.trace_path(router).as_ref(), network);
         explanation.candidates = routes.rank_candidates(router);
         match is_routed(destination) {
@@ -48,6 +71,16 @@ pub(crate) fn explain_route(model: &Arc<Model>, query: &ExplainQuery, progress: 
         }
     }
     Ok(explanation)
+}
+
+/// Returns the lowest address of `block` that none of `sorted_prefixes`, which are within `block`, contains.
+fn find_uncovered_address(block: IpNet, sorted_prefixes: &[IpNet]) -> Option<IpAddr> {
+    match sorted_prefixes.first() {
+        None => Some(block.addr()),
+        Some(&first) if first == block => None,
+        Some(_) => (block.subnets(block.prefix_len() + 1).ok()?)
+            .find_map(|half| find_uncovered_address(half, find_prefixes_within(sorted_prefixes, half))),
+    }
 }
 
 /// The converged routes to one destination.

@@ -1,42 +1,34 @@
-//! Groups of destinations that have the same routes.
+//! Groups of prefixes that have the same routes, so that each table is read once.
 
-use crate::slice::list_origin_routers;
 use metaroute_engine::{Simulation, Table};
 use metaroute_network::DestinationId;
 use rayon::prelude::*;
 
-/// Destinations grouped by their class in one or two simulations. A group is in the order of its prefixes.
-pub(crate) struct DestinationGroups {
-    destinations: Vec<DestinationId>,
-    /// The start of each group in `destinations`, then the end of the last.
+/// Items grouped by a key. Each group is in ascending order.
+pub(crate) struct Groups<T> {
+    items: Vec<T>,
+    /// The start of each group in `items`, then the end of the last.
     offsets: Vec<usize>,
 }
 
-impl DestinationGroups {
-    pub(crate) fn new(simulation: &Simulation, base: Option<&Simulation>, destinations: &[DestinationId]) -> Self {
-        let network = simulation.model().network();
-        let get_classes = |destination| {
-            // A class ignores crashed origins, so it can span slices. A group must not, or samples would depend on them.
-            let has_crashed_origin =
-                list_origin_routers(network, destination).any(|origin| !network.is_router_live(origin));
-            let origin_set = has_crashed_origin.then(|| network.get_origin_set(destination));
-            (simulation.get_class(destination), base.and_then(|base| base.get_class(destination)), origin_set)
-        };
-        let mut entries: Vec<_> =
-            destinations.iter().map(|&destination| (get_classes(destination), destination)).collect();
+impl<T: Copy + Ord + Send + Sync> Groups<T> {
+    pub(crate) fn new<K: Ord + Send>(items: &[T], get_key: impl Fn(&T) -> K) -> Self {
+        let mut entries: Vec<_> = items.iter().map(get_key).zip(0_u32..).collect();
         entries.par_sort_unstable();
-        let mut groups = Self { destinations: Vec::with_capacity(entries.len()), offsets: vec![0] };
-        for group in entries.chunk_by_mut(|left, right| left.0 == right.0) {
-            // Only the prefixes that events added are out of order.
-            group.sort_unstable_by_key(|&(_, destination)| network.get_prefix(destination));
-            groups.destinations.extend(group.iter().map(|&(_, destination)| destination));
-            groups.offsets.push(groups.destinations.len());
+        let mut groups = Self { items: Vec::with_capacity(entries.len()), offsets: vec![0] };
+        for group in entries.chunk_by(|left, right| left.0 == right.0) {
+            let start = groups.items.len();
+            groups.items.extend(group.iter().map(|&(_, index)| items[index as usize]));
+            groups.items[start..].sort_unstable();
+            groups.offsets.push(groups.items.len());
         }
         groups
     }
 
-    pub(crate) fn par_iter(&self) -> impl IndexedParallelIterator<Item = &[DestinationId]> {
-        self.offsets.par_windows(2).map(|range| &self.destinations[range[0]..range[1]])
+    /// Splits into few tasks, because each task of a fold allocates and merges its own counters.
+    pub(crate) fn par_iter(&self) -> impl IndexedParallelIterator<Item = &[T]> {
+        let min_task_size = self.offsets.len() / (4 * rayon::current_num_threads()) + 1;
+        self.offsets.par_windows(2).with_min_len(min_task_size).map(|range| &self.items[range[0]..range[1]])
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::diff::DiffRows;
 use crate::dry_run::DryRunOutput;
 use crate::error::{AnalysisError, Result};
-use crate::selector::PrefixSelector;
+use crate::selector::list_destinations_within;
 use crate::slice::count_dry_run_slices;
 use crate::sweep::{SweepOutput, count_sweep_slices};
 use crate::{Assertions, DiffFilter, DryRunReport, ExplainQuery, Explanation, Slice, SweepQuery, SweepReport};
@@ -43,7 +43,7 @@ impl Job {
             Task::Explain(_) => 1,
             Task::Sweep { query, .. } => count_sweep_slices(network, query),
             Task::FullDiff { filter, .. } => {
-                let destination_count = PrefixSelector::new(&filter.prefixes).list_destinations(network).count();
+                let destination_count = list_destinations_within(network, &filter.prefixes).count();
                 (destination_count * network.router_count()).div_ceil(FULL_DIFF_SLICE_PAIRS)
             }
         };

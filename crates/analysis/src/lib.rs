@@ -5,15 +5,18 @@
 
 mod assertions;
 mod cache;
+mod comparison;
 mod diff;
 mod dry_run;
 mod error;
 mod executor;
 mod explain;
+mod forwarding;
 mod gate;
 mod groups;
 mod job;
 mod path;
+mod prefix_tree;
 mod query;
 mod render;
 mod replay;
@@ -25,7 +28,8 @@ mod selector;
 mod slice;
 mod sweep;
 
-pub use assertions::{Assertions, Base};
+pub use assertions::Assertions;
+pub use comparison::{Base, Comparison, ComparisonOutput, compare_simulations};
 pub use diff::{DIFF_CSV_HEADER, DiffRows};
 pub use dry_run::DryRun;
 pub use error::AnalysisError;
@@ -38,4 +42,4 @@ pub use render::{Format, render_dry_run, render_explanation, render_phases, rend
 pub use report::*;
 pub use routes::{Lookup, list_routes, parse_lookups, parse_routes_csv, write_routes_csv};
 pub use scenario::Scenario;
-pub use slice::Slice;
+pub use slice::{Slice, list_base_destinations};

@@ -2,20 +2,12 @@
 
 use metaroute_engine::Selection;
 use metaroute_network::{ArcId, Network, RouterId};
-use serde::{Deserialize, Serialize};
 
 /// The path of a route: `arcs[0]` is the link over which `router` learns it, and the last arc's sender is the origin.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Path {
     pub(crate) router: RouterId,
     pub(crate) arcs: Vec<ArcId>,
-}
-
-/// The paths of one route before and after a change; `None` if it is prohibited.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct PathPair {
-    pub(crate) old: Option<Path>,
-    pub(crate) new: Option<Path>,
 }
 
 impl Path {

@@ -1,51 +1,58 @@
 //! A count of routes with one example, which merges to the same result in any order.
 
-use crate::RouteExample;
-use crate::path::{PathPair, list_names};
+use crate::{RouteCount, RouteExample};
 use ipnet::IpNet;
-use metaroute_network::{Network, RouterId};
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RouteCounter {
     pub(crate) count: u64,
-    /// The route with the lowest prefix, then the lowest router.
+    /// The route with the highest measured value, then the lowest prefix, then the lowest router name.
     example: Option<Box<Example>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Example {
-    route: (IpNet, RouterId),
-    paths: PathPair,
+    measured_value: Option<u64>,
+    route: RouteExample,
+}
+
+impl Example {
+    fn get_rank(&self) -> (Reverse<Option<u64>>, IpNet, &str) {
+        (Reverse(self.measured_value), self.route.prefix, &self.route.router)
+    }
 }
 
 impl RouteCounter {
-    /// Counts `count` routes, the lowest of which is `route`. Calls `trace_paths` only if that becomes the example.
-    pub(crate) fn add_routes(&mut self, count: u64, route: (IpNet, RouterId), trace_paths: impl FnOnce() -> PathPair) {
-        self.count += count;
-        if self.example.as_ref().is_none_or(|example| route < example.route) {
-            self.example = Some(Box::new(Example { route, paths: trace_paths() }));
+    /// Counts `count` routes, of which the one to `prefix` at `router` ranks first. Calls `list_paths`, which returns
+    /// its old and its new path, only if it becomes the example.
+    pub(crate) fn add_routes(
+        &mut self,
+        count: usize,
+        measured_value: Option<u64>,
+        (prefix, router): (IpNet, &str),
+        list_paths: impl FnOnce() -> [Vec<String>; 2],
+    ) {
+        self.count += count as u64;
+        if self.example.as_ref().is_none_or(|example| (Reverse(measured_value), prefix, router) < example.get_rank()) {
+            let [old_path, path] = list_paths();
+            let route = RouteExample { prefix, router: router.to_owned(), path, old_path };
+            self.example = Some(Box::new(Example { measured_value, route }));
         }
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
-        if let Some(example) = other.example {
-            self.add_routes(other.count, example.route, || example.paths);
-        }
+        self.count += other.count;
+        let examples = self.example.take().into_iter().chain(other.example);
+        self.example = examples.min_by(|left, right| left.get_rank().cmp(&right.get_rank()));
     }
 
-    /// Merges the counters that have equal indexes. A missing counter is empty.
-    pub(crate) fn merge_each(counters: &mut Vec<Self>, others: Vec<Self>) {
-        counters.resize_with(counters.len().max(others.len()), Self::default);
-        counters.iter_mut().zip(others).for_each(|(counter, other)| counter.merge(other));
+    pub(crate) fn get_measured_value(&self) -> Option<u64> {
+        self.example.as_ref()?.measured_value
     }
 
-    pub(crate) fn get_example(&self, network: &Network) -> Option<RouteExample> {
-        self.example.as_deref().map(|Example { route: (prefix, router), paths }| RouteExample {
-            prefix: *prefix,
-            router: network.get_router_name(*router).to_owned(),
-            path: list_names(paths.new.as_ref(), network),
-            old_path: list_names(paths.old.as_ref(), network),
-        })
+    pub(crate) fn finish(self) -> RouteCount {
+        RouteCount { count: self.count, example: self.example.map(|example| example.route) }
     }
 }

@@ -57,7 +57,7 @@ impl Lookup {
         }
     }
 
-    /// Chooses among `destinations`, the result of [`Self::find_destinations`].
+    /// Chooses among `destinations`, which match, longest first.
     pub(crate) fn select_match(
         self,
         network: &Network,
@@ -74,6 +74,24 @@ impl Lookup {
         let longer_matches = destinations[..index].iter().map(|&destination| network.get_prefix(destination));
         Match { destination, prefix, prohibited_longer_matches: longer_matches.collect() }
     }
+}
+
+/// Returns the routers that a packet visits from `router`, each with its match. `destinations` are those that contain
+/// the packet's address, longest first.
+pub(crate) fn trace_packet(
+    network: &Network,
+    router: RouterId,
+    destinations: &[DestinationId],
+    get_selection: impl Fn(RouterId, DestinationId) -> Selection,
+) -> Vec<(RouterId, Option<DestinationId>)> {
+    let find_match = |router| {
+        destinations.iter().copied().find(|&destination| get_selection(router, destination) != Selection::Prohibited)
+    };
+    let path = Path::trace(network, router, |router| {
+        find_match(router).map_or(Selection::Prohibited, |destination| get_selection(router, destination))
+    });
+    let path = path.unwrap_or(Path { router, arcs: Vec::new() });
+    path.list_routers(network).map(|router| (router, find_match(router))).collect()
 }
 
 /// Parses a prefixes file, which has one prefix or address on each line. Returns the distinct lookups in file order.
@@ -100,6 +118,10 @@ pub fn list_routes<'a>(
         let path = (found.destination)
             .and_then(|destination| Path::trace(network, router, |router| get_selection(router, destination)));
         let names = list_names(path.as_ref(), network);
+        let hops = match lookup {
+            Lookup::Address(_) => trace_packet(network, router, &destinations[index], &get_selection),
+            Lookup::Prefix(_) => Vec::new(),
+        };
         Some(RouteRow {
             prefix: found.prefix,
             router: network.get_router_name(router).to_owned(),
@@ -109,6 +131,7 @@ pub fn list_routes<'a>(
             version,
             address: if let Lookup::Address(address) = lookup { address.to_string() } else { String::new() },
             prohibited_longer_matches: found.prohibited_longer_matches.iter().join(" "),
+            forwarding_path: hops.into_iter().map(|(router, _)| network.get_router_name(router)).join(" "),
         })
     })
 }
@@ -116,7 +139,17 @@ pub fn list_routes<'a>(
 /// Writes the header and `rows`.
 pub fn write_routes_csv(rows: impl IntoIterator<Item = RouteRow>, writer: impl io::Write) -> io::Result<()> {
     let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(writer);
-    let header = ["prefix", "router", "status", "next_hop", "path", "version", "address", "prohibited_longer_matches"];
+    let header = [
+        "prefix",
+        "router",
+        "status",
+        "next_hop",
+        "path",
+        "version",
+        "address",
+        "prohibited_longer_matches",
+        "forwarding_path",
+    ];
     writer.write_record(header)?;
     for mut row in rows {
         for cell in list_name_cells(&mut row) {
@@ -138,8 +171,8 @@ pub fn parse_routes_csv(csv: &[u8]) -> csv::Result<Vec<RouteRow>> {
     Ok(rows)
 }
 
-fn list_name_cells(row: &mut RouteRow) -> [&mut String; 3] {
-    [&mut row.router, &mut row.next_hop, &mut row.path]
+fn list_name_cells(row: &mut RouteRow) -> [&mut String; 4] {
+    [&mut row.router, &mut row.next_hop, &mut row.path, &mut row.forwarding_path]
 }
 
 /// Puts an apostrophe before a cell that a spreadsheet would evaluate as a formula.
@@ -163,7 +196,7 @@ mod tests {
         let rows = list_routes(&network, &lookups, |_| Some(1), |_, _| Selection::Originated).collect_vec();
         let mut csv = Vec::new();
         write_routes_csv(rows.clone(), &mut csv).unwrap();
-        assert!(csv.ends_with(b"::/0,'-a,routed,'-a,'-a,1,,\n"));
+        assert!(csv.ends_with(b"::/0,'-a,routed,'-a,'-a,1,,,\n"));
         assert_eq!(parse_routes_csv(&csv).unwrap(), rows);
     }
 }

@@ -1,7 +1,8 @@
 //! The division of destinations into slices.
 
+use crate::diff::match_destination;
 use itertools::Itertools;
-use metaroute_network::{DestinationId, Network, RouterId};
+use metaroute_network::{DestinationId, Network, OriginSetId, RouterId};
 use serde::{Deserialize, Serialize};
 
 /// Part `index` of `count` disjoint parts of the destinations. It depends on the network, not on the policy.
@@ -61,6 +62,29 @@ impl SliceLayout {
             .sorted_unstable()
             .collect()
     }
+}
+
+/// Returns, in ascending order, the destinations of `base_network` that `slice` compares: those with the prefixes of
+/// `destinations`, which are the slice's in `network`, and the slice's share of those that `network` lacks.
+pub fn list_base_destinations(
+    base_network: &Network,
+    network: &Network,
+    destinations: &[DestinationId],
+    slice: Slice,
+) -> Vec<DestinationId> {
+    let kept = destinations.iter().filter_map(|&destination| match_destination(network, destination, base_network));
+    let removed = base_network.list_destinations().filter(|&destination| {
+        match_destination(base_network, destination, network).is_none()
+            && list_origin_routers(base_network, destination).next().unwrap_or(0) % slice.count == slice.index
+    });
+    kept.chain(removed).sorted().collect()
+}
+
+/// Returns a key that is equal for two destinations of one class only if they are in one slice. A class ignores
+/// crashed origins, so it can span slices. A group of a diff must not, or its samples and rows would depend on them.
+pub(crate) fn get_slice_key(network: &Network, destination: DestinationId) -> Option<OriginSetId> {
+    let has_crashed_origin = list_origin_routers(network, destination).any(|origin| !network.is_router_live(origin));
+    has_crashed_origin.then(|| network.get_origin_set(destination))
 }
 
 pub(crate) fn list_origin_routers(network: &Network, destination: DestinationId) -> impl Iterator<Item = RouterId> {

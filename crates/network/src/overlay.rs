@@ -1,5 +1,6 @@
 //! Copy-on-write storage for the parts of a network that events change.
 
+use crate::Network;
 use serde::{Deserialize, Serialize};
 use std::{ops::Deref, sync::Arc};
 
@@ -27,8 +28,25 @@ impl<T: Clone> Overlay<T> {
         Arc::make_mut(self.edited.get_or_insert_with(|| self.original.clone()))
     }
 
+    fn shares_value_with(&self, other: &Self) -> bool {
+        std::ptr::eq::<T>(&**self, &**other)
+    }
+
     pub(crate) fn discard_edits(&mut self) {
         self.edited = None;
+    }
+}
+
+impl Network {
+    /// Returns true if `other` is a clone of this network and no event has changed either since. It compares no data.
+    pub fn shares_state_with(&self, other: &Self) -> bool {
+        let Self { routers, graph, arcs, prefixes, origins, faults } = self;
+        Arc::ptr_eq(routers, &other.routers)
+            && Arc::ptr_eq(graph, &other.graph)
+            && arcs.shares_value_with(&other.arcs)
+            && prefixes.shares_value_with(&other.prefixes)
+            && origins.shares_value_with(&other.origins)
+            && faults.shares_value_with(&other.faults)
     }
 }
 

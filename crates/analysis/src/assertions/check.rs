@@ -1,164 +1,147 @@
-//! Checks an assertion on converged routes.
+//! Tests the paths of one prefix against the assertions.
 
-use super::path_rule::{PathEvaluator, PathRule};
-use super::{Assertion, MAX_ASSERTION_COUNT, Rule};
-use crate::cache::Cache;
-use crate::diff::TablePair;
-use crate::error::Result;
-use crate::groups::{DestinationGroups, get_table};
-use crate::path::{Path, PathPair};
-use crate::route_counter::RouteCounter;
-use crate::selector::{PrefixSelector, select_routers};
-use metaroute_engine::{Simulation, Table};
+use super::alternatives::AlternativeGraph;
+use super::bind::Binding;
+use super::measure::{Measure, SEQUENCE_LIMIT};
+use crate::forwarding::{Forwarding, PathForest};
+use crate::prefix_tree::PrefixTree;
+use ipnet::IpNet;
 use metaroute_network::{DestinationId, Network, RouterId};
-use rayon::prelude::*;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use metaroute_policy::PrefixList;
+use std::{cmp::Reverse, sync::Arc};
 
-/// An assertion bound to one state of the network.
-pub(crate) struct Check<'a> {
-    pub(crate) is_router_checked: Vec<bool>,
-    /// `None` for `only-change`, which any change of a checked route violates.
-    pub(crate) path_rule: Option<PathRule>,
-    assertion: &'a Assertion,
-    exempt_prefixes: Option<&'a PrefixSelector>,
+/// The assertions and the gate's test for leaks, bound to one state of the network.
+pub(crate) struct Checks {
+    pub(crate) tree: PrefixTree,
+    /// The same assertions have the same indexes on every network.
+    pub(crate) items: Vec<Check>,
+    /// Each measure, with the limit and the index of each check that bounds it, lowest limit first.
+    pub(super) measures: Vec<(Measure, Vec<(u64, usize)>)>,
+    /// The indexes of the checks that read one state and no measure.
+    pub(super) unmeasured_indexes: Vec<usize>,
+    /// One for each assertion.
+    pub(super) bindings: Vec<Binding>,
 }
 
-impl<'a> Check<'a> {
-    pub(super) fn new(assertion: &'a Assertion, network: &Network) -> Result<Self, String> {
-        let mut exempt_prefixes = None;
-        let path_rule = match &assertion.rule {
-            Rule::Reachable => Some(PathRule::Exists { is_expected: true }),
-            Rule::Prohibited => Some(PathRule::Exists { is_expected: false }),
-            Rule::Avoid(routers) => Some(PathRule::forbid_transit(network, &select_routers(Some(routers), network)?)),
-            Rule::ValleyFree => Some(PathRule::forbid_valleys(network)?),
-            Rule::Maximum { column, limit } => Some(PathRule::limit_sum(network, column, *limit)?),
-            Rule::OnlyChange(prefixes) => {
-                exempt_prefixes = Some(prefixes);
-                None
-            }
+/// A condition on (prefix, router) pairs.
+#[derive(PartialEq)]
+pub(crate) struct Check {
+    pub(super) test: Test,
+    pub(crate) judges_packets: bool,
+    /// False for routers that are not live.
+    pub(crate) is_router_checked: Arc<[bool]>,
+    /// `None` for all prefixes.
+    pub(super) prefixes: Option<PrefixList>,
+}
+
+#[derive(PartialEq)]
+pub(super) enum Test {
+    Reachable {
+        is_expected: bool,
+    },
+    /// Whether each router may deliver the packets.
+    Origin(Arc<[bool]>),
+    Prohibited,
+    /// Violated by packets that reach an origin from a router that has no route to their destination.
+    UnreachableWithoutRoute,
+    /// The check's [`Measure::Sum`] is at most this limit.
+    Sum(u64),
+    /// The path does not complete the check's [`Measure::Sequence`].
+    Sequence,
+    /// Like `Sequence`, but violated only where every alternative path would violate it too.
+    UnavoidableSequence(AlternativeGraph),
+    /// Routes equal those of the base, except to these prefixes.
+    Unchanged(PrefixList),
+}
+
+/// A router that violates a check. The worst violation is the lowest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Violation {
+    /// The sum that a `max` measured.
+    pub(crate) value: Reverse<Option<u64>>,
+    pub(crate) router: RouterId,
+}
+
+impl Check {
+    pub(crate) fn contains_prefix(&self, prefix: IpNet) -> bool {
+        self.prefixes.as_ref().is_none_or(|list| list.contains(&prefix))
+    }
+
+    /// For `only-change`, returns the prefixes whose routes may change.
+    pub(crate) fn get_exempt_prefixes(&self) -> Option<&PrefixList> {
+        if let Test::Unchanged(prefixes) = &self.test { Some(prefixes) } else { None }
+    }
+
+    /// `forest` must hold the values of the check's measure, if it has one.
+    fn list_violations(&self, forwarding: &Forwarding, forest: &PathForest, routers: &[RouterId]) -> Vec<Violation> {
+        let list_routers = |is_violation: &dyn Fn(RouterId) -> bool| {
+            let get_value = |router| matches!(self.test, Test::Sum(_)).then(|| forest.get_value(router));
+            (routers.iter().copied())
+                .filter(|&router| self.is_router_checked[router as usize] && is_violation(router))
+                .map(|router| Violation { value: Reverse(get_value(router)), router })
+                .collect()
         };
-        let is_selected = select_routers(assertion.routers.as_ref(), network)?;
-        let is_router_checked =
-            (0..).zip(is_selected).map(|(router, is_selected)| is_selected && network.is_router_live(router)).collect();
-        Ok(Self { is_router_checked, path_rule, assertion, exempt_prefixes })
-    }
-
-    /// Returns those of `destinations` that the assertion is about.
-    pub(crate) fn filter_destinations(&self, network: &Network, destinations: &[DestinationId]) -> Vec<DestinationId> {
-        let is_checked = |prefix| {
-            self.assertion.prefixes.contains(&prefix)
-                && !self.exempt_prefixes.is_some_and(|exempt| exempt.contains(&prefix))
-        };
-        destinations.iter().copied().filter(|&destination| is_checked(network.get_prefix(destination))).collect()
-    }
-}
-
-/// A converged base policy, with the cached results of its assertions.
-#[derive(Clone)]
-pub struct Base {
-    pub(crate) simulation: Simulation,
-    /// By an assertion's hash: whether each class is known to satisfy its path rule. A policy that shares a table
-    /// with the base then skips the check, so a small edit stays cheap however many assertions there are.
-    verified_classes: Arc<Cache<u64, Arc<[AtomicBool]>>>,
-}
-
-impl Base {
-    pub fn new(simulation: Simulation) -> Self {
-        Self { simulation, verified_classes: Arc::new(Cache::new(MAX_ASSERTION_COUNT, |_| 1)) }
-    }
-
-    fn get_verified_classes(&self, assertion: &Assertion) -> Result<Arc<[AtomicBool]>> {
-        let create_flags = || Ok(self.simulation.classes().iter().map(|_| AtomicBool::new(false)).collect());
-        self.verified_classes.get_or_compute(assertion.text_hash, create_flags)
-    }
-}
-
-/// Counts, for each check, the routes to `destinations` that violate it. `only-change` needs a `base`.
-pub(crate) fn count_violations(
-    checks: &[Check],
-    simulation: &Simulation,
-    base: Option<&Base>,
-    destinations: &[DestinationId],
-) -> Result<Vec<RouteCounter>> {
-    if checks.is_empty() {
-        return Ok(Vec::new());
-    }
-    let network = simulation.model().network();
-    let routers = 0..network.router_count() as RouterId;
-    let verified_classes =
-        base.iter().flat_map(|base| checks.iter().map(|check| base.get_verified_classes(check.assertion)));
-    let checker = GroupChecker {
-        checks,
-        simulation,
-        base: base.map(|base| &base.simulation),
-        verified_classes: verified_classes.collect::<Result<_>>()?,
-        live_router_count: routers.clone().filter(|&router| network.is_router_live(router)).count() as u64,
-        routers: routers
-            .filter(|&router| checks.iter().any(|check| check.is_router_checked[router as usize]))
-            .collect(),
-    };
-    let create_state = || (PathEvaluator::new(network), vec![RouteCounter::default(); checks.len()]);
-    let groups = DestinationGroups::new(simulation, checker.base, destinations);
-    let states = groups.par_iter().fold(create_state, |(mut evaluator, mut counters), group| {
-        checker.check_group(group, &mut evaluator, &mut counters);
-        (evaluator, counters)
-    });
-    Ok(states.map(|(_, counters)| counters).reduce(Vec::new, |mut counters, others| {
-        RouteCounter::merge_each(&mut counters, others);
-        counters
-    }))
-}
-
-struct GroupChecker<'a> {
-    checks: &'a [Check<'a>],
-    simulation: &'a Simulation,
-    base: Option<&'a Simulation>,
-    /// By check and class of `base`.
-    verified_classes: Vec<Arc<[AtomicBool]>>,
-    live_router_count: u64,
-    /// The routers that any check is about.
-    routers: Vec<RouterId>,
-}
-
-impl GroupChecker<'_> {
-    fn check_group(&self, group: &[DestinationId], evaluator: &mut PathEvaluator, counters: &mut [RouteCounter]) {
-        let (network, table) = (self.simulation.model().network(), get_table(self.simulation, group[0]));
-        let tables = self.base.map(|base| TablePair::new(base, self.simulation, group[0]));
-        let sharing_base = self.base.filter(|base| std::ptr::eq(get_table(base, group[0]), table));
-        let shared_class = sharing_base.and_then(|base| base.get_class(group[0]));
-        let mut is_loaded = false;
-        for (index, (check, counter)) in self.checks.iter().zip(counters).enumerate() {
-            let is_verified = shared_class.map(|class| &self.verified_classes[index][class as usize]);
-            if is_verified.is_some_and(|flag| flag.load(Relaxed)) {
-                continue;
+        let is_reachable = |router| forest.is_reachable(forwarding, router);
+        let has_sequence =
+            |router| forest.get_value(router) > SEQUENCE_LIMIT && (self.judges_packets || forest.has_route(router));
+        match &self.test {
+            Test::Reachable { is_expected } => list_routers(&|router| is_reachable(router) != *is_expected),
+            Test::Origin(is_allowed) => list_routers(&|router| {
+                forest.get_endpoint(router).is_some_and(|endpoint| !is_allowed[endpoint as usize])
+            }),
+            Test::Prohibited => list_routers(&|router| forest.has_route(router)),
+            Test::UnreachableWithoutRoute => list_routers(&|router| !forest.has_route(router) && is_reachable(router)),
+            Test::Sum(limit) => list_routers(&|router| forest.get_value(router) > *limit),
+            Test::Sequence => list_routers(&has_sequence),
+            Test::UnavoidableSequence(graph) => {
+                let has_alternative = graph.find_alternatives(forwarding.list_effective_origins());
+                list_routers(&|router| has_sequence(router) && !has_alternative(router))
             }
-            let destinations = check.filter_destinations(network, group);
-            let Some(&lowest_destination) = destinations.first() else { continue };
-            let mut violators = Vec::new();
-            match &check.path_rule {
-                Some(PathRule::Exists { is_expected: true }) if table.routed_count() == self.live_router_count => {}
-                Some(rule) => {
-                    if !std::mem::replace(&mut is_loaded, true) {
-                        evaluator.load_paths(&self.routers, |router| table.get_selection(router));
-                    }
-                    let is_violation = evaluator.evaluate_rule(rule);
-                    violators.extend(self.routers.iter().copied().filter(|&router| is_violation(router)));
-                }
-                None => tables.iter().for_each(|tables| tables.for_each_change(|change| violators.push(change.router))),
-            }
-            violators.retain(|&router| check.is_router_checked[router as usize]);
-            let Some(&router) = violators.iter().min() else {
-                is_verified.inspect(|flag| flag.store(true, Relaxed));
-                continue;
-            };
-            let trace_path = |table: &Table| Path::trace(network, router, |router| table.get_selection(router));
-            let trace_paths = || PathPair {
-                old: self.base.and_then(|base| trace_path(get_table(base, group[0]))),
-                new: trace_path(table),
-            };
-            let count = (violators.len() * destinations.len()) as u64;
-            counter.add_routes(count, (network.get_prefix(lowest_destination), router), trace_paths);
+            Test::Unchanged(_) => Vec::new(),
         }
+    }
+}
+
+impl Checks {
+    /// The index of the check that every route is valley-free.
+    pub(crate) const LEAK_INDEX: usize = 0;
+
+    /// Returns whether a path that is the same in both networks has the same violations under `other`.
+    pub(crate) fn has_same_tests(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other) || (self.items == other.items && self.measures == other.measures)
+    }
+
+    /// Returns whether the check at `index` applies to `destination`.
+    pub(crate) fn applies_to(&self, index: usize, network: &Network, destination: DestinationId) -> bool {
+        let check = &self.items[index];
+        (!check.judges_packets || self.tree.has_packets[destination as usize])
+            && check.contains_prefix(network.get_prefix(destination))
+    }
+
+    /// Returns the index of each check that passes `is_selected` and that some of `routers` violate, with the
+    /// violations in the order of `routers`. `forest` must hold their paths. Computes each measure at most once.
+    pub(crate) fn find_violations(
+        &self,
+        forwarding: &Forwarding,
+        forest: &mut PathForest,
+        routers: &[RouterId],
+        is_selected: impl Fn(usize) -> bool,
+    ) -> Vec<(usize, Vec<Violation>)> {
+        let mut results = Vec::new();
+        let mut run_check = |index: usize, forest: &PathForest| {
+            if is_selected(index) {
+                let violations = self.items[index].list_violations(forwarding, forest, routers);
+                results.extend((!violations.is_empty()).then_some((index, violations)));
+            }
+        };
+        self.unmeasured_indexes.iter().for_each(|&index| run_check(index, forest));
+        for (measure, bounds) in &self.measures {
+            if bounds.iter().any(|&(_, index)| is_selected(index)) {
+                let maximum = measure.measure_paths(forest);
+                let exceeded = bounds.iter().take_while(|&&(limit, _)| limit < maximum);
+                exceeded.for_each(|&(_, index)| run_check(index, forest));
+            }
+        }
+        results
     }
 }

@@ -1,40 +1,42 @@
-//! Finds the rule or component that causes a route change, by evaluating both paths under both policies.
+//! Finds the cause of a route change, by evaluating both paths under both policies and inventories.
 
-use super::TablePair;
 use super::sample::SampledChange;
-use crate::path::{PathPair, list_names};
+use super::{NEW, OLD, SimulationPair};
+use crate::path::{Path, list_names};
 use crate::replay::{evaluate_path, locate_source};
+use crate::slice::list_origin_routers;
 use crate::{ChangeKind, DiffSample};
 use foldhash::HashMap;
-use metaroute_engine::{Model, Simulation};
+use metaroute_engine::{Model, Selection};
 use metaroute_network::{DestinationId, RouterId};
-use metaroute_policy::{ComponentId, Span};
+use metaroute_policy::{ComponentId, Span, Weight};
 
 /// The most routers that the search for an indirect cause visits.
 const MAX_SEARCH_DEPTH: usize = 16;
 
+/// The `usize` of a variant is the side that lacks the item or prohibits the path of the other side.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Cause {
-    /// The proposed policy prohibits the old path.
-    Prohibited(Span),
-    /// The base policy prohibits the new path.
-    Permitted(Span),
-    /// The proposed policy ranks the new path better on this component.
+    MissingPrefix(usize),
+    MissingLink(usize),
+    MissingOrigination(usize),
+    NewRouter,
+    Prohibited(usize, Span),
+    /// The changed policy ranks the new path better on this component.
     Ranked(ComponentId),
-    /// The paths tie under the proposed policy.
+    /// The paths tie under the changed policy.
     Tied,
     Unknown,
 }
 
 pub(super) struct CauseFinder<'a> {
-    base: &'a Simulation,
-    proposed: &'a Simulation,
+    pair: &'a SimulationPair<'a>,
     descriptions: HashMap<Cause, String>,
 }
 
 impl<'a> CauseFinder<'a> {
-    pub(super) fn new(base: &'a Simulation, proposed: &'a Simulation) -> Self {
-        Self { base, proposed, descriptions: HashMap::default() }
+    pub(super) fn new(pair: &'a SimulationPair<'a>) -> Self {
+        Self { pair, descriptions: HashMap::default() }
     }
 
     pub(super) fn explain_change(
@@ -42,63 +44,120 @@ impl<'a> CauseFinder<'a> {
         kind: ChangeKind,
         SampledChange { prefix, router, .. }: SampledChange,
     ) -> DiffSample {
-        let network = self.proposed.model().network();
-        let destination = network.find_destination(&prefix).expect("a sampled prefix is a destination");
-        let tables = TablePair::new(self.base, self.proposed, destination);
-        let cause = self.find_cause(&tables, destination, router).unwrap_or(Cause::Unknown);
-        let describe = || describe_cause(cause, self.base.model(), self.proposed.model());
+        let networks = self.pair.networks;
+        let routes =
+            Routes { pair: self.pair, destinations: networks.map(|network| network.find_destination(&prefix)) };
+        let cause = routes.find_cause(router).unwrap_or(Cause::Unknown);
+        let describe = || describe_cause(cause, self.pair.simulations.map(|simulation| &**simulation.model()));
         let cause = self.descriptions.entry(cause).or_insert_with(describe).clone();
-        let PathPair { old, new } = tables.trace_paths(router);
-        let [old_path, new_path] = [old, new].map(|path| list_names(path.as_ref(), network));
-        DiffSample { kind, prefix, router: network.get_router_name(router).to_owned(), old_path, new_path, cause }
+        let paths = routes.trace_paths(router);
+        let [old_path, new_path] = [OLD, NEW].map(|side| list_names(paths[side].as_ref(), networks[side]));
+        DiffSample { kind, prefix, router: networks[NEW].get_router_name(router).to_owned(), old_path, new_path, cause }
+    }
+}
+
+/// The routes to one prefix on both sides. A `router` with no `side` is an id in the changed network.
+struct Routes<'a> {
+    pair: &'a SimulationPair<'a>,
+    destinations: [Option<DestinationId>; 2],
+}
+
+impl Routes<'_> {
+    fn get_selection(&self, side: usize, router: RouterId) -> Selection {
+        let get_selection = |destination| self.pair.simulations[side].get_selection(router, destination);
+        self.destinations[side].map_or(Selection::Prohibited, get_selection)
+    }
+
+    fn trace_paths(&self, router: RouterId) -> [Option<Path>; 2] {
+        let routers = [self.pair.match_router(NEW, router), Some(router)];
+        [OLD, NEW].map(|side| {
+            Path::trace(self.pair.networks[side], routers[side]?, |router| self.get_selection(side, router))
+        })
+    }
+
+    fn has_changed(&self, router: RouterId) -> bool {
+        let old = self.pair.match_router(NEW, router).and_then(|router| match self.get_selection(OLD, router) {
+            Selection::Learned(arc) => self.pair.match_arc(OLD, arc).map(Selection::Learned),
+            selection => Some(selection),
+        });
+        old != Some(self.get_selection(NEW, router))
     }
 
     /// A change with no direct cause follows from a change at a router on one of its paths, and has that one's cause.
-    fn find_cause(&self, tables: &TablePair, destination: DestinationId, router: RouterId) -> Option<Cause> {
+    fn find_cause(&self, router: RouterId) -> Option<Cause> {
+        if let Some(side) = self.destinations.iter().position(Option::is_none) {
+            return Some(Cause::MissingPrefix(side));
+        }
+        if self.pair.match_router(NEW, router).is_none() {
+            return Some(Cause::NewRouter);
+        }
         let mut visited = vec![router];
         while visited.len() <= MAX_SEARCH_DEPTH {
-            let paths = tables.trace_paths(*visited.last()?);
-            if let Some(cause) = self.find_direct_cause(destination, &paths) {
+            let paths = self.trace_paths(*visited.last()?);
+            if let Some(cause) = self.find_direct_cause(&paths) {
                 return Some(cause);
             }
-            let mut routers =
-                paths.old.iter().chain(&paths.new).flat_map(|path| path.list_routers(tables.network).rev());
-            let has_changed = |router| tables.old.get_selection(router) != tables.new.get_selection(router);
-            visited.push(routers.find(|router| has_changed(*router) && !visited.contains(router))?);
+            let list_routers = |side: usize| {
+                paths[side].iter().flat_map(move |path| path.list_routers(self.pair.networks[side]).rev())
+            };
+            let old_routers = list_routers(OLD).filter_map(|router| self.pair.match_router(OLD, router));
+            let mut routers = old_routers.chain(list_routers(NEW));
+            visited.push(routers.find(|router| self.has_changed(*router) && !visited.contains(router))?);
         }
         None
     }
 
-    fn find_direct_cause(&self, destination: DestinationId, paths: &PathPair) -> Option<Cause> {
-        let (base, proposed) = (self.base.model(), self.proposed.model());
-        let old_weight = match paths.old.as_ref().map(|path| evaluate_path(proposed, destination, path)).transpose() {
-            Ok(weight) => weight,
-            Err(prohibition) => return Some(Cause::Prohibited(prohibition.span)),
-        };
-        let new_path = paths.new.as_ref()?;
-        let new_base_weight = match evaluate_path(base, destination, new_path) {
-            Ok(weight) => weight,
-            Err(prohibition) => return Some(Cause::Permitted(prohibition.span)),
-        };
-        let old_base_weight = evaluate_path(base, destination, paths.old.as_ref()?).ok()?;
-        let (old_weight, new_weight) = (old_weight?, evaluate_path(proposed, destination, new_path).ok()?);
-        let program = &proposed.policy().program;
-        // If a policy prefers the path that it does not select, then no neighbor offers that path.
-        if program.compare(&old_weight, &new_weight).is_lt()
-            || base.policy().program.compare(&new_base_weight, &old_base_weight).is_lt()
-        {
-            return None;
+    /// Returns the weight on `side` of `path`, which the other side selects, or why `side` cannot have that path.
+    fn evaluate_other_path(&self, side: usize, destination: DestinationId, path: &Path) -> Result<Weight, Cause> {
+        let network = self.pair.networks[side];
+        let path = self.pair.match_path(1 - side, path).ok_or(Cause::MissingLink(side))?;
+        let origin = path.list_routers(network).next_back();
+        if !list_origin_routers(network, destination).any(|router| Some(router) == origin) {
+            return Err(Cause::MissingOrigination(side));
         }
-        Some(program.find_deciding_component(&old_weight, &new_weight).map_or(Cause::Tied, Cause::Ranked))
+        evaluate_path(self.pair.simulations[side].model(), destination, &path)
+            .map_err(|prohibition| Cause::Prohibited(side, prohibition.span))
+    }
+
+    fn find_direct_cause(&self, paths: &[Option<Path>; 2]) -> Option<Cause> {
+        let mut other_weights = [None, None];
+        for side in [NEW, OLD] {
+            let Some(path) = &paths[1 - side] else { continue };
+            match self.evaluate_other_path(side, self.destinations[side]?, path) {
+                Ok(weight) => other_weights[side] = Some(weight),
+                Err(cause) => return Some(cause),
+            }
+        }
+        let compare_paths = |side: usize| {
+            let (model, other_weight) = (self.pair.simulations[side].model(), other_weights[side].as_ref()?);
+            let weight = evaluate_path(model, self.destinations[side]?, paths[side].as_ref()?).ok()?;
+            let program = &model.policy().program;
+            // If a policy prefers the path that it does not select, then no neighbor offers that path.
+            program
+                .compare(other_weight, &weight)
+                .is_ge()
+                .then(|| program.find_deciding_component(other_weight, &weight))
+        };
+        compare_paths(OLD)?;
+        Some(compare_paths(NEW)?.map_or(Cause::Tied, Cause::Ranked))
     }
 }
 
-fn describe_cause(cause: Cause, base: &Model, proposed: &Model) -> String {
+fn describe_cause(cause: Cause, [base, changed]: [&Model; 2]) -> String {
     match cause {
-        Cause::Prohibited(span) => format!("prohibited by {}", locate_source(proposed, span)),
-        Cause::Permitted(span) => format!("no longer prohibited by the base policy's {}", locate_source(base, span)),
+        Cause::MissingPrefix(NEW) => "the prefix is removed".into(),
+        Cause::MissingPrefix(_) => "the prefix is new".into(),
+        Cause::MissingLink(NEW) => "a link or router on the old path is removed".into(),
+        Cause::MissingLink(_) => "a link or router on the new path is new".into(),
+        Cause::MissingOrigination(NEW) => "the origination of the old path is removed".into(),
+        Cause::MissingOrigination(_) => "the origination of the new path is new".into(),
+        Cause::NewRouter => "the router is new".into(),
+        Cause::Prohibited(NEW, span) => format!("prohibited by {}", locate_source(changed, span)),
+        Cause::Prohibited(_, span) => {
+            format!("no longer prohibited by the base policy's {}", locate_source(base, span))
+        }
         Cause::Ranked(component) => {
-            format!("ranked by component {}", proposed.policy().program.components[component].name)
+            format!("ranked by component {}", changed.policy().program.components[component].name)
         }
         Cause::Tied => "the paths now tie, and the tie-break decides".into(),
         Cause::Unknown => "another router on the path selects a different route".into(),

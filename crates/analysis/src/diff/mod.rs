@@ -1,8 +1,8 @@
-//! Compares the routes of two policies on one network.
+//! Compares the routes of two simulations.
 
 mod cause;
 mod count;
-mod networks;
+mod pair;
 mod rows;
 mod sample;
 mod slot_counters;
@@ -10,11 +10,11 @@ mod summary;
 
 use crate::ChangeKind;
 use crate::groups::get_table;
-use crate::path::{Path, PathPair, get_next_hop};
+use crate::path::get_next_hop;
 pub(crate) use count::count_changes;
 use metaroute_engine::{Selection, Simulation, Table};
 use metaroute_network::{DestinationId, Network, RouterId};
-pub(crate) use networks::{count_network_changes, describe_removed_routers};
+pub(crate) use pair::{NEW, OLD, PrefixPair, RouterPair, SimulationPair, match_destination};
 pub use rows::{DIFF_CSV_HEADER, DiffRows};
 pub(crate) use summary::DiffOutput;
 
@@ -71,11 +71,5 @@ impl<'a> TablePair<'a> {
 
     fn classify_change(&self, router: RouterId) -> Option<ChangeKind> {
         classify_change(self.network, router, self.old.get_selection(router), self.new.get_selection(router))
-    }
-
-    pub(crate) fn trace_paths(&self, router: RouterId) -> PathPair {
-        let [old, new] =
-            [&self.old, &self.new].map(|table| Path::trace(self.network, router, |router| table.get_selection(router)));
-        PathPair { old, new }
     }
 }

@@ -2,11 +2,11 @@
 
 use super::TablePair;
 use crate::error::{AnalysisError, Result};
-use crate::groups::DestinationGroups;
+use crate::groups::Groups;
 use crate::path::get_next_hop;
 use crate::routes::escape_formula;
 use crate::selector::select_routers;
-use crate::slice::list_origin_routers;
+use crate::slice::{get_slice_key, list_origin_routers};
 use crate::{ChangeKind, DiffFilter};
 use itertools::Itertools;
 use metaroute_engine::Simulation;
@@ -38,7 +38,9 @@ impl DiffFilter {
     /// Returns whether each router passes the filter.
     pub(crate) fn select_routers(&self, network: &Network) -> Result<Vec<bool>> {
         let selector = self.routers.as_deref().map(str::parse).transpose();
-        selector.and_then(|selector| select_routers(selector.as_ref(), network)).map_err(AnalysisError::Input)
+        let (is_selected, error) =
+            select_routers(&selector.map_err(AnalysisError::Input)?.unwrap_or_default(), network);
+        error.map_or(Ok(is_selected), |message| Err(AnalysisError::Input(message)))
     }
 }
 
@@ -63,9 +65,12 @@ impl DiffRows {
                 }
             });
             rows.sort_unstable_by_key(|row| row.router);
-            (!rows.is_empty()).then(|| (group.to_vec(), rows))
+            (!rows.is_empty())
+                .then(|| (group.iter().copied().sorted_by_key(|&id| network.get_prefix(id)).collect_vec(), rows))
         };
-        let groups = DestinationGroups::new(proposed, Some(base), destinations);
+        let groups = Groups::new(destinations, |&id| {
+            ([proposed, base].map(|simulation| simulation.get_class(id)), get_slice_key(network, id))
+        });
         let mut groups: Vec<_> = groups.par_iter().filter_map(list_rows).collect();
         // Slices are in this order too, so the order of rows does not depend on their number.
         groups.sort_by_cached_key(|(group, _)| (list_origin_routers(network, group[0]).collect_vec(), group[0]));

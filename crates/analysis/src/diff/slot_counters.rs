@@ -4,13 +4,13 @@
 //! tables' slot bytes 64 routers at a time, and counts by slot, in counters that are in router order. Slots are
 //! converted to links once, at the end.
 
-use super::TablePair;
 use super::summary::{ChangeCounts, DenseCounters};
+use super::{NEW, OLD, SimulationPair, TablePair};
 use crate::ChangeKind;
 use crate::path::get_arc;
 use itertools::{Itertools, izip};
-use metaroute_engine::FIRST_ARC_SLOT;
-use metaroute_network::{Network, RouterId};
+use metaroute_engine::{FIRST_ARC_SLOT, Selection};
+use metaroute_network::{ArcId, DestinationId, Network, RouterId};
 
 const CHUNK_SIZE: usize = 64;
 
@@ -101,13 +101,44 @@ impl<'a> SlotCounters<'a> {
         for &router in &self.layout.complex_routers {
             let Some(kind) = tables.classify_change(router) else { continue };
             counts.0[kind as usize] += 1;
-            self.change_masks[router as usize / CHUNK_SIZE][kind as usize] |= 1 << (router as usize % CHUNK_SIZE);
             let arcs = [tables.old, tables.new].map(|table| get_arc(table.get_selection(router)));
-            self.counters.add_change(router, kind, arcs, weight);
+            self.add_change(router, kind, arcs, weight);
         }
     }
 
-    /// Returns whether the last call of [`Self::add_tables`] counted a change of `kind` at `router`.
+    /// Like [`Self::add_tables`], for networks whose slots differ or for a prefix that one of them lacks.
+    pub(super) fn add_matched_routers(
+        &mut self,
+        pair: &SimulationPair,
+        destinations: [Option<DestinationId>; 2],
+        weight: u64,
+    ) -> ChangeCounts {
+        let mut counts = ChangeCounts::default();
+        let tables = [OLD, NEW].map(|side| pair.simulations[side].find_table(destinations[side]?));
+        self.change_masks.fill([0; 3]);
+        for &ids in &pair.routers {
+            let Some(router) = ids[NEW].filter(|&router| self.layout.network.is_router_live(router)) else { continue };
+            let [old, new] = [OLD, NEW].map(|side| {
+                tables[side].zip(ids[side]).map_or(Selection::Prohibited, |(table, id)| table.get_selection(id))
+            });
+            let Some(kind) = pair.classify_change(ids, [old, new]) else { continue };
+            counts.0[kind as usize] += 1;
+            self.add_change(
+                router,
+                kind,
+                [get_arc(old).and_then(|arc| pair.match_arc(OLD, arc)), get_arc(new)],
+                weight,
+            );
+        }
+        counts
+    }
+
+    fn add_change(&mut self, router: RouterId, kind: ChangeKind, arcs: [Option<ArcId>; 2], weight: u64) {
+        self.change_masks[router as usize / CHUNK_SIZE][kind as usize] |= 1 << (router as usize % CHUNK_SIZE);
+        self.counters.add_change(router, kind, arcs, weight);
+    }
+
+    /// Returns whether the last tables that were added have a change of `kind` at `router`.
     pub(super) fn has_changed(&self, router: RouterId, kind: ChangeKind) -> bool {
         self.change_masks[router as usize / CHUNK_SIZE][kind as usize] >> (router as usize % CHUNK_SIZE) & 1 == 1
     }

@@ -1,25 +1,43 @@
 //! Renders the results of assertions.
 
 use super::document::{Column::Left, Document, Format};
-use super::format_path;
+use super::{format_counts, format_path};
 use crate::report::*;
 use thousands::Separable;
 
 /// Renders each assertion's outcome, with a path for each failure.
 pub(super) fn render_assertions(results: &[AssertionResult], format: Format) -> String {
-    let rows = results.iter().flat_map(|result| {
-        let outcome = if result.holds { "ok" } else { "FAILED" };
-        let mut rows = vec![[outcome.into(), format!("line {}: {}", result.line, result.text)]];
-        if let (Some(phase), Some(example)) = (result.phase, &result.example) {
-            let count = result.violation_count.separate_with_commas();
-            let route = format!("{} at {}", example.prefix, example.router);
-            rows.push(["  routes".into(), format!("{count} in phase {phase}, such as {route}")]);
-            if !example.old_path.is_empty() && example.old_path != example.path {
-                rows.push(["  before".into(), format_path(&example.old_path)]);
-            }
-            rows.push(["  path".into(), format_path(&example.path)]);
-        }
-        rows
-    });
+    let rows = results.iter().flat_map(list_rows).map(|(label, text)| [label.to_owned(), text]);
     Document::render(format, |document| document.add_table("Assertions", [Left("result"), Left("assertion")], rows))
+}
+
+fn list_rows(result: &AssertionResult) -> Vec<(&'static str, String)> {
+    let outcome = match (result.holds, result.is_regression()) {
+        (true, _) => "ok",
+        (false, true) => "FAILED",
+        (false, false) => "already failing",
+    };
+    let mut rows = vec![(outcome, format!("line {}: {}", result.line, result.text))];
+    rows.extend(result.error.clone().map(|error| ("  error", error)));
+    if let (Some(phase), Some(example)) = (result.phase, &result.example) {
+        let [total, preexisting, no_alternative] =
+            format_counts([result.violation_count, result.preexisting_count, result.no_alternative_count]);
+        rows.push(("  routes", format!("{total} in phase {phase}, such as {} at {}", example.prefix, example.router)));
+        if result.preexisting_count > 0 {
+            rows.push(("  in the base", format!("{preexisting} of them violate it without the change too")));
+        }
+        if result.no_alternative_count > 0 {
+            let others = (result.violation_count - result.no_alternative_count).separate_with_commas();
+            let text =
+                format!("{no_alternative} of them have no valley-free path around these routers; {others} have one");
+            rows.push(("  no alternative", text));
+        }
+        if !example.old_path.is_empty() && example.old_path != example.path {
+            rows.push(("  before", format_path(&example.old_path)));
+        }
+        rows.push(("  path", format_path(&example.path)));
+        rows.extend(result.measured_value.map(|value| ("  measured", value.separate_with_commas())));
+    }
+    rows.extend(result.warning.clone().map(|warning| ("  warning", warning)));
+    rows
 }

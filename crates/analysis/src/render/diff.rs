@@ -13,6 +13,12 @@ pub(super) fn render_diff(diff: &Diff, format: Format) -> String {
     Document::render(format, |document| {
         let [lost, gained, changed] = format_counts([diff.lost_count, diff.gained_count, diff.changed_count]);
         document.add_paragraph(&format!("Routes: {lost} lost, {gained} gained, {changed} with another next hop."));
+        if diff.unreachable_count + diff.origin_changed_count + diff.lost_count > 0 {
+            let [unreachable, moved] = format_counts([diff.unreachable_count, diff.origin_changed_count]);
+            document.add_paragraph(&format!(
+                "Packets: {unreachable} (prefix, router) pairs become unreachable, {moved} are delivered at another router."
+            ));
+        }
 
         let causes = diff.causes.iter().map(|cause| {
             let qualifier = if cause.is_estimate { "about " } else { "" };

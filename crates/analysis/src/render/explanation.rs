@@ -3,6 +3,7 @@
 use super::document::{Column::Left, Document, Format};
 use super::{ROW_LIMIT, add_row_count, format_path};
 use crate::report::*;
+use itertools::Itertools;
 
 /// Renders the selected route and the candidates that lost to it.
 pub fn render_explanation(explanation: &Explanation, format: Format) -> String {
@@ -12,6 +13,7 @@ pub fn render_explanation(explanation: &Explanation, format: Format) -> String {
         for longer_match in &explanation.prohibited_longer_matches {
             document.add_paragraph(&format!("The longer match {longer_match} is prohibited at {router}."));
         }
+        document.add_paragraph(&describe_forwarding(explanation));
         document.add_paragraph(&match origins.len() {
             0 => format!("No live router originates {prefix}."),
             1..=ROW_LIMIT => format!("Originated by {}.", origins.join(", ")),
@@ -20,6 +22,19 @@ pub fn render_explanation(explanation: &Explanation, format: Format) -> String {
         add_candidates(document, "Candidates, best first", &explanation.candidates);
         add_candidates(document, "Where routes were stopped, nearest first", &explanation.stops);
     })
+}
+
+fn describe_forwarding(explanation: &Explanation) -> String {
+    let Explanation { router, forwarding_address, forwarding_path, forwarding_matches, .. } = explanation;
+    let mut matches = forwarding_matches.iter().map(|found| format!("{} from {}", found.prefix, found.router));
+    match forwarding_matches.is_empty() {
+        true => format!("A packet to {forwarding_address} is dropped at {router}."),
+        false => format!(
+            "A packet to {forwarding_address} visits {}, matching {}.",
+            forwarding_path.join(" "),
+            matches.join(", then ")
+        ),
+    }
 }
 
 fn add_candidates(document: &mut Document, heading: &str, candidates: &[Candidate]) {

@@ -10,9 +10,41 @@ pub struct AssertionResult {
     pub line: u32,
     pub text: String,
     pub holds: bool,
-    /// The index of the first phase in which the assertion fails. The next two fields describe that phase.
+    /// The index of the first phase in which the assertion fails. The other fields describe that phase.
     pub phase: Option<u32>,
     pub violation_count: u64,
+    /// The part of `violation_count` that violates the assertion in the base too.
+    #[serde(default)]
+    pub preexisting_count: u64,
+    /// For `avoid`: the part of `violation_count` that has no valley-free path around the routers, whatever the policy.
+    #[serde(default)]
+    pub no_alternative_count: u64,
+    /// A new violation if there is one. For `max`, it is the one with the highest sum.
+    pub example: Option<RouteExample>,
+    /// For `max`: the sum over the path of `example`.
+    pub measured_value: Option<u64>,
+    /// A router or column that the assertion names and that the change removes. The assertion then fails.
+    pub error: Option<String>,
+    /// Why the assertion checks less than it seems to.
+    pub warning: Option<String>,
+}
+
+impl AssertionResult {
+    /// Returns the number of pairs that violate the assertion, and did not in the base.
+    pub fn new_violation_count(&self) -> u64 {
+        self.violation_count - self.preexisting_count
+    }
+
+    /// Returns whether the assertion fails in a way in which it does not fail in the base.
+    pub fn is_regression(&self) -> bool {
+        self.new_violation_count() > 0 || self.error.is_some()
+    }
+}
+
+/// A number of routes, with one of them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RouteCount {
+    pub count: u64,
     pub example: Option<RouteExample>,
 }
 
@@ -22,7 +54,7 @@ pub struct RouteExample {
     #[schema(value_type = String)]
     pub prefix: IpNet,
     pub router: String,
-    /// From `router` to the origin; empty if the prefix is prohibited.
+    /// The path of the route, or of the packets if the assertion judges those; empty if there is none.
     pub path: Vec<String>,
     /// The path before the policy change, events or failure; empty if there was none.
     pub old_path: Vec<String>,

@@ -28,6 +28,12 @@ pub struct Diff {
     pub changed_count: u64,
     pub lost_count: u64,
     pub gained_count: u64,
+    /// The pairs whose packets are delivered before and after the change, at different routers.
+    #[serde(default)]
+    pub origin_changed_count: u64,
+    /// The pairs whose packets were delivered at an origin of their destination, and no longer are.
+    #[serde(default)]
+    pub unreachable_count: u64,
     /// By the `region` of the selecting router. Empty if `routers.csv` has no such column.
     pub regions: Vec<DiffGroup>,
     /// By covering /16 (IPv4) or /32 (IPv6).

@@ -2,6 +2,7 @@
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+use std::net::IpAddr;
 use utoipa::ToSchema;
 
 /// Whether a router has a route to a prefix.
@@ -27,6 +28,9 @@ pub struct RouteRow {
     pub address: String,
     /// For a lookup by address: longer matches that are prohibited, separated by spaces.
     pub prohibited_longer_matches: String,
+    /// For a lookup by address: the routers that a packet to it visits, separated by spaces.
+    #[serde(default)]
+    pub forwarding_path: String,
 }
 
 /// Why a router selects its route to one destination.
@@ -38,7 +42,14 @@ pub struct Explanation {
     pub status: RouteStatus,
     /// The selected path, from `router` to the origin.
     pub path: Vec<String>,
-    /// For a lookup by address: longer matches that are prohibited at `router`.
+    /// The address that was looked up. For a prefix: its first address that no longer destination contains, if any.
+    #[schema(value_type = String)]
+    pub forwarding_address: IpAddr,
+    /// The routers that a packet to `forwarding_address` visits. It is `router` alone if that drops the packet.
+    pub forwarding_path: Vec<String>,
+    /// The match at `router`, then each change of the match along `forwarding_path`; empty if the packet is dropped.
+    pub forwarding_matches: Vec<ForwardingMatch>,
+    /// For a lookup of anything but a destination: longer matches that are prohibited at `router`.
     #[schema(value_type = Vec<String>)]
     pub prohibited_longer_matches: Vec<IpNet>,
     /// The routers that originate `prefix`.
@@ -47,6 +58,14 @@ pub struct Explanation {
     pub candidates: Vec<Candidate>,
     /// If the destination is prohibited: where routes were stopped, nearest to `router` first.
     pub stops: Vec<Candidate>,
+}
+
+/// The longest destination that contains a packet's address and that `router` has a route to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ForwardingMatch {
+    pub router: String,
+    #[schema(value_type = String)]
+    pub prefix: IpNet,
 }
 
 /// An origination, or a neighbor's route extended over one link.

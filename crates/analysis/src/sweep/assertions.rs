@@ -1,91 +1,130 @@
-//! Checks assertions under a failure, on only the routes whose paths it changes.
+//! Checks assertions under each failure, on only the paths that it changes.
 
-use super::{ClassPrefixes, FailureCase};
-use crate::assertions::{Check, PathEvaluator};
-use crate::route_counter::RouteCounter;
-use metaroute_engine::{ClassId, Selection, Simulation};
-use metaroute_network::RouterId;
+use crate::assertions::{AssertionOutputs, Checks};
+use crate::forwarding::{Forwarding, PacketClassId, PacketClasses, PathForest};
+use crate::path::list_names;
+use crate::{Assertions, Progress};
+use foldhash::HashMap;
+use itertools::Itertools;
+use metaroute_engine::{Failure, FailureOutcome, Selection, Simulation};
+use metaroute_network::{DestinationId, RouterId};
 
-pub(super) struct FailureChecker<'a> {
-    checks: &'a [Check<'a>],
-    /// For each class: the index of each check that is about it, and about which of its prefixes.
-    class_checks: Vec<Vec<(usize, ClassPrefixes)>>,
-    /// For each class: the live routers whose path the current failure changes.
-    affected_routers: Vec<Vec<RouterId>>,
-    old_evaluator: PathEvaluator<'a>,
-    new_evaluator: PathEvaluator<'a>,
+/// The selections that one failure changes, by table index and sorted by router. The engine converges one block of
+/// tables at a time, and a packet can use tables of several blocks, so they are collected before they are checked.
+#[derive(Clone, Default)]
+pub(super) struct FailureChanges(HashMap<u32, Vec<(RouterId, Selection)>>);
+
+impl FailureChanges {
+    /// `first_table_index` is the index of class 0 of the simulation of `outcome`.
+    pub(super) fn add_outcome(&mut self, first_table_index: u32, outcome: &FailureOutcome) {
+        for change in outcome.changes().sorted_unstable_by_key(|change| change.router) {
+            self.0.entry(first_table_index + change.class).or_default().push((change.router, change.new));
+        }
+    }
 }
 
-impl<'a> FailureChecker<'a> {
-    pub(super) fn new(simulation: &'a Simulation, checks: &'a [Check<'a>]) -> Self {
+pub(super) struct FailureChecker {
+    checks: Checks,
+    classes: PacketClasses,
+    groups: Vec<Group>,
+    /// By table index: the indexes of the groups whose packets can match that table.
+    dependent_groups: HashMap<u32, Vec<usize>>,
+}
+
+/// The destinations of the slice that are in one packet class.
+struct Group {
+    class: Option<PacketClassId>,
+    /// For each check: the number of destinations that it applies to, and the one with the lowest prefix.
+    checked_destinations: Vec<Option<(usize, DestinationId)>>,
+}
+
+impl FailureChecker {
+    pub(super) fn new(simulation: &Simulation, assertions: &Assertions) -> Self {
         let network = simulation.model().network();
-        let class_checks = simulation.classes().iter().map(|destinations| {
-            let path_checks = checks.iter().enumerate().filter(|(_, check)| check.path_rule.is_some());
-            path_checks
-                .map(|(index, check)| {
-                    (index, ClassPrefixes::new(network, &check.filter_destinations(network, destinations)))
-                })
-                .filter(|(_, prefixes)| prefixes.count > 0)
-                .collect()
-        });
-        Self {
-            checks,
-            class_checks: class_checks.collect(),
-            affected_routers: vec![Vec::new(); simulation.classes().len()],
-            old_evaluator: PathEvaluator::new(network),
-            new_evaluator: PathEvaluator::new(network),
-        }
-    }
+        let checks = Checks::new(assertions, network);
+        let missing = PacketClasses::list_missing_destinations(simulation, &checks.tree, &[]);
+        let covering = Simulation::converge(simulation.model().clone(), &missing, &Progress::default());
+        let classes = PacketClasses::new([simulation.clone(), covering], &checks.tree, |_| true);
 
-    /// Adds to `violations` the routes that violate a check with the failure and satisfy it without.
-    pub(super) fn count_violations(&mut self, case: &FailureCase, violations: &mut Vec<RouteCounter>) {
-        if self.checks.is_empty() {
-            return;
-        }
-        let changes = case.list_changes().filter(|change| !self.class_checks[change.class as usize].is_empty());
-        changes.for_each(|change| self.affected_routers[change.class as usize].push(change.router));
-        for &class in case.outcome.classes() {
-            if !self.affected_routers[class as usize].is_empty() {
-                self.add_descendants(case, class);
-                self.check_class(case, class, violations);
-                self.affected_routers[class as usize].clear();
+        let create_group = |(class, members): (_, Vec<DestinationId>)| {
+            let mut checked_destinations = vec![None; checks.items.len()];
+            for index in assertions.list_check_indexes() {
+                let checked = members.iter().copied().filter(|&member| checks.applies_to(index, network, member));
+                let lowest = checked.clone().min_by_key(|&member| network.get_prefix(member));
+                checked_destinations[index] = lowest.map(|lowest| (checked.count(), lowest));
             }
+            checked_destinations.iter().any(Option::is_some).then_some(Group { class, checked_destinations })
+        };
+        let destinations = simulation.classes().iter().flatten().copied();
+        let groups = destinations.into_group_map_by(|&destination| classes.get_class(destination));
+        let groups = groups.into_iter().filter_map(create_group).collect_vec();
+        let mut dependent_groups = HashMap::<_, Vec<_>>::default();
+        for (index, group) in groups.iter().enumerate() {
+            classes
+                .list_table_indexes(group.class)
+                .for_each(|table| dependent_groups.entry(table).or_default().push(index));
         }
+        Self { checks, classes, groups, dependent_groups }
     }
 
-    /// Adds the routers that keep their selection, but whose next hop is affected.
-    fn add_descendants(&mut self, case: &FailureCase, class: ClassId) {
-        let (network, table) = (case.simulation.model().network(), case.simulation.get_table(class));
-        let routers = &mut self.affected_routers[class as usize];
-        let mut index = 0;
-        while let Some(&router) = routers.get(index) {
-            index += 1;
-            for &arc in network.get_incoming_arcs(router) {
-                let (neighbor, selection) = (network.get_sender(arc), Selection::Learned(arc ^ 1));
-                if table.get_selection(neighbor) == selection
-                    && case.outcome.get_selection(neighbor, class) == selection
-                {
-                    routers.push(neighbor);
+    /// Returns, for each of `failures`, the pairs that violate an assertion with it and not without it. `changes`
+    /// has the changes of the slice's own tables.
+    pub(super) fn check_failures(
+        &self,
+        failures: &[Failure],
+        mut changes: Vec<FailureChanges>,
+    ) -> Vec<AssertionOutputs> {
+        let [simulation, covering] = &self.classes.simulations;
+        let first_table_index = simulation.classes().len() as u32;
+        covering.sweep_failures(failures, |index, outcome| changes[index].add_outcome(first_table_index, outcome));
+
+        let mut forest = PathForest::new(self.classes.network());
+        let check_failure = |(failure, FailureChanges(changes)): (&Failure, _)| {
+            let mut outputs = AssertionOutputs::default();
+            let indexes = changes.keys().filter_map(|table_index| self.dependent_groups.get(table_index)).flatten();
+            for group in indexes.sorted_unstable().dedup().map(|&index| &self.groups[index]) {
+                let old = self.classes.get_forwarding(group.class, true);
+                let mut new = old.clone();
+                for (view, table_index) in new.tables.iter_mut().zip(self.classes.list_table_indexes(group.class)) {
+                    view.overrides = changes.get(&table_index).map_or(&[], Vec::as_slice);
                 }
+                self.check_group(group, failure, [&old, &new], &mut forest, &mut outputs);
             }
-        }
+            outputs
+        };
+        failures.iter().zip(changes).map(check_failure).collect()
     }
 
-    fn check_class(&mut self, case: &FailureCase, class: ClassId, violations: &mut Vec<RouteCounter>) {
-        let (table, routers) = (case.simulation.get_table(class), &self.affected_routers[class as usize]);
-        self.old_evaluator.load_paths(routers, |router| table.get_selection(router));
-        self.new_evaluator.load_paths(routers, |router| case.outcome.get_selection(router, class));
-        for &(index, prefixes) in &self.class_checks[class as usize] {
-            let Check { is_router_checked, path_rule: Some(rule), .. } = &self.checks[index] else { continue };
-            let (was_violation, is_violation) =
-                (self.old_evaluator.evaluate_rule(rule), self.new_evaluator.evaluate_rule(rule));
-            for &router in routers {
-                if is_router_checked[router as usize] && is_violation(router) && !was_violation(router) {
-                    violations.resize_with(self.checks.len(), RouteCounter::default);
-                    violations[index]
-                        .add_routes(prefixes.count, (prefixes.lowest, router), || case.trace_paths(router, class));
-                }
+    fn check_group(
+        &self,
+        group: &Group,
+        failure: &Failure,
+        [old, new]: [&Forwarding; 2],
+        forest: &mut PathForest,
+        outputs: &mut AssertionOutputs,
+    ) {
+        let network = self.classes.network();
+        let mut routers = new.list_affected_routers(old, usize::MAX).expect("both sides have the same origins");
+        routers.retain(|router| failure.routers.binary_search(router).is_err());
+        forest.load_paths(new, &routers);
+        let is_selected = |index: usize| group.checked_destinations[index].is_some();
+        for (index, mut violations) in self.checks.find_violations(new, forest, &routers, is_selected) {
+            let violators = violations.iter().map(|violation| violation.router).collect_vec();
+            forest.load_paths(old, &violators);
+            for (_, preexisting) in self.checks.find_violations(old, forest, &violators, |other| other == index) {
+                violations.retain(|new| preexisting.binary_search_by_key(&new.router, |old| old.router).is_err());
             }
+            let Some((worst, (prefix_count, lowest))) = violations.iter().min().zip(group.checked_destinations[index])
+            else {
+                continue;
+            };
+            let trace_path = |side: &Forwarding| side.trace_path(worst.router, self.checks.items[index].judges_packets);
+            outputs.get_counters(index).new.add_routes(
+                violations.len() * prefix_count,
+                worst.value.0,
+                (network.get_prefix(lowest), network.get_router_name(worst.router)),
+                || [old, new].map(|side| list_names(trace_path(side).as_ref(), network)),
+            );
         }
     }
 }

@@ -3,14 +3,15 @@
 mod assertions;
 mod failures;
 
-use crate::assertions::count_violations;
+use crate::assertions::AssertionOutputs;
+use crate::comparison::check_assertions;
 use crate::diff::classify_change;
 use crate::error::Result;
-use crate::path::{Path, PathPair};
+use crate::path::{Path, list_names};
 use crate::route_counter::RouteCounter;
 use crate::slice::list_origin_routers;
-use crate::{Assertions, ChangeKind, FailureImpact, Slice, SweepQuery, SweepReport};
-use assertions::FailureChecker;
+use crate::{Assertions, ChangeKind, FailureImpact, Progress, Slice, SweepQuery, SweepReport};
+use assertions::{FailureChanges, FailureChecker};
 pub(crate) use failures::{count_sweep_slices, split_sweep_slice};
 use failures::{format_failure_name, list_failures};
 use ipnet::IpNet;
@@ -26,7 +27,7 @@ pub(crate) struct SweepOutput {
     /// The failures that change a route, by their index in [`list_failures`].
     failures: foldhash::HashMap<usize, FailureOutput>,
     /// The routes that violate each assertion with no failure.
-    violations: Vec<RouteCounter>,
+    violations: AssertionOutputs,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -34,8 +35,8 @@ struct FailureOutput {
     lost: RouteCounter,
     lost_with_origin_count: u64,
     changed_count: u64,
-    /// The routes that newly violate each assertion; empty if there are none.
-    violations: Vec<RouteCounter>,
+    /// The routes that newly violate each assertion.
+    violations: AssertionOutputs,
 }
 
 /// The prefixes of a class that a count is about.
@@ -52,32 +53,37 @@ impl ClassPrefixes {
     }
 }
 
-/// Simulates each failure of `failure_slice` on `simulation`, which holds `destinations`.
+/// Simulates each failure of `failure_slice` on `simulation`.
 pub(crate) fn sweep_slice(
     simulation: &Simulation,
-    destinations: &[DestinationId],
     failure_slice: Slice,
     query: &SweepQuery,
     assertions: &Assertions,
 ) -> Result<SweepOutput> {
     let network = simulation.model().network();
-    let checks: Vec<_> = assertions.bind_checks(network).try_collect()?;
     let violations = match failure_slice.index {
-        0 => count_violations(&checks, simulation, None, destinations)?,
-        _ => Vec::new(),
+        0 => check_assertions(simulation, assertions, &Progress::default())?,
+        _ => AssertionOutputs::default(),
     };
     let failures = list_failures(network, query).1.into_iter().enumerate();
     let (indexes, failures): (Vec<_>, Vec<_>) =
         failures.skip(failure_slice.index as usize).step_by(failure_slice.count as usize).unzip();
     let classes = simulation.classes().iter().map(|members| ClassPrefixes::new(network, members)).collect_vec();
     let mut outputs = foldhash::HashMap::<_, FailureOutput>::default();
-    let mut checker = FailureChecker::new(simulation, &checks);
+    let mut changes = vec![FailureChanges::default(); failures.len()];
     simulation.sweep_failures(&failures, |index, outcome| {
         let case = FailureCase { simulation, failure: &failures[index], outcome };
-        let output = outputs.entry(indexes[index]).or_default();
-        output.count_changes(&case, &classes);
-        checker.count_violations(&case, &mut output.violations);
+        outputs.entry(indexes[index]).or_default().count_changes(&case, &classes);
+        if !assertions.is_empty() {
+            changes[index].add_outcome(0, outcome);
+        }
     });
+    if !assertions.is_empty() {
+        let results = FailureChecker::new(simulation, assertions).check_failures(&failures, changes);
+        for (index, violations) in indexes.into_iter().zip(results).filter(|(_, result)| result.has_violations()) {
+            outputs.entry(index).or_default().violations = violations;
+        }
+    }
     Ok(SweepOutput { failures: outputs, violations })
 }
 
@@ -97,12 +103,11 @@ impl FailureCase<'_> {
         self.outcome.changes().filter(|change| self.is_router_live(change.router))
     }
 
-    fn trace_paths(&self, router: RouterId, class: ClassId) -> PathPair {
+    fn list_paths(&self, router: RouterId, class: ClassId) -> [Vec<String>; 2] {
         let (network, table) = (self.simulation.model().network(), self.simulation.get_table(class));
-        PathPair {
-            old: Path::trace(network, router, |router| table.get_selection(router)),
-            new: Path::trace(network, router, |router| self.outcome.get_selection(router, class)),
-        }
+        let old = Path::trace(network, router, |router| table.get_selection(router));
+        let new = Path::trace(network, router, |router| self.outcome.get_selection(router, class));
+        [old, new].map(|path| list_names(path.as_ref(), network))
     }
 }
 
@@ -113,7 +118,8 @@ impl FailureOutput {
             let prefixes = classes[class as usize];
             match classify_change(network, router, old, new) {
                 Some(ChangeKind::Lost) => {
-                    self.lost.add_routes(prefixes.count, (prefixes.lowest, router), || case.trace_paths(router, class));
+                    let route = (prefixes.lowest, network.get_router_name(router));
+                    self.lost.add_routes(prefixes.count as usize, None, route, || case.list_paths(router, class));
                     let mut origins =
                         list_origin_routers(network, case.simulation.classes().get_destinations(class)[0]);
                     if !origins.any(|origin| case.is_router_live(origin)) {
@@ -134,25 +140,25 @@ impl SweepOutput {
             failure.lost.merge(other.lost);
             failure.lost_with_origin_count += other.lost_with_origin_count;
             failure.changed_count += other.changed_count;
-            RouteCounter::merge_each(&mut failure.violations, other.violations);
+            failure.violations.merge(other.violations);
         }
-        RouteCounter::merge_each(&mut self.violations, other.violations);
+        self.violations.merge(other.violations);
     }
 
     pub(crate) fn finish(self, query: &SweepQuery, assertions: &Assertions, network: &Network) -> SweepReport {
         let (kinds, failures) = list_failures(network, query);
         let mut impacts = (self.failures.into_iter())
-            .filter(|(.., output)| output.lost.count > 0 || !output.violations.is_empty())
+            .filter(|(.., output)| output.lost.count > 0 || output.violations.has_violations())
             .sorted_by_key(|&(index, _)| index)
             .map(|(index, output)| {
-                let results = assertions.list_results(&[output.violations], network, false);
+                let results = output.violations.finish(assertions, false);
                 FailureImpact {
                     kind: kinds[index],
                     name: format_failure_name(kinds[index], &failures[index], network),
                     lost_count: output.lost.count,
                     lost_with_origin_count: output.lost_with_origin_count,
                     changed_count: output.changed_count,
-                    lost_example: output.lost.get_example(network),
+                    lost_example: output.lost.finish().example,
                     broken_assertions: results.into_iter().filter(|result| !result.holds).collect(),
                 }
             })
@@ -165,7 +171,7 @@ impl SweepOutput {
                 impact.lost_count,
             ))
         });
-        let assertions = assertions.list_results(&[self.violations], network, false);
+        let assertions = self.violations.finish(assertions, false);
         SweepReport { failure_count: failures.len() as u64, failures: impacts, assertions }
     }
 }

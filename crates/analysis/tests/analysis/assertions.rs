@@ -45,7 +45,10 @@ fn counts_and_examples_match_a_check_of_every_path() {
             routes.iter().filter(|(key, path)| is_violation(&network, result.line, key, path)).collect_vec();
         assert_eq!((result.holds, result.violation_count), (false, violations.len() as u64), "{}", result.text);
         let example = result.example.unwrap();
-        assert_eq!((&(example.prefix, example.router), &example.path), violations[0], "{}", result.text);
+        let get_value = |path: &[String]| (result.line == 5).then(|| path.len() as u64 - 1);
+        let expected = violations.into_iter().min_by_key(|(_, path)| std::cmp::Reverse(get_value(path))).unwrap();
+        assert_eq!((&(example.prefix, example.router), &example.path), expected, "{}", result.text);
+        assert_eq!(result.measured_value, get_value(expected.1));
     }
 }
 

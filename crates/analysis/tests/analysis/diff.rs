@@ -184,7 +184,7 @@ fn network_update_matches_routers_by_name_and_destinations_by_prefix() {
     );
     let report =
         run_network_update([&create_triangle(), &updated.unwrap()], &[0, 1].map(|_| create_policy("delay, hops", "")));
-    assert!(report.warnings.concat().contains("removes 1 of 4 routers, such as `b`"), "{:?}", report.warnings);
+    assert!(report.warnings.concat().contains("removes 1 routers, such as `b`"), "{:?}", report.warnings);
     let diff = report.diff.unwrap();
     let causes =
         diff.causes.iter().map(|cause| (cause.kind, cause.route_count, cause.description.as_str())).collect_vec();

@@ -1,0 +1,42 @@
+//! Parses one line of an assertions file.
+
+use super::{Assertion, Rule};
+use crate::render::abbreviate_text;
+use itertools::Itertools;
+
+const USAGE: &str = "expected `reachable`, `unreachable`, `origin ROUTERS`, `avoid ROUTERS`, `max COLUMN NUMBER`, \
+    `prohibited`, `valley-free` or `only-change PREFIXES`, then optionally `from ROUTERS` and `to PREFIXES`";
+
+pub(super) fn parse_assertion(line: u32, text: &str) -> Result<Assertion, String> {
+    let words = text.split_whitespace().collect_vec();
+    let is_keyword = |word: &str| word.eq_ignore_ascii_case("from") || word.eq_ignore_ascii_case("to");
+    let mut clauses =
+        words.chunk_by(|_, next| !is_keyword(next)).map(|clause| (clause[0].to_lowercase(), &clause[1..]));
+    let (name, arguments) = clauses.next().ok_or(USAGE)?;
+    let text = abbreviate_text(text);
+    let rule = match (name.as_str(), arguments) {
+        ("reachable", []) => Rule::Reachable,
+        ("unreachable", []) => Rule::Unreachable,
+        ("origin", _) => Rule::Origin(arguments.join(" ").parse()?),
+        ("avoid", _) => Rule::Avoid(arguments.join(" ").parse()?),
+        ("max", [column, limit]) => Rule::Maximum {
+            column: column.to_lowercase(),
+            limit: limit.replace('_', "").parse().map_err(|_| format!("expected an integer, found `{limit}`"))?,
+        },
+        ("prohibited", []) => Rule::Prohibited,
+        ("valley-free", []) => Rule::ValleyFree,
+        ("only-change", _) => Rule::OnlyChange(arguments.join(" ").parse()?),
+        _ => return Err(format!("`{text}`: {USAGE}")),
+    };
+    let (mut routers, mut prefixes) = (None, None);
+    for (keyword, arguments) in clauses {
+        let is_repeated = match keyword.as_str() {
+            "from" => routers.replace(arguments.join(" ").parse()?).is_some(),
+            _ => prefixes.replace(arguments.join(" ").parse()?).is_some(),
+        };
+        if is_repeated {
+            return Err(format!("`{keyword}` appears twice; separate its values with commas"));
+        }
+    }
+    Ok(Assertion { line, text, rule, routers: routers.unwrap_or_default(), prefixes })
+}

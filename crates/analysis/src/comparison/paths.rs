@@ -1,0 +1,95 @@
+//! Compares everything that depends on whole paths, one group of prefixes at a time.
+
+use super::group::GroupComparison;
+use super::side::Side;
+use crate::assertions::AssertionOutputs;
+use crate::diff::{NEW, OLD, PrefixPair, SimulationPair};
+use crate::forwarding::{PacketClassId, PathForest};
+use crate::groups::Groups;
+use crate::prefix_tree::{PrefixTree, find_covering_destinations};
+use crate::route_counter::RouteCounter;
+use crate::selector::build_block_list;
+use ipnet::IpNet;
+use itertools::Itertools;
+use metaroute_policy::PrefixList;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Sums over (prefix, router) pairs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct PathCounts {
+    pub(super) violations: AssertionOutputs,
+    pub(super) lost: RouteCounter,
+    pub(super) base_leak_count: u64,
+    pub(super) origin_changed_count: u64,
+    pub(super) unreachable_count: u64,
+}
+
+impl PathCounts {
+    pub(super) fn merge(&mut self, other: Self) {
+        self.violations.merge(other.violations);
+        self.lost.merge(other.lost);
+        self.base_leak_count += other.base_leak_count;
+        self.origin_changed_count += other.origin_changed_count;
+        self.unreachable_count += other.unreachable_count;
+    }
+}
+
+/// What the comparisons of all groups share.
+pub(super) struct PathComparison<'a> {
+    pub(super) pair: &'a SimulationPair<'a>,
+    pub(super) sides: [&'a Side; 2],
+    pub(super) allowed_loss: PrefixList,
+    /// Whether an unchanged path keeps its violations, so that only changed paths need a visit.
+    pub(super) is_incremental: bool,
+    /// The indexes of the checks of `only-change`.
+    pub(super) only_change_indexes: Vec<usize>,
+    /// The prefixes of both sides, if they differ.
+    merged_tree: Option<PrefixTree>,
+}
+
+impl<'a> PathComparison<'a> {
+    pub(super) fn new(pair: &'a SimulationPair<'a>, sides: [&'a Side; 2], allowed_loss: &[IpNet]) -> Self {
+        let [old, new] = sides.map(|side| &side.checks);
+        let [old_prefixes, new_prefixes] = [old, new].map(|checks| &checks.tree.sorted_prefixes);
+        let merge_trees = || PrefixTree::new(&old_prefixes.iter().merge(new_prefixes).dedup().copied().collect_vec());
+        Self {
+            pair,
+            sides,
+            allowed_loss: build_block_list(allowed_loss),
+            is_incremental: pair.has_same_ids && old.has_same_tests(new),
+            only_change_indexes: new.items.iter().positions(|check| check.get_exempt_prefixes().is_some()).collect(),
+            merged_tree: (!Arc::ptr_eq(old, new) && old_prefixes != new_prefixes).then(merge_trees),
+        }
+    }
+
+    pub(super) fn compare_prefixes(&self, prefixes: &[PrefixPair]) -> PathCounts {
+        let groups = Groups::new(prefixes, |prefix| [NEW, OLD].map(|side| self.classify_prefix(side, prefix)));
+        let create_state = || (PathCounts::default(), self.pair.networks.map(PathForest::new));
+        let states = groups.par_iter().fold(create_state, |(mut counts, mut forests), members| {
+            GroupComparison::new(self, members).compare_paths(&mut forests, &mut counts);
+            (counts, forests)
+        });
+        let mut total = PathCounts::default();
+        states.map(|(counts, _)| counts).collect::<Vec<_>>().into_iter().for_each(|counts| total.merge(counts));
+        total
+    }
+
+    /// Returns the packet class of the longest match of `prefix` on `side`, and whether that is `prefix` itself.
+    pub(super) fn classify_prefix(&self, side: usize, prefix: &PrefixPair) -> (Option<PacketClassId>, bool) {
+        let destination = prefix.destinations[side];
+        let longest_match =
+            destination.or_else(|| find_covering_destinations(self.pair.networks[side], prefix.prefix).next());
+        (longest_match.and_then(|destination| self.sides[side].classes.get_class(destination)), destination.is_some())
+    }
+
+    /// Returns whether `prefix` has an address that no longer destination of either side contains.
+    pub(super) fn has_packets(&self, prefix: &PrefixPair) -> bool {
+        let (tree, index) = match &self.merged_tree {
+            Some(tree) => (tree, tree.sorted_prefixes.binary_search(&prefix.prefix).ok()),
+            None => (&self.sides[NEW].checks.tree, prefix.destinations[NEW].map(|destination| destination as usize)),
+        };
+        index.is_some_and(|index| tree.has_packets[index])
+    }
+}

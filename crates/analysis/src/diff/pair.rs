@@ -1,0 +1,113 @@
+//! Matches two simulations, whose inventories may differ: routers by name, and destinations by prefix.
+
+use super::{TablePair, classify_next_hops};
+use crate::ChangeKind;
+use crate::groups::get_table;
+use crate::path::{Path, get_next_hop};
+use ipnet::IpNet;
+use itertools::Itertools;
+use metaroute_engine::{Selection, Simulation};
+use metaroute_network::{ArcId, DestinationId, Network, RouterId};
+
+/// The index of the base in each array of two sides.
+pub(crate) const OLD: usize = 0;
+/// The index of the changed state.
+pub(crate) const NEW: usize = 1;
+
+/// The id of a router on each side that has it.
+pub(crate) type RouterPair = [Option<RouterId>; 2];
+
+/// A prefix, with its id on each side on which it is a destination.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct PrefixPair {
+    pub(crate) prefix: IpNet,
+    pub(crate) destinations: [Option<DestinationId>; 2],
+}
+
+pub(crate) struct SimulationPair<'a> {
+    pub(crate) simulations: [&'a Simulation; 2],
+    pub(crate) networks: [&'a Network; 2],
+    /// Whether the ids of routers and arcs mean the same on both sides, and the same routers are live.
+    pub(crate) has_same_ids: bool,
+    /// The routers of either side, in name order.
+    pub(crate) routers: Vec<RouterPair>,
+    /// For each side and each of its routers: the id on the other side.
+    counterparts: [Vec<Option<RouterId>>; 2],
+}
+
+impl<'a> SimulationPair<'a> {
+    pub(crate) fn new(base: &'a Simulation, changed: &'a Simulation) -> Self {
+        let networks @ [old, new] = [base, changed].map(|simulation| simulation.model().network());
+        let [old_routers, new_routers] = networks.map(|network| 0..network.router_count() as RouterId);
+        let has_same_ids = old.has_same_topology(new)
+            && new_routers.clone().all(|router| old.is_router_live(router) == new.is_router_live(router));
+        let routers = old_routers
+            .merge_join_by(new_routers, |&left, &right| old.get_router_name(left).cmp(new.get_router_name(right)))
+            .map(|ids| RouterPair::from(ids.left_and_right()))
+            .collect_vec();
+        let counterparts =
+            [OLD, NEW].map(|side| routers.iter().filter(|ids| ids[side].is_some()).map(|ids| ids[1 - side]).collect());
+        Self { simulations: [base, changed], networks, has_same_ids, routers, counterparts }
+    }
+
+    /// Returns the destinations that the changed simulation holds, and the removed ones that the base holds.
+    pub(crate) fn list_prefixes(&self) -> Vec<PrefixPair> {
+        let list_side = |side: usize| {
+            self.simulations[side].classes().iter().flatten().map(move |&destination| {
+                let mut destinations = [Some(destination); 2];
+                destinations[1 - side] = match_destination(self.networks[side], destination, self.networks[1 - side]);
+                PrefixPair { prefix: self.networks[side].get_prefix(destination), destinations }
+            })
+        };
+        list_side(NEW).chain(list_side(OLD).filter(|pair| pair.destinations[NEW].is_none())).collect()
+    }
+
+    /// Returns the tables of `destinations`, if both exist and their slots mean the same.
+    pub(super) fn find_comparable_tables(&self, destinations: [Option<DestinationId>; 2]) -> Option<TablePair<'a>> {
+        let [old, new] = [OLD, NEW].map(|side| Some(get_table(self.simulations[side], destinations[side]?)));
+        self.has_same_ids.then_some(TablePair { network: self.networks[NEW], old: old?, new: new? })
+    }
+
+    /// Returns the id on the other side of `router` of `side`.
+    pub(crate) fn match_router(&self, side: usize, router: RouterId) -> Option<RouterId> {
+        self.counterparts[side][router as usize]
+    }
+
+    /// Returns the id on the other side of `arc` of `side`. Parallel links match in row order, as far as there are any.
+    pub(super) fn match_arc(&self, side: usize, arc: ArcId) -> Option<ArcId> {
+        let [receiver, sender] = [arc, arc ^ 1].map(|arc| self.networks[side].get_receiver(arc));
+        let index = self.networks[side].find_arcs(receiver, sender).partition_point(|&other| other < arc);
+        let arcs =
+            self.networks[1 - side].find_arcs(self.match_router(side, receiver)?, self.match_router(side, sender)?);
+        arcs.get(index).or(arcs.last()).copied()
+    }
+
+    /// Returns `path` of `side` in the ids of the other side, if all of its links are up there.
+    pub(super) fn match_path(&self, side: usize, path: &Path) -> Option<Path> {
+        let match_arc = |&arc: &ArcId| self.match_arc(side, arc).filter(|&arc| self.networks[1 - side].is_arc_up(arc));
+        Some(Path {
+            router: self.match_router(side, path.router)?,
+            arcs: path.arcs.iter().map(match_arc).collect::<Option<_>>()?,
+        })
+    }
+
+    /// Returns how the selections of one router differ.
+    pub(crate) fn classify_change(&self, routers: RouterPair, selections: [Selection; 2]) -> Option<ChangeKind> {
+        let [old, new] = [OLD, NEW].map(|side| get_next_hop(self.networks[side], routers[side]?, selections[side]));
+        // A next hop that was removed differs from every router.
+        classify_next_hops(old.map(|next_hop| self.match_router(OLD, next_hop).unwrap_or(RouterId::MAX)), new)
+    }
+}
+
+/// Returns the destination of `other` that has the prefix of `destination` of `network`.
+pub(crate) fn match_destination(
+    network: &Network,
+    destination: DestinationId,
+    other: &Network,
+) -> Option<DestinationId> {
+    let prefix = network.get_prefix(destination);
+    match other.prefixes().get(destination as usize) == Some(&prefix) {
+        true => Some(destination),
+        false => other.find_destination(&prefix),
+    }
+}

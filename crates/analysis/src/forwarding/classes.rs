@@ -1,0 +1,103 @@
+//! Packet classes: destinations whose packets every router forwards alike.
+
+use super::{Forwarding, TableView};
+use crate::prefix_tree::PrefixTree;
+use foldhash::HashMap;
+use itertools::Itertools;
+use metaroute_engine::{ClassId, Simulation, Table};
+use metaroute_network::{DestinationId, Network};
+
+/// An index into [`PacketClasses`].
+pub(crate) type PacketClassId = u32;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct PacketClass {
+    /// An index into the classes of the first simulation followed by those of the second.
+    table_index: u32,
+    /// The class of the covering destination.
+    parent: Option<PacketClassId>,
+}
+
+pub(crate) struct PacketClasses {
+    /// The simulation of a slice, then that of the destinations of other slices that cover its own.
+    pub(crate) simulations: [Simulation; 2],
+    /// By destination; `None` if neither simulation holds it.
+    ids: Vec<Option<PacketClassId>>,
+    classes: Vec<PacketClass>,
+}
+
+impl PacketClasses {
+    /// Returns, in ascending order, the destinations that `simulation` lacks for forwarding the packets of its own
+    /// destinations and of `extra_destinations`.
+    pub(crate) fn list_missing_destinations(
+        simulation: &Simulation,
+        tree: &PrefixTree,
+        extra_destinations: &[DestinationId],
+    ) -> Vec<DestinationId> {
+        let get_parent = |&destination: &DestinationId| tree.parents[destination as usize];
+        let parents = simulation.classes().iter().flatten().filter_map(get_parent);
+        let list_missing = |start| {
+            std::iter::successors(Some(start), get_parent)
+                .take_while(|&destination| simulation.get_class(destination).is_none())
+        };
+        parents.chain(extra_destinations.iter().copied()).unique().flat_map(list_missing).sorted().dedup().collect()
+    }
+
+    /// `needs_parent` may return false for a table in which every live router has a route, which merges classes.
+    pub(crate) fn new(simulations: [Simulation; 2], tree: &PrefixTree, needs_parent: impl Fn(&Table) -> bool) -> Self {
+        let (mut ids, mut classes, mut nested) = (vec![None; tree.parents.len()], Vec::new(), Vec::new());
+        for simulation in &simulations {
+            for (class, destinations) in (0..).zip(simulation.classes().iter()) {
+                let (table_index, needs_parent) = (classes.len() as u32, needs_parent(simulation.get_table(class)));
+                classes.push(PacketClass { table_index, parent: None });
+                for &destination in destinations {
+                    ids[destination as usize] = Some(table_index);
+                    let parent = tree.parents[destination as usize].filter(|_| needs_parent);
+                    nested.extend(parent.map(|parent| (destination, table_index, parent)));
+                }
+            }
+        }
+        let network = simulations[0].model().network();
+        nested.sort_by_key(|&(destination, ..)| network.get_prefix(destination).prefix_len());
+        let mut nested_ids = HashMap::default();
+        for (destination, table_index, parent) in nested {
+            let class = PacketClass { table_index, parent: ids[parent as usize] };
+            ids[destination as usize] = Some(*nested_ids.entry(class).or_insert_with(|| {
+                classes.push(class);
+                classes.len() as PacketClassId - 1
+            }));
+        }
+        Self { simulations, ids, classes }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.classes.len()
+    }
+
+    pub(crate) fn network(&self) -> &Network {
+        self.simulations[0].model().network()
+    }
+
+    pub(crate) fn get_class(&self, destination: DestinationId) -> Option<PacketClassId> {
+        self.ids[destination as usize]
+    }
+
+    /// Returns the index of each table that matches the packets of `class`, longest match first.
+    pub(crate) fn list_table_indexes(&self, class: Option<PacketClassId>) -> impl Iterator<Item = u32> {
+        let ids = std::iter::successors(class, |&id| self.classes[id as usize].parent);
+        ids.map(|id| self.classes[id as usize].table_index)
+    }
+
+    /// Returns the forwarding of a destination of `class`, or else of a prefix whose longest match is in `class`.
+    pub(crate) fn get_forwarding(&self, class: Option<PacketClassId>, is_destination: bool) -> Forwarding<'_> {
+        let tables = self.list_table_indexes(class).map(|table_index| {
+            let (simulation, class) = match table_index.checked_sub(self.simulations[0].classes().len() as ClassId) {
+                None => (&self.simulations[0], table_index),
+                Some(class) => (&self.simulations[1], class),
+            };
+            let originations = self.network().get_originations(simulation.classes().get_destinations(class)[0]);
+            TableView { table: simulation.get_table(class), originations, overrides: &[] }
+        });
+        Forwarding { network: self.network(), tables: tables.collect(), is_destination }
+    }
+}

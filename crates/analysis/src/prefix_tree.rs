@@ -1,0 +1,62 @@
+//! How prefixes nest.
+
+use ipnet::IpNet;
+use itertools::Itertools;
+use metaroute_network::{DestinationId, Network};
+
+/// The nesting of distinct prefixes. `parents` and `has_packets` are in the order of the input.
+pub(crate) struct PrefixTree {
+    pub(crate) sorted_prefixes: Vec<IpNet>,
+    /// The index of the longest prefix that covers each one.
+    pub(crate) parents: Vec<Option<u32>>,
+    /// Whether each prefix has an address that no longer one contains.
+    pub(crate) has_packets: Vec<bool>,
+}
+
+impl PrefixTree {
+    pub(crate) fn new(prefixes: &[IpNet]) -> Self {
+        // The stable sort takes linear time here, because only the prefixes that events added are out of order.
+        let order = (0..prefixes.len()).sorted_by_key(|&index| &prefixes[index]).collect_vec();
+        let (mut parents, mut has_packets) = (vec![None; prefixes.len()], vec![true; prefixes.len()]);
+        // Each ancestor, with one less than the number of its addresses that no visited child contains.
+        let mut ancestors: Vec<(usize, u128)> = Vec::new();
+        for &index in &order {
+            let prefix = prefixes[index];
+            let host_bit_count = u32::from(prefix.max_prefix_len() - prefix.prefix_len());
+            let host_mask = u128::MAX.unbounded_shr(u128::BITS - host_bit_count);
+            while ancestors.pop_if(|(ancestor, _)| !prefixes[*ancestor].contains(&prefix)).is_some() {}
+            if let Some((parent, remainder)) = ancestors.last_mut() {
+                parents[index] = Some(*parent as u32);
+                has_packets[*parent] = *remainder > host_mask;
+                *remainder = remainder.saturating_sub(host_mask + 1);
+            }
+            ancestors.push((index, host_mask));
+        }
+        Self { sorted_prefixes: order.into_iter().map(|index| prefixes[index]).collect(), parents, has_packets }
+    }
+}
+
+/// Returns the destinations that are equal to `prefix` or cover it, longest first.
+pub(crate) fn find_covering_destinations(network: &Network, prefix: IpNet) -> impl Iterator<Item = DestinationId> {
+    std::iter::successors(Some(prefix), IpNet::supernet).filter_map(|prefix| network.find_destination(&prefix))
+}
+
+/// Returns those of `sorted_prefixes` that are equal to `block` or more specific.
+pub(crate) fn find_prefixes_within(sorted_prefixes: &[IpNet], block: IpNet) -> &[IpNet] {
+    let tail = &sorted_prefixes[sorted_prefixes.partition_point(|prefix| *prefix < block)..];
+    &tail[..tail.partition_point(|prefix| block.contains(prefix))]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefix_has_packets_unless_longer_ones_contain_every_address() {
+        let prefixes =
+            ["::/0", "::/1", "8000::/1", "::/128", "10.0.0.2/31", "10.0.0.0/30", "10.0.0.0/32", "10.0.0.1/32"];
+        let tree = PrefixTree::new(&prefixes.map(|prefix| prefix.parse().unwrap()));
+        assert_eq!(tree.has_packets, [false, true, true, true, true, false, true, true]);
+        assert_eq!(tree.parents, [None, Some(0), Some(0), Some(1), Some(5), None, Some(5), Some(5)]);
+    }
+}

@@ -1,0 +1,130 @@
+//! Selectors of destinations.
+
+use crate::prefix_tree::{PrefixTree, find_prefixes_within};
+use ipnet::IpNet;
+use itertools::Itertools;
+use metaroute_network::{DestinationId, Network, parse_prefix};
+use metaroute_policy::{PrefixList, PrefixRange};
+use serde::{Deserialize, Serialize};
+use std::{iter::Peekable, net::IpAddr, str::FromStr};
+
+/// Addresses and the items of a prefix list, sorted and distinct.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PrefixSelector(Vec<PrefixItem>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum PrefixItem {
+    /// The destinations within `prefix` whose length is in `min_length..=max_length`.
+    Range { prefix: IpNet, min_length: u8, max_length: u8 },
+    /// The longest destination that contains the address.
+    Address(IpAddr),
+}
+
+impl FromStr for PrefixSelector {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut words = text.split([' ', ',']).filter(|word| !word.is_empty()).peekable();
+        let mut items = Vec::new();
+        while let Some(word) = words.next() {
+            items.push(word.parse().map(PrefixItem::Address).or_else(|_| parse_range(word, &mut words))?);
+        }
+        if items.is_empty() {
+            return Err("expected prefixes or addresses, such as `10.0.0.0/8, 0.0.0.0/0 exact, 2001:db8::1`".into());
+        }
+        Ok(Self(items.into_iter().sorted_unstable().dedup().collect()))
+    }
+}
+
+/// Parses `text` as a prefix, then `exact`, `orlonger` or `[ge LENGTH] [le LENGTH]` from `words`.
+fn parse_range<'a>(text: &str, words: &mut Peekable<impl Iterator<Item = &'a str>>) -> Result<PrefixItem, String> {
+    let prefix = parse_prefix(text).map_err(|error| error.to_string())?;
+    let (shortest, longest) = (prefix.prefix_len(), prefix.max_prefix_len());
+    let (mut min_length, mut max_length) = (shortest, longest);
+    if words.next_if(|word| word.eq_ignore_ascii_case("exact")).is_some() {
+        max_length = shortest;
+    } else if words.next_if(|word| word.eq_ignore_ascii_case("orlonger")).is_none() {
+        for (keyword, length) in [("ge", &mut min_length), ("le", &mut max_length)] {
+            if words.next_if(|word| word.eq_ignore_ascii_case(keyword)).is_some() {
+                let parsed = words.next().and_then(|word| word.parse().ok());
+                *length = parsed.ok_or_else(|| format!("expected a prefix length after `{text} {keyword}`"))?;
+            }
+        }
+    }
+    match [shortest, min_length, max_length, longest].is_sorted() {
+        true => Ok(PrefixItem::Range { prefix, min_length, max_length }),
+        false => Err(format!("invalid lengths for `{text}`: expected {shortest} <= ge <= le <= {longest}")),
+    }
+}
+
+impl PrefixItem {
+    pub(crate) fn get_prefix(self) -> IpNet {
+        match self {
+            Self::Range { prefix, .. } => prefix,
+            Self::Address(address) => address.into(),
+        }
+    }
+
+    /// Returns the message for an item that selects no destination.
+    pub(crate) fn describe_mismatch(self) -> String {
+        match self {
+            Self::Address(address) => format!("no destination contains {address}"),
+            Self::Range { prefix, max_length, .. } if max_length == prefix.prefix_len() => {
+                format!("no destination is equal to {prefix}")
+            }
+            Self::Range { prefix, min_length, max_length } => {
+                match (min_length, max_length) == (prefix.prefix_len(), prefix.max_prefix_len()) {
+                    true => format!("no destination is equal to {prefix} or more specific"),
+                    false => format!("no destination within {prefix} has a length from {min_length} to {max_length}"),
+                }
+            }
+        }
+    }
+
+    fn resolve_range(self, network: &Network) -> Option<PrefixRange> {
+        Some(match self {
+            Self::Range { prefix, min_length, max_length } => PrefixRange { prefix, min_length, max_length },
+            Self::Address(address) => {
+                let prefix = network.get_prefix(network.find_matching_destinations(address).next()?);
+                PrefixRange { prefix, min_length: prefix.prefix_len(), max_length: prefix.prefix_len() }
+            }
+        })
+    }
+}
+
+impl PrefixSelector {
+    pub(crate) fn items(&self) -> &[PrefixItem] {
+        &self.0
+    }
+
+    /// Returns a list that contains the selected destinations of `network`.
+    pub(crate) fn resolve_list(&self, network: &Network) -> PrefixList {
+        PrefixList::new(String::new(), self.0.iter().filter_map(|item| item.resolve_range(network)).collect())
+    }
+
+    /// Returns the items that select no destination, sorted. `tree` is that of `network`.
+    pub(crate) fn list_unmatched_items(&self, network: &Network, tree: &PrefixTree) -> Vec<PrefixItem> {
+        let has_match = |range: PrefixRange| {
+            let mut prefixes = find_prefixes_within(&tree.sorted_prefixes, range.prefix).iter();
+            prefixes.any(|prefix| (range.min_length..=range.max_length).contains(&prefix.prefix_len()))
+        };
+        self.0.iter().copied().filter(|item| !item.resolve_range(network).is_some_and(has_match)).collect()
+    }
+}
+
+/// Returns a list of the prefixes that are equal to one of `blocks` or more specific.
+pub(crate) fn build_block_list(blocks: &[IpNet]) -> PrefixList {
+    let build_range = |block: &IpNet| PrefixRange {
+        prefix: block.trunc(),
+        min_length: block.prefix_len(),
+        max_length: block.max_prefix_len(),
+    };
+    PrefixList::new(String::new(), blocks.iter().map(build_range).collect())
+}
+
+/// Returns the destinations that are equal to one of `blocks` or more specific, or all if `blocks` is empty.
+pub(crate) fn list_destinations_within(network: &Network, blocks: &[IpNet]) -> impl Iterator<Item = DestinationId> {
+    let list = build_block_list(blocks);
+    let destinations = network.list_destinations();
+    destinations.filter(move |&destination| blocks.is_empty() || list.contains(&network.get_prefix(destination)))
+}

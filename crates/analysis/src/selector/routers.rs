@@ -1,0 +1,89 @@
+//! Selectors of routers.
+
+use metaroute_network::{Network, RouterId};
+use serde::{Deserialize, Serialize};
+use std::str::FromStr;
+
+/// Each condition costs a pass over all routers.
+const MAX_CONDITION_COUNT: usize = 16;
+
+/// Conditions joined by `and`. The default has none, and selects every router.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct RouterSelector(Vec<Condition>);
+
+/// `COLUMN=VALUE,...` or `COLUMN!=VALUE,...`, where the column is one of `routers.csv`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Condition {
+    column: String,
+    is_negated: bool,
+    values: Vec<String>,
+}
+
+impl FromStr for RouterSelector {
+    type Err = String;
+
+    /// Only the last `and` between two `=` separates conditions, so `country=Trinidad and Tobago` is one.
+    fn from_str(text: &str) -> Result<Self, String> {
+        const SEPARATOR: &str = " and ";
+        let lower_case = text.to_ascii_lowercase();
+        let (mut conditions, mut start) = (Vec::new(), 0);
+        for ((first, _), (second, _)) in text.match_indices('=').zip(text.match_indices('=').skip(1)) {
+            if let Some(offset) = lower_case[first..second].rfind(SEPARATOR) {
+                conditions.push(parse_condition(&text[start..first + offset])?);
+                start = first + offset + SEPARATOR.len();
+            }
+        }
+        conditions.push(parse_condition(&text[start..])?);
+        match conditions.len() <= MAX_CONDITION_COUNT {
+            true => Ok(Self(conditions)),
+            false => Err(format!("a router selector has more than {MAX_CONDITION_COUNT} conditions")),
+        }
+    }
+}
+
+fn parse_condition(text: &str) -> Result<Condition, String> {
+    let (column, values) = text.split_once('=').unwrap_or_default();
+    let values: Vec<_> = values.split(',').map(|value| value.trim().to_owned()).collect();
+    if values.iter().any(String::is_empty) {
+        return Err(format!("expected a router selector such as `region=eu,us` or `name=ams-1`, found `{text}`"));
+    }
+    Ok(Condition {
+        column: column.trim_end_matches('!').trim().to_lowercase(),
+        is_negated: column.ends_with('!'),
+        values,
+    })
+}
+
+/// Returns whether each router matches, and an error message if `selector` has a value that no router has.
+pub(crate) fn select_routers(selector: &RouterSelector, network: &Network) -> (Vec<bool>, Option<String>) {
+    let (mut is_selected, mut error) = (vec![true; network.router_count()], None);
+    for Condition { column, is_negated, values } in &selector.0 {
+        let mut is_found: foldhash::HashMap<_, _> = values.iter().map(|value| (value.as_str(), false)).collect();
+        for (router, is_selected) in is_selected.iter_mut().enumerate() {
+            let cell = network.get_router_attribute(router as RouterId, column);
+            let has_value = cell.and_then(|cell| is_found.get_mut(cell)).map(|is_found| *is_found = true).is_some();
+            *is_selected &= has_value != *is_negated;
+        }
+        let unknown_value = values.iter().find(|value| !is_found[value.as_str()]);
+        error = error.or(unknown_value.map(|value| format!("no router has {column} `{value}`")));
+    }
+    (is_selected, error)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn and_joins_conditions_and_may_be_part_of_a_value() {
+        let routers = "name,country,role\na,Trinidad and Tobago,edge\nb,Trinidad and Tobago,core\nc,Peru,edge";
+        let network = Network::from_csv(routers, "router,neighbor", "prefix,router").unwrap();
+        for (text, expected) in [
+            ("country=Trinidad and Tobago", [true, true, false]),
+            ("country=Trinidad and Tobago AND role = edge", [true, false, false]),
+            ("role=edge,core and name!=a and country!=Peru", [false, true, false]),
+        ] {
+            assert_eq!(select_routers(&text.parse().unwrap(), &network), (expected.to_vec(), None), "{text}");
+        }
+    }
+}
