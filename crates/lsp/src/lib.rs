@@ -1,5 +1,6 @@
 //! The language server for policy files: diagnostics, derived properties on hover, and go to definition.
 
+mod documents;
 mod position;
 mod proof;
 mod server;

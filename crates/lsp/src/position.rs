@@ -2,19 +2,26 @@
 
 use lsp_types::Position;
 
+/// The offset of each line. The protocol ends a line at `\n`, `\r\n` or `\r`.
+fn list_line_starts(text: &str) -> impl Iterator<Item = usize> {
+    let bytes = text.as_bytes();
+    let ends = memchr::memchr2_iter(b'\n', b'\r', bytes).filter(|&offset| !bytes[offset..].starts_with(b"\r\n"));
+    std::iter::once(0).chain(ends.map(|offset| offset + 1))
+}
+
 pub(crate) fn offset_to_position(text: &str, offset: usize) -> Position {
-    let before = &text[..offset];
-    let last_line = before.rsplit('\n').next().unwrap_or_default();
-    Position::new(before.matches('\n').count() as u32, last_line.encode_utf16().count() as u32)
+    let lines = (0..).zip(list_line_starts(text)).take_while(|&(_, start)| start <= offset);
+    let (line, start) = lines.last().unwrap_or_default();
+    Position::new(line, text[start..offset].encode_utf16().count() as u32)
 }
 
 /// A position past the end of its line, or of the text, is clamped to that end.
 pub(crate) fn position_to_offset(text: &str, position: Position) -> usize {
-    let line_start: usize = text.split_inclusive('\n').take(position.line as usize).map(str::len).sum();
+    let line_start = list_line_starts(text).nth(position.line as usize).unwrap_or(text.len());
     let mut unit_count = 0;
-    let before = text[line_start..].lines().next().unwrap_or_default().chars().take_while(|character| {
+    let before = text[line_start..].chars().take_while(|character| {
         unit_count += character.len_utf16() as u32;
-        unit_count <= position.character
+        unit_count <= position.character && !matches!(character, '\n' | '\r')
     });
     line_start + before.map(char::len_utf8).sum::<usize>()
 }

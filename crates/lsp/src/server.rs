@@ -1,23 +1,24 @@
 //! The message loop and the open documents.
 
-use std::collections::HashMap;
-use std::path::Path;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use anyhow::Result;
 use lsp_server::{Connection, ErrorCode, Message, Notification, Request, Response};
 use lsp_types::notification::{
-    DidChangeTextDocument, DidCloseTextDocument, DidOpenTextDocument, Exit, Notification as _, PublishDiagnostics,
+    DidChangeTextDocument, DidChangeWatchedFiles, DidCloseTextDocument, DidOpenTextDocument, Exit, Notification as _,
+    PublishDiagnostics,
 };
-use lsp_types::request::{GotoDefinition, HoverRequest, Request as _};
+use lsp_types::request::{GotoDefinition, HoverRequest, RegisterCapability, Request as _};
 use lsp_types::{
     Diagnostic, DidChangeTextDocumentParams, DidCloseTextDocumentParams, DidOpenTextDocumentParams, OneOf,
     PublishDiagnosticsParams, ServerCapabilities, TextDocumentPositionParams, TextDocumentSyncKind,
     TextDocumentSyncOptions, Url,
 };
-use metaroute_policy::{Sources, read_source_file};
+use serde_json::json;
 
-use crate::snapshot::{Snapshot, build_file_url};
+use crate::documents::Documents;
+use crate::snapshot::Snapshot;
 
 /// Edits that arrive within this interval, such as those queued during a slow proof, are checked together.
 const DEBOUNCE_INTERVAL: Duration = Duration::from_millis(30);
@@ -27,24 +28,37 @@ pub fn run_stdio() -> Result<()> {
     let (connection, threads) = Connection::stdio();
     let synchronization = TextDocumentSyncOptions {
         open_close: Some(true),
-        change: Some(TextDocumentSyncKind::FULL),
+        change: Some(TextDocumentSyncKind::INCREMENTAL),
         save: Some(true.into()),
         ..Default::default()
     };
-    connection.initialize(serde_json::to_value(ServerCapabilities {
+    let client = connection.initialize(serde_json::to_value(ServerCapabilities {
         text_document_sync: Some(synchronization.into()),
         hover_provider: Some(true.into()),
         definition_provider: Some(OneOf::Left(true)),
         ..Default::default()
     })?)?;
-    Server { connection, texts: HashMap::new(), snapshots: HashMap::new() }.serve_messages()?;
+    if client["capabilities"]["workspace"]["didChangeWatchedFiles"]["dynamicRegistration"] == true {
+        connection.sender.send(build_watch_request().into())?;
+    }
+    Server { connection, documents: Documents::default(), snapshots: HashMap::new(), unpublished: HashSet::new() }
+        .serve_messages()?;
     Ok(threads.join()?)
+}
+
+/// Asks for a notification when a dependency changes on disk, as in a checkout. Every message causes a refresh.
+fn build_watch_request() -> Request {
+    let options = json!({ "watchers": [{ "globPattern": "**/*.{mr,txt}" }] });
+    let registration = json!({ "id": "sources", "method": DidChangeWatchedFiles::METHOD, "registerOptions": options });
+    Request::new(0.into(), RegisterCapability::METHOD.to_owned(), json!({ "registrations": [registration] }))
 }
 
 struct Server {
     connection: Connection,
-    /// The editor's text of each open document.
-    texts: HashMap<Url, String>,
+    documents: Documents,
+    /// The documents opened or edited since the last refresh. The editor may have discarded their diagnostics, so
+    /// they are published even if the text is the same as before.
+    unpublished: HashSet<Url>,
     /// What was last published for each open policy file.
     snapshots: HashMap<Url, Snapshot>,
 }
@@ -83,16 +97,17 @@ impl Server {
         match method.as_str() {
             DidOpenTextDocument::METHOD => {
                 let DidOpenTextDocumentParams { text_document } = serde_json::from_value(params)?;
-                self.texts.insert(text_document.uri, text_document.text);
+                self.unpublished.insert(text_document.uri.clone());
+                self.documents.texts.insert(text_document.uri, text_document.text);
             }
             DidChangeTextDocument::METHOD => {
-                let DidChangeTextDocumentParams { text_document, mut content_changes } =
-                    serde_json::from_value(params)?;
-                self.texts.extend(content_changes.pop().map(|change| (text_document.uri, change.text)));
+                let DidChangeTextDocumentParams { text_document, content_changes } = serde_json::from_value(params)?;
+                content_changes.into_iter().for_each(|change| self.documents.apply_change(&text_document.uri, change));
+                self.unpublished.insert(text_document.uri);
             }
             DidCloseTextDocument::METHOD => {
                 let DidCloseTextDocumentParams { text_document } = serde_json::from_value(params)?;
-                self.texts.remove(&text_document.uri);
+                self.documents.texts.remove(&text_document.uri);
             }
             _ => {}
         }
@@ -120,31 +135,17 @@ impl Server {
     /// Checks each open policy whose text or dependencies have changed, and publishes its diagnostics.
     fn refresh_snapshots(&mut self) -> Result<()> {
         let mut previous = std::mem::take(&mut self.snapshots);
-        for (url, text) in self.texts.iter().filter(|(url, _)| !url.path().ends_with(".txt")) {
-            let sources = self.load_sources(url, text);
-            let snapshot = match previous.remove(url) {
-                Some(snapshot) if snapshot.sources == sources => snapshot,
-                _ => {
-                    let snapshot = Snapshot::new(url.clone(), sources);
-                    self.publish_diagnostics(url.clone(), snapshot.list_diagnostics())?;
-                    snapshot
-                }
-            };
-            self.snapshots.insert(url.clone(), snapshot);
+        let unpublished = std::mem::take(&mut self.unpublished);
+        for (url, sources) in self.documents.load_sources() {
+            let current = previous.remove(&url).filter(|snapshot| snapshot.sources == sources);
+            let must_publish = current.is_none() || unpublished.contains(&url);
+            let snapshot = current.unwrap_or_else(|| Snapshot::new(url.clone(), sources));
+            if must_publish {
+                self.publish_diagnostics(url.clone(), snapshot.list_diagnostics())?;
+            }
+            self.snapshots.insert(url, snapshot);
         }
         previous.into_keys().try_for_each(|closed| self.publish_diagnostics(closed, Vec::new()))
-    }
-
-    /// Loads a document's sources, preferring the editor's text to the file on disk.
-    fn load_sources(&self, url: &Url, text: &str) -> Sources {
-        let read_file = |path: &Path| {
-            // Paths are compared, because editors differ in how they percent-encode a URL.
-            let normalized = build_file_url(path).map(|url| url.to_file_path());
-            let open = self.texts.iter().find(|(url, _)| Some(url.to_file_path()) == normalized);
-            open.map_or_else(|| read_source_file(path), |(_, text)| Ok(text.clone()))
-        };
-        let sources = url.to_file_path().ok().and_then(|path| Sources::load_with(&path, read_file).ok());
-        sources.unwrap_or_else(|| Sources::from_text("untitled.mr", text))
     }
 
     fn publish_diagnostics(&self, url: Url, diagnostics: Vec<Diagnostic>) -> Result<()> {

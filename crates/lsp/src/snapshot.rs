@@ -7,7 +7,7 @@ use lsp_types::{
     DiagnosticRelatedInformation, DiagnosticSeverity, Hover, HoverContents, Location, MarkupContent, MarkupKind,
     Position, Range, Url,
 };
-use metaroute_policy::{Analysis, Diagnostic, Reference, Severity, Sources, Span, analyze};
+use metaroute_policy::{Analysis, Diagnostic, Reference, Severity, Sources, Span, analyze, sanitize_text};
 
 use crate::position::{offset_to_position, position_to_offset};
 use crate::proof::ProvedPolicy;
@@ -32,7 +32,8 @@ pub(crate) fn build_file_url(path: &Path) -> Option<Url> {
 
 impl Snapshot {
     pub(crate) fn new(url: Url, sources: Sources) -> Self {
-        let Analysis { policy, errors, references } = analyze(&sources);
+        let Analysis { policy, mut errors, submission_errors, references } = analyze(&sources);
+        errors.extend(submission_errors);
         Self { url, sources, errors, references, proof: policy.map(ProvedPolicy::new) }
     }
 
@@ -49,7 +50,7 @@ impl Snapshot {
     pub(crate) fn build_hover(&self, position: Position) -> Option<Hover> {
         let cursor = self.locate_cursor(position);
         let reference = self.find_reference(cursor);
-        let declaration = reference.map(|reference| self.sources.get_text(reference.declaration));
+        let declaration = reference.map(|reference| sanitize_text(self.sources.get_text(reference.declaration)));
         let excerpt = declaration.filter(|text| !text.is_empty()).map(|text| {
             let ellipsis = text.lines().nth(MAX_HOVER_LINE_COUNT).map(|_| "...");
             text.lines().take(MAX_HOVER_LINE_COUNT).chain(ellipsis).join("\n")

@@ -2,13 +2,15 @@
 
 use std::fmt;
 
-use annotate_snippets::{AnnotationKind, Group, Level, Renderer, Snippet};
+use annotate_snippets::{AnnotationKind, Group, Level, Renderer};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::excerpt::{Label, build_excerpts};
 use crate::limits::MAX_DIAGNOSTIC_COUNT;
-use crate::{Location, Sources, Span};
+use crate::sanitize::is_bidirectional_control;
+use crate::{Location, Sources, Span, sanitize_text};
 
 /// Whether a diagnostic stops compilation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -18,7 +20,7 @@ pub enum Severity {
     Warning,
 }
 
-/// One error or warning.
+/// One error or warning. Its texts have bounded length and no control characters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Diagnostic {
     pub severity: Severity,
@@ -59,7 +61,7 @@ pub struct Diagnostics {
 impl Diagnostic {
     /// An error at `span`.
     pub fn error(span: Span, message: impl Into<String>) -> Self {
-        let message = message.into();
+        let message = sanitize_text(&message.into());
         Self {
             severity: Severity::Error,
             message,
@@ -78,28 +80,29 @@ impl Diagnostic {
 
     /// Sets the text under the primary span.
     pub fn with_label(self, label: impl Into<String>) -> Self {
-        Self { label: label.into(), ..self }
+        Self { label: sanitize_text(&label.into()), ..self }
     }
 
     /// Adds a secondary span.
     pub(crate) fn with_related(mut self, span: Span, label: impl Into<String>) -> Self {
-        self.related.push(RelatedSpan { span, label: label.into() });
+        self.related.push(RelatedSpan { span, label: sanitize_text(&label.into()) });
         self
     }
 
     /// Adds a `note:` line.
     pub fn with_note(mut self, note: impl Into<String>) -> Self {
-        self.notes.push(note.into());
+        self.notes.push(sanitize_text(&note.into()));
         self
     }
 
     /// Sets the `help:` line.
     pub fn with_help(self, help: impl Into<String>) -> Self {
-        Self { help: Some(help.into()), ..self }
+        Self { help: Some(sanitize_text(&help.into())), ..self }
     }
 
-    pub(crate) fn with_optional_help(self, help: Option<impl Into<String>>) -> Self {
-        Self { help: help.map(Into::into), ..self }
+    /// Sets or clears the `help:` line.
+    pub fn with_optional_help(self, help: Option<impl Into<String>>) -> Self {
+        Self { help: help.map(|help| sanitize_text(&help.into())), ..self }
     }
 
     /// The diagnostic with its source excerpt, without a final line break.
@@ -108,20 +111,22 @@ impl Diagnostic {
             Severity::Error => Level::ERROR,
             Severity::Warning => Level::WARNING,
         };
-        let mut labels = vec![(AnnotationKind::Primary, self.span, &self.label)];
-        labels.extend(self.related.iter().map(|related| (AnnotationKind::Context, related.span, &related.label)));
-        let snippets = labels.iter().map(|&(_, span, _)| span).unique_by(|span| span.file).map(|first| {
-            let annotations =
-                labels.iter().filter(|(_, span, _)| span.file == first.file).map(|&(kind, span, label)| {
-                    kind.span(span.range()).label(Some(label.as_str()).filter(|label| !label.is_empty()))
-                });
-            Snippet::source(sources.get_file_text(first)).path(sources.get_file_name(first)).annotations(annotations)
+        let mut labels = vec![Label { kind: AnnotationKind::Primary, span: self.span, text: &self.label }];
+        for RelatedSpan { span, label } in &self.related {
+            labels.push(Label { kind: AnnotationKind::Context, span: *span, text: label });
+        }
+        let snippets = labels.iter().map(|label| label.span.file).unique().flat_map(|file| {
+            build_excerpts(sources, &labels.iter().filter(|label| label.span.file == file).collect_vec())
         });
         let group = Group::with_title(level.primary_title(&self.message))
             .elements(snippets)
             .elements(self.notes.iter().map(|note| Level::NOTE.message(note)))
             .elements(self.help.iter().map(|help| Level::HELP.message(help)));
-        if use_color { Renderer::styled() } else { Renderer::plain() }.render(&[group])
+        let renderer = if use_color { Renderer::styled() } else { Renderer::plain() };
+        // In an excerpt, the renderer replaces only some of these characters.
+        let is_unprintable =
+            |character| is_bidirectional_control(character) || ('\u{80}'..='\u{9f}').contains(&character);
+        renderer.render(&[group]).replace(is_unprintable, "\u{fffd}")
     }
 
     /// The form for JSON output.
@@ -169,11 +174,12 @@ const MAX_REPORT_COUNT: usize = 2000;
 pub(crate) struct DiagnosticSink {
     items: Vec<Diagnostic>,
     report_count: usize,
+    has_fatal_error: bool,
 }
 
 impl DiagnosticSink {
     pub(crate) fn is_full(&self) -> bool {
-        self.items.len() == MAX_DIAGNOSTIC_COUNT || self.report_count >= MAX_REPORT_COUNT
+        self.has_fatal_error || self.items.len() == MAX_DIAGNOSTIC_COUNT || self.report_count >= MAX_REPORT_COUNT
     }
 
     pub(crate) fn push(&mut self, diagnostic: Diagnostic) {
@@ -183,9 +189,16 @@ impl DiagnosticSink {
         self.report_count += 1;
     }
 
+    /// Reports an error after which nothing more is parsed or checked.
+    pub(crate) fn push_fatal(&mut self, diagnostic: Diagnostic) {
+        self.push(diagnostic);
+        self.has_fatal_error = true;
+    }
+
     pub(crate) fn into_sorted(mut self) -> Vec<Diagnostic> {
         self.items.sort_by_key(|diagnostic| diagnostic.span);
         if self.is_full()
+            && !self.has_fatal_error
             && let Some(last) = self.items.last_mut()
         {
             last.notes.push("there are too many diagnostics to report them all".to_owned());

@@ -67,7 +67,12 @@ impl Program {
     }
 
     /// Whether `condition` holds for the route `weight` before extension.
-    fn evaluate_condition(&self, condition: &Condition, weight: &Weight, context: &(impl Context + ?Sized)) -> bool {
+    pub fn evaluate_condition(
+        &self,
+        condition: &Condition,
+        weight: &Weight,
+        context: &(impl Context + ?Sized),
+    ) -> bool {
         let holds = |operand: &Condition| self.evaluate_condition(operand, weight, context);
         match condition {
             Condition::Constant(value) => *value,

@@ -59,9 +59,9 @@ impl Program {
     /// A weight as text, such as `class=peer regions={r01, r02} hops=3`.
     pub fn format_weight(&self, weight: &Weight, symbols: &[impl AsRef<str>]) -> String {
         let pairs = self.components.iter().zip(&weight.0);
-        pairs
-            .map(|(component, value)| format!("{}={}", component.name, component.format_value(value, symbols)))
-            .join(" ")
+        let mut fields =
+            pairs.map(|(component, value)| format!("{}={}", component.name, component.format_value(value, symbols)));
+        crate::sanitize::escape_controls(&fields.join(" "))
     }
 
     /// An attribute operand as it is written, such as `neighbor.region`. A constant is shown as a number.

@@ -1,17 +1,20 @@
 //! The limits of the compiler. Input past one of them is an error.
 
 /// The total size of a policy with its imports and prefix-list files.
-pub const MAX_SOURCE_BYTES: usize = 8 << 20;
+pub const MAX_SOURCE_BYTES: usize = 64 << 20;
 /// The number of files of a policy.
-pub const MAX_FILE_COUNT: usize = 256;
+pub const MAX_FILE_COUNT: usize = 10_000;
+/// The number of prefixes written in all the files of a policy.
+pub const MAX_PREFIX_COUNT: usize = 2_000_000;
 /// The length of a file's path, which every diagnostic and every cause in a diff repeats.
 pub const MAX_PATH_BYTES: usize = 4096;
 /// The length of a name or string.
 pub const MAX_TOKEN_BYTES: usize = 1024;
 /// The depth of an expression, before and after definitions are expanded.
 pub const MAX_NESTING_DEPTH: usize = 128;
-/// The number of expressions and listed prefixes after definitions and operators are expanded.
-pub const MAX_EXPANDED_SIZE: usize = 2_000_000;
+/// The number of expressions and listed prefixes after definitions and operators are expanded: enough for
+/// [`MAX_PREFIX_COUNT`] prefixes and 50,000 rules of 160 expressions each.
+pub const MAX_EXPANDED_SIZE: usize = 10_000_000;
 /// The number of base algebras and union selectors.
 pub const MAX_COMPONENT_COUNT: usize = 64;
 /// The number of parameters of a definition.

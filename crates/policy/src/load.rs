@@ -6,7 +6,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use crate::limits::{MAX_FILE_COUNT, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
-use crate::syntax::lexer::{TokenKind, tokenize};
+use crate::syntax::lexer::{Lexer, TokenKind};
 use crate::{Diagnostic, Sources, Span};
 
 /// The root file of a policy could not be read.
@@ -31,7 +31,8 @@ pub fn read_source_file(path: &Path) -> io::Result<String> {
         return Err(io::Error::other(format!("the file exceeds the limit of {} MiB", MAX_SOURCE_BYTES >> 20)));
     }
     // The hash of a policy must not depend on the line endings of a checkout.
-    Ok(encoding_rs::UTF_8.decode(&bytes).0.replace("\r\n", "\n").replace('\r', "\n"))
+    let text = encoding_rs::UTF_8.decode(&bytes).0;
+    Ok(if text.contains('\r') { text.replace("\r\n", "\n").replace('\r', "\n") } else { text.into_owned() })
 }
 
 impl Sources {
@@ -47,7 +48,11 @@ impl Sources {
         let root = path.file_name().unwrap_or_default().to_string_lossy();
         let mut pending = find_dependencies(&root, &text);
         let mut sources = Self { directory: path.parent().unwrap_or(path).to_owned(), ..Self::from_text(root, text) };
-        while let Some((name, kind)) = pending.pop_first().filter(|_| sources.check_size().is_none()) {
+        let mut byte_count = sources.count_bytes();
+        while let Some((name, kind)) = pending.pop_first()
+            && byte_count <= MAX_SOURCE_BYTES
+            && sources.count_files() <= MAX_FILE_COUNT
+        {
             if sources.files.contains_key(&name) {
                 continue;
             }
@@ -56,6 +61,7 @@ impl Sources {
                     if kind == FileKind::Module {
                         pending.extend(find_dependencies(&name, &text));
                     }
+                    byte_count += text.len();
                     sources.files.insert(name, text)
                 }
                 Err(cause) => sources.read_errors.insert(name, cause.to_string()),
@@ -66,20 +72,45 @@ impl Sources {
 
     /// The error message if the sources exceed a size limit.
     pub(crate) fn check_size(&self) -> Option<String> {
-        if self.files.len() + self.read_errors.len() > MAX_FILE_COUNT {
+        if self.count_files() > MAX_FILE_COUNT {
             return Some(format!("the policy has more than {MAX_FILE_COUNT} files"));
         }
         if self.files.keys().any(|path| path.len() > MAX_PATH_BYTES) {
             return Some(format!("the path of a file is longer than {MAX_PATH_BYTES} bytes"));
         }
-        let byte_count: usize = self.files.values().map(String::len).sum();
-        (byte_count > MAX_SOURCE_BYTES)
+        (self.count_bytes() > MAX_SOURCE_BYTES)
             .then(|| format!("the files of the policy exceed {} MiB in total", MAX_SOURCE_BYTES >> 20))
     }
 
+    fn count_files(&self) -> usize {
+        self.files.len() + self.read_errors.len()
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.files.values().map(String::len).sum()
+    }
+}
+
+/// The files of [`Sources`] in an array, because a map finds a file by its index only in linear time.
+pub(crate) struct FileTable<'a> {
+    pub sources: &'a Sources,
+    /// The key and text of each file, sorted by key.
+    files: Vec<(&'a String, &'a String)>,
+}
+
+impl<'a> FileTable<'a> {
+    pub(crate) fn new(sources: &'a Sources) -> Self {
+        Self { sources, files: sources.files.iter().collect() }
+    }
+
+    pub(crate) fn get_text(&self, span: Span) -> &'a str {
+        &self.files[span.file as usize].1[span.range()]
+    }
+
     /// The index and text of the file with the key `name`.
-    pub(crate) fn find_file(&self, name: &str) -> Option<(u32, &str)> {
-        self.files.iter().zip(0..).find(|((key, _), _)| *key == name).map(|((_, text), index)| (index, text.as_str()))
+    pub(crate) fn find_file(&self, name: &str) -> Option<(u32, &'a str)> {
+        let index = self.files.binary_search_by_key(&name, |(key, _)| key).ok()?;
+        Some((index as u32, self.files[index].1))
     }
 
     /// The index and text of the file that `path`, written at `span`, refers to.
@@ -88,11 +119,12 @@ impl Sources {
         span: Span,
         path: &str,
         kind: FileKind,
-    ) -> Result<(u32, &str), Box<Diagnostic>> {
-        let name =
-            resolve_path(self.get_file(span).0, path, kind).map_err(|message| Diagnostic::error(span, message))?;
+    ) -> Result<(u32, &'a str), Box<Diagnostic>> {
+        let name = resolve_path(self.files[span.file as usize].0, path, kind)
+            .map_err(|message| Diagnostic::error(span, message))?;
         self.find_file(&name).ok_or_else(|| {
-            let cause = self.read_errors.get(&name).map_or("it was not submitted with the policy", String::as_str);
+            let cause =
+                self.sources.read_errors.get(&name).map_or("it was not submitted with the policy", String::as_str);
             Diagnostic::error(span, format!("cannot read `{path}`: {cause}"))
                 .with_note("a path is relative to the file that names it")
                 .into()
@@ -126,17 +158,22 @@ fn resolve_path(referrer: &str, path: &str, kind: FileKind) -> Result<String, St
 
 /// The keys named by `import "PATH"` and `prefixes("PATH")`. Works on tokens, so syntax errors do not hide any.
 fn find_dependencies(name: &str, text: &str) -> BTreeSet<(String, FileKind)> {
-    let tokens = tokenize(text, 0);
-    let get_text = |index: usize| &text[tokens[index].span.range()];
-    let find_dependency = |index: usize| {
-        let kind = if get_text(index - 1).eq_ignore_ascii_case("import") {
-            FileKind::Module
-        } else if index >= 2 && get_text(index - 1) == "(" && get_text(index - 2).eq_ignore_ascii_case("prefixes") {
-            FileKind::PrefixList
-        } else {
-            return None;
+    let (mut lexer, mut previous, mut dependencies) = (Lexer::new(text, 0), ["", ""], BTreeSet::new());
+    loop {
+        let token = lexer.read_token();
+        let kind = match (token.kind, previous) {
+            (TokenKind::End, _) => return dependencies,
+            _ if dependencies.len() > MAX_FILE_COUNT => return dependencies,
+            (TokenKind::String, [_, word]) if word.eq_ignore_ascii_case("import") => Some(FileKind::Module),
+            (TokenKind::String, [word, "("]) if word.eq_ignore_ascii_case("prefixes") => Some(FileKind::PrefixList),
+            _ => None,
         };
-        Some((resolve_path(name, get_text(index).trim_matches('"'), kind).ok()?, kind))
-    };
-    (1..tokens.len()).filter(|&index| tokens[index].kind == TokenKind::String).filter_map(find_dependency).collect()
+        let token_text = &text[token.span.range()];
+        if let Some(kind) = kind
+            && let Ok(key) = resolve_path(name, token_text.trim_matches('"'), kind)
+        {
+            dependencies.insert((key, kind));
+        }
+        previous = [previous[1], token_text];
+    }
 }

@@ -1,6 +1,6 @@
 //! Prefix lists, and an index that finds every list that contains a prefix in one search.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use ipnet::IpNet;
 
@@ -16,12 +16,19 @@ pub struct PrefixRange {
 }
 
 /// A set of prefixes. Cloning is cheap.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct PrefixList {
     /// The name of its `let`, or an abbreviation of its source text.
     pub name: String,
-    ranges: Arc<[PrefixRange]>,
-    index: Arc<PrefixIndex>,
+    pub(crate) ranges: Arc<[PrefixRange]>,
+    /// Built on the first call of [`Self::contains`]. Most lists are only read through an index of all of them.
+    index: Arc<OnceLock<PrefixIndex>>,
+}
+
+impl PartialEq for PrefixList {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name && self.ranges == other.ranges
+    }
 }
 
 impl PrefixList {
@@ -29,8 +36,7 @@ impl PrefixList {
     pub fn new(name: String, mut ranges: Vec<PrefixRange>) -> Self {
         ranges.sort_unstable();
         ranges.dedup();
-        let index = Arc::new(PrefixIndex::from_ranges(ranges.iter().map(|range| (0, range))));
-        Self { name, ranges: ranges.into(), index }
+        Self { name, ranges: ranges.into(), index: Arc::default() }
     }
 
     /// The ranges, sorted and distinct.
@@ -40,7 +46,8 @@ impl PrefixList {
 
     /// Whether any range contains `prefix`, in logarithmic time.
     pub fn contains(&self, prefix: &IpNet) -> bool {
-        self.index.find_matches(prefix).next().is_some()
+        let index = self.index.get_or_init(|| PrefixIndex::from_ranges(self.ranges.iter().map(|range| (0, range))));
+        index.find_matches(prefix).next().is_some()
     }
 }
 

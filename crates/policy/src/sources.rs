@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
+use crate::sanitize_text;
+
 /// A self-contained policy: what clients send and the cluster stores. Compiling it reads no file.
 #[derive(Clone, Debug, Default, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Sources {
@@ -41,7 +43,7 @@ pub struct Location {
     pub column: usize,
     pub end_line: usize,
     pub end_column: usize,
-    /// The source text of the span.
+    /// The source text of the span, with control characters escaped, and truncated after 4,096 bytes.
     pub text: String,
 }
 
@@ -88,7 +90,7 @@ impl Sources {
 
     /// The empty span at the start of the root file.
     pub fn get_root_span(&self) -> Span {
-        Span { file: self.find_file(&self.root).map_or(0, |(index, _)| index), start: 0, end: 0 }
+        Span { file: self.files.keys().position(|name| *name == self.root).unwrap_or(0) as u32, start: 0, end: 0 }
     }
 
     /// The path of the span's file, as the user would open it.
@@ -108,24 +110,24 @@ impl Sources {
 
     /// The file, lines and columns of the span.
     pub fn locate_span(&self, span: Span) -> Location {
-        let locate_offset = |offset: u32| {
-            let before = &self.get_file_text(span)[..offset as usize];
-            let line = before.rsplit('\n').next().unwrap_or_default().trim_start_matches('\u{feff}');
-            (before.bytes().filter(|&byte| byte == b'\n').count() + 1, line.chars().count() + 1)
-        };
-        let ((line, column), (end_line, end_column)) = (locate_offset(span.start), locate_offset(span.end));
-        Location {
-            file: self.get_file_name(span),
-            line,
-            column,
-            end_line,
-            end_column,
-            text: self.get_text(span).to_owned(),
-        }
+        let before = &self.get_file_text(span)[..span.start as usize];
+        let (line, column) = advance_position((1, 1), before.trim_start_matches('\u{feff}'));
+        let text = self.get_text(span);
+        let (end_line, end_column) = advance_position((line, column), text);
+        let file = sanitize_text(&self.get_file_name(span));
+        Location { file, line, column, end_line, end_column, text: sanitize_text(text) }
     }
 
-    pub(crate) fn get_file(&self, span: Span) -> (&str, &str) {
+    fn get_file(&self, span: Span) -> (&str, &str) {
         self.files.iter().nth(span.file as usize).map_or((&self.root, ""), |(name, text)| (name, text))
+    }
+}
+
+/// The line and column after `text`, which starts at the given ones.
+fn advance_position((line, column): (usize, usize), text: &str) -> (usize, usize) {
+    match memchr::memrchr(b'\n', text.as_bytes()) {
+        Some(last) => (line + memchr::memchr_iter(b'\n', text.as_bytes()).count(), text[last..].chars().count()),
+        None => (line, column + text.chars().count()),
     }
 }
 

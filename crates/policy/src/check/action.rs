@@ -1,6 +1,6 @@
 //! The `originate` and `extend` rules of a component.
 
-use std::collections::HashMap;
+use foldhash::HashMap;
 
 use super::base::Signature;
 use super::value::Absence;
@@ -49,13 +49,16 @@ impl<'a> Checker<'a> {
         otherwise: &'a Expr,
         signature: &Signature,
     ) -> Option<Action> {
+        let mut bare_tests = Vec::new();
         let branches = self.check_each(branches, |checker, (condition, then)| {
-            checker
-                .check_condition(term.with_expression(condition))
-                .zip(checker.check_action(term.with_expression(then), signature))
+            let condition = checker.check_condition(term.with_expression(condition));
+            bare_tests.push(checker.allow_lists.take_pending());
+            condition.zip(checker.check_action(term.with_expression(then), signature))
         });
-        let otherwise = self.check_action(term.with_expression(otherwise), signature)?;
-        Some(Action::build_first_match(branches?, otherwise))
+        let (otherwise, branches) = (self.check_action(term.with_expression(otherwise), signature)?, branches?);
+        let actions = branches.iter().map(|(_, action)| action);
+        self.allow_lists.finish_branches(bare_tests.into_iter().zip(actions), &otherwise, signature.span);
+        Some(Action::build_first_match(branches, otherwise))
     }
 
     fn check_match(
@@ -87,7 +90,8 @@ impl<'a> Checker<'a> {
 
     fn check_map(&mut self, term: Term<'a>, pairs: &'a [(Expr, Expr)], signature: &Signature) -> Option<Operation> {
         self.require_action(term, "map", signature)?;
-        let mut spans = HashMap::new();
+        self.allow_lists.tested_components.insert(signature.span);
+        let mut spans = HashMap::default();
         let pairs = self.check_each(pairs, |checker, (key, result)| {
             let [from, to] = [key, result]
                 .map(|value| checker.check_literal(term.with_expression(value), &signature.value_type, false));

@@ -31,14 +31,17 @@ impl<'a> Checker<'a> {
                 }
             }
             Body::Lex => AlgebraKind::Lex,
-            Body::Scoped(condition) => AlgebraKind::Scoped { condition: self.check_condition(condition)? },
+            Body::Scoped(condition) => {
+                let condition = self.check_condition(condition);
+                self.allow_lists.finish_scope();
+                AlgebraKind::Scoped { condition: condition? }
+            }
             Body::Union(rules) => AlgebraKind::Union { selector: self.check_component(first, rules)? },
             Body::Filter(rules) => {
                 let denials = self.check_each(rules, |checker, (condition, span)| {
-                    Some(Denial {
-                        condition: checker.check_condition(outline.term.with_expression(condition))?,
-                        span: *span,
-                    })
+                    let condition = checker.check_condition(outline.term.with_expression(condition));
+                    checker.allow_lists.finish_denial();
+                    Some(Denial { condition: condition?, span: *span })
                 })?;
                 AlgebraKind::Filter { denials }
             }

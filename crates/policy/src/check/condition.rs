@@ -52,7 +52,12 @@ impl<'a> Checker<'a> {
         let check_operand = |checker: &mut Self, operand| checker.check_condition(term.with_expression(operand));
         self.check_nested(1, term.span(), |checker| match term.kind() {
             ExprKind::Name(name) if name == "true" || name == "false" => Some(Condition::Constant(name == "true")),
-            ExprKind::Not(operand) => check_operand(checker, operand).map(Condition::negate),
+            ExprKind::Not(operand) => {
+                let start = checker.allow_lists.count_pending();
+                let operand = check_operand(checker, operand)?;
+                checker.allow_lists.negate_pending(start);
+                Some(operand.negate())
+            }
             ExprKind::And(operands) => checker.check_each(operands, check_operand).map(Condition::conjoin),
             ExprKind::Or(operands) => checker.check_each(operands, check_operand).map(Condition::disjoin),
             ExprKind::Compare(left, comparison, right) => {
@@ -148,7 +153,7 @@ impl<'a> Checker<'a> {
             return self.report_mismatch(list, "a list such as `[a, b]`", &[]);
         }
         let mut items = Vec::new();
-        self.flatten_list(list, &|checker, element| checker.expand_value(element, &value_type), &mut items)?;
+        self.flatten_list(list, &value_type, &mut items)?;
         let operands =
             self.check_each(items, |checker, item| checker.check_comparand(item, &value_type, is_optional))?;
         let test_equality = |operand| source.build_comparison(Comparison::Equal, operand);
@@ -191,7 +196,10 @@ impl<'a> Checker<'a> {
             self.record_reference(span, definition);
         }
         let diagnostic = match self.bindings.get(name).map(|binding| binding.state) {
-            Some(BindingState::Component(component)) => return Some(component),
+            Some(BindingState::Component(component)) => {
+                self.allow_lists.tested_components.insert(self.signatures[component].span);
+                return Some(component);
+            }
             Some(BindingState::Product) => Diagnostic::error(span, format!("`{name}` has several components"))
                 .with_help("bind the component to test with its own `let`"),
             None if !self.is_outside_policy && !self.is_incomplete => {

@@ -19,7 +19,7 @@ impl<'a> Checker<'a> {
     /// Declares everything in `modules`, and returns the root's policy.
     pub(super) fn declare_modules(&mut self, modules: &'a [Module]) -> Option<&'a Definition> {
         for (path, span) in &modules[0].imports {
-            if let Ok((file, _)) = self.sources.find_dependency(*span, path, FileKind::Module) {
+            if let Ok((file, _)) = self.files.find_dependency(*span, path, FileKind::Module) {
                 self.record_file_reference(*span, file);
             }
         }

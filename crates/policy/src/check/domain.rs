@@ -1,7 +1,8 @@
 //! Domains: the types of values.
 
-use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
+
+use foldhash::{HashMap, HashSet};
 
 use super::{Checker, Term};
 use crate::limits::{MAX_ENUM_SIZE, MAX_INTEGER};
@@ -22,7 +23,7 @@ pub(super) struct ValueType {
 impl ValueType {
     pub(super) fn new(domain: Domain, span: Span) -> Self {
         let enum_values =
-            if let Domain::Enum(values) = &domain { values.iter().copied().collect() } else { HashSet::new() };
+            if let Domain::Enum(values) = &domain { values.iter().copied().collect() } else { HashSet::default() };
         Self { domain, attribute: None, enum_values, span }
     }
 
@@ -120,7 +121,7 @@ impl<'a> Checker<'a> {
         &mut self,
         names: impl IntoIterator<Item = (&'a str, Span)>,
     ) -> Option<Vec<Value>> {
-        let mut spans = HashMap::new();
+        let mut spans = HashMap::default();
         self.check_each(names, |checker, (name, span)| match spans.insert(name, span) {
             Some(first) => checker.report_duplicate("value", span, first),
             None if matches!(name, "absent" | "_") => {

@@ -8,6 +8,7 @@
 //! expression before they give up, so that one run reports every error.
 
 mod action;
+mod allow_list;
 mod arguments;
 mod base;
 mod complete;
@@ -20,20 +21,23 @@ mod pattern;
 mod prefix;
 mod value;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
 use crate::diagnostic::DiagnosticSink;
+use crate::load::FileTable;
+use crate::syntax::SyntaxSize;
 use crate::syntax::ast::{Definition, ExprKind, Module};
-use crate::{
-    Algebra, Analysis, Diagnostic, Policy, PrefixListId, PrefixRange, Program, Reference, Scope, Sources, Span, Value,
-};
+use crate::{Algebra, Analysis, Diagnostic, Policy, Program, Reference, Scope, Span, Value};
+use allow_list::AllowLists;
 use base::Signature;
 use domain::ValueType;
-use expand::{Frame, FrameId, Term};
+use expand::{Frame, Term};
 use outline::Binding;
+use prefix::PrefixLists;
 
 /// When an expression is evaluated, which determines what it may read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,7 +49,8 @@ enum Phase {
 }
 
 struct Checker<'a> {
-    sources: &'a Sources,
+    files: &'a FileTable<'a>,
+    syntax_size: SyntaxSize,
     diagnostics: DiagnosticSink,
     /// The attributes, symbols and prefix lists so far.
     program: Program,
@@ -54,8 +59,8 @@ struct Checker<'a> {
     attribute_types: BTreeMap<(Scope, &'a str), Option<Rc<ValueType>>>,
     /// The `(attribute, symbol)` pairs already in [`crate::Attribute::quoted_symbols`].
     quoted_symbols: HashSet<(usize, Value)>,
-    prefix_list_ids_by_term: HashMap<(Span, Option<FrameId>), PrefixListId>,
-    prefix_list_ids_by_content: HashMap<Vec<PrefixRange>, PrefixListId>,
+    prefix_lists: PrefixLists,
+    allow_lists: AllowLists,
     definitions: BTreeMap<&'a str, &'a Definition>,
     frames: Vec<Frame<'a>>,
     /// One for each component, in order.
@@ -75,35 +80,52 @@ struct Checker<'a> {
 }
 
 /// Checks a policy. `modules[0]` is the root file.
-pub(crate) fn check_modules(sources: &Sources, modules: &[Module], diagnostics: DiagnosticSink) -> Analysis {
-    let mut checker = Checker::new(sources, diagnostics, modules.iter().any(|module| module.is_incomplete));
+pub(crate) fn check_modules(
+    files: &FileTable,
+    modules: &[Module],
+    syntax_size: SyntaxSize,
+    diagnostics: DiagnosticSink,
+) -> Analysis {
+    let mut checker = Checker::new(files, syntax_size, diagnostics, modules.iter().any(|module| module.is_incomplete));
     let declaration = checker.declare_modules(modules);
     let policy = declaration.and_then(|declaration| checker.check_policy(declaration));
-    let warnings = checker.check_unused_definitions(&modules[0]);
+    let (submission_errors, mut warnings) = checker.report_allow_lists();
+    warnings.extend(checker.check_unused_definitions(&modules[0]));
     for definition in modules[0].definitions.iter().chain(declaration) {
         checker.record_reference(definition.name.span, definition);
     }
     let errors = checker.diagnostics.into_sorted();
     let policy = policy.filter(|_| errors.is_empty()).map(|policy| Policy { warnings, ..policy });
-    Analysis { policy, errors, references: checker.references.into_iter().sorted_unstable().collect() }
+    Analysis {
+        policy,
+        errors,
+        submission_errors,
+        references: checker.references.into_iter().sorted_unstable().collect(),
+    }
 }
 
 impl<'a> Checker<'a> {
-    fn new(sources: &'a Sources, diagnostics: DiagnosticSink, is_incomplete: bool) -> Self {
+    fn new(
+        files: &'a FileTable<'a>,
+        syntax_size: SyntaxSize,
+        diagnostics: DiagnosticSink,
+        is_incomplete: bool,
+    ) -> Self {
         Self {
-            sources,
+            files,
+            syntax_size,
             diagnostics,
             program: Program::default(),
-            symbol_values: HashMap::new(),
+            symbol_values: HashMap::default(),
             attribute_types: BTreeMap::new(),
-            quoted_symbols: HashSet::new(),
-            prefix_list_ids_by_term: HashMap::new(),
-            prefix_list_ids_by_content: HashMap::new(),
+            quoted_symbols: HashSet::default(),
+            prefix_lists: PrefixLists::default(),
+            allow_lists: AllowLists::default(),
             definitions: BTreeMap::new(),
             frames: Vec::new(),
             signatures: Vec::new(),
             bindings: BTreeMap::new(),
-            references: HashSet::new(),
+            references: HashSet::default(),
             phase: Phase::Extend,
             depth: 0,
             expanded_size: 0,
@@ -114,11 +136,11 @@ impl<'a> Checker<'a> {
     }
 
     fn check_policy(&mut self, declaration: &'a Definition) -> Option<Policy> {
-        let name = self.sources.get_text(declaration.name.span).to_owned();
+        let name = self.files.get_text(declaration.name.span).to_owned();
         let algebra = self.check_algebra(declaration)?;
         let (components, denials) = algebra.flatten();
         let program = Program { components, denials, ..self.program.clone() };
-        let sources = self.sources.clone();
+        let sources = self.files.sources.clone();
         Some(Policy { name, program, algebra, body_span: declaration.body.span, warnings: Vec::new(), sources })
     }
 
@@ -193,7 +215,7 @@ impl<'a> Checker<'a> {
     }
 
     fn report_duplicate<T>(&mut self, description: &str, span: Span, first: Span) -> Option<T> {
-        let message = format!("duplicate {description} `{}`", self.sources.get_text(span));
+        let message = format!("duplicate {description} `{}`", self.files.get_text(span));
         self.report_error(Diagnostic::error(span, message).with_related(first, "first occurrence"))
     }
 

@@ -1,7 +1,8 @@
 //! The first pass: the tree of operators, and the signature of each component.
 
-use std::collections::HashSet;
 use std::ops::Range;
+
+use foldhash::HashSet;
 
 use super::base::{BASE_CONSTRUCTORS, Signature, UNION_SELECTOR};
 use super::expand::Alias;
@@ -111,7 +112,7 @@ impl<'a> Checker<'a> {
 
     /// Names an expression, and its component, after the text at `span`. The innermost name wins.
     pub(super) fn assign_name(&mut self, outline: &mut Outline<'a>, span: Span) {
-        let name = self.sources.get_text(span);
+        let name = self.files.get_text(span);
         outline.name.get_or_insert_with(|| name.to_owned());
         if let Some(component) = outline.find_named_component() {
             self.signatures[component].name.get_or_insert_with(|| name.to_owned());
@@ -122,7 +123,7 @@ impl<'a> Checker<'a> {
     pub(super) fn name_anonymous_components(&mut self) {
         let mut signatures: Vec<_> = self.signatures.iter_mut().collect();
         signatures.sort_by_key(|signature| signature.name.is_none());
-        let mut names = HashSet::new();
+        let mut names = HashSet::default();
         for signature in signatures {
             let stem = signature.name.take().unwrap_or_else(|| signature.constructor.name.to_owned());
             let mut candidates = std::iter::once(stem.clone()).chain((2..).map(|suffix| format!("{stem}_{suffix}")));

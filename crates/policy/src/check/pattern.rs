@@ -1,6 +1,6 @@
 //! Tables of `PATTERN => RESULT` rows: `match` and `cost`.
 
-use std::collections::HashMap;
+use foldhash::HashMap;
 
 use super::value::Absence;
 use super::{Checker, Term, ValueType, format_list};
@@ -21,7 +21,7 @@ impl<'a> Checker<'a> {
         mut check_result: impl FnMut(&mut Self, Term<'a>) -> Option<T>,
     ) -> Option<Table<T>> {
         // The key `None` is the pattern `_`.
-        let mut spans = HashMap::new();
+        let mut spans = HashMap::default();
         let patterns = self.check_each(rows, |checker, (pattern, _)| {
             if let Some(&default) = spans.get(&None) {
                 let diagnostic = Diagnostic::error(pattern.span, "unreachable pattern");

@@ -1,60 +1,159 @@
 //! Prefix lists: literals, files and their concatenations.
 
+use std::sync::Arc;
+
+use foldhash::HashMap;
+
+use super::allow_list::BareItem;
+use super::expand::FrameId;
 use super::{Checker, Term};
 use crate::load::FileKind;
 use crate::syntax::Parser;
-use crate::syntax::ast::ExprKind;
-use crate::{Diagnostic, PrefixList, PrefixListId, PrefixRange};
+use crate::syntax::ast::{ExprKind, MatchType, PrefixEntry};
+use crate::{Diagnostic, PrefixList, PrefixListId, PrefixRange, Span};
+
+/// Caches that make each file be parsed once, and each list be built once, however many rules use them.
+#[derive(Default)]
+pub(super) struct PrefixLists {
+    entries_by_file: HashMap<u32, PrefixFile>,
+    by_term: HashMap<(Span, Option<FrameId>), (PrefixListId, Option<BareItem>)>,
+    ids_by_parts: HashMap<Vec<(Origin, Option<MatchType>)>, PrefixListId>,
+    ids_by_content: HashMap<Arc<[PrefixRange]>, PrefixListId>,
+}
+
+struct PrefixFile {
+    entries: Vec<PrefixEntry>,
+    has_bare_block: bool,
+}
+
+/// Where the entries of a part of a list are written.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Origin {
+    Literal(Span),
+    File(u32),
+}
+
+/// A file, or consecutive prefixes of a literal list.
+struct Part<'a> {
+    origin: Origin,
+    /// Empty for a file.
+    literal_entries: &'a [PrefixEntry],
+    match_type: Option<MatchType>,
+    /// Applies if there is no `match_type`.
+    bare_item: Option<BareItem>,
+}
+
+impl PrefixLists {
+    fn get_entries<'a>(&'a self, part: &Part<'a>) -> &'a [PrefixEntry] {
+        match part.origin {
+            Origin::Literal(_) => part.literal_entries,
+            Origin::File(file) => &self.entries_by_file[&file].entries,
+        }
+    }
+}
 
 impl<'a> Checker<'a> {
-    /// Checks the right side of `prefix in`. A named list is built once, however many rules use it.
-    pub(super) fn check_prefix_list(&mut self, term: Term<'a>) -> Option<PrefixListId> {
-        let (term, aliases) = self.expand_with_aliases(term, |_, _| false)?;
+    /// Checks the right side of `prefix in`.
+    pub(super) fn check_prefix_list(&mut self, list: Term<'a>) -> Option<PrefixListId> {
+        let (term, aliases) = self.expand_with_aliases(list, |_, _| false)?;
         let key = (term.span(), term.frame);
-        if let Some(&id) = self.prefix_list_ids_by_term.get(&key) {
+        let (id, bare_item) = match self.prefix_lists.by_term.get(&key) {
+            Some(&cached) => cached,
+            None => {
+                let mut parts = Vec::new();
+                self.collect_parts(term, None, &mut parts)?;
+                let bare_item =
+                    parts.iter().filter(|part| part.match_type.is_none()).filter_map(|part| part.bare_item).min();
+                let name = aliases.last().map(|(definition, _)| self.files.get_text(definition.name.span));
+                let checked = (self.intern_list(&parts, name, term.span())?, bare_item);
+                self.prefix_lists.by_term.insert(key, checked);
+                checked
+            }
+        };
+        if let Some(item) = bare_item {
+            self.allow_lists.record_test(item, list.span());
+        }
+        Some(id)
+    }
+
+    /// Appends the parts of the expanded `term`. Of several match types around a part, the innermost applies.
+    fn collect_parts(
+        &mut self,
+        term: Term<'a>,
+        match_type: Option<MatchType>,
+        parts: &mut Vec<Part<'a>>,
+    ) -> Option<()> {
+        let span = term.span();
+        let (items, match_type) = match term.kind() {
+            ExprKind::List(items) => (items.as_slice(), match_type),
+            ExprKind::Qualified(list, own_type) => (std::slice::from_ref(&**list), Some(*own_type)),
+            ExprKind::Prefixes(entries) => {
+                let has_bare_default = entries.iter().any(|entry| entry.is_bare && entry.range.min_length == 0);
+                let bare_item = has_bare_default.then_some(BareItem::DefaultRoute(span));
+                parts.push(Part { origin: Origin::Literal(span), literal_entries: entries, match_type, bare_item });
+                return Some(());
+            }
+            ExprKind::PrefixFile(path) => {
+                let file = self.parse_prefix_file(term, path)?;
+                let bare_item = self.prefix_lists.entries_by_file[&file].has_bare_block.then_some(BareItem::File(span));
+                parts.push(Part { origin: Origin::File(file), literal_entries: &[], match_type, bare_item });
+                return Some(());
+            }
+            _ => return self.report_mismatch(term, "a prefix or a prefix list", &["prefixes"]),
+        };
+        let collect_item = |checker: &mut Self, item| {
+            let item = checker.expand_term(term.with_expression(item))?;
+            checker.collect_parts(item, match_type, parts)
+        };
+        self.check_nested(1, span, |checker| checker.check_each(items, collect_item)).map(drop)
+    }
+
+    /// Adds the file that `term` names to the cache, and returns its index.
+    fn parse_prefix_file(&mut self, term: Term<'a>, path: &str) -> Option<u32> {
+        let (file, text) = match self.files.find_dependency(term.span(), path, FileKind::PrefixList) {
+            Ok(file) => file,
+            Err(diagnostic) => return self.report_in(term, *diagnostic),
+        };
+        self.record_file_reference(term.span(), file);
+        if self.prefix_lists.entries_by_file.contains_key(&file) {
+            return Some(file);
+        }
+        if text.trim().is_empty() {
+            // A failed export must not silently disable a filter.
+            let diagnostic = Diagnostic::error(term.span(), format!("the prefix list `{path}` is an empty file"));
+            return self
+                .report_in(term, diagnostic.with_help("if the list is meant to be empty, add a `#` comment to it"));
+        }
+        let entries = Parser::new(text, file, &mut self.syntax_size, &mut self.diagnostics).parse_prefix_file();
+        let has_bare_block =
+            entries.iter().any(|entry| entry.is_bare && entry.range.min_length < entry.range.max_length);
+        self.prefix_lists.entries_by_file.insert(file, PrefixFile { entries, has_bare_block });
+        Some(file)
+    }
+
+    fn intern_list(&mut self, parts: &[Part<'a>], name: Option<&str>, span: Span) -> Option<PrefixListId> {
+        let key: Vec<_> = parts.iter().map(|part| (part.origin, part.match_type)).collect();
+        if let Some(&id) = self.prefix_lists.ids_by_parts.get(&key) {
             return Some(id);
         }
-        let (mut items, mut ranges) = (Vec::new(), Vec::new());
-        self.flatten_list(term, &Self::expand_term, &mut items)?;
-        self.check_each(items, |checker, item| checker.collect_ranges(item, &mut ranges))?;
-        let name = match (aliases.last(), ranges.as_slice()) {
-            (Some((definition, _)), _) => self.sources.get_text(definition.name.span).to_owned(),
+        let entry_count = parts.iter().map(|part| self.prefix_lists.get_entries(part).len()).sum();
+        self.charge_size(entry_count, span)?;
+        let mut ranges = Vec::with_capacity(entry_count);
+        for part in parts {
+            ranges.extend(self.prefix_lists.get_entries(part).iter().map(|entry| entry.to_range(part.match_type)));
+        }
+        let name = match (name, ranges.as_slice()) {
+            (Some(name), _) => name.to_owned(),
             (None, []) => "[]".to_owned(),
             (None, [only]) => format!("[{}]", only.prefix),
             (None, [first, ..]) => format!("[{}, ...]", first.prefix),
         };
-        let id = *self.prefix_list_ids_by_content.entry(ranges).or_insert_with_key(|ranges| {
-            self.program.prefix_lists.push(PrefixList::new(name, ranges.clone()));
+        let list = PrefixList::new(name, ranges);
+        let id = *self.prefix_lists.ids_by_content.entry(list.ranges.clone()).or_insert_with(|| {
+            self.program.prefix_lists.push(list);
             self.program.prefix_lists.len() - 1
         });
-        self.prefix_list_ids_by_term.insert(key, id);
+        self.prefix_lists.ids_by_parts.insert(key, id);
         Some(id)
-    }
-
-    fn collect_ranges(&mut self, item: Term<'a>, ranges: &mut Vec<PrefixRange>) -> Option<()> {
-        match item.kind() {
-            ExprKind::Prefix(range) => ranges.push(*range),
-            ExprKind::PrefixFile(path) => {
-                let (file, text) = match self.sources.find_dependency(item.span(), path, FileKind::PrefixList) {
-                    Ok(file) => file,
-                    Err(diagnostic) => return self.report_in(item, *diagnostic),
-                };
-                self.record_file_reference(item.span(), file);
-                if text.trim().is_empty() {
-                    // A failed export must not silently disable a filter.
-                    let diagnostic =
-                        Diagnostic::error(item.span(), format!("the prefix list `{path}` is an empty file"));
-                    return self.report_in(
-                        item,
-                        diagnostic.with_help("if the list is meant to be empty, add a `#` comment to it"),
-                    );
-                }
-                // Charged by bytes, so that parsing one file repeatedly is bounded even if it is all comments.
-                self.charge_size(text.len() / 8, item.span())?;
-                ranges.extend(Parser::new(text, file, &mut self.diagnostics).parse_prefix_file());
-            }
-            _ => return self.report_mismatch(item, "a prefix or a prefix list", &["prefixes"]),
-        }
-        Some(())
     }
 }

@@ -46,7 +46,7 @@ impl<'a> Checker<'a> {
                 self.find_enum_value(name, expected).or_else(|| self.report_unknown_value(term, name, values))
             }
             (ExprKind::Name(_), Domain::Symbol { .. }) if !self.is_incomplete => {
-                let help = format!("a symbol is quoted: `\"{}\"`", self.sources.get_text(term.span()));
+                let help = format!("a symbol is quoted: `\"{}\"`", self.files.get_text(term.span()));
                 self.report_in(term, build_mismatch().with_help(help))
             }
             (ExprKind::Symbol(text), Domain::Enum(_)) => {
@@ -87,7 +87,7 @@ impl<'a> Checker<'a> {
         absence: Absence,
     ) -> Option<Operand> {
         let operand = self.check_operand(term, expected)?;
-        let text = self.sources.get_text(term.span());
+        let text = self.files.get_text(term.span());
         if absence == Absence::Forbidden && self.is_optional(operand) {
             let diagnostic = Diagnostic::error(
                 term.span(),
@@ -161,11 +161,11 @@ impl<'a> Checker<'a> {
         Some(operand)
     }
 
-    /// Appends the items of a list to `items`, expanded by `expand`. A list within a list is spliced.
+    /// Appends the expanded items of a list to `items`. A list within a list is spliced.
     pub(super) fn flatten_list(
         &mut self,
         list: Term<'a>,
-        expand: &impl Fn(&mut Self, Term<'a>) -> Option<Term<'a>>,
+        expected: &ValueType,
         items: &mut Vec<Term<'a>>,
     ) -> Option<()> {
         let ExprKind::List(elements) = list.kind() else {
@@ -174,8 +174,8 @@ impl<'a> Checker<'a> {
         };
         self.check_nested(1, list.span(), |checker| {
             elements.iter().try_for_each(|element| {
-                let element = expand(checker, list.with_expression(element))?;
-                checker.flatten_list(element, expand, items)
+                let element = checker.expand_value(list.with_expression(element), expected)?;
+                checker.flatten_list(element, expected, items)
             })
         })
     }

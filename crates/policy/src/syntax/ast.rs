@@ -55,7 +55,10 @@ pub(crate) enum ExprKind {
     /// `link.delay_us` or `route.hops`.
     Field(Box<(Name, Name)>),
     Range(Box<Expr>, Box<Expr>),
-    Prefix(PrefixRange),
+    /// One prefix, or several that are consecutive items of a list.
+    Prefixes(Vec<PrefixEntry>),
+    /// `LIST exact` or `LIST orlonger`.
+    Qualified(Box<Expr>, MatchType),
     /// `prefixes("path")`.
     PrefixFile(String),
     List(Vec<Expr>),
@@ -85,6 +88,31 @@ pub(crate) enum ExprKind {
         operand: Box<Expr>,
         count: Option<Box<Expr>>,
     },
+}
+
+/// A prefix as it is written in a list or file.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PrefixEntry {
+    pub range: PrefixRange,
+    /// It has no `exact`, `orlonger`, `ge` or `le`, so the match type of its list applies.
+    pub is_bare: bool,
+}
+
+/// Whether a bare prefix also contains its more specific prefixes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum MatchType {
+    Exact,
+    OrLonger,
+}
+
+impl PrefixEntry {
+    /// The range of the entry in a list that has `match_type`. The default is `orlonger`.
+    pub(crate) fn to_range(self, match_type: Option<MatchType>) -> PrefixRange {
+        match match_type {
+            Some(MatchType::Exact) if self.is_bare => PrefixRange { max_length: self.range.min_length, ..self.range },
+            _ => self.range,
+        }
+    }
 }
 
 /// A use of a built-in constructor or of a definition with parameters.
@@ -148,8 +176,8 @@ impl ExprKind {
             Self::Integer(_) => "an integer",
             Self::Symbol(_) => "a quoted symbol",
             Self::Range(..) => "a range",
-            Self::Prefix(_) => "a prefix",
-            Self::PrefixFile(_) => "a prefix list",
+            Self::Prefixes(_) => "a prefix",
+            Self::PrefixFile(_) | Self::Qualified(..) => "a prefix list",
             Self::List(_) => "a list",
             Self::Set(_) => "a set",
             Self::Cost(_) => "a cost table",

@@ -3,7 +3,7 @@
 use super::Parser;
 use super::ast::{Block, Call, Expr, ExprKind, Name, Verb};
 use super::lexer::TokenKind;
-use crate::Comparison;
+use crate::{Comparison, Span};
 
 const COMPARISONS: [(&str, Comparison); 6] = [
     ("==", Comparison::Equal),
@@ -77,20 +77,37 @@ impl Parser<'_> {
     fn parse_primary(&mut self, brace: TrailingBrace) -> Option<Expr> {
         self.parse_nested(|parser| {
             let start = parser.peek_token(0).span;
-            if parser.consume_if("(") {
+            let primary = if parser.consume_if("(") {
                 let inner = parser.parse_expression()?;
-                return parser.expect_token(")").map(|()| inner);
-            }
-            Some(Expr { kind: parser.parse_primary_kind(brace)?, span: parser.close_span(start) })
+                parser.expect_token(")").map(|()| inner)?
+            } else {
+                Expr { kind: parser.parse_primary_kind(brace)?, span: parser.close_span(start) }
+            };
+            Some(parser.parse_qualifier(primary, start))
         })
+    }
+
+    /// Parses an optional `exact` or `orlonger` after `list`. A prefix has already consumed its own.
+    fn parse_qualifier(&mut self, list: Expr, start: Span) -> Expr {
+        if !matches!(list.kind, ExprKind::Prefixes(_))
+            && let Some(match_type) = self.parse_match_type()
+        {
+            return Expr { kind: ExprKind::Qualified(Box::new(list), match_type), span: self.close_span(start) };
+        }
+        list
+    }
+
+    fn parse_list_item(&mut self) -> Option<Expr> {
+        self.item_start = Some(self.peek_token(0).span);
+        self.parse_expression()
     }
 
     fn parse_primary_kind(&mut self, brace: TrailingBrace) -> Option<ExprKind> {
         match self.peek_token(0).kind {
             TokenKind::Integer => self.parse_integer().map(ExprKind::Integer),
             TokenKind::String => self.parse_string("a symbol").map(ExprKind::Symbol),
-            TokenKind::Prefix => self.parse_prefix_range().map(ExprKind::Prefix),
-            _ if self.is_at("[") => self.parse_delimited(["[", "]"], Self::parse_expression).map(ExprKind::List),
+            TokenKind::Prefix => self.parse_prefix_entries().map(ExprKind::Prefixes),
+            _ if self.is_at("[") => self.parse_delimited(["[", "]"], Self::parse_list_item).map(ExprKind::List),
             _ if self.is_at("{") => self.parse_delimited(["{", "}"], Self::parse_expression).map(ExprKind::Set),
             _ if self.is_at("if") => self.parse_if(),
             _ if self.is_at("match") => self.parse_match(),

@@ -29,26 +29,43 @@ pub(crate) struct Token {
     pub span: Span,
 }
 
-/// The tokens of `text`. The last one is [`TokenKind::End`].
-pub(crate) fn tokenize(text: &str, file: u32) -> Vec<Token> {
-    let mut tokens: Vec<Token> = Vec::new();
-    let mut rest = text;
-    loop {
-        rest = rest.trim_start_matches(|character: char| character.is_whitespace() || character == '\u{feff}');
-        let Some(first) = rest.chars().next() else { break };
-        if first == '#' {
-            rest = rest.trim_start_matches(|character| !is_line_break(character));
-            continue;
-        }
-        let (kind, length) = scan_token(rest, first);
-        let kind = if length > MAX_TOKEN_BYTES { TokenKind::Oversized } else { kind };
-        let start = (text.len() - rest.len()) as u32;
-        tokens.push(Token { kind, span: Span { file, start, end: start + length as u32 } });
-        rest = &rest[length..];
+/// Produces tokens on demand, so its memory does not depend on the size of the text.
+pub(crate) struct Lexer<'a> {
+    text: &'a str,
+    file: u32,
+    offset: usize,
+    /// The end of the last token, which is the position of [`TokenKind::End`].
+    last_end: u32,
+}
+
+impl<'a> Lexer<'a> {
+    pub(crate) fn new(text: &'a str, file: u32) -> Self {
+        Self { text, file, offset: 0, last_end: 0 }
     }
-    let end = tokens.last().map_or(0, |token| token.span.end);
-    tokens.push(Token { kind: TokenKind::End, span: Span { file, start: end, end } });
-    tokens
+
+    /// The next token. At the end of the text, it is [`TokenKind::End`] on every call.
+    pub(crate) fn read_token(&mut self) -> Token {
+        loop {
+            self.offset += self.text.as_bytes()[self.offset..].iter().take_while(|&&byte| byte == b' ').count();
+            let rest = &self.text[self.offset..];
+            self.offset += match rest.chars().next() {
+                None => {
+                    let span = Span { file: self.file, start: self.last_end, end: self.last_end };
+                    return Token { kind: TokenKind::End, span };
+                }
+                Some('#') => scan_while(rest, |character| !is_line_break(character)),
+                Some(first) if first.is_whitespace() || first == '\u{feff}' => first.len_utf8(),
+                Some(first) => {
+                    let (kind, length) = scan_token(rest, first);
+                    let kind = if length > MAX_TOKEN_BYTES { TokenKind::Oversized } else { kind };
+                    let start = self.offset as u32;
+                    self.offset += length;
+                    self.last_end = self.offset as u32;
+                    return Token { kind, span: Span { file: self.file, start, end: self.last_end } };
+                }
+            };
+        }
+    }
 }
 
 fn is_line_break(character: char) -> bool {
@@ -62,7 +79,9 @@ fn scan_while(text: &str, predicate: impl Fn(char) -> bool) -> usize {
 
 fn scan_token(text: &str, first: char) -> (TokenKind, usize) {
     let is_word_character = |character: char| character.is_alphanumeric() || character == '_';
-    if let Some(length) = scan_prefix(text) {
+    if first == ',' {
+        (TokenKind::Punctuation, 1)
+    } else if let Some(length) = scan_prefix(text) {
         (TokenKind::Prefix, length)
     } else if is_word_character(first) {
         let kind = if first.is_ascii_digit() { TokenKind::Integer } else { TokenKind::Word };
@@ -83,7 +102,7 @@ fn scan_token(text: &str, first: char) -> (TokenKind, usize) {
 
 /// Recognizes `ADDRESS/LENGTH`, and a dotted quad without a length so that it gets a precise error.
 fn scan_prefix(text: &str) -> Option<usize> {
-    let is_address_byte = |byte: &u8| byte.is_ascii_hexdigit() || matches!(byte, b'.' | b':');
+    let is_address_byte = |byte: &u8| byte.is_ascii_hexdigit() | matches!(byte, b'.' | b':');
     let (address, rest) = text.split_at(text.bytes().take(MAX_ADDRESS_LENGTH).take_while(is_address_byte).count());
     match rest.strip_prefix('/') {
         Some(length) if !address.is_empty() => {

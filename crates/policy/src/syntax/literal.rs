@@ -1,11 +1,12 @@
 //! Integers, strings and prefixes, and the grammar of a prefix-list file.
 
-use ipnet::IpNet;
+use ipnet::{IpNet, Ipv4Net};
 
 use super::Parser;
+use super::ast::{MatchType, PrefixEntry};
 use super::lexer::TokenKind;
 use crate::limits::MAX_INTEGER;
-use crate::{Diagnostic, PrefixRange};
+use crate::{Diagnostic, PrefixRange, Span};
 
 impl Parser<'_> {
     pub(super) fn parse_integer(&mut self) -> Option<u64> {
@@ -37,17 +38,46 @@ impl Parser<'_> {
         Some(self.consume_token().trim_matches('"').to_owned())
     }
 
-    /// Parses `PREFIX exact` or `PREFIX [ge LENGTH] [le LENGTH]`.
-    pub(super) fn parse_prefix_range(&mut self) -> Option<PrefixRange> {
-        let start = self.peek_token(0).span;
-        let prefix = self.parse_prefix()?;
-        let (shortest, longest) = (u64::from(prefix.prefix_len()), u64::from(prefix.max_prefix_len()));
-        let (min_length, max_length) = if self.consume_if("exact") {
-            (shortest, shortest)
+    pub(super) fn parse_match_type(&mut self) -> Option<MatchType> {
+        if self.consume_if("exact") {
+            Some(MatchType::Exact)
         } else {
-            let min_length = if self.consume_if("ge") { self.parse_integer()? } else { shortest };
-            (min_length, if self.consume_if("le") { self.parse_integer()? } else { longest })
+            self.consume_if("orlonger").then_some(MatchType::OrLonger)
+        }
+    }
+
+    /// Parses a prefix and, in a list, the prefixes that directly follow it.
+    pub(super) fn parse_prefix_entries(&mut self) -> Option<Vec<PrefixEntry>> {
+        let is_list_item = self.item_start == Some(self.peek_token(0).span);
+        let mut entries = vec![self.parse_prefix_entry()?];
+        while is_list_item && self.peek_token(1).kind == TokenKind::Prefix && self.consume_if(",") {
+            entries.push(self.parse_prefix_entry()?);
+        }
+        Some(entries)
+    }
+
+    /// Parses `PREFIX exact`, `PREFIX orlonger` or `PREFIX [ge LENGTH] [le LENGTH]`.
+    fn parse_prefix_entry(&mut self) -> Option<PrefixEntry> {
+        let start = self.peek_token(0).span;
+        self.count_prefix()?;
+        let prefix = self.parse_prefix()?;
+        let range = PrefixRange { prefix, min_length: prefix.prefix_len(), max_length: prefix.max_prefix_len() };
+        let bare = PrefixEntry { range, is_bare: true };
+        if self.peek_token(0).kind != TokenKind::Word {
+            return Some(bare);
+        }
+        let range = match self.parse_match_type() {
+            None if self.is_at("ge") || self.is_at("le") => self.parse_length_range(prefix, start)?,
+            None => return Some(bare),
+            match_type => bare.to_range(match_type),
         };
+        Some(PrefixEntry { range, is_bare: false })
+    }
+
+    fn parse_length_range(&mut self, prefix: IpNet, start: Span) -> Option<PrefixRange> {
+        let (shortest, longest) = (u64::from(prefix.prefix_len()), u64::from(prefix.max_prefix_len()));
+        let min_length = if self.consume_if("ge") { self.parse_integer()? } else { shortest };
+        let max_length = if self.consume_if("le") { self.parse_integer()? } else { longest };
         if ![shortest, min_length, max_length, longest].is_sorted() {
             let message = format!("invalid length range {min_length}..{max_length} for `{prefix}`");
             let label = format!("expected {shortest} <= ge <= le <= {longest}");
@@ -59,7 +89,7 @@ impl Parser<'_> {
     fn parse_prefix(&mut self) -> Option<IpNet> {
         let span = self.peek_token(0).span;
         let text = self.consume_token();
-        let diagnostic = match text.parse::<IpNet>() {
+        let diagnostic = match parse_ipv4_prefix(text).map_or_else(|| text.parse(), Ok) {
             Ok(prefix) if prefix == prefix.trunc() => return Some(prefix),
             Ok(prefix) => Diagnostic::error(span, format!("the prefix `{text}` has host bits set"))
                 .with_help(format!("the block that contains it is `{}`", prefix.trunc())),
@@ -70,13 +100,13 @@ impl Parser<'_> {
     }
 
     /// Parses a prefix-list file: ranges separated by white space, commas or semicolons.
-    pub(crate) fn parse_prefix_file(mut self) -> Vec<PrefixRange> {
+    pub(crate) fn parse_prefix_file(mut self) -> Vec<PrefixEntry> {
         let mut ranges = Vec::new();
         // Set after an error, so that the text up to the next prefix causes no further error.
         let mut is_recovering = false;
         while !self.is_at_end() {
             if self.peek_token(0).kind == TokenKind::Prefix {
-                let range = self.parse_prefix_range();
+                let range = self.parse_prefix_entry();
                 is_recovering = range.is_none();
                 ranges.extend(range);
             } else if is_recovering || self.is_at(",") || self.is_at(";") {
@@ -89,4 +119,30 @@ impl Parser<'_> {
         }
         ranges
     }
+}
+
+/// Parses a valid `A.B.C.D/LENGTH` in one pass. Such prefixes are most of a large policy's text, and the parser of
+/// [`IpNet`] backtracks.
+fn parse_ipv4_prefix(text: &str) -> Option<IpNet> {
+    let (mut rest, mut octets) = (text.as_bytes(), [0; 4]);
+    for (octet, separator) in octets.iter_mut().zip(*b".../") {
+        (*octet, rest) = split_decimal(rest)?;
+        rest = rest.strip_prefix(&[separator])?;
+    }
+    let (length, _) = split_decimal(rest).filter(|(_, trailing)| trailing.is_empty() && rest.len() <= 2)?;
+    Ipv4Net::new(octets.into(), length).ok().map(IpNet::V4)
+}
+
+/// The number of one to three digits, without a leading zero, that starts `bytes`, and the bytes after it.
+fn split_decimal(bytes: &[u8]) -> Option<(u8, &[u8])> {
+    let (digits, rest) = match *bytes {
+        [hundreds @ b'1'..=b'9', tens @ b'0'..=b'9', units @ b'0'..=b'9', ref rest @ ..] => {
+            ([hundreds, tens, units], rest)
+        }
+        [tens @ b'1'..=b'9', units @ b'0'..=b'9', ref rest @ ..] => ([b'0', tens, units], rest),
+        [units @ b'0'..=b'9', ref rest @ ..] => ([b'0', b'0', units], rest),
+        _ => return None,
+    };
+    let value = digits.iter().fold(0, |value, digit| value * 10 + u32::from(digit - b'0'));
+    Some((value.try_into().ok()?, rest))
 }

@@ -7,4 +7,4 @@ pub(crate) mod lexer;
 mod literal;
 mod parser;
 
-pub(crate) use parser::Parser;
+pub(crate) use parser::{Parser, SyntaxSize};

@@ -3,29 +3,49 @@
 //! A `parse_*` method returns `None` after it has reported an error.
 
 use super::ast::{Expr, ExprKind, Name};
-use super::lexer::{Token, TokenKind, tokenize};
+use super::lexer::{Lexer, Token, TokenKind};
 use crate::diagnostic::DiagnosticSink;
-use crate::limits::{MAX_NESTING_DEPTH, MAX_TOKEN_BYTES};
+use crate::limits::{MAX_EXPANDED_SIZE, MAX_NESTING_DEPTH, MAX_PREFIX_COUNT, MAX_TOKEN_BYTES};
 use crate::{Diagnostic, Span};
 
 /// Every other keyword is recognized by its position, so that it can also be a name or an enum value.
 const RESERVED_WORDS: [&str; 10] = ["if", "then", "else", "match", "and", "or", "not", "has", "originate", "extend"];
 
+const LOOKAHEAD_COUNT: usize = 4;
+
+/// How much has been parsed in all the files of a policy. Its limits bound the memory of the syntax trees.
+#[derive(Default)]
+pub(crate) struct SyntaxSize {
+    node_count: usize,
+    prefix_count: usize,
+}
+
 pub(crate) struct Parser<'a> {
     text: &'a str,
-    tokens: Vec<Token>,
+    lexer: Lexer<'a>,
+    /// A ring buffer of the next tokens, which starts at `index` modulo its length.
+    lookahead: [Token; LOOKAHEAD_COUNT],
     index: usize,
+    /// The span of the last consumed token.
+    last_span: Span,
     depth: usize,
+    /// The span of the first token of the latest list item.
+    pub(super) item_start: Option<Span>,
+    size: &'a mut SyntaxSize,
     diagnostics: &'a mut DiagnosticSink,
 }
 
 impl<'a> Parser<'a> {
-    pub(crate) fn new(text: &'a str, file: u32, diagnostics: &'a mut DiagnosticSink) -> Self {
-        Self { text, tokens: tokenize(text, file), index: 0, depth: 0, diagnostics }
+    pub(crate) fn new(text: &'a str, file: u32, size: &'a mut SyntaxSize, diagnostics: &'a mut DiagnosticSink) -> Self {
+        let mut lexer = Lexer::new(text, file);
+        let lookahead: [Token; LOOKAHEAD_COUNT] = std::array::from_fn(|_| lexer.read_token());
+        let last_span = lookahead[0].span;
+        Self { text, lexer, lookahead, index: 0, last_span, depth: 0, item_start: None, size, diagnostics }
     }
 
     pub(super) fn peek_token(&self, offset: usize) -> Token {
-        self.tokens[(self.index + offset).min(self.tokens.len() - 1)]
+        debug_assert!(offset < LOOKAHEAD_COUNT);
+        self.lookahead[(self.index + offset) % LOOKAHEAD_COUNT]
     }
 
     pub(super) fn peek_text(&self, offset: usize) -> &'a str {
@@ -33,7 +53,7 @@ impl<'a> Parser<'a> {
     }
 
     pub(super) fn is_at(&self, text: &str) -> bool {
-        self.peek_text(0).eq_ignore_ascii_case(text)
+        self.text.as_bytes()[self.peek_token(0).span.range()].eq_ignore_ascii_case(text.as_bytes())
     }
 
     pub(super) fn is_at_end(&self) -> bool {
@@ -62,13 +82,17 @@ impl<'a> Parser<'a> {
     /// Consumes one token and returns its text.
     pub(super) fn consume_token(&mut self) -> &'a str {
         let text = self.peek_text(0);
-        self.index = (self.index + 1).min(self.tokens.len() - 1);
+        self.last_span = self.peek_token(0).span;
+        self.lookahead[self.index % LOOKAHEAD_COUNT] = self.lexer.read_token();
+        self.index += 1;
         text
     }
 
     pub(super) fn consume_if(&mut self, text: &str) -> bool {
         let is_match = self.is_at(text);
-        self.index += usize::from(is_match);
+        if is_match {
+            self.consume_token();
+        }
         is_match
     }
 
@@ -80,12 +104,37 @@ impl<'a> Parser<'a> {
         if !self.is_name(0) {
             return self.report_unexpected(expected);
         }
+        self.count_node()?;
         Some(Name { span: self.peek_token(0).span, text: self.consume_token().to_lowercase() })
     }
 
     /// The span from `start` to the last consumed token.
     pub(super) fn close_span(&self, start: Span) -> Span {
-        start.join(self.tokens[self.index.saturating_sub(1)].span)
+        start.join(self.last_span)
+    }
+
+    fn count_node(&mut self) -> Option<()> {
+        self.size.node_count += 1;
+        if self.size.node_count > MAX_EXPANDED_SIZE {
+            self.report_limit(MAX_EXPANDED_SIZE, "expressions and names")
+        } else {
+            Some(())
+        }
+    }
+
+    pub(super) fn count_prefix(&mut self) -> Option<()> {
+        self.size.prefix_count += 1;
+        if self.size.prefix_count > MAX_PREFIX_COUNT {
+            self.report_limit(MAX_PREFIX_COUNT, "prefixes")
+        } else {
+            Some(())
+        }
+    }
+
+    fn report_limit(&mut self, limit: usize, unit: &str) -> Option<()> {
+        let diagnostic = Diagnostic::error(self.peek_token(0).span, format!("the policy has more than {limit} {unit}"));
+        self.diagnostics.push_fatal(diagnostic.with_label("the limit was reached here"));
+        None
     }
 
     pub(super) fn report_error<T>(&mut self, diagnostic: Diagnostic) -> Option<T> {
@@ -140,6 +189,7 @@ impl<'a> Parser<'a> {
             let message = format!("the expression is nested more than {MAX_NESTING_DEPTH} levels deep");
             return self.report_error(Diagnostic::error(self.peek_token(0).span, message));
         }
+        self.count_node()?;
         self.depth += 1;
         let expression = parse(self);
         self.depth -= 1;

@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use metaroute_policy::limits::MAX_SOURCE_BYTES;
 use metaroute_policy::{Sources, compile};
 
-use crate::support::{HOPS, compile_text, list_policies};
+use crate::support::{HOPS, build_filter, compile_text, list_policies};
 
 #[test]
 fn errors_match_snapshots() {
@@ -26,4 +27,33 @@ fn unused_definition_is_a_warning_and_leaves_the_program_unchanged() {
     let messages: Vec<_> = policy.warnings.iter().map(|warning| warning.message.as_str()).collect();
     assert_eq!(messages, ["the policy does not use `spare`"]);
     assert_eq!(policy.program, compile_text(&text).program);
+}
+
+#[test]
+fn report_size_does_not_depend_on_line_length() {
+    let padding = " ".repeat(1 << 20);
+    for (text, expected_column) in [
+        ("x".repeat(MAX_SOURCE_BYTES + 1), 1),
+        (format!("let {} = 1", "é".repeat(1 << 20)), 5),
+        (format!("{padding}let a = ?{padding}"), padding.len() + 9),
+        (format!("let a = [{padding}1 2]"), padding.len() + 12),
+        (format!("policy p = [{padding}\n{padding}]"), 12),
+    ] {
+        let report = &compile(&Sources::from_text("test.mr", text)).map(drop).unwrap_err().to_reports()[0];
+        assert!(report.rendered.len() < 1000 && report.location.text.len() < 5000, "{}", report.message);
+        assert!(report.rendered.contains(&format!("test.mr:1:{expected_column}\n")), "{}", report.rendered);
+    }
+}
+
+#[test]
+fn control_characters_are_not_printed() {
+    for control in ['\u{202e}', '\u{2066}', '\u{200f}', '\u{61c}', '\u{1b}', '\u{9b}'] {
+        for rule in ["deny link.x == \"a@\"", "deny prefix in prefixes(\"@.txt\")", "deny @", "deny ? # @\n"] {
+            let text = build_filter("attribute link.x: enum(a)", &rule.replace('@', &control.to_string()));
+            for report in compile(&Sources::from_text(format!("{control}.mr"), text)).unwrap_err().to_reports() {
+                let output = [report.rendered, report.message, report.location.text, report.location.file].concat();
+                assert!(!output.contains(control), "{output:?}");
+            }
+        }
+    }
 }

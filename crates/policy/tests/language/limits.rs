@@ -1,10 +1,11 @@
 //! Input within the limits compiles, and input past them is refused, on the 2 MiB stack of a test thread.
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 
 use itertools::Itertools;
 use metaroute_policy::limits::*;
-use metaroute_policy::{PrefixIndex, Sources};
+use metaroute_policy::{PrefixIndex, Sources, compile};
 
 use crate::support::{HOPS, assert_error, build_filter, compile_text};
 
@@ -78,9 +79,9 @@ fn component_count_is_limited() {
 
 #[test]
 fn size_is_limited() {
-    assert_refused(&"# comment\n".repeat(MAX_SOURCE_BYTES / 10 + 1), "exceed 8 MiB");
+    assert_refused(&"# comment\n".repeat(MAX_SOURCE_BYTES / 10 + 1), "exceed 64 MiB");
     let files: BTreeMap<_, _> = (0..=MAX_FILE_COUNT).map(|index| (format!("{index}.mr"), String::new())).collect();
-    assert_error(&Sources::new("0.mr", files), "more than 256 files");
+    assert_error(&Sources::new("0.mr", files), "more than 10000 files");
     assert_error(&Sources::from_text("a".repeat(MAX_PATH_BYTES + 1), ""), "longer than 4096 bytes");
     assert_refused(&"let a = ?\n".repeat(10_000), "too many diagnostics");
     assert_refused(&format!("let {} = 1", "a".repeat(MAX_TOKEN_BYTES + 1)), "longer than 1024 bytes");
@@ -93,4 +94,26 @@ fn large_policy_compiles() {
     let program = compile_text(&build_filter("", &rules)).program;
     assert_eq!(program.denials.len(), 1000);
     assert_eq!(PrefixIndex::new(&program.prefix_lists).find_lists(&"2001:3e7:63:1::/64".parse().unwrap()), [999]);
+}
+
+#[test]
+fn policy_at_the_limits_on_files_and_prefixes_compiles() {
+    let list_count = MAX_FILE_COUNT - 1;
+    let build_list = |list| {
+        (list..MAX_PREFIX_COUNT)
+            .step_by(list_count)
+            .map(|index| format!("{}/24\n", Ipv4Addr::from_bits((index as u32) << 8)))
+            .join("")
+    };
+    let mut files: BTreeMap<_, _> = (0..list_count).map(|list| (format!("{list}.txt"), build_list(list))).collect();
+    let build_rule = |rule| {
+        format!("deny neighbor.name == \"r{rule}\" and not prefix in prefixes(\"{}.txt\") exact\n", rule % list_count)
+    };
+    files.insert("main.mr".to_owned(), build_filter("", &(0..50_000).map(build_rule).join("")));
+    let mut sources = Sources::new("main.mr", files);
+    let program = compile(&sources).unwrap().program;
+    assert_eq!(program.denials.len(), 50_000);
+    assert_eq!(program.prefix_lists.iter().map(|list| list.ranges().len()).sum::<usize>(), MAX_PREFIX_COUNT);
+    sources.files.get_mut("0.txt").unwrap().push_str("::/0");
+    assert_error(&sources, "more than 2000000 prefixes");
 }

@@ -1,5 +1,6 @@
 //! Tests of the compiler and the reference evaluator through their public API.
 
+mod allow_lists;
 mod diagnostics;
 mod examples;
 mod fuzz;

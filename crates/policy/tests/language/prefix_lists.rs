@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, Ipv6Addr};
 
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_policy::{PrefixIndex, PrefixList, PrefixRange};
+use metaroute_policy::{PrefixIndex, PrefixList, PrefixRange, Sources, compile};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -16,6 +16,13 @@ fn length_ranges_select_prefixes() {
     for (item, expected) in [
         ("10.0.0.0/8", 1..5),
         ("10.0.0.0/8 exact", 1..2),
+        ("10.0.0.0/8 orlonger", 1..5),
+        ("[10.0.0.0/8, 10.1.0.0/16] exact", 1..3),
+        ("[10.0.0.0/8] orlonger", 1..5),
+        ("[10.0.0.0/8 le 24] exact", 1..4),
+        ("[10.1.0.0/16 orlonger, 10.0.0.0/8] exact", 1..5),
+        ("[[10.0.0.0/8] exact] orlonger", 1..2),
+        ("10.1.0.0/16, 10.0.0.0/8 exact", 1..5),
         ("10.0.0.0/8 ge 16 le 24", 2..4),
         ("10.0.0.0/8 le 16", 1..3),
         ("10.0.0.0/8 ge 25", 4..5),
@@ -56,6 +63,13 @@ fn generate_range() -> impl Strategy<Value = PrefixRange> {
 }
 
 proptest! {
+    #[test]
+    fn ipv4_syntax_agrees_with_the_library(text in r"([0-2]?[0-9]{1,2}\.){3}(0{0,4}|256)/(0?(24|32)|33|)") {
+        let expected = text.parse::<IpNet>().ok();
+        let policy = compile(&Sources::from_text("test.mr", build_filter("", &format!("deny prefix in [{text}]"))));
+        prop_assert_eq!(policy.ok().map(|policy| policy.program.prefix_lists[0].ranges()[0].prefix), expected);
+    }
+
     #[test]
     fn index_agrees_with_a_linear_scan(ranges in vec(vec(generate_range(), 0..12), 0..6), probes in vec(generate_prefix(), 50)) {
         let lists = ranges.iter().map(|ranges| PrefixList::new(String::new(), ranges.clone())).collect_vec();

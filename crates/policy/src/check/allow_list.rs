@@ -1,0 +1,123 @@
+//! Finds allow lists whose match type is not stated.
+//!
+//! A bare prefix contains its more specific prefixes here, but only itself in the output of IRR tools and in router
+//! configurations. Where a match can only prohibit a route, the difference fails closed. Elsewhere it fails open.
+
+use foldhash::HashSet;
+
+use super::Checker;
+use crate::diagnostic::DiagnosticSink;
+use crate::{Action, Diagnostic, Operation, Span};
+
+/// An item of a prefix list that has bare prefixes and no `exact` or `orlonger`. The more severe variant sorts first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum BareItem {
+    File(Span),
+    /// Literal prefixes, of which one is `0.0.0.0/0` or `::/0`.
+    DefaultRoute(Span),
+}
+
+/// A `prefix in LIST` whose list has a [`BareItem`].
+pub(super) struct BareTest {
+    item: BareItem,
+    list_span: Span,
+    is_negated: bool,
+}
+
+/// A component is identified by the span of its signature.
+#[derive(Default)]
+pub(super) struct AllowLists {
+    /// The tests in the condition that is being checked.
+    pending: Vec<BareTest>,
+    /// The tests that can admit a route: directly, or through the weight of the given component.
+    candidates: Vec<(BareTest, Option<Span>)>,
+    /// The components whose weight a condition or a `map` reads.
+    pub tested_components: HashSet<Span>,
+}
+
+impl AllowLists {
+    pub(super) fn record_test(&mut self, item: BareItem, list_span: Span) {
+        self.pending.push(BareTest { item, list_span, is_negated: false });
+    }
+
+    pub(super) fn count_pending(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// Applies a `not` to the tests recorded since [`Self::count_pending`] returned `start`.
+    pub(super) fn negate_pending(&mut self, start: usize) {
+        self.pending[start..].iter_mut().for_each(|test| test.is_negated = !test.is_negated);
+    }
+
+    pub(super) fn take_pending(&mut self) -> Vec<BareTest> {
+        std::mem::take(&mut self.pending)
+    }
+
+    /// Ends the condition of a `deny`.
+    pub(super) fn finish_denial(&mut self) {
+        self.candidates.extend(self.pending.drain(..).filter(|test| test.is_negated).map(|test| (test, None)));
+    }
+
+    /// Ends the condition of a `scoped`, which selects the filters that apply.
+    pub(super) fn finish_scope(&mut self) {
+        self.candidates.extend(self.pending.drain(..).map(|test| (test, None)));
+    }
+
+    /// Ends an `if` of `component`. Each branch is the tests of its condition, and its action.
+    pub(super) fn finish_branches<'a>(
+        &mut self,
+        branches: impl DoubleEndedIterator<Item = (Vec<BareTest>, &'a Action)>,
+        otherwise: &Action,
+        component: Span,
+    ) {
+        let mut is_filter = can_prohibit(otherwise);
+        for (tests, action) in branches.rev() {
+            is_filter = is_filter || can_prohibit(action);
+            let is_denial = matches!(action, Action::Apply(Operation::Prohibit, _));
+            let admitting = tests.into_iter().filter(|test| test.is_negated || !is_denial);
+            self.candidates.extend(admitting.map(|test| (test, (!is_filter).then_some(component))));
+        }
+    }
+}
+
+fn can_prohibit(action: &Action) -> bool {
+    matches!(action, Action::Apply(Operation::Prohibit, _)) || action.list_children().any(can_prohibit)
+}
+
+impl Checker<'_> {
+    /// Returns the errors of a new submission, and the warnings.
+    pub(super) fn report_allow_lists(&mut self) -> (Vec<Diagnostic>, Vec<Diagnostic>) {
+        let AllowLists { candidates, tested_components, .. } = std::mem::take(&mut self.allow_lists);
+        let (mut errors, mut warnings) = (DiagnosticSink::default(), DiagnosticSink::default());
+        let mut reported = HashSet::default();
+        for (BareTest { item, list_span, .. }, component) in candidates {
+            let (BareItem::File(span) | BareItem::DefaultRoute(span)) = item;
+            if component.is_some_and(|component| !tested_components.contains(&component)) || !reported.insert(span) {
+                continue;
+            }
+            let (sink, diagnostic) = match item {
+                BareItem::File(_) => (&mut errors, describe_bare_file(span, self.files.get_text(span))),
+                BareItem::DefaultRoute(_) => (&mut warnings, describe_bare_default(span)),
+            };
+            sink.push(if list_span.contains(span) {
+                diagnostic
+            } else {
+                diagnostic.with_related(list_span, "it admits routes here")
+            });
+        }
+        (errors.into_sorted(), warnings.into_sorted())
+    }
+}
+
+fn describe_bare_file(span: Span, text: &str) -> Diagnostic {
+    Diagnostic::error(span, "a file of bare prefixes that admits routes needs `exact` or `orlonger`")
+        .with_label("this would also admit every more specific prefix")
+        .with_help(format!(
+            "write `{text} exact` to admit only the listed prefixes, or `orlonger` to admit the more specific ones too"
+        ))
+}
+
+fn describe_bare_default(span: Span) -> Diagnostic {
+    Diagnostic::warning(span, "a bare prefix of length 0 admits every prefix of its address family")
+        .with_help("add `exact` to admit only the default route, or `orlonger` to admit every prefix")
+}
