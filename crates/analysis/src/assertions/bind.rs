@@ -91,6 +91,7 @@ impl<'a> Binder<'a> {
                 (_, Some(index)) => measures[index].1.push((SEQUENCE_LIMIT, items.len())),
             }
             let (is_router_checked, prefixes) = (is_router_checked.clone(), prefixes.clone());
+            let judges_packets = judges_packets || test == Test::UnreachableWithoutRoute;
             items.push(Check { test, judges_packets, is_router_checked, prefixes });
         }
         let is_shadowed = |prefix: &IpNet| {

@@ -69,7 +69,7 @@ impl<'a> GroupComparison<'a> {
         forests: &mut [PathForest; 2],
         counts: &mut PathCounts,
     ) -> Option<()> {
-        if !self.context.is_incremental || self.members[0].destinations.contains(&None) {
+        if !self.members.iter().all(|member| self.context.has_same_checks(member)) {
             return None;
         }
         let limit = self.context.pair.routers.len() / AFFECTED_FRACTION;

@@ -41,8 +41,7 @@ pub(super) struct PathComparison<'a> {
     pub(super) pair: &'a SimulationPair<'a>,
     pub(super) sides: [&'a Side; 2],
     pub(super) allowed_loss: PrefixList,
-    /// Whether an unchanged path keeps its violations, so that only changed paths need a visit.
-    pub(super) is_incremental: bool,
+    has_same_tests: bool,
     /// The indexes of the checks of `only-change`.
     pub(super) only_change_indexes: Vec<usize>,
     /// The prefixes of both sides, if they differ.
@@ -58,7 +57,7 @@ impl<'a> PathComparison<'a> {
             pair,
             sides,
             allowed_loss: build_block_list(allowed_loss),
-            is_incremental: pair.has_same_ids && old.has_same_tests(new),
+            has_same_tests: pair.has_same_ids && old.has_same_tests(new),
             only_change_indexes: new.items.iter().positions(|check| check.get_exempt_prefixes().is_some()).collect(),
             merged_tree: (!Arc::ptr_eq(old, new) && old_prefixes != new_prefixes).then(merge_trees),
         }
@@ -82,6 +81,13 @@ impl<'a> PathComparison<'a> {
         let longest_match =
             destination.or_else(|| find_covering_destinations(self.pair.networks[side], prefix.prefix).next());
         (longest_match.and_then(|destination| self.sides[side].classes.get_class(destination)), destination.is_some())
+    }
+
+    /// Returns whether an unchanged path to `prefix` keeps its violations, so that only changed paths need a visit.
+    pub(super) fn has_same_checks(&self, prefix: &PrefixPair) -> bool {
+        let has_packets =
+            |side: usize| Some(self.sides[side].checks.tree.has_packets[prefix.destinations[side]? as usize]);
+        self.has_same_tests && has_packets(OLD) == has_packets(NEW)
     }
 
     /// Returns whether `prefix` has an address that no longer destination of either side contains.

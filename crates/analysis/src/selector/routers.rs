@@ -1,5 +1,6 @@
 //! Selectors of routers.
 
+use itertools::Itertools;
 use metaroute_network::{Network, RouterId};
 use serde::{Deserialize, Serialize};
 use std::str::FromStr;
@@ -66,6 +67,10 @@ pub(crate) fn select_routers(selector: &RouterSelector, network: &Network) -> (V
         }
         let unknown_value = values.iter().find(|value| !is_found[value.as_str()]);
         error = error.or(unknown_value.map(|value| format!("no router has {column} `{value}`")));
+    }
+    if selector.0.len() > 1 && !is_selected.contains(&true) {
+        let columns = selector.0.iter().map(|condition| &condition.column).join(", ");
+        error = error.or(Some(format!("no router satisfies all conditions on {columns}")));
     }
     (is_selected, error)
 }

@@ -4,5 +4,6 @@ mod assertions;
 mod diff;
 mod dry_run;
 mod explain;
+mod packets;
 mod support;
 mod sweep;

@@ -1,0 +1,59 @@
+//! Forwarding by longest match, and the comparison of two states.
+
+mod cases;
+mod properties;
+mod random;
+mod walker;
+
+use crate::support::run_job;
+use ipnet::IpNet;
+use itertools::Itertools;
+use metaroute_analysis::*;
+use metaroute_engine::{Model, Simulation};
+use metaroute_network::Network;
+use metaroute_policy::{Sources, compile};
+use std::sync::Arc;
+
+type State<'a> = (&'a Network, &'a Arc<Sources>);
+
+/// Compares in `count` slices that separate neighboring prefixes. Each base has judged other input before, so a
+/// result that is wrongly cached shows.
+fn compare_states(
+    base: Option<State>,
+    changed: State,
+    assertions: &str,
+    allowed_loss: &[IpNet],
+    count: u32,
+) -> Comparison {
+    let (assertions, progress) = (Assertions::parse("intent.txt", assertions).unwrap(), &Progress::default());
+    let converge_state = |(network, sources): State, destinations: &[u32]| {
+        let model = Model::new(Arc::new(compile(sources).unwrap()), network.clone()).unwrap();
+        Simulation::converge(Arc::new(model), destinations, progress)
+    };
+    let mut outputs = (0..count).map(|index| {
+        let destinations = changed.0.list_destinations().filter(|id| id % count == index).collect_vec();
+        let base = base.map(|base| {
+            let simulation =
+                converge_state(base, &list_base_destinations(base.0, changed.0, &destinations, Slice { index, count }));
+            let base = Base::new(simulation.clone());
+            for assertions in [&Assertions::default(), &assertions] {
+                compare_simulations(Some(&base), &simulation, assertions, &[], progress).unwrap();
+            }
+            base
+        });
+        let simulation = converge_state(changed, &destinations);
+        let output = compare_simulations(base.as_ref(), &simulation, &assertions, allowed_loss, progress).unwrap();
+        postcard::from_bytes::<ComparisonOutput>(&postcard::to_stdvec(&output).unwrap()).unwrap()
+    });
+    let mut merged = outputs.next().unwrap();
+    outputs.for_each(|output| merged.merge(output));
+    merged.finish(&assertions, changed.0)
+}
+
+fn explain_packet(network: &Network, policy: &Arc<Sources>, router: &str, destination: &str) -> Explanation {
+    let task = Task::Explain(ExplainQuery { router: router.into(), destination: destination.into() });
+    match run_job(network, &Job { policy: policy.clone(), task }, 1).unwrap() {
+        JobReport::Explain(explanation) => explanation,
+        report => panic!("expected an explanation: {report:?}"),
+    }
+}

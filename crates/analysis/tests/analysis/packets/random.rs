@@ -1,0 +1,125 @@
+//! Random inventories with nested prefixes, random filters, and edits of both.
+
+use crate::support::create_policy;
+use ipnet::IpNet;
+use itertools::Itertools;
+use metaroute_network::Network;
+use metaroute_policy::Sources;
+use metaroute_testing::TestRng;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{net::IpAddr, sync::Arc};
+
+#[derive(Clone)]
+pub(super) struct Configuration {
+    router_count: usize,
+    /// Every prefix is within 10.0.0.0/`min_length`.
+    min_length: u8,
+    /// The cells `relation,delay_us` of each link, by its higher and its lower router.
+    links: BTreeMap<(usize, usize), String>,
+    originations: BTreeSet<(IpNet, usize)>,
+    rules: Vec<String>,
+    events: Vec<String>,
+}
+
+impl Configuration {
+    pub(super) fn generate(rng: &mut TestRng, min_length: u8, prefix_count: usize) -> Self {
+        let (router_count, (links, originations, rules, events)) = (rng.random_range(5..24), Default::default());
+        let mut configuration = Self { router_count, min_length, links, originations, rules, events };
+        for router in (1..router_count).chain(router_count - 4..router_count) {
+            configuration.add_link(rng, router);
+        }
+        (0..prefix_count).for_each(|_| configuration.add_originations(rng));
+        (0..rng.random_range(2..12)).for_each(|_| configuration.add_rule(rng));
+        if rng.random_bool(0.3) {
+            let (prefix, _) = configuration.originations.iter().choose(rng).unwrap();
+            configuration.events = vec![format!("withdraw {prefix}"), "router-crash n03".into()];
+        }
+        configuration
+    }
+
+    fn generate_prefix(&self, rng: &mut TestRng, max_length: u8) -> IpNet {
+        let address = IpAddr::from([10, 0, 0, rng.random::<u8>() >> (self.min_length - 24)]);
+        IpNet::new_assert(address, rng.random_range(self.min_length..=max_length)).trunc()
+    }
+
+    fn add_link(&mut self, rng: &mut TestRng, router: usize) {
+        let relation = ["internal", "internal", "provider", "provider", "customer", "peer"].choose(rng).unwrap();
+        self.links.insert((router, rng.random_range(0..router)), format!("{relation},{}", rng.random_range(1..6)));
+    }
+
+    fn add_originations(&mut self, rng: &mut TestRng) {
+        let prefix = self.generate_prefix(rng, 32);
+        for _ in 0..rng.random_range(1..=2) {
+            self.originations.insert((prefix, rng.random_range(0..self.router_count)));
+        }
+    }
+
+    fn add_rule(&mut self, rng: &mut TestRng) {
+        let &(high, low) = self.links.keys().choose(rng).unwrap();
+        let (router, neighbor) = if rng.random() { (high, low) } else { (low, high) };
+        let session = if rng.random() { format!("and neighbor.name == \"n{neighbor:02}\"") } else { String::new() };
+        let block = self.generate_prefix(rng, 29);
+        let length = rng.random_range(block.prefix_len()..=31);
+        self.rules.push(format!("deny router.name == \"n{router:02}\" {session} and prefix in [{block} ge {length}]"));
+    }
+
+    /// Adds the destinations that the assertions name, because a sweep refuses assertions that select none.
+    pub(super) fn add_named_destinations(&mut self) {
+        self.originations.extend(["10.0.0.4/30", "10.0.0.8/29"].map(|prefix| (prefix.parse().unwrap(), 1)));
+    }
+
+    pub(super) fn edit_policy(&mut self, rng: &mut TestRng) {
+        if rng.random() {
+            self.rules.pop();
+        }
+        self.add_rule(rng);
+    }
+
+    pub(super) fn edit_inventory(&mut self, rng: &mut TestRng) {
+        match rng.random_range(0..5) {
+            0 => self.add_link(rng, self.router_count - 1),
+            1 => self.add_originations(rng),
+            2 => {
+                let &(removed, _) = self.originations.iter().choose(rng).unwrap();
+                self.originations.retain(|&(prefix, _)| prefix != removed);
+                self.add_originations(rng);
+            }
+            3 => {
+                self.add_link(rng, self.router_count);
+                self.router_count += 1;
+            }
+            _ => {
+                self.router_count -= 1;
+                self.links.retain(|&(router, _), _| router < self.router_count);
+                self.originations.retain(|&(_, router)| router < self.router_count);
+                self.add_originations(rng);
+            }
+        }
+    }
+
+    /// The routers from 10 on are named `m10` and so on, so that adding or removing one changes the ids of others.
+    pub(super) fn build_network(&self) -> Network {
+        let mut routers = (0..self.router_count).map(|router| format!("n{router:02},{}", ["x", "y", "z"][router % 3]));
+        let mut links = self.links.iter().map(|((high, low), cells)| format!("n{high:02},n{low:02},{cells}"));
+        let mut originations = self.originations.iter().map(|(prefix, router)| format!("{prefix},n{router:02}"));
+        let mut network = Network::from_csv(
+            &rename_routers(&format!("name,region\n{}", routers.join("\n"))),
+            &rename_routers(&format!("router,neighbor,relation,delay_us\n{}", links.join("\n"))),
+            &rename_routers(&format!("prefix,router\n{}", originations.join("\n"))),
+        )
+        .unwrap();
+        // An edit may have removed the prefix that an event withdraws.
+        self.events.iter().for_each(|event| _ = network.apply(&event.parse().unwrap()));
+        network
+    }
+
+    pub(super) fn build_policy(&self) -> Arc<Sources> {
+        create_policy("delay, hops", &rename_routers(&self.rules.join("\n")))
+    }
+}
+
+fn rename_routers(text: &str) -> String {
+    text.replace("n1", "m1").replace("n2", "m2")
+}
