@@ -51,7 +51,7 @@ class Cluster:
         deadline = time.monotonic() + 90
         while time.monotonic() < deadline:
             nodes: list[dict[str, Any]] = self.run_command("status").report["nodes"]
-            if all(node["state"] == "up" for node in nodes):
+            if all(node["state"] == "up" for node in nodes) and self.run_command("status").report["converged"]:
                 self.run_command("audit")
                 return nodes
             time.sleep(0.2)

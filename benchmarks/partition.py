@@ -91,7 +91,7 @@ class SplitCluster:
         """Returns the first audit that covers exactly `workers`."""
         deadline = time.monotonic() + CONVERGENCE_LIMIT_SECONDS
         while time.monotonic() < deadline:
-            audit = self.run_command("audit", *flags)
+            audit = self.run_command("audit", "--partial", *flags)
             if set(audit.report["workers"]) == set(workers):
                 return audit
             time.sleep(1)

@@ -55,6 +55,17 @@ def check_loops_and_stale_paths(history: History, _oracle: Oracle) -> Iterator[s
                 yield f"{operation}: the converged state has violations: {state}"
 
 
+def check_completeness(history: History, oracle: Oracle) -> Iterator[str]:
+    """Even during a fault, a complete audit has the routes of the intended network after some batch of events."""
+    policies = map_versions_to_policies(history)
+    serials = {0, *(batch.request["event_serial"] for batch in history.select_operations("inject"))}
+    for audit in history.select_results("audit"):
+        if audit.reply["is_complete"] and (policy := policies.get(audit.reply["version"])) is not None:
+            states = (oracle.compute_state(policy, serial, None, []) for serial in serials)
+            if not any(is_same_state(audit.reply, state) for state in states):
+                yield f"{audit}: {audit.reply} is complete, but is no state of the intended network"
+
+
 def check_unmixed_versions(history: History, _oracle: Oracle) -> Iterator[str]:
     for read in history.select_results("routes"):
         if len(read.reply["route_versions"]) != 1:
@@ -246,6 +257,11 @@ def check_exit_statuses(history: History, _oracle: Oracle) -> Iterator[str]:
     expected_statuses = {"passed": 0, "deployed": 0, "rejected": 1, "refused": 1, "committed": 3}
     for operation in history.operations:
         expected = 3 if "error" in operation.reply else expected_statuses.get(operation.reply.get("state", ""))
+        if operation.request.get("node") and "hosts no routers" in operation.reply.get("error", ""):
+            expected = 2
+        elif operation.command == "audit" and "error" not in operation.reply:
+            is_covered = operation.request.get("node") or operation.reply["is_complete"]
+            expected = 0 if is_covered and operation.reply["converged"] else 1
         if "invalid_output" in operation.reply or expected not in (None, operation.exit_status):
             yield f"{operation}: exit status {operation.exit_status} with {operation.reply}"
 
@@ -254,6 +270,7 @@ CHECKERS: dict[str, Checker] = {
     "convergence time": check_convergence_time,
     "stable routes": check_stable_routes,
     "loops and stale paths": check_loops_and_stale_paths,
+    "completeness": check_completeness,
     "unmixed versions": check_unmixed_versions,
     "deployed version": check_deployed_version,
     "acknowledgments": check_acknowledgments,

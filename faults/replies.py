@@ -38,6 +38,8 @@ def summarize_reply(reply: Json, origins: set[tuple[str, str]]) -> Json:
         summary["event_serial"] = parse_event_serial(summary.pop("events"))
     if reply.get("diff"):
         summary["diff"] = {key: value for key, value in reply["diff"].items() if key.endswith("_count")}
+    if "outage" in reply:
+        summary["outage"] = {key: reply["outage"][key] for key in ("workers", "partitions")}
     if "nodes" in reply:
         keys = ("id", "state", "is_leader", "version", "error")
         summary["nodes"] = [{key: node.get(key) for key in keys} for node in reply["nodes"]]

@@ -26,7 +26,7 @@ def create_phase(version: int, event_serial: int, workers: list[str]) -> Json:
     """Version N has policy N - 1."""
     phase = {**create_state(version - 1, event_serial, workers), "workers": workers}
     del phase["routes_hash"]
-    return {**phase, "converged": True, "version": version, "violation_count": 0}
+    return {**phase, "converged": True, "is_complete": workers == WORKERS, "version": version, "violation_count": 0}
 
 
 def create_verdict(state: str, version: int, event_serial: int = 0) -> Json:
@@ -120,6 +120,14 @@ class CheckerTest(unittest.TestCase):
         self.partition.is_partial = True
         self.add_operation("audit", 50, create_phase(2, 1, ["worker-2"]))
         self.assertEqual(list(checks.check_stable_routes(self.history, FakeOracle())), [])
+
+    def test_partial_audit_that_claims_to_be_complete(self) -> None:
+        self.side_audit.reply["is_complete"] = True
+        self.assert_violation(checks.check_completeness, "no state of the intended network")
+
+    def test_incomplete_audit_that_succeeds(self) -> None:
+        self.audit.reply["is_complete"] = False
+        self.assert_violation(checks.check_exit_statuses, "exit status 0")
 
     def test_audit_violation(self) -> None:
         self.audit.reply["violation_count"] = 1

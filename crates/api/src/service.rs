@@ -84,7 +84,7 @@ pub trait ControlPlane: NetworkReader {
     /// Adds, evicts or marks a worker. Returns once the change is committed.
     async fn change_worker(&self, caller: Caller, request: WorkerRequest) -> ApiResult<()>;
 
-    /// Explains one route of the intended network.
+    /// Explains one route of the running network, or of a given policy on the intended network.
     async fn explain_route(&self, caller: Caller, request: ExplainRequest) -> ApiResult<Explanation>;
 
     /// Simulates every single failure. Dropping the future cancels the sweep.

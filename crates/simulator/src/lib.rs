@@ -8,5 +8,6 @@ mod cluster_tests;
 mod controllers;
 mod fixtures;
 mod promises;
+mod read_checks;
 mod route_checks;
 mod worker_tests;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use metaroute_analysis::PhaseReport;
 use metaroute_api::{InjectRequest, Overrides, RolloutRequest, Verdict, VerdictState};
-use metaroute_controller::leader::{Request, Response, Submission, Write};
+use metaroute_controller::leader::{Request, Response, RunningState, Submission, Write};
 use metaroute_controller::state::State;
 use metaroute_network::{Event, Network};
 use metaroute_policy::Policy;
@@ -88,20 +88,6 @@ impl Cluster {
         );
     }
 
-    /// P3 and P6: an audit has no violation, and is no older than what was committed before it started.
-    pub(crate) fn start_audit(&mut self) {
-        let &Configuration { version, epoch, .. } = self.leader.get_active();
-        self.start_client(
-            || Request::Read { query: Query::Audit, timeout: Duration::from_secs(10) },
-            move |_, response| {
-                if let Response::Read(Ok(local)) = response.unwrap() {
-                    assert_eq!(local.report.totals.violation_count, 0, "P3");
-                    assert!(local.report.version >= version && local.report.epoch >= epoch, "P6: a stale audit");
-                }
-            },
-        );
-    }
-
     /// Runs until every client has its answer, which must take under 90 seconds.
     pub(crate) fn wait_for_clients(&mut self) {
         let deadline = self.now + Duration::from_secs(90);
@@ -143,7 +129,11 @@ impl Cluster {
                 self.get_status(id).active.as_ref().filter(|_| self.leader.state.workers.contains_key(&id))
             {
                 let is_current = table.convergence.is_none() || table.version >= self.leader.state.deployed_version;
-                assert!(is_current, "P4: worker {id} forwards by version {}", table.version);
+                // A worker with no quorum has the version of its sponsor, which may be exempt.
+                let has_exempt_sponsor = !self.get_status(id).has_quorum
+                    && table.convergence.as_ref().is_some_and(|convergence| !convergence.peers.is_empty())
+                    && exempt_workers.iter().any(|&other| self.active_versions.contains(&(other, table.version)));
+                assert!(is_current || has_exempt_sponsor, "P4: worker {id} forwards by version {}", table.version);
             }
         }
     }
@@ -192,7 +182,9 @@ impl Cluster {
         self.start_client(
             || Request::Read { query: Query::Audit, timeout: Duration::from_secs(1) },
             move |_, response| {
-                let Ok(Response::Read(Ok(local))) = response else { panic!("expected a report: {response:?}") };
+                let Ok(Response::Read(Ok(RunningState { local, .. }))) = response else {
+                    panic!("expected a report: {response:?}")
+                };
                 assert_eq!(summarize(local.report.to_phase_report(&local.network)), summarize(expected), "P6");
             },
         );

@@ -27,6 +27,30 @@ impl Intent {
         }
     }
 
+    /// Asserts that `report` has the routes of the workers and sessions that it names.
+    pub(crate) fn assert_report(&self, report: &ComponentReport, query: &Query) {
+        let (connectivity, network) = (&report.connectivity, &self.network);
+        let oracle =
+            self.solve_component(&connectivity.members, |worker, peer| connectivity.is_connected(worker, peer));
+        oracle.assert_totals(&report.totals);
+        let Query::Routes(lookups) = query else { return };
+        let is_hosted = |router| connectivity.members.contains(&self.placement.owners[router as usize]);
+        let is_live = |&router: &u32| network.is_router_live(router) && is_hosted(router);
+        let rows: Vec<_> = report.list_routes(network, lookups).collect();
+        assert_eq!(rows.len(), lookups.len() * (0..network.router_count() as u32).filter(is_live).count());
+        for row in rows {
+            let router = network.find_router(&row.router).unwrap();
+            let arcs = oracle.get_path(router, network.find_destination(&row.prefix).unwrap());
+            let senders = arcs.iter().flatten().map(|&arc| network.get_sender(arc));
+            let path = arcs.is_some().then_some(router).into_iter().chain(senders);
+            assert_eq!(
+                row.path,
+                path.map(|router| network.get_router_name(router)).collect::<Vec<_>>().join(" "),
+                "P3"
+            );
+        }
+    }
+
     /// Solves the network in which only the routers of `members` are live.
     pub(crate) fn solve_component(
         &self,
@@ -79,10 +103,18 @@ impl<L: ControlModel> Cluster<L> {
                 stack.extend(neighbors.filter(|&&peer| is_connected(worker, peer) && remaining.remove(&peer)));
             }
             let result = self.read_component(origin, Query::Audit);
+            if !intent.placement.members.contains_key(&origin) {
+                assert_eq!(result, Err(ReadError::NotMember(origin)));
+                continue;
+            }
             assert!(result.is_ok(), "worker {origin}: {result:?}, {:?}", self.get_status(origin));
             let report = result.unwrap();
-            assert_eq!((report.version, report.epoch, &report.members), (active.version, active.epoch, &members));
+            assert_eq!(
+                (report.version, report.epoch, &report.connectivity.members),
+                (active.version, active.epoch, &members)
+            );
             intent.solve_component(&members, is_connected).assert_totals(&report.totals);
+            intent.assert_report(&report, &Query::Audit);
         }
         self.assert_past_convergences();
     }

@@ -2,6 +2,7 @@
 
 mod api_conversion;
 mod blob;
+mod connectivity;
 mod control;
 mod manifest;
 mod network_cache;
@@ -15,6 +16,7 @@ mod task;
 pub use api_conversion::to_audit_report;
 pub use blob::*;
 pub use bytes::Bytes;
+pub use connectivity::Connectivity;
 pub use control::*;
 pub use manifest::*;
 pub use network_cache::NetworkCache;

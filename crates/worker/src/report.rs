@@ -1,6 +1,7 @@
 //! What workers report about their tables.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use metaroute_analysis::{Lookup, PhaseReport, RouteRow};
@@ -9,7 +10,7 @@ pub use metaroute_engine::Totals;
 use metaroute_network::{DestinationId, Network, RouterId};
 use serde::{Deserialize, Serialize};
 
-use crate::WorkerId;
+use crate::{Connectivity, Placement, WorkerId};
 
 /// The most (prefix, router) pairs in one [`Query::Routes`].
 pub const MAX_ROUTE_COUNT: usize = 4_000_000;
@@ -104,7 +105,7 @@ pub struct ReadRequest {
 pub struct ComponentReport {
     pub version: u64,
     pub epoch: u64,
-    pub members: BTreeSet<WorkerId>,
+    pub connectivity: Connectivity,
     /// Whether the worker that received the read holds a lease.
     pub has_quorum: bool,
     /// The longest time on any member from the last disturbance to quiescence.
@@ -117,7 +118,7 @@ pub struct ComponentReport {
 impl ComponentReport {
     /// Adds the report of other members at the same version and epoch.
     pub fn merge(&mut self, other: Self) {
-        self.members.extend(other.members);
+        self.connectivity.merge(other.connectivity);
         self.convergence_time = self.convergence_time.max(other.convergence_time);
         add_router_totals(&mut self.totals, other.totals);
         self.selections.extend(other.selections);
@@ -146,6 +147,14 @@ impl ComponentReport {
 pub struct LocalReport {
     pub report: ComponentReport,
     pub network: Network,
+    pub placement: Arc<Placement>,
+}
+
+impl LocalReport {
+    /// Fails if the report covers no worker.
+    pub fn require_members(&self) -> Result<(), ReadError> {
+        if self.report.connectivity.members.is_empty() { Err(ReadError::NoWorkers) } else { Ok(()) }
+    }
 }
 
 /// Why a read has no report.
@@ -153,6 +162,10 @@ pub struct LocalReport {
 pub enum ReadError {
     #[error("the worker is recovering and has no routes yet")]
     Recovering,
+    #[error("worker-{0} hosts no routers: it was evicted, or has not been added to the cluster")]
+    NotMember(WorkerId),
+    #[error("no worker hosts routes, so every router is down; `status` shows the state of each worker")]
+    NoWorkers,
     #[error("version {version} did not converge before the timeout")]
     NotConverged { version: u64 },
     #[error("the worker is busy: too many reads are pending")]

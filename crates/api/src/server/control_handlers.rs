@@ -166,7 +166,7 @@ pub(super) async fn revoke_token(
 #[utoipa::path(get, path = "/v1/regions", responses((status = OK, body = RegionGraph)))]
 pub(super) async fn get_regions(plane: Plane) -> ApiResult<Json<RegionGraph>> {
     let (network, status) = tokio::try_join!(plane.get_network(), plane.get_status())?;
-    run_computation(move || Ok(Json(RegionGraph::from_network(&network, &status.nodes)))).await
+    run_computation(move || Ok(Json(RegionGraph::from_network(&network, &status)))).await
 }
 
 /// Recent convergences of the running network, oldest first

@@ -1,7 +1,7 @@
 //! Reads of the running network, and analyses of the intended one.
 
-use super::Timeout;
-use metaroute_analysis::{DiffFilter, ExplainQuery, PhaseReport, SweepQuery};
+use super::{Outage, Timeout};
+use metaroute_analysis::{AssertionResult, DiffFilter, ExplainQuery, PhaseReport, SweepQuery};
 use metaroute_policy::Sources;
 use metaroute_transport::NodeId;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,11 @@ pub struct AuditReport {
     /// The workers whose routers are counted.
     #[schema(value_type = Vec<String>)]
     pub workers: Vec<NodeId>,
+    /// Whether the audited state has every router and link that the intended network has up.
+    pub is_complete: bool,
+    pub outage: Outage,
+    /// The stored assertions in the audited state. Null if there is no such state, or if a worker answers.
+    pub assertions: Option<Vec<AssertionResult>>,
 }
 
 /// The routes of every live router.
@@ -49,7 +54,7 @@ pub struct RoutesResponse {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ExplainRequest {
-    /// By default the newest committed version.
+    /// A policy to explain on the intended network. By default the route is that of the running network.
     pub policy: Option<Sources>,
     pub query: ExplainQuery,
     #[serde(default)]

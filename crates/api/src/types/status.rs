@@ -23,8 +23,14 @@ pub struct Status {
     pub policy_name: String,
     /// Whether the answering node is in contact with a quorum of controllers.
     pub has_quorum: bool,
-    /// Whether the running network is quiescent.
+    /// Whether the running network is quiescent, and has every router and link that the intended network has up.
     pub converged: bool,
+    /// Whether the workers that host routes have finished exchanging them.
+    pub is_quiescent: bool,
+    pub outage: Outage,
+    /// The (prefix, live router) pairs of the running network. Both are null while they are changing.
+    pub routed_count: Option<u64>,
+    pub prohibited_count: Option<u64>,
     /// The routers in the inventory, whichever nodes are listed; 0 if the node has no inventory yet.
     pub router_count: usize,
     pub nodes: Vec<NodeStatus>,
@@ -32,6 +38,28 @@ pub struct Status {
     pub events: Vec<String>,
     /// The rollouts that are neither deployed nor refused yet, oldest first.
     pub rollouts: Vec<RolloutStatus>,
+}
+
+/// What the intended network has up and the running network lacks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Outage {
+    /// The workers that host no routes, or that the answering node does not reach.
+    #[schema(value_type = Vec<String>)]
+    pub workers: Vec<NodeId>,
+    /// The routers of `workers`.
+    pub routers: Vec<String>,
+    /// The two routers of each link that is down because their workers run but cannot reach each other.
+    pub links: Vec<[String; 2]>,
+    /// The workers on each side of a split. Empty if the workers that host routes are all connected.
+    #[schema(value_type = Vec<Vec<String>>)]
+    pub partitions: Vec<Vec<NodeId>>,
+}
+
+impl Outage {
+    /// Returns true if no router and no link is missing.
+    pub fn is_empty(&self) -> bool {
+        self.routers.is_empty() && self.links.is_empty()
+    }
 }
 
 /// The health of a node.
@@ -106,12 +134,28 @@ pub struct RolloutStatus {
     pub pending_workers: Vec<NodeId>,
 }
 
+/// What made the running network converge again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ConvergenceCause {
+    #[default]
+    Rollout,
+    Events,
+    /// Routers moved, because a worker was added or evicted.
+    Placement,
+    /// A worker, or a connection between two, was lost.
+    Failure,
+    /// A worker or a connection returned.
+    Recovery,
+}
+
 /// One convergence of the running network, after a rollout, an event or a fault.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ConvergenceSample {
     /// When the network became quiescent, in RFC 3339.
     #[schema(value_type = String, format = DateTime)]
     pub time: jiff::Timestamp,
+    pub cause: ConvergenceCause,
     pub version: u64,
     pub convergence_seconds: f64,
     pub route_change_count: u64,

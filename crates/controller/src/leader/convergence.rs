@@ -1,11 +1,11 @@
-//! Whether the running network is quiescent, and how long each convergence took.
+//! Whether the running network is quiescent, and the cause and duration of each convergence.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use metaroute_analysis::PhaseReport;
-use metaroute_api::ConvergenceSample;
-use metaroute_worker::{Totals, merge_tables};
+use metaroute_api::{ConvergenceCause, ConvergenceSample};
+use metaroute_worker::{Configuration, Connectivity, Incarnation, Totals, WorkerId, merge_tables};
 
 use super::Leader;
 
@@ -16,8 +16,43 @@ const MAX_SAMPLE_COUNT: usize = 300;
 pub(super) struct Monitor {
     /// `Some` while every serving worker is quiescent in the committed configuration.
     pub(super) totals: Option<Totals>,
-    disturbance_time: Option<Duration>,
     pub(super) samples: VecDeque<ConvergenceSample>,
+    /// Of the last quiescent state, or else of the state that this leader started from.
+    configuration: Option<Configuration>,
+    /// Of the last quiescent state that this leader observed.
+    connectivity: Option<Connectivity>,
+    /// What each process had counted in `configuration` by then.
+    route_change_counts: BTreeMap<WorkerId, (Incarnation, u64)>,
+    disturbance_time: Option<Duration>,
+    convergence_time: Duration,
+}
+
+impl Monitor {
+    pub(super) fn new(configuration: Option<Configuration>) -> Self {
+        Self { configuration, ..Self::default() }
+    }
+
+    /// Returns what led from the last quiescent state to this one, or `None` if the network has not reconverged.
+    fn find_cause(
+        &self,
+        active: &Configuration,
+        connectivity: &Connectivity,
+        has_route_changes: bool,
+    ) -> Option<ConvergenceCause> {
+        let Some(previous) = self.configuration.as_ref().filter(|previous| previous.version == active.version) else {
+            return Some(ConvergenceCause::Rollout);
+        };
+        match &self.connectivity {
+            _ if previous.placement != active.placement => Some(ConvergenceCause::Placement),
+            Some(before) if !connectivity.includes(before) => Some(ConvergenceCause::Failure),
+            Some(before) if connectivity != before => Some(ConvergenceCause::Recovery),
+            _ if !has_route_changes => None,
+            _ if previous.epoch != active.epoch => Some(ConvergenceCause::Events),
+            // A worker restarted, and the network was never quiescent without it.
+            Some(_) => Some(ConvergenceCause::Recovery),
+            None => None,
+        }
+    }
 }
 
 impl Leader {
@@ -25,37 +60,70 @@ impl Leader {
         let version = self.state.get_committed_version();
         let serving = self.registry.list_serving(self.now, &self.state);
         let tables: Option<BTreeMap<_, _>> = serving.into_iter().map(|(id, table)| Some((id, table?))).collect();
-        let totals = tables
+        self.monitor.totals = tables
             .filter(|tables| !tables.is_empty())
             .and_then(|tables| merge_tables(&tables, version, self.state.epoch));
-        if self.monitor.samples.back().is_none_or(|sample| sample.version != version) {
+        if self.monitor.configuration.as_ref().is_none_or(|previous| previous.version != version) {
             self.monitor.disturbance_time = self.get_prepare_time().or(self.monitor.disturbance_time);
         }
-        let monitor = &mut self.monitor;
-        match &totals {
-            None => _ = monitor.disturbance_time.get_or_insert(self.now),
-            Some(totals) if monitor.totals.as_ref() != Some(totals) => {
-                monitor.samples.drain(..(monitor.samples.len() + 1).saturating_sub(MAX_SAMPLE_COUNT));
-                monitor.samples.push_back(ConvergenceSample {
-                    time: self.options.environment.get_timestamp(),
-                    version,
-                    convergence_seconds: monitor
-                        .disturbance_time
-                        .take()
-                        .map_or(0.0, |start| (self.now - start).as_secs_f64()),
-                    route_change_count: totals.route_change_count,
-                    routed_count: totals.routed_count,
-                    prohibited_count: totals.prohibited_count,
-                });
-            }
-            Some(_) => {}
+        match self.monitor.totals.clone().zip(self.state.get_active().cloned()) {
+            Some((totals, active)) if self.has_all_worker_statuses() => self.record_quiescence(&totals, active),
+            _ => _ = self.monitor.disturbance_time.get_or_insert(self.now),
         }
-        monitor.totals = totals;
+    }
+
+    fn record_quiescence(&mut self, totals: &Totals, active: Configuration) {
+        let (connectivity, route_change_count) = (self.get_connectivity(), self.take_route_change_count(&active));
+        let monitor = &mut self.monitor;
+        let cause = monitor.find_cause(&active, &connectivity, route_change_count > 0);
+        let start_time = monitor.disturbance_time.take().unwrap_or(self.now);
+        if cause.is_some() || monitor.configuration.as_ref() != Some(&active) {
+            monitor.convergence_time = self.now - start_time;
+        }
+        if let Some(cause) = cause {
+            monitor.samples.drain(..(monitor.samples.len() + 1).saturating_sub(MAX_SAMPLE_COUNT));
+            monitor.samples.push_back(ConvergenceSample {
+                time: self.options.environment.get_timestamp(),
+                cause,
+                version: active.version,
+                convergence_seconds: monitor.convergence_time.as_secs_f64(),
+                route_change_count,
+                routed_count: totals.routed_count,
+                prohibited_count: totals.prohibited_count,
+            });
+        }
+        (monitor.configuration, monitor.connectivity) = (Some(active), Some(connectivity));
+    }
+
+    /// Returns the route changes since the last quiescent state. A process counts from the start of a configuration.
+    fn take_route_change_count(&mut self, active: &Configuration) -> u64 {
+        if self.monitor.configuration.as_ref() != Some(active) {
+            self.monitor.route_change_counts.clear();
+        }
+        let counts = self.registry.list_serving(self.now, &self.state).into_iter().filter_map(|(id, table)| {
+            let incarnation = self.registry.get_status(id)?.incarnation;
+            let count = table?.convergence.as_ref()?.totals.route_change_count;
+            let previous = self.monitor.route_change_counts.insert(id, (incarnation, count));
+            let previous = previous.filter(|&(other, _)| other == incarnation);
+            Some(count.saturating_sub(previous.map_or(0, |(_, count)| count)))
+        });
+        counts.sum()
+    }
+
+    /// Returns the workers that host routes, among them those that only their peers reach.
+    pub(super) fn get_connectivity(&self) -> Connectivity {
+        let mut connectivity = Connectivity::default();
+        for (id, table) in self.registry.list_serving(self.now, &self.state) {
+            let convergence = table.and_then(|table| table.convergence.as_ref());
+            connectivity.add_member(id, convergence.map_or(&[], |convergence| &convergence.missing_peers));
+            connectivity.members.extend(convergence.iter().flat_map(|convergence| &convergence.peers));
+        }
+        connectivity
     }
 
     /// Describes the running network, if it is quiescent.
     pub(super) fn get_converged_phase(&self) -> Option<PhaseReport> {
-        let (intent, seconds) = (self.intent.as_ref()?, self.monitor.samples.back()?.convergence_seconds);
+        let (intent, seconds) = (self.intent.as_ref()?, self.monitor.convergence_time.as_secs_f64());
         Some(PhaseReport::from_totals(self.monitor.totals.as_ref()?, intent.version, seconds, &intent.network))
     }
 }

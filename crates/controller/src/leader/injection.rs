@@ -64,7 +64,9 @@ impl Leader {
         let serving = self.registry.list_serving(self.now, &self.state);
         let can_apply =
             |id| serving.get(id).is_some_and(|table| !waits || table.is_some_and(|table| table.epoch >= epoch));
-        let pending = self.state.workers.iter().filter(|(id, record)| !record.is_stopped && !can_apply(*id));
+        let members = self.get_connectivity().members;
+        let running = self.state.workers.iter().filter(|(id, record)| !record.is_stopped || members.contains(id));
+        let pending = running.filter(|(id, _)| !can_apply(*id));
         let unconverged = PhaseReport { version: self.state.get_committed_version(), ..PhaseReport::default() };
         Step::Respond(Response::Injection(InjectReport {
             phase: waits.then(|| phase.unwrap_or(unconverged)),

@@ -10,9 +10,9 @@ use metaroute_api::{
     Verdict, WorkerRequest,
 };
 use metaroute_transport::ClusterConfig;
-use metaroute_worker::{Bytes, ControllerMessage, LocalReport, LogPosition, Query, ReadError, WorkerId, WorkerMessage};
+use metaroute_worker::{Bytes, ControllerMessage, LogPosition, Query, ReadError, WorkerId, WorkerMessage};
 
-use super::{Intent, JobPlan, Submission};
+use super::{Intent, JobPlan, RunningState, Submission};
 use crate::state::{Command, State};
 
 /// Identifies a request among those of one leader. The driver chooses it.
@@ -129,7 +129,7 @@ pub enum Response {
     Intent(Arc<Intent>),
     Samples(Vec<ConvergenceSample>),
     Job(JobOutput),
-    Read(Result<LocalReport, ReadError>),
+    Read(Result<RunningState, ReadError>),
     Verdict(Verdict),
     Injection(InjectReport),
 }

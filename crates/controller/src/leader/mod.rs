@@ -29,6 +29,7 @@ use metaroute_api::{ApiError, ApiResult};
 use metaroute_worker::{
     Incarnation, LogPosition, NetworkCache, SILENCE_TIMEOUT, WorkerId, WorkerMessage, WorkerStatus,
 };
+pub use reads::RunningState;
 use serde::de::DeserializeOwned;
 pub use submission::Submission;
 
@@ -98,7 +99,7 @@ impl Leader {
             registry: Registry::new(SILENCE_TIMEOUT.max(options.config.settings.failure_timeout())),
             directives: Directives::default(),
             scheduler: Scheduler::new(options.first_number),
-            monitor: Monitor::default(),
+            monitor: Monitor::new(state.get_active().cloned()),
             attempts: BTreeMap::new(),
             writes: Vec::new(),
             reads: BTreeMap::new(),

@@ -1,16 +1,48 @@
 //! Reads of the running network. One worker answers for its component, and the leader joins the components.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_api::ApiResult;
+use metaroute_api::{ApiError, ApiResult, NodeState, Outage};
+use metaroute_network::Event;
 use metaroute_worker::{
-    ComponentReport, ControllerMessage, LocalReport, Query, ReadError, ReadId, ReadRequest, WorkerId,
+    Blob, ComponentReport, ControllerMessage, LocalReport, Query, ReadError, ReadId, ReadRequest, WorkerId,
 };
 
-use super::{Leader, Output, Response};
+use super::{Intent, Leader, Output, Response};
 
 /// A request to a worker is repeated after this many silence timeouts, in case it or its answer was lost.
 const RETRY_FACTOR: u32 = 3;
+
+/// The result of a read, with the intent of its version and epoch.
+#[derive(Clone, Debug)]
+pub struct RunningState {
+    pub local: LocalReport,
+    intent: Arc<Intent>,
+}
+
+impl RunningState {
+    fn new(report: ComponentReport, intent: Arc<Intent>) -> Self {
+        let (network, placement) = (intent.network.clone(), Arc::new(intent.placement.clone()));
+        Self { local: LocalReport { report, network, placement }, intent }
+    }
+
+    /// Returns the intent without the routers and links that this state lacks. A network has one stable state, so a
+    /// job on that intent computes the routes that were read.
+    pub fn to_intent(&self) -> ApiResult<Arc<Intent>> {
+        let Outage { routers, links, .. } = self.local.describe_outage();
+        let events: Vec<_> = (routers.into_iter().map(|router| Event::RouterCrash { router }))
+            .chain(links.into_iter().map(|[router, neighbor]| Event::LinkDown { router, neighbor }))
+            .collect();
+        if events.is_empty() {
+            return Ok(self.intent.clone());
+        }
+        let mut intent = Intent::clone(&self.intent);
+        events.iter().try_for_each(|event| intent.network.apply(event)).map_err(ApiError::internal)?;
+        intent.reference.event_batches.push(intent.blobs.insert(Blob::encode(&events)));
+        Ok(Arc::new(intent))
+    }
+}
 
 #[derive(Clone)]
 pub(super) struct PendingRead {
@@ -41,14 +73,14 @@ impl Leader {
                 // Components that overlap, or differ in configuration, existed at different times.
                 let is_compatible = |report: &&mut ComponentReport| {
                     (report.version, report.epoch) == (component.version, component.epoch)
-                        && report.members.is_disjoint(&component.members)
+                        && report.connectivity.members.is_disjoint(&component.connectivity.members)
                 };
                 match read.report.as_mut().filter(is_compatible) {
                     Some(report) => report.merge(*component),
                     None => read.report = Some(*component),
                 }
             }
-            Err(ReadError::Recovering | ReadError::NotConverged { .. }) => {
+            Err(ReadError::Recovering | ReadError::NotMember(_) | ReadError::NotConverged { .. }) => {
                 read.request = read.request.map(|(worker, ..)| (worker, id, self.next_tick_time));
             }
             Err(error) => read.error = Some(error),
@@ -64,13 +96,18 @@ impl Leader {
         }
     }
 
-    fn advance_read(&mut self, read: &mut PendingRead) -> ApiResult<Option<Result<LocalReport, ReadError>>> {
+    fn advance_read(&mut self, read: &mut PendingRead) -> ApiResult<Option<Result<RunningState, ReadError>>> {
         let intent = self.get_intent()?;
         let (version, epoch) = (intent.version, intent.epoch);
+        let serving = self.registry.list_serving(self.now, &self.state);
+        let is_any_recovering = || self.list_workers().iter().any(|worker| worker.state == NodeState::Recovering);
+        if serving.is_empty() && self.has_all_worker_statuses() && (self.now >= read.deadline || !is_any_recovering()) {
+            let report = ComponentReport { version, epoch, ..ComponentReport::default() };
+            return Ok(Some(Ok(RunningState::new(report, intent))));
+        }
         if read.error.is_some() || self.now >= read.deadline {
             return Ok(Some(Err(read.error.take().unwrap_or(ReadError::NotConverged { version }))));
         }
-        let serving = self.registry.list_serving(self.now, &self.state);
         if let Some((worker, _, retry_time)) = read.request {
             if serving.contains_key(&worker) && self.now < retry_time {
                 return Ok(None);
@@ -82,11 +119,12 @@ impl Leader {
             return Ok(None);
         }
         read.report.take_if(|report| (report.version, report.epoch) != (version, epoch));
-        let is_covered = |worker: &WorkerId| read.report.as_ref().is_some_and(|report| report.members.contains(worker));
+        let is_covered =
+            |worker: &WorkerId| read.report.as_ref().is_some_and(|report| report.connectivity.members.contains(worker));
         let Some(&worker) = serving.keys().find(|worker| !is_covered(worker)) else {
             let is_complete = self.has_all_worker_statuses() || self.state.workers.keys().all(is_covered);
             let report = read.report.take_if(|_| is_complete);
-            return Ok(report.map(|report| Ok(LocalReport { report, network: intent.network.clone() })));
+            return Ok(report.map(|report| Ok(RunningState::new(report, intent))));
         };
         self.last_read_id += 1;
         let timeout = (read.deadline - self.now).min(self.registry.silence_timeout * RETRY_FACTOR);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use metaroute_api::{NodeState, NodeStatus, ProgressUpdate, RolloutStatus, Status};
 use metaroute_transport::NodeId;
+use metaroute_worker::Totals;
 
 use super::acknowledgments::WorkerView;
 use super::scheduler::Owner;
@@ -50,12 +51,21 @@ impl Leader {
                     .and_modify(|node| node.routers.push(intent.network.get_router_name(router).to_owned()));
             }
         }
+        let connectivity = self.get_connectivity();
+        let outage =
+            self.intent.as_ref().map(|intent| connectivity.describe_outage(&intent.network, &intent.placement));
+        let (outage, is_quiescent) = (outage.unwrap_or_default(), self.monitor.totals.is_some());
+        let totals = self.monitor.totals.clone().or_else(|| connectivity.members.is_empty().then(Totals::default));
         Status {
             deployed_version: self.state.deployed_version,
             committed_version: self.state.get_committed_version(),
             policy_name: self.state.policy_name.clone(),
             has_quorum: true,
-            converged: self.monitor.totals.is_some(),
+            converged: is_quiescent && outage.is_empty(),
+            is_quiescent,
+            outage,
+            routed_count: totals.as_ref().map(|totals| totals.routed_count),
+            prohibited_count: totals.as_ref().map(|totals| totals.prohibited_count),
             router_count: self.intent.as_ref().map_or(0, |intent| intent.network.router_count()),
             nodes: nodes.into_values().collect(),
             events: self.intent.as_ref().map(|intent| intent.format_events()).unwrap_or_default(),

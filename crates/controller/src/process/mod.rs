@@ -5,6 +5,7 @@ mod driver;
 mod history;
 mod jobs;
 mod metrics;
+mod reads;
 mod rollout_ages;
 mod service;
 mod verify;

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use metaroute_analysis::{Explanation, JobReport, SweepReport, Task, parse_lookups};
 use metaroute_api::*;
 use metaroute_network::{EventScript, Network};
-use metaroute_worker::{LocalReport, Query, ReadError, to_audit_report};
+use metaroute_worker::{Query, to_audit_report};
 use std::{sync::Arc, time::Duration};
 
 /// Unwraps the variant of a response that the request's kind determines.
@@ -38,13 +38,6 @@ impl Service {
     async fn apply_action(&self, caller: &Caller, action: AdminAction) -> ApiResult<()> {
         let request_id = caller.request_id.clone().unwrap_or_else(generate_request_id);
         self.write_state(caller, Write::Administer { request_id, action }).await.map(drop)
-    }
-
-    async fn read_network(&self, query: Query, timeout: Timeout) -> ApiResult<Result<LocalReport, ReadError>> {
-        expect_variant!(
-            Response::Read,
-            self.send_request(Request::Read { query, timeout: timeout.to_duration() }).await?
-        )
     }
 
     /// Returns a state that includes every change confirmed to any client.
@@ -77,12 +70,17 @@ impl NetworkReader for Service {
     }
 
     async fn audit_network(&self, request: AuditRequest) -> ApiResult<AuditReport> {
-        to_audit_report(self.read_network(Query::Audit, request.timeout).await?, true)
+        let result = self.0.read_network(Query::Audit, request.timeout).await?;
+        let mut report = to_audit_report(result.clone().map(|state| state.local), true)?;
+        if let Some(state) = result.ok().filter(|_| report.phase.is_successful()) {
+            report.assertions = Some(limit_time(request.timeout.to_duration(), self.0.audit_assertions(state)).await?);
+        }
+        Ok(report)
     }
 
     async fn read_routes(&self, RoutesRequest { prefixes, timeout }: RoutesRequest) -> ApiResult<RoutesResponse> {
         let lookups = run_computation(move || Ok(parse_lookups("prefixes", &prefixes)?)).await?;
-        self.read_network(Query::Routes(lookups.clone()), timeout).await??.format_routes(lookups).await
+        self.0.read_network(Query::Routes(lookups.clone()), timeout).await??.local.format_routes(lookups).await
     }
 }
 
@@ -124,6 +122,11 @@ impl ControlPlane for Service {
     }
 
     async fn explain_route(&self, caller: Caller, request: ExplainRequest) -> ApiResult<Explanation> {
+        if request.policy.is_none() {
+            let state = self.0.read_network(Query::Totals, request.timeout).await??;
+            let job = self.0.explain_running_route(&caller, state, request.query);
+            return limit_time(request.timeout.to_duration(), job).await;
+        }
         let plan = self.0.plan_job(request.policy, |_| Ok(Task::Explain(request.query))).await?;
         expect_variant!(
             JobReport::Explain,

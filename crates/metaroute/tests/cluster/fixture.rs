@@ -70,8 +70,8 @@ impl TestCluster {
     pub(crate) fn wait_for_routes(&self, name: &str, version: u64) {
         let expected = summarize_phase(&self.simulate_policy(name, &[])["phases"][0]);
         wait_until(|| {
-            let audit = self.run_json(0, &[&"audit"]);
-            summarize_phase(&audit) == expected && audit["version"] == version
+            let audit = self.run_command(&[&"audit", &"--json"]).parse_json();
+            audit["is_complete"] == true && summarize_phase(&audit) == expected && audit["version"] == version
         });
     }
 

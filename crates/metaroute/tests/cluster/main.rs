@@ -8,6 +8,7 @@ mod demo;
 mod fixture;
 mod lifecycle;
 mod operations;
+mod outages;
 mod rollouts;
 mod teamwork;
 mod verdicts;

@@ -2,4 +2,5 @@
 
 mod mixed_versions;
 mod random_faults;
+mod reads;
 mod verdicts;

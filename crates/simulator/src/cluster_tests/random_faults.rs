@@ -50,7 +50,7 @@ impl Scenario {
                 .change_worker(worker, WorkerAction::Add { address: worker.to_string(), api_address: String::new() }),
             9 if cluster.rng.random() => self.change_worker(worker, WorkerAction::Evict),
             10 => self.change_worker(worker, WorkerAction::MarkStopped),
-            _ => cluster.start_audit(),
+            _ => cluster.start_read(),
         }
     }
 
@@ -137,6 +137,7 @@ fn every_promise_holds_under_random_requests_and_faults() {
             scenario.start_request();
             scenario.run_random_duration(1.0);
             scenario.inject_fault();
+            scenario.cluster.start_read();
             scenario.run_random_duration(20.0);
         }
         scenario.repair_faults();

@@ -117,17 +117,12 @@ fn a_peer_that_reads_too_slowly_loses_its_session() {
 fn routes_have_the_paths_of_the_oracle() {
     let mut cluster = Cluster::start_converged();
     let intent = cluster.leader.get_intent();
-    let (network, oracle) = (&intent.network, intent.solve_component(&(1..=4).collect(), |_, _| true));
-    let lookups = vec![Lookup::Prefix(network.get_prefix(7)), "203.0.113.0/24".parse().unwrap()];
-    let report = cluster.read_component(2, Query::Routes(lookups.clone())).unwrap();
-    let rows: Vec<_> = report.list_routes(network, &lookups).collect();
-    assert_eq!(rows.len(), 2 * network.router_count());
-    for (router, row) in (0..).zip(&rows[..network.router_count()]) {
-        let hops = oracle.get_path(router, 7).unwrap().into_iter().map(|arc| network.get_sender(arc));
-        let names: Vec<_> = [router].into_iter().chain(hops).map(|router| network.get_router_name(router)).collect();
-        assert_eq!(row.path, names.join(" "));
-    }
-    assert!(rows[network.router_count()..].iter().all(|row| row.status == RouteStatus::Prohibited));
+    let lookups = [Lookup::Prefix(intent.network.get_prefix(7)), "203.0.113.0/24".parse().unwrap()];
+    let query = Query::Routes(lookups[..1].to_vec());
+    intent.assert_report(&cluster.read_component(2, query.clone()).unwrap(), &query);
+    let report = cluster.read_component(2, Query::Routes(lookups[1..].to_vec())).unwrap();
+    let statuses: Vec<_> = report.list_routes(&intent.network, &lookups[1..]).map(|row| row.status).collect();
+    assert_eq!(statuses, vec![RouteStatus::Prohibited; intent.network.router_count()]);
     let result = cluster.read_component(2, Query::Routes(vec![lookups[0]; 60_000]));
     assert_eq!(result, Err(ReadError::TooLarge { route_count: 4_800_000 }));
 }

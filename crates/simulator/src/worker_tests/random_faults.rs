@@ -56,7 +56,6 @@ fn inject_fault(cluster: &mut Cluster, case: &mut RandomCase, worker_count: u32)
 /// Sends reads to `reader`, and further events, in the middle of the rounds. A view that finishes while events are
 /// deferred is in no status, so only the results of these reads show its routes.
 fn read_during_events(cluster: &mut Cluster, case: &mut RandomCase, reader: WorkerId, worker_count: u32) {
-    let (has_all_sessions, read_id) = (has_all_sessions(cluster), cluster.leader.get_active().epoch);
     for _ in 0..5 {
         case.apply_random_events();
         cluster.leader.commit_epoch(|intent| intent.network = case.network.clone());
@@ -64,32 +63,31 @@ fn read_during_events(cluster: &mut Cluster, case: &mut RandomCase, reader: Work
         let duration = cluster.draw_duration(0.02);
         cluster.run_for(duration);
         let request = ReadRequest { query: Query::Audit, min_version: 0, min_epoch: 0, timeout: FAILURE_TIMEOUT };
-        cluster.send_to_worker(LEADER, reader, &ControllerMessage::Read { id: read_id, request });
+        cluster.send_to_worker(LEADER, reader, &ControllerMessage::Read { id: 0, request });
     }
     for message in std::mem::take(&mut cluster.leader.messages) {
-        if let WorkerMessage::ReadResult { id, result: Ok(report) } = message {
-            assert_eq!(report.totals.violation_count, 0);
-            // A report names its members, but not the sessions between them.
-            if has_all_sessions && id == read_id {
-                let intent = &cluster.intents[&(report.version, report.epoch)];
-                intent.solve_component(&report.members, |_, _| true).assert_totals(&report.totals);
-            }
+        if let WorkerMessage::ReadResult { result: Ok(report), .. } = message {
+            cluster.intents[&(report.version, report.epoch)].assert_report(&report, &Query::Audit);
         }
     }
-}
-
-/// Returns true if every running worker has converged with all its neighbors, and no message is lost.
-fn has_all_sessions(cluster: &Cluster) -> bool {
-    let has_all_peers = |worker| {
-        let convergence = cluster.get_status(worker).active.as_ref().and_then(|table| table.convergence.as_ref());
-        convergence.is_some_and(|convergence| convergence.missing_peers.is_empty())
-    };
-    cluster.fault_probability == 0.0 && cluster.cuts.is_empty() && cluster.list_running().into_iter().all(has_all_peers)
 }
 
 fn run_random_duration(cluster: &mut Cluster) {
     let duration = cluster.draw_duration(10.0);
     cluster.run_for(duration);
+}
+
+/// Returns a running worker outside `serving` that is connected to a member in it.
+fn find_sponsored_worker(cluster: &Cluster, serving: &[WorkerId]) -> Option<WorkerId> {
+    let is_sponsor = |sponsor: WorkerId, worker| {
+        let active = cluster.disks[&sponsor].snapshot.state.get_active().unwrap();
+        let member = cluster.intents[&(active.version, active.epoch)].placement.members.get(&sponsor);
+        member.is_some_and(|member| member.neighbors.contains(&worker))
+            && !cluster.cuts.contains(&(sponsor, worker))
+            && !cluster.cuts.contains(&(worker, sponsor))
+    };
+    let mut others = cluster.list_running().into_iter().filter(|worker| !serving.contains(worker));
+    others.find(|&worker| serving.iter().any(|&sponsor| is_sponsor(sponsor, worker)))
 }
 
 /// Asserts that each side has converged by itself: on the committed configuration if it reaches the leader, and
@@ -102,6 +100,9 @@ fn assert_sides_converged(cluster: &mut Cluster) {
         assert!(!has_leader || stored.manifest == cluster.leader.directive.manifest, "worker {worker} lags");
         has_leader || (stored.admitted_boot_id.is_some() && stored.manifest.is_some())
     });
+    while let Some(worker) = find_sponsored_worker(cluster, &serving) {
+        serving.push(worker);
+    }
     cluster.assert_components(&serving, |cluster, worker| {
         let active = cluster.disks[&worker].snapshot.state.get_active().unwrap();
         (active.clone(), cluster.intents[&(active.version, active.epoch)].clone())

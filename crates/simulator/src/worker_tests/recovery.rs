@@ -20,18 +20,27 @@ fn an_old_disk_without_a_quorum_resumes_the_newest_manifest_of_its_peers() {
 }
 
 #[test]
-fn an_empty_or_marked_disk_hosts_no_routes_until_a_quorum_admits_it() {
+fn an_empty_or_marked_disk_without_a_quorum_hosts_routes_only_while_it_has_a_sponsor() {
     for edit_disk in [|disk: &mut Disk| *disk = Disk::default(), |disk: &mut Disk| disk.is_marked_stopped = true] {
         let mut cluster = Cluster::start_converged();
-        cluster.partition_nodes(&[1], &[LEADER]);
-        edit_disk(cluster.get_disk(1));
-        // The manifest that the first process gets from its peers must not make the disk usable for the second.
+        cluster.kill_worker(1);
+        cluster.withdraw_prefix(0);
+        cluster.run_seconds(2);
+        cluster.partition_nodes(&[1, 2, 3, 4], &[LEADER]);
+        (1..=3).for_each(|worker| edit_disk(cluster.get_disk(worker)));
+        (1..=3).for_each(|worker| cluster.start_worker(worker));
+        cluster.run_seconds(6);
+        cluster.assert_converged();
+        // The three must not sponsor each other, and the manifest from a peer must not make a disk usable.
+        cluster.partition_nodes(&[1, 2, 3], &[4]);
         for _ in 0..2 {
-            cluster.start_worker(1);
-            cluster.run_seconds(20);
-            assert!(cluster.get_status(1).stored.is_some());
-            assert_eq!(cluster.read_component(1, Query::Audit), Err(ReadError::Recovering));
-            cluster.assert_serving(&[2, 3, 4]);
+            cluster.run_seconds(3);
+            for _ in 0..100 {
+                assert!((1..=3).all(|worker| cluster.get_status(worker).is_recovering));
+                cluster.run_for(FAILURE_TIMEOUT / 20);
+            }
+            cluster.assert_serving(&[4]);
+            (1..=3).for_each(|worker| cluster.start_worker(worker));
         }
         cluster.cuts.clear();
         cluster.run_seconds(2);
@@ -102,10 +111,10 @@ fn a_side_that_has_a_manifest_but_not_its_blobs_continues_on_the_stored_one() {
     cluster.run_seconds(6);
     let newest = std::mem::replace(&mut cluster.leader.directive.manifest, stored);
     for _ in 0..2 {
-        cluster.assert_serving(&[2, 3]);
+        cluster.assert_serving(&[2, 3, 4]);
         cluster.run_seconds(30);
     }
-    assert!(cluster.get_status(4).is_recovering && cluster.get_disk(4).is_marked_stopped);
+    assert!(!cluster.get_status(4).has_quorum && cluster.get_disk(4).is_marked_stopped);
     cluster.leader.directive.manifest = newest;
     cluster.cuts.clear();
     cluster.run_seconds(3);

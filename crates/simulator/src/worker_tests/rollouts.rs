@@ -87,5 +87,5 @@ fn an_evicted_worker_that_returns_hosts_nothing() {
     cluster.start_worker(1);
     cluster.run_seconds(5);
     cluster.assert_converged();
-    assert_eq!(cluster.read_component(1, Query::Audit).unwrap().totals.routed_count, 0);
+    assert_eq!(cluster.read_component(1, Query::Audit), Err(ReadError::NotMember(1)));
 }

@@ -8,6 +8,7 @@ mod jobs;
 mod peers;
 mod reads;
 mod replica;
+mod serving;
 mod session;
 mod transfer;
 
@@ -25,9 +26,6 @@ use crate::{
     RoutingOutput, RoutingStatus, SILENCE_TIMEOUT, STATUS_INTERVAL, TableSet, TaskKind, WorkerId, WorkerMessage,
     WorkerStatus, WorkerTask,
 };
-
-/// A worker that cannot store a newer manifest within this many failure timeouts stops delaying its peers.
-const MAX_CATCH_UP_FACTOR: u32 = 4;
 
 /// The sender of the newest directive.
 #[derive(Debug)]
@@ -54,7 +52,8 @@ pub struct Worker {
     next_status_time: Duration,
     /// When a recovering worker stops waiting for a quorum.
     recovery_deadline: Duration,
-    is_serving: bool,
+    /// `Some` while the worker hosts routes.
+    sponsor_depth: Option<u32>,
     leader: Option<Leader>,
     admission: Option<Admission>,
     replica: Replica,
@@ -85,7 +84,7 @@ impl Worker {
             next_tick_time: now,
             next_status_time: now,
             recovery_deadline: now + options.failure_timeout,
-            is_serving: false,
+            sponsor_depth: None,
             leader: None,
             admission: None,
             replica: Replica::new(snapshot),
@@ -145,9 +144,8 @@ impl Worker {
         if gap >= self.options.failure_timeout * 3 / 4 {
             tracing::warn!(?gap, "the process was paused");
             self.status.incarnation.wake_count += 1;
-            (self.admission, self.recovery_deadline) = (None, self.now + self.options.failure_timeout);
-            self.next_status_time = self.now;
-            self.set_serving(false);
+            (self.admission, self.next_status_time) = (None, self.now);
+            self.start_recovery();
             self.reconcile_state();
         }
     }
@@ -286,45 +284,14 @@ impl Worker {
             let clears_stopped_mark = snapshot.state.admitted_boot_id == Some(self.options.boot_id);
             self.outputs.push_back(Output::Store { snapshot: Box::new(snapshot), clears_stopped_mark });
         }
-        if self.can_serve() != self.is_serving {
-            self.set_serving(!self.is_serving);
-        }
+        self.update_serving();
         self.configure_routing();
         self.update_status();
         self.start_tasks();
     }
 
-    fn can_serve(&self) -> bool {
-        let stored = &self.replica.stored;
-        let catch_up_timeout = self.options.failure_timeout * MAX_CATCH_UP_FACTOR;
-        if self.replica.is_stale(self.now, catch_up_timeout) {
-            return false;
-        }
-        if self.is_serving {
-            return true;
-        }
-        if let Some(admission) = &self.admission {
-            return stored.get_position() >= admission.required_position;
-        }
-        let is_disk_usable = |boot_id| boot_id == self.options.boot_id || !self.options.is_marked_stopped;
-        self.now >= self.recovery_deadline
-            && stored.admitted_boot_id.is_some_and(is_disk_usable)
-            && stored.manifest.is_some()
-            && stored.manifest == self.replica.desired.manifest
-    }
-
-    fn set_serving(&mut self, is_serving: bool) {
-        tracing::info!(is_serving, has_quorum = self.has_quorum(), "serving state changed");
-        self.is_serving = is_serving;
-        self.peers.set_serving(self.now, is_serving);
-    }
-
-    fn has_quorum(&self) -> bool {
-        self.admission.as_ref().is_some_and(|admission| self.now < admission.lease_deadline)
-    }
-
     fn configure_routing(&mut self) {
-        let stored = Some(&self.replica.stored).filter(|_| self.is_serving);
+        let stored = Some(&self.replica.stored).filter(|_| self.is_serving());
         let active = stored.and_then(DurableState::get_active);
         let prepared = stored.and_then(|stored| stored.proposal.as_ref());
         if (active, prepared) != (self.tables.active.as_ref(), self.tables.prepared.as_ref()) {
@@ -360,14 +327,14 @@ impl Worker {
             self.status.confirmed = self.replica.desired.confirmed;
         }
         let status = WorkerStatus {
-            is_recovering: !self.is_serving,
+            is_recovering: !self.is_serving(),
             has_quorum: self.has_quorum(),
             stored: self.replica.stored.get_position(),
             confirmed: self.replica.desired.confirmed,
             stored_confirmed: self.replica.stored.confirmed,
             term: self.replica.desired.term,
-            active: active.filter(|_| self.is_serving),
-            prepared: prepared.filter(|_| self.is_serving),
+            active: active.filter(|_| self.is_serving()),
+            prepared: prepared.filter(|_| self.is_serving()),
             error: self.replica.get_error().or(error),
             jobs: Vec::new(),
             ..self.status

@@ -16,6 +16,9 @@ struct Peer {
     /// Whether the peer's placement requires the session.
     is_requested: bool,
     stored: Option<LogPosition>,
+    sponsor_depth: Option<u32>,
+    /// When `sponsor_depth` expires, which is before the peer can time the session out.
+    sponsor_deadline: Duration,
     /// The state that routing was last given.
     state: PeerState,
 }
@@ -28,6 +31,8 @@ pub(super) struct Peers {
     /// The stored manifest, which is passed to peers that lag.
     manifest: Option<Manifest>,
     peers: BTreeMap<WorkerId, Peer>,
+    /// What heartbeats offer.
+    pub(super) sponsor_depth: Option<u32>,
     /// The number of state changes passed to routing.
     pub(super) change_count: u64,
     pub(super) outputs: VecDeque<Output>,
@@ -41,6 +46,7 @@ impl Peers {
             last_token: Token { boot_id: options.boot_id, counter: 0, is_serving: false },
             manifest: None,
             peers: BTreeMap::new(),
+            sponsor_depth: None,
             change_count: 0,
             outputs: VecDeque::new(),
         }
@@ -49,6 +55,12 @@ impl Peers {
     /// Lists the peers with an established session, and the position of each one's manifest.
     pub(super) fn list_connected(&self) -> impl Iterator<Item = (WorkerId, Option<LogPosition>)> {
         self.peers.iter().filter(|(_, peer)| peer.session.is_established()).map(|(&id, peer)| (id, peer.stored))
+    }
+
+    /// Lists the sponsor depth and the manifest position of each peer whose offer is current.
+    pub(super) fn list_sponsors(&self, now: Duration) -> impl Iterator<Item = (u32, Option<LogPosition>)> {
+        let peers = self.peers.values().filter(move |peer| now < peer.sponsor_deadline);
+        peers.filter_map(|peer| Some((peer.sponsor_depth?, peer.stored)))
     }
 
     /// Lists the peers that have no session yet, and are not known to be unreachable.
@@ -111,7 +123,7 @@ impl Peers {
         if peer.is_neighbor && peer.state != PeerState::Down {
             tracing::warn!(peer = id, "peer is unreachable");
         }
-        (peer.session, peer.is_requested) = (Session::new(token, now), false);
+        (peer.session, peer.is_requested, peer.sponsor_depth) = (Session::new(token, now), false, None);
         self.set_state(id, PeerState::Down);
     }
 
@@ -135,9 +147,13 @@ impl Peers {
         if disposition == Disposition::Duplicate {
             return None;
         }
-        let peer = self.get_peer(id);
+        let (sponsor_timeout, peer) = (self.failure_timeout / 2, self.get_peer(id));
         if let Payload::Heartbeat(heartbeat) = &envelope.payload {
             (peer.is_requested, peer.stored) = (heartbeat.address.is_some(), heartbeat.stored);
+            peer.sponsor_depth = heartbeat.sponsor_depth;
+        }
+        if disposition == Disposition::Deliver {
+            peer.sponsor_deadline = peer.session.progress_time() + sponsor_timeout;
         }
         if let Some(state) = peer.session.get_peer_state() {
             self.set_state(id, state);
@@ -167,7 +183,10 @@ impl Peers {
         let stored = self.manifest.as_ref().map(|manifest| manifest.position);
         let manifest = self.manifest.as_ref().filter(|_| peer.stored < stored).cloned().map(Box::new);
         let address = peer.is_neighbor.then(|| self.address.clone());
-        self.transmit_payload(id, Payload::Heartbeat(Heartbeat { address, stored, manifest }));
+        self.transmit_payload(
+            id,
+            Payload::Heartbeat(Heartbeat { address, stored, sponsor_depth: self.sponsor_depth, manifest }),
+        );
     }
 
     fn transmit_payload(&mut self, id: WorkerId, payload: Payload) {
@@ -185,8 +204,19 @@ impl Peers {
         } else {
             let (address, session) = (address.into(), Session::new(self.issue_token(), now));
             let state = PeerState::Connecting;
-            self.peers
-                .insert(id, Peer { address, session, is_neighbor: false, is_requested: false, stored: None, state });
+            self.peers.insert(
+                id,
+                Peer {
+                    address,
+                    session,
+                    is_neighbor: false,
+                    is_requested: false,
+                    stored: None,
+                    sponsor_depth: None,
+                    sponsor_deadline: now,
+                    state,
+                },
+            );
         }
     }
 

@@ -22,13 +22,13 @@ impl Worker {
             controller,
             id,
             deadline: self.now.saturating_add(request.timeout),
-            has_quorum: self.has_quorum() || !self.is_serving,
+            has_quorum: self.has_quorum() || !self.is_serving(),
         };
         if self.reads.len() >= MAX_READ_COUNT {
             return self.send_read_result(read, Err(ReadError::Busy));
         }
         // A controller can ask another worker, whereas a local client has chosen this one.
-        if controller.is_some() && !self.is_serving {
+        if controller.is_some() && !self.is_serving() {
             return self.send_read_result(read, Err(ReadError::Recovering));
         }
         if let Some(newest) = self.replica.stored.get_active() {
@@ -42,7 +42,7 @@ impl Worker {
 
     pub(super) fn finish_read(&mut self, number: u64, result: Result<Box<LocalReport>, ReadError>) {
         if let Some(read) = self.reads.remove(&number) {
-            self.send_read_result(read, if self.is_serving { result } else { Err(ReadError::Recovering) });
+            self.send_read_result(read, if self.is_serving() { result } else { Err(ReadError::Recovering) });
         }
     }
 

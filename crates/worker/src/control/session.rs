@@ -53,6 +53,8 @@ pub(super) struct Heartbeat {
     /// The sender's address, if its placement makes the two workers neighbors. The receiver may not know that yet.
     pub(super) address: Option<String>,
     pub(super) stored: Option<LogPosition>,
+    /// The sender's sponsor depth, if the receiver may host routes on its authority.
+    pub(super) sponsor_depth: Option<u32>,
     /// The sender's manifest, if the receiver's is older.
     pub(super) manifest: Option<Box<Manifest>>,
 }
@@ -104,6 +106,10 @@ impl Session {
 
     pub(super) fn is_established(&self) -> bool {
         self.is_established
+    }
+
+    pub(super) fn progress_time(&self) -> Duration {
+        self.progress_time
     }
 
     /// Returns the state that the handshake determined, if it has completed.

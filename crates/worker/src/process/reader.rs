@@ -15,8 +15,7 @@ use metaroute_transport::{ClusterConfig, NodeId};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
-    ComponentReport, LocalReport, NetworkCache, Placement, Query, ReadError, ReadRequest, Snapshot, WorkerStatus,
-    to_audit_report,
+    LocalReport, NetworkCache, Placement, Query, ReadError, ReadRequest, Snapshot, WorkerStatus, to_audit_report,
 };
 
 /// How long `status` waits for the members of a component that was converged a moment ago.
@@ -43,19 +42,28 @@ impl Reader {
     }
 
     /// Lists every worker if `component` says which are connected, and only this one otherwise.
-    fn build_status(&self, component: Option<ComponentReport>) -> anyhow::Result<Status> {
+    fn build_status(&self, component: Option<LocalReport>) -> anyhow::Result<Status> {
         let (local, Snapshot { state, blobs }) = (self.status.borrow().clone(), self.snapshot.borrow().clone());
         let node_state = if local.is_recovering { NodeState::Recovering } else { NodeState::Up };
         let mut node = NodeStatus::new(&self.config, self.id, node_state);
         (node.pid, node.version, node.error) = (Some(local.pid), local.active.map(|table| table.version), local.error);
         let mut nodes = BTreeMap::from([(self.id.number, node)]);
-        let mut status = Status { has_quorum: local.has_quorum, converged: component.is_some(), ..Status::default() };
+        let mut status = Status { has_quorum: local.has_quorum, ..Status::default() };
+        if let Some(component) = &component {
+            let (totals, outage) = (&component.report.totals, component.describe_outage());
+            (status.routed_count, status.prohibited_count) = (Some(totals.routed_count), Some(totals.prohibited_count));
+            (status.is_quiescent, status.converged, status.outage) = (true, outage.is_empty(), outage);
+        }
         if let Some(active) = state.get_active() {
             let placement: Placement = blobs.decode(active.placement)?;
             let network = self.networks.load_network(&active.network, &blobs)?;
-            if let Some(component) = &component {
+            if !placement.members.contains_key(&self.id.number) {
+                let error = ReadError::NotMember(self.id.number).to_string();
+                nodes.entry(self.id.number).and_modify(|node| node.error = Some(error));
+            }
+            if let Some(LocalReport { report, .. }) = &component {
                 for (&worker, member) in placement.members.iter().filter(|&(&worker, _)| worker != self.id.number) {
-                    let version = component.members.contains(&worker).then_some(component.version);
+                    let version = report.connectivity.members.contains(&worker).then_some(report.version);
                     let node_state = if version.is_some() { NodeState::Up } else { NodeState::Unreachable };
                     let node = NodeStatus::new(&self.config, NodeId::worker(worker), node_state);
                     nodes.insert(worker, NodeStatus { version, address: member.address.clone(), ..node });
@@ -84,7 +92,7 @@ impl NetworkReader for Reader {
         let is_converged = self.status.borrow().active.as_ref().is_some_and(|table| table.convergence.is_some());
         let local = if is_converged { self.read_component(Query::Totals, MEMBERSHIP_TIMEOUT).await.ok() } else { None };
         let reader = self.clone();
-        let task = tokio::task::spawn_blocking(move || reader.build_status(local.map(|local| local.report)));
+        let task = tokio::task::spawn_blocking(move || reader.build_status(local));
         task.await.map_err(ApiError::internal)?.map_err(ApiError::internal)
     }
 

@@ -17,7 +17,7 @@ use super::view::{TableIdentity, View};
 use crate::report::find_destinations;
 use crate::{
     Blob, BlobStore, ComponentReport, Configuration, Convergence, LocalReport, NetworkCache, Placement, Query,
-    ReadRequest, RoutingOutput, TableMessage, TableStatus, WorkerId,
+    ReadError, ReadRequest, RoutingOutput, TableMessage, TableStatus, WorkerId,
 };
 
 /// Everything that is discarded when a view ends.
@@ -32,7 +32,7 @@ struct ViewState {
 pub(super) struct VersionTable {
     configuration: Configuration,
     identity: TableIdentity,
-    owners: Arc<[WorkerId]>,
+    placement: Arc<Placement>,
     shard: Shard,
     state: Option<ViewState>,
     /// When the table last stopped being converged.
@@ -60,23 +60,23 @@ impl VersionTable {
             ),
         };
         let model = Arc::new(Model::new(policy, networks.load_network(&configuration.network, blobs)?)?);
-        let Placement { owners, mut members } = blobs.decode(configuration.placement)?;
-        let owners = Arc::<[WorkerId]>::from(owners);
+        let placement = Arc::new(blobs.decode::<Placement>(configuration.placement)?);
+        let owners = Arc::<[WorkerId]>::from(&*placement.owners);
         let shard = match previous {
             Some(Self { mut shard, .. }) => {
-                shard.update(model, owners.clone());
+                shard.update(model, owners);
                 shard.take_route_change_count();
                 shard
             }
-            None => Shard::new(model, owners.clone(), local),
+            None => Shard::new(model, owners, local),
         };
         let identity = TableIdentity {
             version: configuration.version,
             epoch: configuration.epoch,
             configuration_hash: Blob::encode(&configuration).id(),
-            neighbors: members.remove(&local).into_iter().flat_map(|member| member.neighbors).collect(),
+            neighbors: placement.members.get(&local).into_iter().flat_map(|member| member.neighbors.clone()).collect(),
         };
-        Ok(Self { configuration, identity, owners, shard, state: None, convergence_start_time: None })
+        Ok(Self { configuration, identity, placement, shard, state: None, convergence_start_time: None })
     }
 
     pub(super) fn version(&self) -> u64 {
@@ -118,7 +118,7 @@ impl VersionTable {
         state.rounds.run_step(&mut self.shard, &state.view, sessions).unwrap_or_else(|error| {
             tracing::error!(%error, version = self.identity.version, "malformed update: recomputing the table");
             (self.shard, self.state) =
-                (Shard::new(self.shard.model().clone(), self.owners.clone(), sessions.local), None);
+                (Shard::new(self.shard.model().clone(), (*self.placement.owners).into(), sessions.local), None);
             true
         })
     }
@@ -179,7 +179,11 @@ impl VersionTable {
             if !is_current || !component_reads.can_start((sessions.local, number)) {
                 return true;
             }
-            let validity = request.query.check_size(self.shard.model().network());
+            let validity = if self.placement.members.contains_key(&sessions.local) {
+                request.query.check_size(self.shard.model().network())
+            } else {
+                Err(ReadError::NotMember(sessions.local))
+            };
             match validity.clone() {
                 Ok(()) => component_reads.start_read((sessions.local, number), None, request.query.clone()),
                 Err(error) => sessions.outputs.push_back(RoutingOutput::Read(number, Err(error))),
@@ -198,7 +202,7 @@ impl VersionTable {
         let network = self.shard.model().network();
         for (number, report) in component_reads.finish_reads(view, sessions) {
             reads.remove(&number);
-            let report = Box::new(LocalReport { report, network: network.clone() });
+            let report = Box::new(LocalReport { report, network: network.clone(), placement: self.placement.clone() });
             sessions.outputs.push_back(RoutingOutput::Read(number, Ok(report)));
         }
         !sessions.outputs.is_empty()
@@ -206,14 +210,14 @@ impl VersionTable {
                 let mut report = ComponentReport {
                     version: *version,
                     epoch: *epoch,
-                    members: [local].into(),
                     convergence_time: *convergence_time,
                     totals: if *query == Query::Audit { self.shard.audit() } else { totals.clone() },
                     ..ComponentReport::default()
                 };
+                report.connectivity.add_member(local, &view.missing_peers);
                 report.totals.route_change_count = totals.route_change_count;
                 if let Query::Routes(lookups) = query {
-                    read_selections(&mut report, &self.shard, network, &self.owners, local, lookups);
+                    read_selections(&mut report, &self.shard, network, &self.placement.owners, local, lookups);
                 }
                 report
             })

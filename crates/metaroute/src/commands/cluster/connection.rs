@@ -58,7 +58,7 @@ pub(super) struct ReadArguments {
     pub(super) cluster: ClusterArguments,
     /// Answer from this worker and those connected to it, with no controller
     #[arg(long, value_name = "ID")]
-    node: Option<NodeId>,
+    pub(super) node: Option<NodeId>,
 }
 
 impl ReadArguments {

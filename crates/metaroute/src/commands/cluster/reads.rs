@@ -1,10 +1,14 @@
 //! `metaroute audit` and `routes`.
 
-use super::{connection::ReadArguments, text::summarize_list};
+use super::{
+    connection::ReadArguments,
+    status::{NO_QUORUM_NOTE, render_outage},
+    text::summarize_list,
+};
 use crate::output::{ExitStatus, Output};
 use itertools::Itertools;
-use metaroute_analysis::{Format, Lookup, RouteRow, parse_lookups, parse_routes_csv, render_phases};
-use metaroute_api::{ApiError, RoutesRequest};
+use metaroute_analysis::{DryRunReport, Format, Lookup, RouteRow, parse_lookups, parse_routes_csv, render_dry_run};
+use metaroute_api::{ApiError, AuditReport, RoutesRequest};
 use metaroute_network::read_text;
 use std::{
     io::{BufRead, Write},
@@ -16,6 +20,9 @@ const BATCH_ROW_COUNT: usize = 500_000;
 
 #[derive(clap::Args)]
 pub(crate) struct AuditArguments {
+    /// Judge only the routers and links that were reached, as --node does
+    #[arg(long)]
+    partial: bool,
     #[command(flatten)]
     source: ReadArguments,
 }
@@ -23,13 +30,45 @@ pub(crate) struct AuditArguments {
 impl AuditArguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         let report = self.source.connect("Auditing")?.audit_network(self.source.cluster.timeout)?;
-        output.print_report(&report, || {
-            let table = render_phases(std::slice::from_ref(&report.phase), Format::Text);
-            let outcome = if report.phase.is_successful() { "passed" } else { "failed" };
-            let quorum_note = if report.has_quorum { "" } else { " They reach no quorum of controllers." };
-            format!("{table}The audit {outcome}. Workers: {}.{quorum_note}", summarize_list(&report.workers))
-        })?;
-        Ok(if report.phase.is_successful() { ExitStatus::Success } else { ExitStatus::NegativeVerdict })
+        let failure = find_audit_failure(&report, self.partial || self.source.node.is_some());
+        output.print_report(&report, || render_audit(&report, failure))?;
+        Ok(if failure.is_none() { ExitStatus::Success } else { ExitStatus::NegativeVerdict })
+    }
+}
+
+fn find_audit_failure(report: &AuditReport, allows_partial: bool) -> Option<&'static str> {
+    if report.workers.is_empty() && !report.outage.is_empty() {
+        Some("no worker hosts routes")
+    } else if !report.phase.converged {
+        Some("the network did not converge before the timeout")
+    } else if report.phase.violation_count > 0 {
+        Some("the tables have violations")
+    } else if !report.is_complete {
+        // Assertions are about the whole network, so they do not count against a part of it.
+        (!allows_partial).then_some("part of the network is missing (--partial judges only the rest)")
+    } else {
+        report.assertions.iter().flatten().any(|result| !result.holds).then_some("a stored assertion does not hold")
+    }
+}
+
+fn render_audit(report: &AuditReport, failure: Option<&str>) -> String {
+    let mut text = String::new();
+    if report.phase.converged {
+        let (phases, assertions) = (vec![report.phase.clone()], report.assertions.clone().unwrap_or_default());
+        text += &render_dry_run(&DryRunReport { phases, assertions, ..DryRunReport::default() }, Format::Text);
+        text += &format!("Audited workers: {}\n", summarize_list(&report.workers));
+    }
+    text += &render_outage(&report.outage);
+    if !report.has_quorum {
+        text += NO_QUORUM_NOTE;
+    }
+    if report.phase.is_successful() && report.assertions.is_none() {
+        text += "Stored assertions are checked only without --node.\n";
+    }
+    match failure {
+        Some(reason) => format!("{text}The audit failed: {reason}."),
+        None if report.is_complete => text + "The audit passed.",
+        None => text + "The audit is incomplete. It found no violation in the part that it reached.",
     }
 }
 

@@ -6,11 +6,13 @@ use super::{
 };
 use crate::output::{ExitStatus, Output, replace_controls};
 use itertools::Itertools;
-use metaroute_api::{NodeState, NodeStatus, RolloutStatus, Status};
+use metaroute_api::{NodeState, NodeStatus, Outage, RolloutStatus, Status};
 use metaroute_transport::Role;
 
 /// In a larger cluster, the table omits the healthy workers.
 const MAX_LISTED_NODE_COUNT: usize = 40;
+pub(super) const NO_QUORUM_NOTE: &str =
+    "The answering node reaches no quorum of controllers, so a newer version may exist.\n";
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -41,12 +43,36 @@ pub(super) fn render_summary(status: &Status) -> String {
     };
     let counts = status.nodes.iter().map(|node| node.state).sorted().dedup_with_count();
     text += &format!("Nodes: {}\n", counts.map(|(count, state)| format!("{count} {state}")).join(", "));
-    text += if status.converged { "Network: converged\n" } else { "Network: not converged\n" };
+    text += match (status.is_quiescent, status.outage.is_empty()) {
+        (true, true) => "Network: converged\n",
+        (false, true) => "Network: not converged\n",
+        (true, false) => "Network: incomplete; the remaining routes are stable\n",
+        (false, false) => "Network: incomplete\n",
+    };
+    text += &render_outage(&status.outage);
     if !status.has_quorum {
-        text += "The answering node reaches no quorum of controllers, so a newer version may exist.\n";
+        text += NO_QUORUM_NOTE;
     }
     if !status.events.is_empty() {
         text += &format!("Events in force: {}\n", summarize_list(&status.events));
+    }
+    replace_controls(&text)
+}
+
+/// One line for each kind of thing that is missing.
+pub(super) fn render_outage(Outage { workers, routers, links, partitions }: &Outage) -> String {
+    let mut text = String::new();
+    if !routers.is_empty() {
+        let (count, workers, routers) = (routers.len(), summarize_list(workers), summarize_list(routers));
+        text += &format!("Routers down or not reached ({count}, on {workers}): {routers}\n");
+    }
+    if !partitions.is_empty() {
+        let sides = partitions.iter().map(|side| format!("[{}]", summarize_list(side))).collect_vec();
+        text += &format!("The workers are split into {} partitions: {}\n", sides.len(), summarize_list(&sides));
+    }
+    if !links.is_empty() {
+        let links = links.iter().map(|ends| ends.join(" - ")).collect_vec();
+        text += &format!("Links down between disconnected workers ({}): {}\n", links.len(), summarize_list(&links));
     }
     replace_controls(&text)
 }

@@ -1,0 +1,58 @@
+//! Operations on the running network: audits, routes and explanations.
+
+use super::{Controller, service::expect_variant};
+use crate::leader::{Request, Response, RunningState};
+use metaroute_analysis::{AssertionResult, ExplainQuery, Explanation, JobReport, Task};
+use metaroute_api::{ApiError, ApiResult, Caller, Timeout, run_computation};
+use metaroute_network::EventScript;
+use metaroute_worker::{Query, ReadError};
+
+impl Controller {
+    pub(super) async fn read_network(
+        &self,
+        query: Query,
+        timeout: Timeout,
+    ) -> ApiResult<Result<RunningState, ReadError>> {
+        let request = Request::Read { query, timeout: timeout.to_duration() };
+        expect_variant!(Response::Read, self.call_leader(&Caller::default(), request).await?)
+    }
+
+    /// Explains a route of `state`.
+    pub(super) async fn explain_running_route(
+        &self,
+        caller: &Caller,
+        state: RunningState,
+        query: ExplainQuery,
+    ) -> ApiResult<Explanation> {
+        state.local.require_members()?;
+        let intent = run_computation(move || state.to_intent()).await?;
+        let plan = intent.plan_job(intent.policy.clone(), Task::Explain(query));
+        expect_variant!(JobReport::Explain, self.run_job(caller, plan).await?)
+    }
+
+    /// Checks the stored assertions in `state`. They need whole paths, which no worker's tables have, so a job
+    /// recomputes the routes, and the digest shows that they are the audited ones.
+    pub(super) async fn audit_assertions(&self, state: RunningState) -> ApiResult<Vec<AssertionResult>> {
+        let audited = state.local.report.to_phase_report(&state.local.network);
+        let plan = run_computation(move || {
+            let intent = state.to_intent()?;
+            let (version, assertions) = (intent.version, intent.parse_assertions(None)?);
+            let task = (!assertions.is_empty()).then(|| Task::DryRun {
+                version,
+                base: None,
+                events: EventScript::default(),
+                assertions,
+            });
+            Ok(task.map(|task| intent.plan_job(intent.policy.clone(), task)))
+        });
+        let Some(plan) = plan.await? else { return Ok(Vec::new()) };
+        let report = expect_variant!(JobReport::DryRun, self.run_job(&Caller::default(), plan).await?)?;
+        let (actual, expected) = (&audited.forwarding_digest, &report.phases[0].forwarding_digest);
+        if actual != expected {
+            return Err(ApiError::internal(format!(
+                "the running tables have digest {actual}, but a dry run of the same network has {expected}"
+            )));
+        }
+        Ok(report.assertions)
+    }
+}

@@ -1,0 +1,98 @@
+//! What reads through the leader say about a network with faults.
+
+use std::time::Duration;
+
+use metaroute_api::{AuditReport, ConvergenceCause, Status, VerdictState};
+use metaroute_controller::leader::{Request, Response};
+use metaroute_network::Event;
+use metaroute_transport::NodeId;
+use metaroute_worker::{Query, to_audit_report};
+
+use crate::cluster::ControlModel;
+use crate::controllers::{Cluster, Controllers};
+use crate::fixtures::{create_network, load_policy};
+
+fn start_cluster() -> Cluster {
+    Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 4)
+}
+
+fn run_audit(cluster: &mut Cluster) -> AuditReport {
+    let response = cluster.wait_for_read(Request::Read { query: Query::Audit, timeout: Duration::from_secs(60) });
+    let Response::Read(result) = response else { panic!("expected a report: {response:?}") };
+    to_audit_report(result.map(|state| state.local), true).unwrap()
+}
+
+fn fetch_status(cluster: &mut Cluster) -> Status {
+    let Response::Status(status) = cluster.wait_for_read(Request::GetStatus) else { panic!("expected a status") };
+    status
+}
+
+/// Lets the network settle, and returns the cause and the route changes of each sample.
+fn list_samples(cluster: &mut Cluster) -> Vec<(ConvergenceCause, u64)> {
+    cluster.run_seconds(8);
+    let Response::Samples(samples) = cluster.wait_for_read(Request::ListSamples) else { panic!("expected samples") };
+    samples.iter().map(|sample| (sample.cause, sample.route_change_count)).collect()
+}
+
+#[test]
+fn audit_and_status_name_dead_workers_and_partitions() {
+    let mut cluster = start_cluster();
+    assert!(run_audit(&mut cluster).is_complete && fetch_status(&mut cluster).converged);
+    cluster.kill_worker(4);
+    cluster.partition_nodes(&[1], &[2, 3]);
+    cluster.run_seconds(8);
+    let (audit, status) = (run_audit(&mut cluster), fetch_status(&mut cluster));
+    assert_eq!((audit.is_complete, status.converged, status.is_quiescent), (false, false, true));
+    assert_eq!((&audit.outage, Some(audit.phase.routed_count)), (&status.outage, status.routed_count));
+    assert_eq!(audit.outage.routers, status.nodes[3].routers);
+    assert_eq!(
+        (&*audit.outage.workers, &*audit.outage.partitions[0]),
+        (&[NodeId::worker(4)][..], &[NodeId::worker(1)][..])
+    );
+    let is_cut = |ends: &[String; 2]| ends.iter().filter(|end| status.nodes[0].routers.contains(end)).count() == 1;
+    assert!(!audit.outage.links.is_empty() && audit.outage.links.iter().all(is_cut));
+}
+
+#[test]
+fn a_read_does_not_wait_when_every_worker_is_dead() {
+    let mut cluster = start_cluster();
+    (1..=4).for_each(|worker| cluster.kill_worker(worker));
+    let (start_time, audit) = (cluster.now, run_audit(&mut cluster));
+    assert!(cluster.now < start_time + Duration::from_secs(6));
+    assert_eq!((audit.phase.converged, audit.is_complete, audit.outage.routers.len()), (false, false, 80));
+    assert_eq!(fetch_status(&mut cluster).routed_count, Some(0));
+}
+
+#[test]
+fn each_convergence_has_one_sample_with_its_cause() {
+    use ConvergenceCause::{Events, Failure, Recovery, Rollout};
+    let mut cluster = start_cluster();
+    cluster.start_rollout(&load_policy("delay-first"), None, 90.0);
+    assert!(matches!(list_samples(&mut cluster)[..], [(Rollout, _), (Rollout, _)]));
+    cluster.depose_leader(Duration::ZERO);
+    cluster.elect_leader();
+    assert_eq!(list_samples(&mut cluster), []);
+    let (routed_count, prefix) =
+        (run_audit(&mut cluster).phase.routed_count, cluster.leader.get_intent().network.get_prefix(0));
+    cluster.start_injection(false, vec![Event::Withdraw { prefix, router: None }]);
+    assert_eq!(list_samples(&mut cluster), [(Events, routed_count - run_audit(&mut cluster).phase.routed_count)]);
+    cluster.kill_worker(2);
+    cluster.run_seconds(8);
+    cluster.start_worker(2);
+    assert!(matches!(list_samples(&mut cluster)[..], [(Events, _), (Failure, 1..), (Recovery, 1..)]));
+}
+
+#[test]
+fn a_stopped_worker_that_reaches_only_its_peers_hosts_routes_and_delays_no_rollout() {
+    let mut cluster = start_cluster();
+    cluster.kill_worker(1);
+    cluster.run_seconds(8);
+    assert!(cluster.leader.state.workers[&1].is_stopped);
+    cluster.partition_nodes(&[1], Controllers::CONTROLLERS);
+    cluster.start_worker(1);
+    cluster.check_convergence();
+    cluster.start_rollout(&load_policy("delay-first"), None, 3.0);
+    cluster.check_convergence();
+    assert_eq!(cluster.leader.history.verdicts[1].1.state, VerdictState::Deployed);
+    assert!(run_audit(&mut cluster).is_complete);
+}

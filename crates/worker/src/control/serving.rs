@@ -1,0 +1,74 @@
+//! When a worker may host routes.
+//!
+//! No version is deployed without a registered worker, so such a worker always has the deployed version. Rollouts may
+//! skip a worker whose disk is empty or marked as stopped. Until a quorum admits it, it hosts routes only while a chain
+//! of sessions connects it to a registered worker. The next worker in that chain is its *sponsor*, and the length of the
+//! chain its *sponsor depth*: 0 for a registered worker. The depth never grows while a worker serves, so that workers
+//! cannot sponsor each other in a cycle.
+
+use crate::Worker;
+
+/// A worker that cannot store a newer manifest within this many failure timeouts stops delaying its peers.
+const MAX_CATCH_UP_FACTOR: u32 = 4;
+
+impl Worker {
+    pub(super) fn is_serving(&self) -> bool {
+        self.sponsor_depth.is_some()
+    }
+
+    pub(super) fn has_quorum(&self) -> bool {
+        self.admission.as_ref().is_some_and(|admission| self.now < admission.lease_deadline)
+    }
+
+    /// Starts or stops hosting routes if the conditions have changed.
+    pub(super) fn update_serving(&mut self) {
+        let previous = self.sponsor_depth;
+        self.sponsor_depth = self.select_sponsor_depth();
+        self.peers.sponsor_depth = self.sponsor_depth.filter(|_| self.can_sponsor());
+        match (previous, self.sponsor_depth) {
+            (Some(1..), None) => self.start_recovery(),
+            (Some(0), None) | (None, Some(_)) => self.restart_sessions(),
+            _ => {}
+        }
+    }
+
+    /// Drops the routes, and waits for a quorum for one failure timeout.
+    pub(super) fn start_recovery(&mut self) {
+        (self.sponsor_depth, self.peers.sponsor_depth) = (None, None);
+        self.recovery_deadline = self.now + self.options.failure_timeout;
+        self.restart_sessions();
+    }
+
+    fn restart_sessions(&mut self) {
+        let (is_serving, has_quorum) = (self.is_serving(), self.has_quorum());
+        tracing::info!(is_serving, has_quorum, sponsor_depth = self.sponsor_depth, "serving state changed");
+        self.peers.set_serving(self.now, is_serving);
+    }
+
+    /// Returns `None` if the worker must not host routes.
+    fn select_sponsor_depth(&self) -> Option<u32> {
+        let stored = &self.replica.stored;
+        if self.replica.is_stale(self.now, self.options.failure_timeout * MAX_CATCH_UP_FACTOR) {
+            return None;
+        }
+        let mut sponsors = self.peers.list_sponsors(self.now);
+        let is_disk_usable = |boot_id| boot_id == self.options.boot_id || !self.options.is_marked_stopped;
+        let has_caught_up = stored.manifest.is_some() && stored.manifest == self.replica.desired.manifest;
+        match (self.sponsor_depth, &self.admission) {
+            (Some(0), _) => Some(0),
+            (_, Some(admission)) if stored.get_position() >= admission.required_position => Some(0),
+            (Some(depth), _) => sponsors.any(|(other, _)| other < depth).then_some(depth),
+            (None, Some(_)) => None,
+            _ if self.now < self.recovery_deadline || !has_caught_up => None,
+            _ if stored.admitted_boot_id.is_some_and(is_disk_usable) => Some(0),
+            _ => sponsors.filter(|&(_, position)| position == stored.get_position()).map(|(depth, _)| depth + 1).min(),
+        }
+    }
+
+    /// A rollout cannot get the acknowledgment of a sponsored worker, so that worker must be down until it ends.
+    fn can_sponsor(&self) -> bool {
+        let desired = &self.replica.desired;
+        let is_activating = desired.get_active().is_some_and(|active| active.version > desired.deployed_version);
+        self.status.member_count > 0 && !(self.has_quorum() && (desired.proposal.is_some() || is_activating))
+    }
+}
