@@ -27,6 +27,9 @@ impl Worker {
         if self.reads.len() >= MAX_READ_COUNT {
             return self.send_read_result(read, Err(ReadError::Busy));
         }
+        if self.replica.stored.manifest.is_some() && self.status.member_count == 0 {
+            return self.send_read_result(read, Err(ReadError::NotMember(self.options.id)));
+        }
         // A controller can ask another worker, whereas a local client has chosen this one.
         if controller.is_some() && !self.is_serving() {
             return self.send_read_result(read, Err(ReadError::Recovering));
