@@ -33,7 +33,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         |job: &Job, slice| executor.run_slice(&state, job, slice, &Progress::default()).expect("the job is valid");
     let create_dry_run = |base: Option<&Arc<Sources>>, assertions| {
         let assertions = Assertions::parse("assertions", assertions).expect("the assertions are valid");
-        Task::DryRun { version: 2, base: base.cloned(), events: EventScript::default(), assertions }
+        Task::DryRun {
+            version: 2,
+            base: base.cloned(),
+            events: EventScript::default(),
+            assertions,
+            overrides: Default::default(),
+        }
     };
 
     let explain =

@@ -6,11 +6,13 @@ use crate::error::{AnalysisError, Result};
 use crate::selector::list_destinations_within;
 use crate::slice::count_dry_run_slices;
 use crate::sweep::{SweepOutput, count_sweep_slices};
-use crate::{Assertions, DiffFilter, DryRunReport, ExplainQuery, Explanation, Slice, SweepQuery, SweepReport};
+use crate::{
+    Assertions, DiffFilter, DryRunReport, ExplainQuery, Explanation, Overrides, Slice, SweepQuery, SweepReport,
+};
 use metaroute_network::{EventScript, Network};
 use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// The (prefix, router) pairs in a slice of a full diff. It bounds the size of the slice's output. Fewer would
 /// leave many lanes of the slice's last block empty.
@@ -25,8 +27,14 @@ pub struct Job {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Task {
-    /// Converges and audits, compares with `base`, then runs the events. Checks the assertions after each phase.
-    DryRun { version: u64, base: Option<Arc<Sources>>, events: EventScript, assertions: Assertions },
+    /// Converges and audits, then runs the events. Compares with `base` and checks the assertions in each state.
+    DryRun {
+        version: u64,
+        base: Option<Arc<Sources>>,
+        events: EventScript,
+        assertions: Assertions,
+        overrides: Overrides,
+    },
     /// Lists the candidates of one route.
     Explain(ExplainQuery),
     /// Simulates single failures.
@@ -74,6 +82,13 @@ pub enum JobReport {
 }
 
 impl JobOutput {
+    /// States when this slice finished, on a clock that all slices share, so that the report has the true wall time.
+    pub fn set_finish_time(&mut self, time: Duration) {
+        if let TaskOutput::DryRun(output) = &mut *self.0 {
+            output.shift_clock(time.as_secs_f64());
+        }
+    }
+
     /// Adds the output of another slice. The order matters only for the rows of a full diff.
     pub fn merge(&mut self, other: Self) -> Result<()> {
         match (&mut *self.0, *other.0) {

@@ -4,8 +4,10 @@
 //! [`JobOutput`]s merge, and finish as a [`JobReport`] whose routes do not depend on the number of slices.
 
 mod assertions;
+mod base_cache;
 mod cache;
 mod comparison;
+mod derivation;
 mod diff;
 mod dry_run;
 mod error;
@@ -31,14 +33,17 @@ mod sweep;
 pub use assertions::Assertions;
 pub use comparison::{Base, Comparison, ComparisonOutput, compare_simulations};
 pub use diff::{DIFF_CSV_HEADER, DiffRows};
-pub use dry_run::DryRun;
+pub use dry_run::{BaseVersion, DryRun, validate_new_assertions};
 pub use error::AnalysisError;
 pub use executor::{Executor, NetworkState};
 pub use gate::{Allowance, Overrides, Verdict, VerdictState};
 pub use job::{Job, JobOutput, JobReport, Task};
 pub use metaroute_engine::Progress;
 pub use query::*;
-pub use render::{Format, render_dry_run, render_explanation, render_phases, render_sweep, render_verdict};
+pub use render::{
+    Format, render_assertions, render_dry_run, render_explanation, render_outcome, render_phases, render_simulation,
+    render_sweep, render_verdict,
+};
 pub use report::*;
 pub use routes::{Lookup, list_routes, parse_lookups, parse_routes_csv, write_routes_csv};
 pub use scenario::Scenario;

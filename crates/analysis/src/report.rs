@@ -3,14 +3,15 @@
 mod assertions;
 mod diff;
 mod routes;
+mod states;
 mod sweep;
 
 pub use assertions::*;
 pub use diff::*;
 pub use routes::*;
 use serde::{Deserialize, Serialize};
+pub use states::*;
 pub use sweep::*;
-use thousands::Separable;
 use utoipa::ToSchema;
 
 /// The state of the network at the end of a phase. Counts are of (prefix, live router) pairs.
@@ -43,30 +44,18 @@ impl PhaseReport {
 pub struct DryRunReport {
     /// The initial convergence, then one entry for each phase of the events.
     pub phases: Vec<PhaseReport>,
-    /// Present if the dry run has a base policy.
+    /// The diff of phase 0. Present if the dry run has a base.
     pub diff: Option<Diff>,
+    /// One entry for each state in which the change was compared with the base.
+    #[serde(default)]
+    pub comparisons: Vec<StateComparison>,
+    #[serde(default)]
+    pub removed_routers: Vec<String>,
+    /// The symbols that the policy quotes and the network lacks, unless the same is true of the base.
+    #[serde(default)]
+    pub unknown_names: Vec<String>,
     pub assertions: Vec<AssertionResult>,
     /// One message for each `rollout` event that was refused.
     pub refused_rollouts: Vec<String>,
     pub warnings: Vec<String>,
-}
-
-impl DryRunReport {
-    /// Returns why the verdict is negative, or `None` if the change passes.
-    pub fn find_refusal_reason(&self, overrides: &crate::Overrides) -> Option<String> {
-        let mut reasons = self.refused_rollouts.clone();
-        if let Some((index, phase)) = self.phases.iter().enumerate().find(|(_, phase)| !phase.is_successful()) {
-            reasons.push(match phase.converged {
-                true => format!("the audit of phase {index} found {} violations", phase.violation_count),
-                false => format!("phase {index} did not converge"),
-            });
-        }
-        let failed_assertions = self.assertions.iter().filter(|result| !result.holds);
-        reasons.extend(failed_assertions.take(3).map(|result| format!("assertion `{}` failed", result.text)));
-        if let Some(diff) = self.diff.as_ref().filter(|diff| diff.lost_count > 0 && !overrides.allow_loss) {
-            let lost_count = diff.lost_count.separate_with_commas();
-            reasons.push(format!("the change loses {lost_count} routes (--allow-loss accepts that)"));
-        }
-        (!reasons.is_empty()).then(|| reasons.join("; "))
-    }
 }

@@ -1,7 +1,7 @@
 //! Applies the phases of an events file to a network and its policy.
 
 use crate::error::{AnalysisError, Result};
-use metaroute_network::{Network, Phase, StepKind};
+use metaroute_network::{Network, Phase, Step, StepKind};
 use metaroute_policy::{Policy, Sources};
 use std::sync::Arc;
 
@@ -23,16 +23,25 @@ impl Scenario {
 
     /// Applies the steps of `phase`. `file_name` is that of the events file, for messages.
     pub fn apply_phase(&mut self, file_name: &str, phase: &Phase) -> Result<()> {
-        for step in &phase.steps {
-            let locate_error = |message: String| AnalysisError::from_line(file_name, step.line, message);
-            match &step.kind {
-                StepKind::Event(event) => self.network.apply(event).map_err(|error| locate_error(error.to_string()))?,
-                StepKind::Rollout(sources) => {
-                    if let Some(reason) = self.deploy_policy(sources).map_err(locate_error)? {
-                        let (line, policy_file) = (step.line, &sources.root);
-                        self.refused_rollouts
-                            .push(format!("{file_name}:{line}: the rollout of {policy_file} was refused: {reason}"));
-                    }
+        phase.steps.iter().try_for_each(|step| self.apply_step(file_name, step))
+    }
+
+    /// Applies the steps of `phase` that fit this network, which may be another inventory than they were written for.
+    /// Returns a warning for the first step that does not.
+    pub(crate) fn apply_phase_to_base(&mut self, file_name: &str, phase: &Phase) -> Option<String> {
+        let errors: Vec<_> = phase.steps.iter().filter_map(|step| self.apply_step(file_name, step).err()).collect();
+        errors.first().map(|error| format!("the base is compared without an event that does not fit it: {error}"))
+    }
+
+    fn apply_step(&mut self, file_name: &str, step: &Step) -> Result<()> {
+        let locate_error = |message: String| AnalysisError::from_line(file_name, step.line, message);
+        match &step.kind {
+            StepKind::Event(event) => self.network.apply(event).map_err(|error| locate_error(error.to_string()))?,
+            StepKind::Rollout(sources) => {
+                if let Some(reason) = self.deploy_policy(sources).map_err(locate_error)? {
+                    let (line, policy_file) = (step.line, &sources.root);
+                    self.refused_rollouts
+                        .push(format!("{file_name}:{line}: the rollout of {policy_file} was refused: {reason}"));
                 }
             }
         }

@@ -1,7 +1,7 @@
 //! The first step of every verdict: compiling a policy and proving it safe.
 
 use crate::{ApiError, ApiResult, Verdict, VerdictState, get_cancellation};
-use metaroute_policy::{DiagnosticReport, Policy, Sources, compile};
+use metaroute_policy::{DiagnosticReport, Policy, Sources, compile, compile_submission};
 use metaroute_prover::{CheckReport, check_cancellable};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -17,7 +17,7 @@ pub struct SourceReport {
 
 impl SourceReport {
     pub(crate) fn from_sources(sources: &Sources) -> ApiResult<Self> {
-        let report = match compile(sources) {
+        let report = match compile_submission(sources) {
             Ok(policy) => check_cancellable(&policy, &get_cancellation())?,
             Err(diagnostics) => return Ok(Self { diagnostics: diagnostics.to_reports(), check: None }),
         };
@@ -27,7 +27,15 @@ impl SourceReport {
 
 /// Returns the compiled policy and a verdict that is `passed` or `rejected`. A syntax or type error is `BadInput`.
 pub fn check_policy(sources: &Sources) -> ApiResult<(Policy, Verdict)> {
-    let policy = compile(sources).map_err(|diagnostics| ApiError::bad_input(diagnostics.to_string()))?;
+    prove_policy(compile_submission(sources).map_err(|diagnostics| ApiError::bad_input(diagnostics.to_string()))?)
+}
+
+/// As [`check_policy`] for a stored version, to which the rules for new submissions do not apply.
+pub fn check_stored_policy(sources: &Sources) -> ApiResult<(Policy, Verdict)> {
+    prove_policy(compile(sources).map_err(|diagnostics| ApiError::internal(diagnostics.to_string()))?)
+}
+
+fn prove_policy(policy: Policy) -> ApiResult<(Policy, Verdict)> {
     let report = check_cancellable(&policy, &get_cancellation())?;
     let properties = report.properties.list_verdicts().map(|(name, value)| (name.replace(' ', "_"), value.to_string()));
     let diagnostics: Vec<_> = report.diagnostics.into_iter().map(|diagnostic| diagnostic.rendered).collect();

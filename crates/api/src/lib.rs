@@ -12,7 +12,7 @@ mod types;
 mod validation;
 
 pub use async_trait::async_trait;
-pub use check::{SourceReport, check_policy};
+pub use check::{SourceReport, check_policy, check_stored_policy};
 pub use client::Client;
 pub use computation::{check_cancellation, get_cancellation, run_computation};
 pub use error::{ApiError, ApiResult, ErrorKind};

@@ -1,6 +1,9 @@
 //! Checks of requests that need no state of the cluster.
 
-use crate::{ADMIN_TOKEN_NAME, ApiError, ApiResult, RolloutRequest, TokenRequest, WorkerRequest};
+use crate::{
+    ADMIN_TOKEN_NAME, Allowance, ApiError, ApiResult, Overrides, RolloutRequest, TokenRequest, VerifyRequest,
+    WorkerRequest,
+};
 use metaroute_transport::Role;
 
 const MAX_REQUEST_ID_BYTES: usize = 200;
@@ -37,11 +40,27 @@ pub(crate) fn validate_token_name(name: &str) -> ApiResult<()> {
     Ok(())
 }
 
+fn validate_overrides(overrides: &Overrides, is_rollback: bool) -> ApiResult<()> {
+    require!(
+        is_rollback || !overrides.allow.contains(&Allowance::Assertion),
+        "only a rollback accepts `--allow assertion`; for any other change, an admin must edit the assertions"
+    );
+    Ok(())
+}
+
+impl VerifyRequest {
+    /// Refuses overrides that a rollout of the same change could not have.
+    pub fn validate(&self) -> ApiResult<()> {
+        validate_overrides(&self.overrides, false)
+    }
+}
+
 impl RolloutRequest {
     pub(crate) fn validate(&self) -> ApiResult<()> {
         let source_count = usize::from(self.policy.is_some()) + usize::from(self.rollback_version.is_some());
         require!(source_count < 2, "policy and rollback_version exclude each other");
         require!(source_count == 1 || self.network.is_some(), "a rollout needs policy, rollback_version or network");
+        validate_overrides(&self.overrides, self.rollback_version.is_some())?;
         let length = self.message.len();
         require!(length <= MAX_MESSAGE_BYTES, "message has {length} bytes; the limit is {MAX_MESSAGE_BYTES}");
         validate_request_id(&self.request_id)

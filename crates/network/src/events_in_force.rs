@@ -3,6 +3,18 @@
 use crate::{ArcId, DestinationId, Event, Network, Origination, RouterId};
 
 impl Network {
+    /// Returns true if the current state differs from the files.
+    pub fn has_events_in_force(&self) -> bool {
+        !self.list_events_in_force().is_empty()
+    }
+
+    /// Returns the network of the files alone.
+    pub fn without_events(&self) -> Self {
+        let mut network = self.clone();
+        network.reset_events();
+        network
+    }
+
     /// Returns a minimal list of events that leads from the files to the current state.
     ///
     /// Its length is bounded by the size of the network, whatever the number of events applied.

@@ -63,13 +63,11 @@ impl TaskRunner {
                 let job: Job = postcard::from_bytes(&request.job)?;
                 let slice = Slice { index: request.slice_index, count: request.slice_count };
                 let state = self.load_state(&request.network, blobs)?;
-                Ok(encode_value(&match &request.base_network {
-                    Some(reference) => {
-                        let base_network = self.networks.load_network(reference, blobs)?;
-                        self.executor.run_network_update(&state, &base_network, &job, slice, progress)?
-                    }
-                    None => self.executor.run_slice(&state, &job, slice, progress)?,
-                }))
+                let base_network = match &request.base_network {
+                    Some(reference) => &self.networks.load_network(reference, blobs)?,
+                    None => &state.network,
+                };
+                Ok(encode_value(&self.executor.run_slice_against(&state, base_network, &job, slice, progress)?))
             }
             TaskKind::WarmCache { configuration, worker } => {
                 let Placement { members, .. } = blobs.decode(configuration.placement)?;

@@ -2,7 +2,7 @@
 
 use crate::Assertions;
 use crate::assertions::{AssertionOutputs, Checks, Violation};
-use crate::cache::Cache;
+use crate::cache::get_or_compute;
 use crate::error::Result;
 use crate::forwarding::{PacketClassId, PacketClasses, PathForest};
 use crate::groups::Groups;
@@ -10,6 +10,7 @@ use crate::path::list_names;
 use itertools::Itertools;
 use metaroute_engine::{Progress, Simulation};
 use metaroute_network::{DestinationId, RouterId};
+use quick_cache::sync::Cache;
 use rayon::prelude::*;
 use std::sync::{Arc, OnceLock};
 
@@ -28,7 +29,7 @@ type SideKey = (u64, Vec<DestinationId>);
 
 impl Base {
     pub fn new(simulation: Simulation) -> Self {
-        Self { simulation, sides: Arc::new(Cache::new(CACHE_ENTRY_COUNT, |_| 1)) }
+        Self { simulation, sides: Arc::new(Cache::new(CACHE_ENTRY_COUNT)) }
     }
 
     pub(super) fn load_side(
@@ -37,7 +38,7 @@ impl Base {
         extra_destinations: &[DestinationId],
         progress: &Progress,
     ) -> Result<Arc<Side>> {
-        self.sides.get_or_compute((assertions.text_hash, extra_destinations.to_vec()), || {
+        get_or_compute(&self.sides, (assertions.text_hash, extra_destinations.to_vec()), || {
             Ok(Arc::new(Side::new(&self.simulation, assertions, extra_destinations, progress)))
         })
     }

@@ -1,6 +1,6 @@
 //! The answer to a proposed change.
 
-use crate::DryRunReport;
+use crate::{DryRunReport, Overrides};
 use metaroute_merge::{InventoryDiff, SourceDiff};
 use metaroute_policy::Location;
 use metaroute_prover::Witness;
@@ -53,6 +53,8 @@ pub struct Verdict {
     pub version: Option<u64>,
     /// The ID under which the verdict is stored. The cluster chooses that of a dry run.
     pub request_id: Option<String>,
+    /// What the request told the gate to accept.
+    pub overrides: Overrides,
     /// The injected events in force.
     pub events: Vec<String>,
     #[serde(flatten)]

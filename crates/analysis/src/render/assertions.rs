@@ -2,11 +2,12 @@
 
 use super::document::{Column::Left, Document, Format};
 use super::{format_counts, format_path};
+use crate::gate::qualify_state;
 use crate::report::*;
 use thousands::Separable;
 
 /// Renders each assertion's outcome, with a path for each failure.
-pub(super) fn render_assertions(results: &[AssertionResult], format: Format) -> String {
+pub fn render_assertions(results: &[AssertionResult], format: Format) -> String {
     let rows = results.iter().flat_map(list_rows).map(|(label, text)| [label.to_owned(), text]);
     Document::render(format, |document| document.add_table("Assertions", [Left("result"), Left("assertion")], rows))
 }
@@ -19,10 +20,11 @@ fn list_rows(result: &AssertionResult) -> Vec<(&'static str, String)> {
     };
     let mut rows = vec![(outcome, format!("line {}: {}", result.line, result.text))];
     rows.extend(result.error.clone().map(|error| ("  error", error)));
-    if let (Some(phase), Some(example)) = (result.phase, &result.example) {
+    if let Some(example) = &result.example {
+        let state = qualify_state(result.phase);
         let [total, preexisting, no_alternative] =
             format_counts([result.violation_count, result.preexisting_count, result.no_alternative_count]);
-        rows.push(("  routes", format!("{total} in phase {phase}, such as {} at {}", example.prefix, example.router)));
+        rows.push(("  routes", format!("{total}{state}, such as {} at {}", example.prefix, example.router)));
         if result.preexisting_count > 0 {
             rows.push(("  in the base", format!("{preexisting} of them violate it without the change too")));
         }

@@ -8,18 +8,22 @@ use super::{format_counts, format_path};
 use crate::report::*;
 use thousands::Separable;
 
+/// Returns the totals of a diff, in one or two lines.
+pub(super) fn summarize_diff(diff: &Diff) -> Vec<String> {
+    let [lost, gained, changed] = format_counts([diff.lost_count, diff.gained_count, diff.changed_count]);
+    let mut lines = vec![format!("Routes: {lost} lost, {gained} gained, {changed} with another next hop.")];
+    if diff.unreachable_count + diff.origin_changed_count + diff.lost_count > 0 {
+        let [unreachable, moved] = format_counts([diff.unreachable_count, diff.origin_changed_count]);
+        lines.push(format!(
+            "Packets: {unreachable} (prefix, router) pairs become unreachable, {moved} are delivered at another router."
+        ));
+    }
+    lines
+}
+
 /// Renders the ranked summary of a diff.
 pub(super) fn render_diff(diff: &Diff, format: Format) -> String {
     Document::render(format, |document| {
-        let [lost, gained, changed] = format_counts([diff.lost_count, diff.gained_count, diff.changed_count]);
-        document.add_paragraph(&format!("Routes: {lost} lost, {gained} gained, {changed} with another next hop."));
-        if diff.unreachable_count + diff.origin_changed_count + diff.lost_count > 0 {
-            let [unreachable, moved] = format_counts([diff.unreachable_count, diff.origin_changed_count]);
-            document.add_paragraph(&format!(
-                "Packets: {unreachable} (prefix, router) pairs become unreachable, {moved} are delivered at another router."
-            ));
-        }
-
         let causes = diff.causes.iter().map(|cause| {
             let qualifier = if cause.is_estimate { "about " } else { "" };
             let count = format!("{qualifier}{}", cause.route_count.separate_with_commas());

@@ -44,6 +44,15 @@ impl Document {
         self.text += &format!("{}\n\n", self.escape_text(paragraph));
     }
 
+    /// Adds one line for each item, or nothing if there are none.
+    pub(super) fn add_list(&mut self, items: &[String]) {
+        let marker = if self.format == Format::Markdown { "- " } else { "" };
+        for item in items {
+            self.text += &format!("{marker}{}\n", self.escape_text(item));
+        }
+        self.text.extend(items.first().map(|_| '\n'));
+    }
+
     /// Adds `text` with its line breaks and alignment. Markdown interprets nothing in an indented block.
     pub(super) fn add_code_block(&mut self, text: &str) {
         for line in text.lines() {

@@ -5,10 +5,10 @@ mod diff;
 mod document;
 mod explanation;
 mod sweep;
+mod verdict;
 
 use crate::report::*;
-use assertions::render_assertions;
-use diff::render_diff;
+pub use assertions::render_assertions;
 pub use document::Format;
 use document::{
     Column::{Left, Right},
@@ -18,6 +18,7 @@ pub use explanation::render_explanation;
 use itertools::Itertools;
 pub use sweep::render_sweep;
 use thousands::Separable;
+pub use verdict::{render_dry_run, render_outcome, render_simulation, render_verdict};
 
 /// The most candidates, origins or failures of one kind that a rendering lists. JSON has all of them.
 const ROW_LIMIT: usize = 15;
@@ -46,34 +47,6 @@ pub fn render_phases(phases: &[PhaseReport], format: Format) -> String {
         });
         document.add_table("Audit violations", [Right("phase"), Left("violation")], violations);
     })
-}
-
-/// Renders the warnings, phases, diff and assertions of a dry run.
-pub fn render_dry_run(report: &DryRunReport, format: Format) -> String {
-    let warnings = Document::render(format, |document| {
-        report.warnings.iter().for_each(|warning| document.add_paragraph(&format!("Warning: {warning}")));
-    });
-    let diff = report.diff.as_ref().map(|diff| render_diff(diff, format)).unwrap_or_default();
-    warnings + &render_phases(&report.phases, format) + &diff + &render_assertions(&report.assertions, format)
-}
-
-/// Renders a verdict under a title, as the report for a pull request.
-pub fn render_verdict(
-    policy_name: &str,
-    state: &str,
-    reason: Option<&str>,
-    report: &DryRunReport,
-    format: Format,
-) -> String {
-    let title = Document::render(format, |document| {
-        document.add_heading(&format!("Policy {policy_name}: {state}"));
-        match reason {
-            Some(diagnostic) if diagnostic.contains('\n') => document.add_code_block(diagnostic),
-            Some(reason) => document.add_paragraph(&format!("Reason: {reason}")),
-            None => {}
-        }
-    });
-    title + &render_dry_run(report, format)
 }
 
 fn add_row_count(heading: &str, row_count: usize) -> String {

@@ -157,7 +157,7 @@ fn run_network_update([old_network, network]: [&Network; 2], [base, policy]: &[A
         (NetworkState { epoch: 0, network: network.clone() }, create_dry_run(policy, Some(base), "", ""));
     let [mut output, other] = [0, 1].map(|index| {
         Executor::new()
-            .run_network_update(&state, old_network, &job, Slice { index, count: 2 }, &Progress::default())
+            .run_slice_against(&state, old_network, &job, Slice { index, count: 2 }, &Progress::default())
             .unwrap()
     });
     output.merge(other).unwrap();
@@ -171,7 +171,7 @@ fn update_to_the_same_network_has_the_counts_of_a_policy_diff() {
     let expected = remove_causes(compute_diff(&network, &policies[0], &policies[1]));
     let report = run_network_update([&network, &network], &policies);
     assert_eq!(remove_causes(report.diff.unwrap()), expected);
-    assert!(!report.warnings.concat().contains("removes"), "{:?}", report.warnings);
+    assert!(report.removed_routers.is_empty());
 }
 
 #[test]
@@ -184,7 +184,7 @@ fn network_update_matches_routers_by_name_and_destinations_by_prefix() {
     );
     let report =
         run_network_update([&create_triangle(), &updated.unwrap()], &[0, 1].map(|_| create_policy("delay, hops", "")));
-    assert!(report.warnings.concat().contains("removes 1 routers, such as `b`"), "{:?}", report.warnings);
+    assert_eq!(report.removed_routers, ["b"]);
     let diff = report.diff.unwrap();
     let causes =
         diff.causes.iter().map(|cause| (cause.kind, cause.route_count, cause.description.as_str())).collect_vec();

@@ -50,6 +50,7 @@ pub(crate) fn create_dry_run(
         base: base.cloned(),
         events: EventScript::parse("events.txt", events).unwrap(),
         assertions: Assertions::parse("intent.txt", assertions).unwrap(),
+        overrides: Overrides::default(),
     };
     Job { policy: policy.clone(), task }
 }

@@ -19,11 +19,15 @@ pub struct Checkout {
     pub id: String,
 }
 
-/// A dry run of a policy on the intended network.
+/// A dry run of a policy, a network inventory, or both.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VerifyRequest {
-    pub policy: Sources,
+    /// Without this, the newest policy is kept.
+    pub policy: Option<Sources>,
+    /// The inventory to judge instead of the newest: the CSV texts `routers`, `links` and `destinations`.
+    #[schema(value_type = Option<BTreeMap<String, String>>)]
+    pub network: Option<NetworkFiles>,
     /// Events to simulate after the initial convergence.
     #[serde(default)]
     #[schema(value_type = Object)]

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use metaroute_analysis::{Assertions, Job, JobOutput, JobReport, Overrides, Slice, Task};
-use metaroute_api::{ApiError, ApiResult, Verdict, VerdictState};
+use metaroute_analysis::{Assertions, Job, JobOutput, JobReport, Overrides, Slice, Task, validate_new_assertions};
+use metaroute_api::{ApiError, ApiResult, Verdict};
 use metaroute_network::{EventScript, Network};
 use metaroute_policy::Sources;
 use metaroute_worker::{Blob, BlobStore, NetworkCache, NetworkReference, Placement, Topology, WorkerId};
@@ -24,6 +24,7 @@ pub struct Intent {
     pub(super) reference: NetworkReference,
     /// The committed network, if `network` is to replace it.
     pub(super) base_reference: Option<NetworkReference>,
+    base_network: Option<Network>,
     /// The blobs of both networks.
     pub(super) blobs: BlobStore,
     warnings: Vec<String>,
@@ -51,13 +52,14 @@ impl Intent {
             placement: state.blobs.decode(active.placement)?,
             reference: active.network.clone(),
             base_reference: None,
+            base_network: None,
             blobs: state.blobs.select_blobs(active.network.list_blobs()),
             warnings: Vec::new(),
         }))
     }
 
     /// Builds the intent after a replacement of the inventory. Events in force stay if they still apply.
-    pub(super) fn replace_inventory(current: Option<&Self>, state: &State, inventory: Blob) -> ApiResult<Self> {
+    pub(crate) fn replace_inventory(current: Option<&Self>, state: &State, inventory: Blob) -> ApiResult<Self> {
         let mut network: Network = inventory.decode().map_err(ApiError::internal)?;
         let events = current.map(|current| current.network.list_events_in_force()).unwrap_or_default();
         let (kept, dropped): (Vec<_>, Vec<_>) = events.into_iter().partition(|event| network.apply(event).is_ok());
@@ -74,6 +76,7 @@ impl Intent {
             placement: compute_placement(&network, &state.list_addresses(), current),
             reference: NetworkReference { inventory: blobs.insert(inventory), event_batches },
             base_reference: current.map(|current| current.reference.clone()),
+            base_network: current.map(|current| current.network.clone()),
             warnings: warning.into_iter().collect(),
             network,
             blobs,
@@ -89,14 +92,30 @@ impl Intent {
         self.network.list_events_in_force().iter().map(ToString::to_string).collect()
     }
 
-    /// Parses `text`, or else the stored assertions. The job that uses them validates them.
+    /// Parses `text`, or else the stored assertions.
     pub fn parse_assertions(&self, text: Option<&str>) -> ApiResult<Assertions> {
-        Ok(Assertions::parse("assertions", text.unwrap_or(&self.assertions))?)
+        match text {
+            Some(text) => self.parse_new_assertions(text, &EventScript::default()),
+            None => Ok(Assertions::parse("assertions", &self.assertions)?),
+        }
     }
 
-    /// Checks `text` against the network.
+    /// Parses the assertions of a request. They must fit the network, and may name the prefixes that `events` announce.
+    pub fn parse_new_assertions(&self, text: &str, events: &EventScript) -> ApiResult<Assertions> {
+        let assertions = Assertions::parse("assertions", text)?;
+        if assertions.is_empty() {
+            return Err(ApiError::bad_input(
+                "the assertions file has no assertion, so it would check nothing; to remove the stored assertions, use \
+                 `metaroute assertions clear` or DELETE /v1/assertions",
+            ));
+        }
+        validate_new_assertions(&assertions, &self.network, self.base_network.as_ref(), events)?;
+        Ok(assertions)
+    }
+
+    /// Checks the text that is to be stored. The empty string removes the assertions.
     pub fn validate_assertions(&self, text: &str) -> ApiResult<()> {
-        Ok(self.parse_assertions(Some(text))?.validate(&self.network)?)
+        if text.is_empty() { Ok(()) } else { self.parse_assertions(Some(text)).map(drop) }
     }
 
     /// Plans `task` for `policy`, which the prover has accepted.
@@ -115,9 +134,13 @@ impl Intent {
         policy: Arc<Sources>,
         events: EventScript,
         assertions: Assertions,
+        overrides: &Overrides,
     ) -> JobPlan {
         let base = (self.version > 0).then(|| self.policy.clone());
-        self.plan_job(policy, Task::DryRun { version: self.version + 1, base, events, assertions })
+        self.plan_job(
+            policy,
+            Task::DryRun { version: self.version + 1, base, events, assertions, overrides: overrides.clone() },
+        )
     }
 }
 
@@ -128,21 +151,15 @@ impl JobPlan {
     }
 
     /// Completes the verdict of a policy check with the output of this dry run.
-    pub fn build_verdict(&self, check: Verdict, output: JobOutput, overrides: &Overrides) -> ApiResult<Verdict> {
-        let JobReport::DryRun(mut report) = self.finish_job(output)? else {
+    pub fn build_verdict(&self, check: Verdict, output: JobOutput) -> ApiResult<Verdict> {
+        let (JobReport::DryRun(mut report), Task::DryRun { overrides, .. }) =
+            (self.finish_job(output)?, &self.job.task)
+        else {
             return Err(ApiError::internal("the job is not a dry run"));
         };
-        report.warnings.extend_from_slice(&self.intent.warnings);
-        let reason = report.find_refusal_reason(overrides);
-        let state = if reason.is_some() { VerdictState::Refused } else { VerdictState::Passed };
-        Ok(Verdict {
-            state,
-            reason,
-            base_version: self.intent.version,
-            events: self.intent.format_events(),
-            report,
-            ..check
-        })
+        report.warnings.extend(self.intent.warnings.iter().chain(&check.report.warnings).cloned());
+        let verdict = Verdict { base_version: self.intent.version, events: self.intent.format_events(), ..check };
+        Ok(verdict.judge_report(report, overrides.clone()))
     }
 }
 

@@ -88,9 +88,7 @@ impl Leader {
         if let (Some(rollout), Some(Attempt { plan: Some(plan), verdict, .. })) =
             (rollout, self.attempts.get_mut(request_id))
         {
-            *verdict = Some(
-                output.and_then(|output| plan.build_verdict(rollout.create_verdict(), output, &rollout.overrides)),
-            );
+            *verdict = Some(output.and_then(|output| plan.build_verdict(rollout.create_verdict(), output)));
         }
     }
 
@@ -188,7 +186,8 @@ impl Leader {
         };
         let policy =
             self.state.blobs.decode(rollout.sources.expect("a rollout has sources")).map_err(ApiError::internal)?;
-        let plan = intent.plan_dry_run(policy, EventScript::default(), intent.parse_assertions(None)?);
+        let plan =
+            intent.plan_dry_run(policy, EventScript::default(), intent.parse_assertions(None)?, &rollout.overrides);
         let owner = Owner::Rollout(rollout.request_id.clone());
         self.scheduler.cancel_job(&owner);
         self.scheduler.submit_job(owner, rollout.author.clone(), plan.clone());

@@ -140,9 +140,10 @@ impl Scheduler {
         }
         job.pending_slices.retain(|&pending| pending != slice);
         job.max_duration = job.max_duration.max(Some(now - time));
-        let merged = output.and_then(|output| match job.output.take() {
-            Some(mut merged) => merged.merge(output).map(|()| merged).map_err(ApiError::internal),
-            None => Ok(output),
+        let merged = output.and_then(|mut output| {
+            output.set_finish_time(now);
+            let Some(mut merged) = job.output.take() else { return Ok(output) };
+            merged.merge(output).map(|()| merged).map_err(ApiError::internal)
         });
         if merged.is_ok() && job.completed_indexes.len() < job.plan.slices.len() {
             job.output = merged.ok();

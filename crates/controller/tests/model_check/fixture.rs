@@ -96,7 +96,13 @@ pub(crate) fn compute_digest(configuration: &Configuration, fetch_blobs: impl Fn
         let blobs = fetch_blobs();
         let network = NetworkCache::default().load_network(&configuration.network, &blobs).unwrap();
         let (events, assertions) = Default::default();
-        let task = metaroute_analysis::Task::DryRun { version: configuration.version, base: None, events, assertions };
+        let task = metaroute_analysis::Task::DryRun {
+            version: configuration.version,
+            base: None,
+            events,
+            assertions,
+            overrides: Default::default(),
+        };
         let job = Job { policy: blobs.decode(configuration.sources).unwrap(), task };
         let state = NetworkState { epoch: 0, network };
         let output =

@@ -114,7 +114,12 @@ fn a_burst_does_not_delay_the_dry_run_of_another_author() {
         move |cluster, response| {
             let Ok(Response::Intent(intent)) = response else { panic!("expected the intent: {response:?}") };
             for author in ["burst"; 20].into_iter().chain(["single"]) {
-                let plan = Box::new(intent.plan_dry_run(intent.policy.clone(), Default::default(), Default::default()));
+                let plan = Box::new(intent.plan_dry_run(
+                    intent.policy.clone(),
+                    Default::default(),
+                    Default::default(),
+                    &Default::default(),
+                ));
                 let order = order.clone();
                 cluster.start_client(
                     move || Request::RunJob { author: author.to_owned(), plan: plan.clone() },

@@ -2,8 +2,9 @@
 
 use super::ClusterArguments;
 use crate::output::{ExitStatus, Output, replace_controls};
-use metaroute_analysis::Assertions;
-use metaroute_api::AssertionsFile;
+use itertools::Itertools;
+use metaroute_analysis::{AssertionResult, Assertions, Format, render_assertions};
+use metaroute_api::{AssertionsFile, VerifyRequest};
 use metaroute_network::read_text;
 use std::path::{Path, PathBuf};
 
@@ -24,11 +25,6 @@ pub(crate) enum Command {
 
 impl Command {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
-        let store_assertions = |cluster: ClusterArguments, text: String, message: &str| {
-            let assertions = AssertionsFile { text };
-            cluster.connect("Storing the assertions")?.set_assertions(&assertions)?;
-            output.print_report(&assertions, || message.to_owned())
-        };
         match self {
             Self::Show(cluster) => {
                 let assertions = cluster.connect("Reading the assertions")?.get_assertions()?;
@@ -36,15 +32,53 @@ impl Command {
                 output.print_report(&assertions, || replace_controls(text))?;
             }
             Self::Set { file, cluster } => {
-                store_assertions(
-                    cluster,
-                    read_assertions(&file)?,
-                    "Stored. Every later verdict checks the assertions.",
-                )?;
+                let file = AssertionsFile { text: read_assertions(&file)? };
+                let report = store_assertions(&cluster, file)?;
+                output.print_report(&report, || replace_controls(&report.render_text()))?;
             }
-            Self::Clear(cluster) => store_assertions(cluster, String::new(), "Removed all assertions.")?,
+            Self::Clear(cluster) => {
+                cluster.connect("Removing the assertions")?.set_assertions(&AssertionsFile::default())?;
+                output.print_report(&AssertionsFile::default(), || "Removed all assertions.".to_owned())?;
+            }
         }
         Ok(ExitStatus::Success)
+    }
+}
+
+#[derive(serde::Serialize)]
+struct StoreReport {
+    text: String,
+    /// The results for the newest version.
+    assertions: Vec<AssertionResult>,
+    /// Why there are no results.
+    warning: Option<String>,
+}
+
+/// Stores `file`, then checks the newest version against it.
+fn store_assertions(cluster: &ClusterArguments, file: AssertionsFile) -> anyhow::Result<StoreReport> {
+    let client = cluster.connect("Storing the assertions")?;
+    client.set_assertions(&file)?;
+    let request = VerifyRequest { assertions: Some(file.text.clone()), timeout: cluster.timeout, ..Default::default() };
+    let (assertions, warning) = match client.verify_policy(&request) {
+        Ok(verdict) => (verdict.report.assertions, verdict.reason),
+        Err(error) => (Vec::new(), Some(error.message)),
+    };
+    Ok(StoreReport { text: file.text, assertions, warning })
+}
+
+impl StoreReport {
+    fn render_text(&self) -> String {
+        let failures = self.assertions.iter().filter(|result| !result.holds).cloned().collect_vec();
+        let outcome = match (&self.warning, failures.len()) {
+            (Some(warning), _) => format!("Warning: the newest version could not be checked against them: {warning}"),
+            (None, 0) => "The newest version satisfies all of them.".to_owned(),
+            (None, failure_count) => format!(
+                "Warning: the newest version already violates {failure_count} of them. The gate refuses only new \
+                 violations.\n\n{}",
+                render_assertions(&failures, Format::Text)
+            ),
+        };
+        format!("Stored. Every later verdict checks the assertions.\n{outcome}")
     }
 }
 

@@ -96,6 +96,9 @@ pub(crate) enum NetworkCommand {
         /// The directory with routers.csv, links.csv and destinations.csv
         #[arg(value_name = "DIR")]
         directory: PathBuf,
+        /// Judge the inventory as `verify` does, and change nothing
+        #[arg(long, conflicts_with_all = ["expect_version", "request_id"])]
+        dry_run: bool,
         #[command(flatten)]
         deployment: DeploymentArguments,
     },
@@ -103,7 +106,10 @@ pub(crate) enum NetworkCommand {
 
 impl NetworkCommand {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
-        let Self::Update { directory, deployment } = self;
+        let Self::Update { directory, dry_run, deployment } = self;
+        if dry_run {
+            return super::verify::verify_inventory(&directory, &deployment.gate, &deployment.cluster, output);
+        }
         deployment.deploy_change(output, || {
             Ok(RolloutRequest { network: Some(NetworkFiles::read(&directory)?), ..Default::default() })
         })

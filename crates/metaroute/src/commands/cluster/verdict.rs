@@ -1,13 +1,14 @@
 //! `metaroute verdict`, and the printing and exit status of any verdict.
 
-use super::{ClusterArguments, text::summarize_list};
+use super::ClusterArguments;
 use crate::commands::overrides::OverrideArguments;
 use crate::output::{ExitStatus, Output, replace_controls};
 use crate::output_files::MarkdownFile;
 use anyhow::Context;
-use itertools::Itertools;
-use metaroute_analysis::{Format, render_dry_run, render_verdict};
+use metaroute_analysis::{Format, render_verdict};
 use metaroute_api::{Verdict, VerdictQuery, VerdictState};
+
+const TERMINAL_HEIGHT: usize = 24;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -51,9 +52,8 @@ impl ReportArguments {
     ) -> anyhow::Result<ExitStatus> {
         self.markdown.clear_report()?;
         let verdict = request_verdict()?;
-        let Verdict { policy_name, state, reason, report, .. } = &verdict;
-        let render = || render_verdict(policy_name, &state.to_string(), reason.as_deref(), report, Format::Markdown);
-        self.markdown.write_report(render).with_context(|| format!("the verdict is `{state}`"))?;
+        let render = || render_verdict(&verdict, Format::Markdown);
+        self.markdown.write_report(render).with_context(|| format!("the verdict is `{}`", verdict.state))?;
         print_verdict(&verdict, output)
     }
 }
@@ -71,35 +71,22 @@ pub(super) fn get_exit_status(state: VerdictState) -> ExitStatus {
     }
 }
 
-/// The details, then the outcome, which stays in view at the end of the terminal.
+/// The outcome is repeated after a long verdict, so that it stays in view in a terminal.
 pub(super) fn render_verdict_text(verdict: &Verdict) -> String {
-    let mut text = render_dry_run(&verdict.report, Format::Text);
-    if !verdict.events.is_empty() {
-        text += &format!("Events in force: {}\n", replace_controls(&summarize_list(&verdict.events)));
-    }
-    if !verdict.properties.is_empty() {
-        let mut properties = verdict.properties.iter().map(|(name, value)| format!("{name} {value}"));
-        text += &format!("Properties: {}\n", properties.join(", "));
-    }
-    if let Some(request_id) = &verdict.request_id {
-        text += &format!("Request ID: {}\n", replace_controls(request_id));
-    }
-    text + &render_outcome(verdict)
+    let text = render_verdict(verdict, Format::Text);
+    let footer =
+        if text.lines().count() > TERMINAL_HEIGHT { render_outcome(verdict) } else { render_retry_hint(verdict) };
+    text + &footer
 }
 
 pub(super) fn render_outcome(verdict: &Verdict) -> String {
-    let Verdict { policy_name, state, base_version, .. } = verdict;
-    let qualifier = match (state, verdict.version) {
-        (VerdictState::Passed, _) => format!(" against version {base_version}"),
-        (VerdictState::Committed | VerdictState::Deployed, Some(version)) => format!(" as version {version}"),
-        _ => "; nothing changed".to_owned(),
+    metaroute_analysis::render_outcome(verdict) + &render_retry_hint(verdict)
+}
+
+fn render_retry_hint(verdict: &Verdict) -> String {
+    let (VerdictState::Committed, Some(request_id)) = (verdict.state, &verdict.request_id) else {
+        return String::new();
     };
-    let mut text = format!("Policy {policy_name}: {state}{qualifier}.\n");
-    if let Some(reason) = &verdict.reason {
-        text += &format!("{}\n", reason.trim_end());
-    }
-    if let (VerdictState::Committed, Some(request_id)) = (state, &verdict.request_id) {
-        text += &format!("It completes by itself. To wait for it, repeat the command with --request-id {request_id}\n");
-    }
-    replace_controls(&text)
+    let request_id = replace_controls(request_id);
+    format!("It completes by itself. To wait for it, repeat the command with --request-id {request_id}\n")
 }

@@ -1,16 +1,19 @@
-//! `metaroute verify`.
+//! The dry runs on a cluster: `verify` and `network update --dry-run`.
 
 use super::{ClusterArguments, verdict::GateArguments};
 use crate::output::{ExitStatus, Output};
 use metaroute_api::VerifyRequest;
-use metaroute_network::EventScript;
+use metaroute_network::{EventScript, NetworkFiles};
 use metaroute_policy::Sources;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The policy file
     policy: PathBuf,
+    /// Judge the policy on this inventory instead of the newest
+    #[arg(long, value_name = "DIR")]
+    network: Option<PathBuf>,
     /// Also simulate these events, after the initial convergence
     #[arg(long, value_name = "FILE")]
     events: Option<PathBuf>,
@@ -27,7 +30,8 @@ impl Arguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         self.gate.report.report_verdict(output, || {
             let request = VerifyRequest {
-                policy: Sources::load(&self.policy)?,
+                policy: Some(Sources::load(&self.policy)?),
+                network: self.network.as_deref().map(NetworkFiles::read).transpose()?,
                 events: self.events.map(EventScript::load).transpose()?.unwrap_or_default(),
                 assertions: self.assertions.as_deref().map(super::assertions::read_assertions).transpose()?,
                 overrides: self.gate.overrides.to_overrides(),
@@ -36,4 +40,22 @@ impl Arguments {
             Ok(self.cluster.connect("Verify")?.verify_policy(&request)?)
         })
     }
+}
+
+/// Judges the newest policy on the inventory in `directory`.
+pub(super) fn verify_inventory(
+    directory: &Path,
+    gate: &GateArguments,
+    cluster: &ClusterArguments,
+    output: Output,
+) -> anyhow::Result<ExitStatus> {
+    gate.report.report_verdict(output, || {
+        let request = VerifyRequest {
+            network: Some(NetworkFiles::read(directory)?),
+            overrides: gate.overrides.to_overrides(),
+            timeout: cluster.timeout,
+            ..VerifyRequest::default()
+        };
+        Ok(cluster.connect("Verify")?.verify_policy(&request)?)
+    })
 }

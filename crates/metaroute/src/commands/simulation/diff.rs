@@ -1,6 +1,6 @@
 //! `metaroute diff`.
 
-use super::input::{build_kind_parser, load_accepted_sources};
+use super::input::{build_kind_parser, load_accepted_sources, load_base_policy};
 use super::target::{LocalRunner, Target, TargetArguments};
 use crate::output::{ExitStatus, Output, start_progress};
 use crate::output_files::write_output_file;
@@ -62,7 +62,10 @@ impl Arguments {
                 cluster.connect("Comparing")?.write_diff(&DiffRequest { policy, filter }, writer)
             }
             Target::Files(runner) => {
-                let base = load_accepted_sources(self.base.as_deref().context("--network requires --base")?)?.into();
+                let base = load_base_policy(self.base.as_deref().context("--network requires --base")?)?
+                    .sources
+                    .clone()
+                    .into();
                 self.write_local_csv(
                     &runner,
                     &Job { policy: policy.into(), task: Task::FullDiff { base, filter } },

@@ -4,7 +4,7 @@ use crate::output::{ExitStatus, Output};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use metaroute_analysis::Assertions;
 use metaroute_network::{EventScript, read_text};
-use metaroute_policy::{Policy, Sources, compile};
+use metaroute_policy::{Policy, Sources, compile, compile_submission};
 use metaroute_prover::{CheckReport, check, is_accepted};
 use serde::Serialize;
 use std::{path::Path, sync::Arc};
@@ -40,12 +40,20 @@ impl Rejection {
 }
 
 pub(super) fn load_policy(path: &Path) -> anyhow::Result<Arc<Policy>> {
-    Ok(Arc::new(compile(&Sources::load(path)?)?))
+    Ok(Arc::new(compile_submission(&Sources::load(path)?)?))
 }
 
 /// Fails with a [`Rejection`] unless the prover accepts the policy.
 pub(super) fn load_accepted_policy(path: &Path) -> anyhow::Result<Arc<Policy>> {
-    let policy = load_policy(path)?;
+    require_acceptance(load_policy(path)?)
+}
+
+/// As [`load_accepted_policy`] for a deployed policy, to which the rules for new submissions do not apply.
+pub(super) fn load_base_policy(path: &Path) -> anyhow::Result<Arc<Policy>> {
+    require_acceptance(Arc::new(compile(&Sources::load(path)?)?))
+}
+
+fn require_acceptance(policy: Arc<Policy>) -> anyhow::Result<Arc<Policy>> {
     anyhow::ensure!(is_accepted(&policy), Rejection { state: "rejected", phases: [], report: check(&policy) });
     Ok(policy)
 }

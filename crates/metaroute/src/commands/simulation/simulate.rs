@@ -1,14 +1,19 @@
 //! `metaroute simulate`.
 
-use super::input::{Rejection, ThreadArguments, load_accepted_policy, load_assertions, load_events, load_policy};
+use super::input::{
+    Rejection, ThreadArguments, load_accepted_policy, load_assertions, load_base_policy, load_events, load_policy,
+};
 use super::plain;
 use super::supervisor::supervise_run;
+use crate::commands::overrides::OverrideArguments;
 use crate::output::{ExitStatus, Output, start_progress};
 use crate::output_files::{MarkdownFile, write_output_file};
 use anyhow::ensure;
-use metaroute_analysis::{self as analysis, Assertions, Base, DryRun, DryRunReport, Format, PhaseReport};
+use metaroute_analysis::{
+    self as analysis, Allowance, Assertions, BaseVersion, DryRun, DryRunReport, Format, Overrides, PhaseReport,
+};
 use metaroute_api::Timeout;
-use metaroute_engine::{Model, Progress, Selection, Simulation};
+use metaroute_engine::{Model, Progress, Selection};
 use metaroute_network::{DestinationId, EventScript, Network, NetworkFiles, RouterId, read_text};
 use metaroute_plain::{DisputeWheel, Options};
 use std::path::PathBuf;
@@ -18,6 +23,7 @@ use std::sync::Arc;
 const MAX_SINGLE_THREAD_BYTES: u64 = 24 << 10;
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("base_version").multiple(true))]
 pub(crate) struct Arguments {
     /// The policy file
     policy: PathBuf,
@@ -28,8 +34,16 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "FILE")]
     events: Option<PathBuf>,
     /// Report the diff from the initial state of this policy
-    #[arg(long, value_name = "OLD_POLICY")]
+    #[arg(long, value_name = "OLD_POLICY", group = "base_version")]
     base: Option<PathBuf>,
+    /// Report the diff from this inventory, which runs --base or else POLICY
+    #[arg(long, value_name = "DIR", group = "base_version")]
+    base_network: Option<PathBuf>,
+    /// Fail if the gate would refuse the change from the base
+    #[arg(long, requires = "base_version")]
+    gate: bool,
+    #[command(flatten)]
+    overrides: OverrideArguments,
     /// Check these assertions after each phase
     #[arg(long, value_name = "FILE")]
     assertions: Option<PathBuf>,
@@ -70,8 +84,9 @@ enum Protocol {
 pub(super) struct Inputs {
     pub(super) model: Arc<Model>,
     pub(super) events: EventScript,
-    base: Option<Arc<Model>>,
+    base: Option<BaseVersion>,
     assertions: Assertions,
+    overrides: Overrides,
 }
 
 #[derive(Default)]
@@ -118,15 +133,22 @@ impl Arguments {
             let rows = analysis::list_routes(network, &lookups, get_version, get_selection);
             write_output_file(path, |file| Ok(analysis::write_routes_csv(rows, file)?))?;
         }
-        let reason = outcome.report.find_refusal_reason(&analysis::Overrides::from_allow_loss(true));
+        let mut overrides = self.overrides.to_overrides();
+        let gate_reason = outcome.report.find_refusal_reason(&overrides).filter(|_| outcome.report.diff.is_some());
+        if !self.gate {
+            overrides.allow_loss = true;
+            overrides.allow.extend([Allowance::Leak, Allowance::UnknownName]);
+        }
+        let reason = outcome.report.find_refusal_reason(&overrides);
         self.write_verdict(if reason.is_some() { "failed" } else { "passed" }, reason.as_deref(), &outcome.report)?;
-        outcome.print_report(output, reason.as_deref())?;
+        outcome.print_report(output, reason.as_deref(), gate_reason.as_deref())?;
         Ok(if reason.is_some() { ExitStatus::NegativeVerdict } else { ExitStatus::Success })
     }
 
     /// Whether the run is one phase of the default protocol on a tiny network, with no timeout to supervise.
     fn is_short_run(&self) -> bool {
         self.events.is_none()
+            && self.base_network.is_none()
             && self.timeout.is_none()
             && self.protocol == Protocol::Ordered
             && !self.allow_unsafe
@@ -136,12 +158,17 @@ impl Arguments {
     fn load_inputs(&self) -> anyhow::Result<Inputs> {
         let _progress = start_progress("Loading", None);
         let policy = if self.allow_unsafe { load_policy(&self.policy) } else { load_accepted_policy(&self.policy) }?;
-        let base = self.base.as_deref().map(load_accepted_policy).transpose()?;
+        let base = self.base.as_deref().map(load_base_policy).transpose()?;
         let network = Network::load(&self.network)?;
-        let build_model = |policy| Model::new(policy, network.clone()).map(Arc::new);
+        let base_network = self.base_network.as_deref().map(Network::load).transpose()?;
+        let base = (base.is_some() || base_network.is_some()).then(|| BaseVersion {
+            policy: base.unwrap_or_else(|| policy.clone()),
+            network: base_network.unwrap_or_else(|| network.clone()),
+        });
         Ok(Inputs {
-            model: build_model(policy)?,
-            base: base.map(build_model).transpose()?,
+            model: Arc::new(Model::new(policy, network)?),
+            base,
+            overrides: self.overrides.to_overrides(),
             events: load_events(self.events.as_deref())?,
             assertions: load_assertions(self.assertions.as_deref())?,
         })
@@ -157,8 +184,8 @@ impl Arguments {
             });
         }
         ensure!(
-            self.base.is_none() && self.assertions.is_none(),
-            "--base and --assertions require accepted policies and the default protocol"
+            inputs.base.is_none() && self.assertions.is_none(),
+            "--base, --base-network and --assertions require accepted policies and the default protocol"
         );
         // The plain protocol applies the timeout itself, and keeps its counts and any dispute wheel.
         let options = Options { seed: self.seed, timeout };
@@ -167,18 +194,27 @@ impl Arguments {
 
     fn write_verdict(&self, state: &str, reason: Option<&str>, report: &DryRunReport) -> anyhow::Result<()> {
         self.markdown.write_report(|| {
-            analysis::render_verdict(&self.policy.display().to_string(), state, reason, report, Format::Markdown)
+            analysis::render_simulation(
+                &format!("Policy {}: {state}", self.policy.display()),
+                reason,
+                report,
+                Format::Markdown,
+            )
         })
     }
 }
 
 impl Outcome {
-    fn print_report(&self, output: Output, reason: Option<&str>) -> anyhow::Result<()> {
+    fn print_report(&self, output: Output, reason: Option<&str>, gate_reason: Option<&str>) -> anyhow::Result<()> {
         let mut json = serde_json::to_value(&self.report)?;
         let mut text = analysis::render_dry_run(&self.report, Format::Text);
         if let Some(wheel) = &self.dispute_wheel {
             json["phases"][self.report.phases.len() - 1]["dispute_wheel"] = serde_json::to_value(wheel)?;
             text += &format!("{wheel}\n");
+        }
+        if let Some(gate_reason) = gate_reason {
+            json["gate_reason"] = gate_reason.into();
+            text.extend((reason != Some(gate_reason)).then(|| format!("The gate would refuse this: {gate_reason}\n")));
         }
         if let Some(reason) = reason {
             json["reason"] = reason.into();
@@ -194,12 +230,9 @@ fn run_phases(
     progress: &Progress,
     on_phase: &dyn Fn(PhaseReport),
 ) -> anyhow::Result<Outcome> {
-    let Inputs { model, base, ref events, ref assertions } = inputs;
-    let base = base.map(|base| {
-        let destinations: Vec<_> = base.network().list_destinations().collect();
-        Base::new(Simulation::converge(base, &destinations, progress))
-    });
-    let dry_run = DryRun { model, version: 1, base, events, assertions, progress, on_phase };
+    let Inputs { model, base, ref events, ref assertions, overrides } = inputs;
+    let allowed_loss = &overrides.allow_loss_to;
+    let dry_run = DryRun { model, version: 1, base, events, assertions, allowed_loss, progress, on_phase };
     if !keeps_routes {
         return Ok(Outcome { report: dry_run.compute_report()?, ..Outcome::default() });
     }

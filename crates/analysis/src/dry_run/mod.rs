@@ -1,0 +1,250 @@
+//! The dry run: converge, audit and compare with the base, in each state of the network.
+
+mod output;
+mod validation;
+
+use crate::base_cache::BaseCache;
+use crate::comparison::compare_simulations;
+use crate::derivation::{derive_model, derive_simulation};
+use crate::error::{AnalysisError, Result, check_cancellation};
+use crate::gate::list_new_unknown_names;
+use crate::slice::list_base_destinations;
+use crate::{Assertions, Base, DryRunReport, PhaseReport, Scenario, Slice};
+use ipnet::IpNet;
+use itertools::Itertools;
+use metaroute_engine::{Model, Progress, Selection, Simulation, Totals};
+use metaroute_network::{DestinationId, EventScript, Network};
+use metaroute_policy::Policy;
+pub(crate) use output::DryRunOutput;
+use output::{PhaseOutput, StateOutput};
+use rayon::prelude::*;
+use std::{sync::Arc, time::Instant};
+pub use validation::validate_new_assertions;
+
+/// The policy and the network that a change is compared with.
+#[derive(Clone)]
+pub struct BaseVersion {
+    pub policy: Arc<Policy>,
+    pub network: Network,
+}
+
+/// The compiled inputs of a dry run. The prover must have accepted both policies.
+pub struct DryRun<'a> {
+    pub model: Arc<Model>,
+    pub version: u64,
+    pub base: Option<BaseVersion>,
+    pub events: &'a EventScript,
+    pub assertions: &'a Assertions,
+    /// The blocks within which routes may be lost.
+    pub allowed_loss: &'a [IpNet],
+    pub progress: &'a Progress,
+    /// Called as each phase ends.
+    pub on_phase: &'a dyn Fn(PhaseReport),
+}
+
+impl DryRun<'_> {
+    /// Runs on all destinations. Returns the report and the final routes.
+    pub fn run(self) -> Result<(DryRunReport, Simulation)> {
+        let network = self.model.network();
+        validate_new_assertions(self.assertions, network, self.base.as_ref().map(|base| &base.network), self.events)?;
+        let destinations = network.list_destinations().collect();
+        let (output, simulation) = self.run_slice(Slice::WHOLE, destinations, &BaseCache::default())?;
+        Ok((output.finish(self.assertions, network), simulation))
+    }
+
+    /// Returns the report of [`Self::run`], and keeps the routes only if a diff, an event or an assertion needs them.
+    pub fn compute_report(self) -> Result<DryRunReport> {
+        if self.base.is_some() || !self.events.phases.is_empty() || !self.assertions.is_empty() {
+            return Ok(self.run()?.0);
+        }
+        let network = self.model.network();
+        let mut run = SliceRun::new(&self, Slice::WHOLE, network.list_destinations().collect());
+        let totals = Simulation::compute_totals(&self.model, &run.destinations, self.progress);
+        run.record_phase(totals, self.version, run.start, network)?;
+        Ok(run.output.finish(self.assertions, network))
+    }
+
+    /// Runs on `destinations`, which are those of `slice`, and on the slice's share of those that events add.
+    pub(crate) fn run_slice(
+        &self,
+        slice: Slice,
+        destinations: Vec<DestinationId>,
+        bases: &BaseCache,
+    ) -> Result<(DryRunOutput, Simulation)> {
+        let network = self.model.network();
+        self.events
+            .validate(network, &[&self.model.policy().program], metaroute_prover::is_accepted)
+            .map_err(AnalysisError::from_input)?;
+        let mut run = SliceRun::new(self, slice, destinations);
+        let load_base = |base| bases.load_base(base, network, slice, &run.destinations, self.progress);
+        let base = self.base.as_ref().map(load_base).transpose()?;
+
+        let (start, previous) = (Instant::now(), base.as_ref().map(|base| &base.simulation));
+        let (simulation, totals) = derive_simulation(previous, self.model.clone(), &run.destinations, self.progress);
+        run.record_phase(totals, self.version, start, network)?;
+        run.compare_state(Some(0), base.as_ref(), &simulation, 0)?;
+        if let Some(base) = &base {
+            let without_events = run.compare_without_events(base, &simulation, bases)?;
+            let with_events = [base.simulation.model().clone(), self.model.clone()];
+            run.output.unknown_names = list_new_unknown_names(&with_events, without_events.as_ref());
+        }
+
+        let simulation = run.run_phases(base, simulation)?;
+        run.output.shift_clock(-run.start.elapsed().as_secs_f64());
+        Ok((run.output, simulation))
+    }
+
+    fn list_warnings(&self) -> Vec<String> {
+        let policy = self.model.policy();
+        let diagnostics = policy.warnings.iter().chain(self.model.bindings().warnings());
+        diagnostics
+            .map(|warning| format!("{}: {}", policy.sources.locate_span(warning.span), warning.message))
+            .chain(self.assertions.list_missing_base_warnings().filter(|_| self.base.is_none()))
+            .collect()
+    }
+}
+
+/// One slice of a dry run in progress.
+struct SliceRun<'a> {
+    inputs: &'a DryRun<'a>,
+    slice: Slice,
+    destinations: Vec<DestinationId>,
+    start: Instant,
+    output: DryRunOutput,
+}
+
+impl<'a> SliceRun<'a> {
+    fn new(inputs: &'a DryRun<'a>, slice: Slice, destinations: Vec<DestinationId>) -> Self {
+        let output = DryRunOutput { warnings: inputs.list_warnings(), ..DryRunOutput::default() };
+        Self { inputs, slice, destinations, start: Instant::now(), output }
+    }
+
+    /// Compares the two inventories with no events, unless none is in force. Returns the base and changed models.
+    fn compare_without_events(
+        &mut self,
+        base: &Base,
+        changed: &Simulation,
+        bases: &BaseCache,
+    ) -> Result<Option<[Arc<Model>; 2]>> {
+        let (models, progress) = ([base.simulation.model(), changed.model()], self.inputs.progress);
+        if !models.iter().any(|model| model.network().has_events_in_force()) {
+            return Ok(None);
+        }
+        let [base_network, network] = models.map(|model| model.network().without_events());
+        let version = BaseVersion { policy: models[0].policy().clone(), network: base_network };
+        let mut destinations = self.destinations.clone();
+        destinations.retain(|destination| network.list_destinations().contains(destination));
+        let base = match bases.load_base(&version, &network, self.slice, &destinations, progress) {
+            // The base cannot be in this state, so nothing in it gets worse. A refusal would block the repair.
+            Err(AnalysisError::Input(message)) => {
+                self.output.warnings.push(format!("the base policy runs only with the events in force: {message}"));
+                return Ok(None);
+            }
+            base => base?,
+        };
+        let model = derive_model(changed.model(), changed.model().policy(), &network);
+        let Some(model) = self.record_error(None, "the policy does not fit", model)? else { return Ok(None) };
+        let (simulation, totals) = derive_simulation(Some(&base.simulation), model.clone(), &destinations, progress);
+        self.compare_state(None, Some(&base), &simulation, 0)?;
+        if let Some(violation) = totals.violations.first() {
+            self.output.errors.insert(None, format!("the audit found a violation: {}", violation.kind));
+        }
+        Ok(Some([base.simulation.model().clone(), model]))
+    }
+
+    /// Applies each phase of the events to the change and to the base. Returns the final routes of the change.
+    fn run_phases(&mut self, base: Option<Base>, mut simulation: Simulation) -> Result<Simulation> {
+        let DryRun { events, progress, version, .. } = *self.inputs;
+        let create_scenario = |model: &Model| Scenario::new(model.network().clone(), model.policy().clone(), version);
+        let mut scenario = create_scenario(simulation.model());
+        let initial = base.is_some().then(|| simulation.clone());
+        let mut base = base.map(|base| (create_scenario(base.simulation.model()), base));
+        for (index, phase) in (1..).zip(&events.phases) {
+            let old_network = scenario.network.clone();
+            scenario.apply_phase(&events.file, phase)?;
+            let added = old_network.list_destinations().end..scenario.network.list_destinations().end;
+            self.destinations.extend(added.filter(|destination| destination % self.slice.count == self.slice.index));
+
+            let start = Instant::now();
+            let totals;
+            let model = derive_model(simulation.model(), &scenario.policy, &scenario.network)?;
+            (simulation, totals) = derive_simulation(Some(&simulation), model, &self.destinations, progress);
+            self.record_phase(totals, scenario.version, start, &scenario.network)?;
+
+            if let Some((mut base_scenario, old_base)) = base.take() {
+                let has_same_network = base_scenario.network.shares_state_with(&old_network);
+                self.output.warnings.extend(base_scenario.apply_phase_to_base(&events.file, phase));
+                // A base that is derived from the change shares every table that the edit does not affect.
+                let mut previous = &old_base.simulation;
+                if has_same_network {
+                    (base_scenario.network, previous) = (scenario.network.clone(), &simulation);
+                }
+                let new_base = self.derive_base(previous, &base_scenario, &scenario.network);
+                let new_base = self.record_error(Some(index), "the base policy does not fit", new_base)?;
+                base = new_base.map(|new_base| (base_scenario, new_base));
+            }
+            let lost_count = initial.as_ref().map_or(0, |initial| count_lost_routes(initial, &simulation));
+            self.compare_state(Some(index), base.as_ref().map(|(_, base)| base), &simulation, lost_count)?;
+        }
+        self.output.refused_rollouts = scenario.refused_rollouts;
+        Ok(simulation)
+    }
+
+    fn derive_base(&self, previous: &Simulation, scenario: &Scenario, changed_network: &Network) -> Result<Base> {
+        let model = derive_model(previous.model(), &scenario.policy, &scenario.network)?;
+        let destinations = list_base_destinations(&scenario.network, changed_network, &self.destinations, self.slice);
+        Ok(Base::new(derive_simulation(Some(previous), model, &destinations, self.inputs.progress).0))
+    }
+
+    fn record_phase(&mut self, totals: Totals, version: u64, start: Instant, network: &Network) -> Result<()> {
+        let [start, end] = [start, Instant::now()].map(|time| (time - self.start).as_secs_f64());
+        check_cancellation(self.inputs.progress)?;
+        (self.inputs.on_phase)(PhaseReport::from_totals(&totals, version, end - start, network));
+        self.output.phases.push(PhaseOutput { version, intervals: vec![[start, end]], totals });
+        Ok(())
+    }
+
+    /// `phase` is `None` for the inventory with no events.
+    fn compare_state(
+        &mut self,
+        phase: Option<u32>,
+        base: Option<&Base>,
+        changed: &Simulation,
+        phase_lost_count: u64,
+    ) -> Result<()> {
+        let DryRun { assertions, allowed_loss, progress, .. } = *self.inputs;
+        check_cancellation(progress)?;
+        if base.is_some() || !assertions.is_empty() {
+            let comparison = compare_simulations(base, changed, assertions, allowed_loss, progress);
+            if let Some(comparison) = self.record_error(phase, "an assertion does not fit", comparison)? {
+                self.output.states.insert(phase, StateOutput { comparison, phase_lost_count });
+            }
+        }
+        Ok(())
+    }
+
+    /// Records an input error as the reason why the state of `phase` cannot be compared.
+    fn record_error<T>(&mut self, phase: Option<u32>, context: &str, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(AnalysisError::Input(message)) => {
+                self.output.errors.entry(phase).or_insert(format!("{context}: {message}"));
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+}
+
+/// Counts the routes of `initial` that live routers lack in `current`, which is the same inventory after events.
+fn count_lost_routes(initial: &Simulation, current: &Simulation) -> u64 {
+    let destinations = initial.classes().iter().flatten();
+    let pairs = destinations.filter_map(|&id| initial.get_class(id).zip(current.get_class(id))).counts();
+    let count_pair = |((old_class, class), destination_count)| {
+        let mut router_count = 0;
+        initial.get_table(old_class).for_each_difference(current.get_table(class), |router, _, new| {
+            router_count += u64::from(new == Selection::Prohibited && current.model().network().is_router_live(router));
+        });
+        router_count * destination_count as u64
+    };
+    pairs.into_par_iter().map(count_pair).sum()
+}

@@ -1,0 +1,145 @@
+//! Merges the slices of a dry run into its report.
+
+use crate::comparison::ComparisonOutput;
+use crate::{AssertionResult, Assertions, DryRunReport, PhaseReport, StateComparison};
+use itertools::Itertools;
+use metaroute_engine::{Totals, Violation};
+use metaroute_network::Network;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, btree_map::Entry};
+
+/// The result of some slices of a dry run. A map's key is a phase, or `None` for the inventory with no events.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DryRunOutput {
+    pub(super) phases: Vec<PhaseOutput>,
+    pub(super) states: BTreeMap<Option<u32>, StateOutput>,
+    /// Why a state cannot be compared.
+    pub(super) errors: BTreeMap<Option<u32>, String>,
+    /// The same in every slice, as are the following.
+    pub(super) unknown_names: Vec<String>,
+    pub(super) refused_rollouts: Vec<String>,
+    pub(super) warnings: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct PhaseOutput {
+    pub(super) version: u64,
+    /// When each slice started and finished converging, in seconds.
+    pub(super) intervals: Vec<[f64; 2]>,
+    pub(super) totals: Totals,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct StateOutput {
+    pub(super) comparison: ComparisonOutput,
+    pub(super) phase_lost_count: u64,
+}
+
+impl DryRunOutput {
+    /// Adds `seconds` to every recorded time.
+    pub(crate) fn shift_clock(&mut self, seconds: f64) {
+        self.phases.iter_mut().flat_map(|phase| &mut phase.intervals).flatten().for_each(|time| *time += seconds);
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        for (phase, other) in self.phases.iter_mut().zip(other.phases) {
+            phase.intervals.extend(other.intervals);
+            phase.totals += other.totals;
+        }
+        for (phase, other) in other.states {
+            match self.states.entry(phase) {
+                Entry::Vacant(entry) => _ = entry.insert(other),
+                Entry::Occupied(mut entry) => {
+                    entry.get_mut().comparison.merge(other.comparison);
+                    entry.get_mut().phase_lost_count += other.phase_lost_count;
+                }
+            }
+        }
+        self.errors.extend(other.errors);
+    }
+
+    pub(crate) fn finish(self, assertions: &Assertions, network: &Network) -> DryRunReport {
+        let Self { phases, states, errors, unknown_names, refused_rollouts, warnings } = self;
+        let phases = phases.into_iter().map(|phase| {
+            PhaseReport::from_totals(&phase.totals, phase.version, measure_union(phase.intervals), network)
+        });
+        let mut report =
+            DryRunReport { phases: phases.collect(), unknown_names, refused_rollouts, warnings, ..Default::default() };
+        let (mut comparisons, mut results) = (BTreeMap::new(), Vec::new());
+        for (phase, StateOutput { comparison, phase_lost_count }) in states {
+            let comparison = comparison.finish(assertions, network);
+            let set_phase = |result: AssertionResult| AssertionResult { phase: result.phase.and(phase), ..result };
+            results.extend(comparison.assertions.into_iter().map(|result| (phase, set_phase(result))));
+            let Some(diff) = comparison.diff else { continue };
+            let state = StateComparison {
+                phase,
+                error: None,
+                phase_lost_count,
+                lost_count: diff.lost_count,
+                gained_count: diff.gained_count,
+                changed_count: diff.changed_count,
+                unexpected_losses: comparison.lost,
+                leaks: comparison.leaks,
+                base_leak_count: comparison.base_leak_count,
+            };
+            comparisons.insert(phase, state);
+            if phase == Some(0) {
+                (report.diff, report.removed_routers) = (Some(diff), comparison.removed_routers);
+            }
+        }
+        for (phase, error) in errors {
+            comparisons.insert(phase, StateComparison { phase, error: Some(error), ..Default::default() });
+        }
+        DryRunReport { comparisons: comparisons.into_values().collect(), assertions: select_results(results), ..report }
+    }
+}
+
+/// Selects one result for each assertion: its first regression, or else its first failure, or else its first warning.
+/// The state with no events comes last.
+fn select_results(mut results: Vec<(Option<u32>, AssertionResult)>) -> Vec<AssertionResult> {
+    results.sort_by_key(|(phase, result)| {
+        (
+            result.line,
+            !result.is_regression(),
+            result.holds,
+            result.holds && result.warning.is_none(),
+            phase.is_none(),
+            *phase,
+        )
+    });
+    results.into_iter().map(|(_, result)| result).dedup_by(|first, second| first.line == second.line).collect()
+}
+
+/// Returns the length of the union of `intervals`: the wall time in which at least one slice was converging.
+fn measure_union(mut intervals: Vec<[f64; 2]>) -> f64 {
+    intervals.sort_by(|first, second| first[0].total_cmp(&second[0]));
+    let disjoint = intervals.into_iter().coalesce(|first, second| match second[0] <= first[1] {
+        true => Ok([first[0], first[1].max(second[1])]),
+        false => Err((first, second)),
+    });
+    disjoint.map(|[start, end]| end - start).sum()
+}
+
+impl PhaseReport {
+    /// Returns the report of a phase that converged.
+    pub fn from_totals(totals: &Totals, version: u64, convergence_seconds: f64, network: &Network) -> Self {
+        Self {
+            converged: true,
+            version,
+            convergence_seconds,
+            routed_count: totals.routed_count,
+            prohibited_count: totals.prohibited_count,
+            route_change_count: totals.route_change_count,
+            violation_count: totals.violation_count,
+            destination_class_count: totals.class_count,
+            forwarding_digest: format!("{:016x}", totals.digest),
+            violations: totals.violations.iter().map(|violation| describe_violation(violation, network)).collect(),
+        }
+    }
+}
+
+fn describe_violation(violation: &Violation, network: &Network) -> String {
+    let prefix = network.prefixes().get(violation.destination as usize);
+    let prefix = prefix.map_or("a prefix that an event announced".into(), ToString::to_string);
+    format!("{prefix} at {}: {}", network.get_router_name(violation.router), violation.kind)
+}

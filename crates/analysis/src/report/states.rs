@@ -1,0 +1,27 @@
+//! The comparison of a change with its base in one state of the network.
+
+use crate::RouteCount;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// What a change does in one state of the network. The base has had the same events.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct StateComparison {
+    /// The index in `phases`, or null for the inventory without the events in force.
+    pub phase: Option<u32>,
+    /// Why the comparison is impossible. The counts are then 0.
+    pub error: Option<String>,
+    /// The routes that live routers have in phase 0 and lack in this phase, whether or not the base loses them too.
+    pub phase_lost_count: u64,
+    /// The routes that the base has in this state and the change lacks.
+    pub lost_count: u64,
+    pub gained_count: u64,
+    pub changed_count: u64,
+    /// The part of `lost_count` outside `allow_loss_to`.
+    pub unexpected_losses: RouteCount,
+    /// The routes that are not valley-free, and were valley-free or absent in the base.
+    pub leaks: RouteCount,
+    /// The routes of the base that are not valley-free.
+    pub base_leak_count: u64,
+}
