@@ -2,7 +2,7 @@
 
 use crate::attributes::Attributes;
 use crate::links::mirror_value;
-use crate::{ArcId, DestinationId, Event, Network, Origination, Problem, RouterId};
+use crate::{ArcId, DestinationId, Event, Network, Origination, Problem, RouterId, normalize_unicode};
 use ipnet::IpNet;
 use std::collections::BTreeSet;
 
@@ -112,13 +112,14 @@ impl Network {
     fn isolate_routers(&mut self, event: &Event, attribute: &str, values: &[String]) -> Result<(), Problem> {
         let attributes = &self.routers.attributes;
         let column = attributes.require_column(attribute)?;
-        let listed: BTreeSet<_> = values.iter().map(String::as_str).collect();
-        let texts = self.routers.profiles.iter().map(|&profile| attributes.get_text(profile, column));
+        let listed: BTreeSet<_> = values.iter().map(|value| normalize_unicode(value)).collect();
+        let texts =
+            self.routers.profiles.iter().map(|&profile| normalize_unicode(attributes.get_text(profile, column)));
         let matched: BTreeSet<_> = texts.clone().filter(|text| listed.contains(text)).collect();
-        if let Some(&value) = listed.difference(&matched).next() {
-            return Err(Problem::NoMatchingRouter { column: attribute.to_owned(), value: value.to_owned() });
+        if let Some(value) = listed.difference(&matched).next() {
+            return Err(Problem::NoMatchingRouter { column: attribute.to_owned(), value: value.to_string() });
         }
-        let is_inside: Vec<_> = texts.map(|text| listed.contains(text)).collect();
+        let is_inside: Vec<_> = texts.map(|text| listed.contains(&text)).collect();
         let faults = self.faults.make_mut();
         let mut has_effect = faults.isolates.is_empty();
         for (is_cut, ends) in faults.is_link_cut.iter_mut().zip(self.graph.receivers.chunks(2)) {

@@ -7,6 +7,17 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) type CellId = u32;
 
+/// Precedes a cell that was read as a spreadsheet error; no trimmed cell starts with it. Binding refuses only marked
+/// cells, so that an undeclared column stays ignored and a stored network binds as it did when it was accepted.
+pub(crate) const ERROR_MARKER: char = ' ';
+
+/// Returns true for `#N/A` and its translations, `#REF!`, `#NAME?` and the like, and the `###` of a narrow column.
+#[inline]
+fn is_spreadsheet_error(text: &str) -> bool {
+    text.strip_prefix('#')
+        .is_some_and(|code| code.ends_with(['!', '?', '#']) || ["N/A", "NV", "N/D", "N/B"].contains(&code))
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Attributes {
     file: String,
@@ -71,7 +82,13 @@ impl Attributes {
         line: Option<u32>,
     ) -> ProfileId {
         self.buffer.clear();
-        self.buffer.extend(texts.into_iter().map(|text| self.cells.intern(text.as_bytes())));
+        self.buffer.extend(texts.into_iter().map(|text| {
+            if line.is_some() && is_spreadsheet_error(text) {
+                self.cells.intern(format!("{ERROR_MARKER}{text}").as_bytes())
+            } else {
+                self.cells.intern(text.as_bytes())
+            }
+        }));
         let profile = self.profiles.intern(&self.buffer);
         if profile as usize == self.lines.len() {
             self.lines.push(line);

@@ -3,8 +3,9 @@
 use crate::attributes::Attributes;
 use crate::declaration::parse_value;
 use crate::interner::Interner;
-use crate::{ArcId, Network, NetworkError, ProfileId, RouterId};
+use crate::{ArcId, Network, NetworkError, ProfileId, RouterId, normalize_unicode};
 use metaroute_policy::{ABSENT, Attribute, AttributeId, Diagnostic, Domain, Program, Scope, Value};
+use std::borrow::Cow;
 
 /// The result of [`Network::bind`]. Every value fits its declaration.
 #[derive(Clone, Debug)]
@@ -55,7 +56,8 @@ impl Bindings {
 impl Network {
     /// Converts the attributes that `program` declares, and refuses a value outside its declaration.
     pub fn bind(&self, program: &Program) -> Result<Bindings, NetworkError> {
-        let mut binder = Binder { program, symbols: Interner::default(), warnings: Vec::new() };
+        let program_symbols = program.symbols.iter().map(|symbol| normalize_unicode(symbol)).zip(0..).collect();
+        let mut binder = Binder { program, program_symbols, symbols: Interner::default(), warnings: Vec::new() };
         for symbol in &program.symbols {
             binder.symbols.intern(symbol.as_bytes());
         }
@@ -95,6 +97,8 @@ impl Network {
 
 struct Binder<'a> {
     program: &'a Program,
+    /// The ids of the program's symbols, by the spelling that a cell has.
+    program_symbols: foldhash::HashMap<Cow<'a, str>, u32>,
     symbols: Interner<u8>,
     warnings: Vec<Diagnostic>,
 }
@@ -126,7 +130,7 @@ impl Binder<'_> {
                 let text = table.get_text(profile, column);
                 let result = parse_value(self.program, attribute, text, || {
                     free_count = free_count.checked_sub(1)?;
-                    Some(self.symbols.intern(text.as_bytes()).into())
+                    Some(self.intern_symbol(text).into())
                 });
                 *cell_value = Some(result.map_err(|problem| table.locate_in_profile(problem, profile))?);
             }
@@ -134,6 +138,11 @@ impl Binder<'_> {
         }
         self.warn_of_missing_symbols(attribute, &cell_values);
         Ok(values)
+    }
+
+    fn intern_symbol(&mut self, text: &str) -> u32 {
+        let known = self.symbols.find(text.as_bytes()).or_else(|| self.program_symbols.get(text).copied());
+        known.unwrap_or_else(|| self.symbols.intern(text.as_bytes()))
     }
 
     fn warn_of_missing_symbols(&mut self, attribute: &Attribute, cell_values: &[Option<Value>]) {

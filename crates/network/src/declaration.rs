@@ -1,6 +1,7 @@
 //! Checking of a cell against the declaration of its attribute.
 
 use crate::Problem;
+use crate::attributes::ERROR_MARKER;
 use itertools::Itertools;
 use metaroute_policy::{ABSENT, Attribute, Domain, Program, Value};
 
@@ -11,6 +12,9 @@ pub(crate) fn parse_value(
     text: &str,
     intern_symbol: impl FnOnce() -> Option<Value>,
 ) -> Result<Value, Problem> {
+    if let Some(error) = text.strip_prefix(ERROR_MARKER).filter(|error| error.starts_with('#')) {
+        return Err(Problem::SpreadsheetError { attribute: attribute.to_string(), value: error.to_owned() });
+    }
     let value = match &attribute.domain {
         _ if text.is_empty() && attribute.is_optional => Some(ABSENT),
         _ if text.is_empty() => return Err(Problem::MissingValue { attribute: attribute.to_string() }),

@@ -43,6 +43,20 @@ pub enum Problem {
     ExtraCell(String),
     #[error("a quoted cell has no closing quote")]
     UnclosedQuote,
+    #[error(
+        "a pair of quotes joins this row and the next into one cell; replace ditto marks with the value, or remove the stray quotes or the line break"
+    )]
+    QuotedRows,
+    #[error("{0} may be one number or two cells; write one number without the comma, or two with a space after it")]
+    SplitNumber(String),
+    #[error("a second header row, whose columns differ from those on line {first_line}")]
+    ConflictingHeader { first_line: u32 },
+    #[error("{0:?} has no link and looks like a row of totals; remove the row, or rename the router")]
+    TotalRow(String),
+    #[error("this is a NetBox cable export; convert it with `metaroute import CABLES --devices DEVICES --out DIR`")]
+    NetboxExport,
+    #[error("{attribute} is the spreadsheet error {value:?}; repair the formula, or enter the value")]
+    SpreadsheetError { attribute: String, value: String },
     #[error("invalid router name {0:?}: a name is not empty and has no white space, control character, `#` or `=`")]
     InvalidName(String),
     #[error("the file lists no router")]

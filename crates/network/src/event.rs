@@ -1,6 +1,6 @@
 //! Events and their text form.
 
-use crate::{Problem, parse_prefix};
+use crate::{Problem, normalize_unicode, parse_prefix};
 use ipnet::IpNet;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -82,7 +82,7 @@ impl<'a> Arguments<'a> {
             None => rest.len(),
         };
         self.remaining = rest[value_length..].trim_start();
-        Ok((name.trim().to_lowercase(), rest[..value_length].trim().to_owned()))
+        Ok((name.trim().to_lowercase(), normalize_unicode(&rest[..value_length]).trim().to_owned()))
     }
 
     fn take_assignments(&mut self, min_count: usize) -> Result<Vec<(String, String)>, Problem> {

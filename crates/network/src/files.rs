@@ -5,7 +5,7 @@ use crate::load_destinations::parse_destinations;
 use crate::network::Faults;
 use crate::overlay::Overlay;
 use crate::routers::Routers;
-use crate::text::{normalize_line_ends, read_text};
+use crate::text::{normalize_file, read_text};
 use crate::{Network, NetworkError};
 use serde::{Deserialize, Serialize};
 use std::{fs, path::Path, sync::Arc};
@@ -81,11 +81,12 @@ impl Network {
 
     fn from_routers(routers: Routers, links: &str, destinations: &str) -> Result<Self, NetworkError> {
         let (links, destinations) = rayon::join(
-            || parse_links(&normalize_line_ends(links), &routers),
-            || parse_destinations(&normalize_line_ends(destinations), &routers),
+            || parse_links(&normalize_file(links), &routers),
+            || parse_destinations(&normalize_file(destinations), &routers),
         );
         let (graph, arcs) = links?;
         let (prefixes, origins) = destinations?;
+        routers.check_total_row(&graph)?;
         let link_count = graph.receivers.len() / 2;
         let faults = Faults {
             is_router_crashed: vec![false; routers.names.len()],
@@ -105,5 +106,5 @@ impl Network {
 }
 
 fn parse_routers(text: &str) -> Result<Routers, NetworkError> {
-    Routers::parse(&normalize_line_ends(text))
+    Routers::parse(&normalize_file(text))
 }

@@ -37,6 +37,7 @@ mod text;
 
 pub use bindings::Bindings;
 pub use context::{ArcContext, OriginContext};
+pub use csv_file::{TableRow, parse_table};
 pub use declaration::parse_integer;
 pub use destinations::Origination;
 pub use error::{Location, NetworkError, Problem};
@@ -48,7 +49,7 @@ pub use hash::hash_text;
 pub use links::mirror_relation;
 pub use network::Network;
 pub use prefix::parse_prefix;
-pub use text::{decode_text, list_content_lines, read_text};
+pub use text::{decode_text, list_content_lines, normalize_line_ends, normalize_unicode, read_text};
 
 /// The index of a router in the byte order of names, so that comparing ids is the tie-break.
 pub type RouterId = u32;

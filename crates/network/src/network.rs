@@ -45,7 +45,7 @@ impl Network {
 
     /// Finds a router by its case-sensitive name.
     pub fn find_router(&self, name: &str) -> Option<RouterId> {
-        self.routers.names.find(name.as_bytes())
+        self.routers.find_router(name)
     }
 
     /// Returns false between `router-crash` and `router-restart`.

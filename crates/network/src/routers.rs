@@ -4,7 +4,8 @@ use crate::attributes::Attributes;
 use crate::csv_file::CsvFile;
 use crate::files::ROUTERS_FILE;
 use crate::interner::Interner;
-use crate::{NetworkError, Problem, ProfileId, RouterId};
+use crate::links::Graph;
+use crate::{NetworkError, Problem, ProfileId, RouterId, normalize_unicode};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -48,9 +49,27 @@ impl Routers {
         Ok(Self { names, attributes, profiles })
     }
 
+    /// Tries the exact spelling first, because the names of a stored network may not be normalized.
+    #[inline]
+    pub(crate) fn find_router(&self, name: &str) -> Option<RouterId> {
+        self.names.find(name.as_bytes()).or_else(|| self.names.find(normalize_unicode(name).as_bytes()))
+    }
+
     #[inline]
     pub(crate) fn require_router(&self, name: &str) -> Result<RouterId, Problem> {
-        self.names.find(name.as_bytes()).ok_or_else(|| Problem::UnknownRouter(name.to_owned()))
+        self.find_router(name).ok_or_else(|| Problem::UnknownRouter(name.to_owned()))
+    }
+
+    /// Refuses the row of totals that a spreadsheet has below its table.
+    pub(crate) fn check_total_row(&self, graph: &Graph) -> Result<(), NetworkError> {
+        for router in (0..self.names.len() as RouterId).filter(|&router| graph.get_incoming_arcs(router).is_empty()) {
+            let name = self.names.get_text(router);
+            if ["total", "totals", "subtotal", "sum", "count"].contains(&name.to_lowercase().trim_end_matches(':')) {
+                let problem = Problem::TotalRow(name.to_owned());
+                return Err(self.attributes.locate_in_profile(problem, self.profiles[router as usize]));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -2,4 +2,5 @@
 
 mod events;
 mod loading;
+mod spreadsheets;
 mod support;

@@ -1,0 +1,269 @@
+//! CSV files as spreadsheets save them: any common delimiter, a title above the header, padding, empty rows.
+
+mod quotes;
+mod split_numbers;
+
+use crate::text::normalize_file;
+use crate::{NetworkError, Problem};
+use csv::{ByteRecord, ReaderBuilder, Terminator};
+use itertools::Itertools;
+use quotes::check_quotes;
+use rayon::prelude::*;
+use split_numbers::NumberLayout;
+use std::collections::BTreeMap;
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// The number of non-empty lines that are searched for the header.
+const HEADER_SEARCH_LINE_COUNT: usize = 100;
+/// Bounds the work for a title line that has an unclosed quote.
+const MAX_HEADER_BYTES: usize = 1 << 20;
+/// The size of chunks is independent of the thread count, so that ids are the same on every machine.
+const MIN_CHUNK_BYTES: usize = 128 << 10;
+const MAX_CHUNK_COUNT: usize = 128;
+
+/// A CSV text whose header has been found.
+pub(crate) struct CsvFile<'a> {
+    pub(crate) name: &'a str,
+    pub(crate) header_line: u32,
+    /// The names of all columns, in lower case and with `_` for spaces.
+    columns: Vec<String>,
+    required_indexes: Vec<usize>,
+    delimiter: u8,
+    body: Chunk<'a>,
+    /// `None` unless the delimiter is a comma.
+    number_layout: Option<NumberLayout>,
+}
+
+/// Consecutive complete rows.
+#[derive(Clone, Copy)]
+pub(crate) struct Chunk<'a> {
+    text: &'a str,
+    first_line: u32,
+}
+
+pub(crate) struct Row<'a> {
+    pub(crate) line: u32,
+    /// The concatenated cells of `record`.
+    text: &'a str,
+    record: &'a ByteRecord,
+    required_indexes: &'a [usize],
+}
+
+impl<'a> Row<'a> {
+    #[inline]
+    fn new(line: u32, record: &'a ByteRecord, required_indexes: &'a [usize]) -> Self {
+        let text = str::from_utf8(record.as_slice()).expect("the cells of a text are text");
+        Self { line, text, record, required_indexes }
+    }
+
+    /// Returns the trimmed cell, which is empty if the row ends before it.
+    #[inline]
+    pub(crate) fn get_cell(&self, column_index: usize) -> &'a str {
+        self.record.range(column_index).map_or("", |range| trim_cell(&self.text[range]))
+    }
+
+    /// Returns the cell of the column `required[index]` of [`CsvFile::open`].
+    #[inline]
+    pub(crate) fn get_required(&self, index: usize) -> &'a str {
+        self.get_cell(self.required_indexes[index])
+    }
+
+    /// Sets `key` to bytes that are equal for two rows only if their cells in `column_indexes` are.
+    #[inline]
+    pub(crate) fn write_key(&self, column_indexes: impl Iterator<Item = usize>, key: &mut Vec<u8>) {
+        key.clear();
+        for index in column_indexes {
+            key.extend_from_slice(self.record.get(index).unwrap_or_default());
+            key.push(0xff); // never occurs in UTF-8
+        }
+    }
+
+    fn find_nonempty_cell(&self, first_index: usize) -> Option<&'a str> {
+        (first_index..self.record.len()).map(|index| self.get_cell(index)).find(|cell| !cell.is_empty())
+    }
+}
+
+impl<'a> CsvFile<'a> {
+    /// Finds the first record that, with one of the delimiters, has all `required` columns.
+    pub(crate) fn open(name: &'a str, text: &'a str, required: &[&str]) -> Result<Self, NetworkError> {
+        let mut offset = 0;
+        let tails = (1..).zip(text.split_inclusive('\n')).filter_map(|(first_line, content)| {
+            let tail = Chunk { text: &text[offset..], first_line };
+            offset += content.len();
+            (!content.trim().is_empty()).then_some(tail)
+        });
+        let mut file = (tails.take(HEADER_SEARCH_LINE_COUNT).cartesian_product(DELIMITERS))
+            .find_map(|(tail, delimiter)| Self::parse_header(name, tail, delimiter, required))
+            .unwrap_or_else(|| Err(describe_missing_header(text, required).locate(name, 1)))?;
+        if let Some(column) = file.columns.iter().filter(|column| !column.is_empty()).duplicates().next() {
+            return Err(Problem::DuplicateColumn(column.clone()).locate(name, file.header_line));
+        }
+        if file.delimiter == b',' {
+            let records = create_reader(file.body.text, b',').into_byte_records().flatten();
+            let rows =
+                records.filter(|record| file.is_ignored(&Row::new(0, record, &file.required_indexes)) == Ok(false));
+            file.number_layout = Some(NumberLayout::new(&file.columns, &file.required_indexes, rows));
+        }
+        Ok(file)
+    }
+
+    /// Returns `None` if the first record of `tail` lacks a `required` column.
+    fn parse_header(
+        name: &'a str,
+        tail: Chunk<'a>,
+        delimiter: u8,
+        required: &[&str],
+    ) -> Option<Result<Self, NetworkError>> {
+        let head = &tail.text[..tail.text.ceil_char_boundary(MAX_HEADER_BYTES)];
+        let mut reader = create_reader(head, delimiter);
+        let record = reader.records().next()?.ok()?;
+        let columns: Vec<_> = record.iter().map(normalize_header).collect();
+        let indexes = required.iter().map(|name| columns.iter().position(|column| column == name));
+        let required_indexes = indexes.collect::<Option<_>>()?;
+        let length = Some(reader.position().byte() as usize).filter(|&length| length < MAX_HEADER_BYTES)?;
+        let ((source, text), header_line) = (tail.text.split_at(length), tail.first_line);
+        let body = Chunk { text, first_line: header_line + source.matches('\n').count() as u32 };
+        Some(match check_quotes(source, record.as_byte_record(), delimiter, columns.len()) {
+            Ok(()) => Ok(Self { name, header_line, columns, required_indexes, delimiter, body, number_layout: None }),
+            Err(problem) => Err(problem.locate(name, header_line)),
+        })
+    }
+
+    /// Returns the index and name of each named column that is not required.
+    pub(crate) fn list_attribute_columns(&self) -> Vec<(usize, String)> {
+        let columns = self.columns.iter().cloned().enumerate();
+        columns.filter(|(index, name)| !name.is_empty() && !self.required_indexes.contains(index)).collect()
+    }
+
+    /// Calls `parse_chunk` on one or more chunks in parallel. An error is the first in the file.
+    pub(crate) fn parse_chunks<T: Send>(
+        &self,
+        parse_chunk: impl Fn(Chunk) -> Result<T, NetworkError> + Send + Sync,
+    ) -> Result<Vec<T>, NetworkError> {
+        let results: Vec<_> = self.split_chunks().into_par_iter().with_max_len(1).map(parse_chunk).collect();
+        results.into_iter().collect()
+    }
+
+    fn split_chunks(&self) -> Vec<Chunk<'a>> {
+        let chunk_bytes = MIN_CHUNK_BYTES.max(self.body.text.len() / MAX_CHUNK_COUNT);
+        let (mut remaining, mut first_line) = (self.body.text, self.body.first_line);
+        let mut chunks = Vec::new();
+        while !remaining.is_empty() || chunks.is_empty() {
+            let bytes = remaining.as_bytes();
+            let length = (bytes.get(chunk_bytes..))
+                .and_then(|tail| Some(chunk_bytes + memchr::memchr(b'\n', tail)? + 1))
+                // After a quote, only the CSV parser can tell whether a line feed ends a row.
+                .filter(|&length| memchr::memchr(b'"', &bytes[..length]).is_none())
+                .unwrap_or(bytes.len());
+            chunks.push(Chunk { text: &remaining[..length], first_line });
+            first_line += memchr::memchr_iter(b'\n', &bytes[..length]).count() as u32;
+            remaining = &remaining[length..];
+        }
+        chunks
+    }
+
+    pub(crate) fn for_each_row(&self, visit: impl FnMut(&Row) -> Result<(), Problem>) -> Result<(), NetworkError> {
+        self.for_each_row_in(self.body, visit)
+    }
+
+    pub(crate) fn for_each_row_in(
+        &self,
+        chunk: Chunk,
+        mut visit: impl FnMut(&Row) -> Result<(), Problem>,
+    ) -> Result<(), NetworkError> {
+        let mut reader = create_reader(chunk.text, self.delimiter);
+        let mut record = ByteRecord::new();
+        let mut start = reader.position().clone();
+        while reader.read_byte_record(&mut record).expect("a flexible reader accepts any bytes") {
+            let end = reader.position().clone();
+            let source = &chunk.text[start.byte() as usize..end.byte() as usize];
+            // The position of a record precedes the empty lines that the reader skipped.
+            let first_line = start.line() + source.bytes().take_while(|&byte| byte == b'\n').count() as u64;
+            let row = Row::new(chunk.first_line + first_line as u32 - 1, &record, &self.required_indexes);
+            let mut process_row = || {
+                if end.byte() as usize == chunk.text.len() || end.line() > first_line + 1 {
+                    check_quotes(source, &record, self.delimiter, self.columns.len())?;
+                }
+                if self.is_ignored(&row)? {
+                    return Ok(());
+                }
+                if let Some(cell) = row.find_nonempty_cell(self.columns.len()) {
+                    return Err(Problem::ExtraCell(cell.to_owned()));
+                }
+                self.number_layout.iter().try_for_each(|layout| layout.check_row(&record))?;
+                visit(&row)
+            };
+            process_row().map_err(|problem| problem.locate(self.name, row.line))?;
+            start = end;
+        }
+        Ok(())
+    }
+
+    /// Returns true for an empty row, a `#` comment, a Markdown fence and a repeated header. Refuses any other header.
+    #[inline]
+    fn is_ignored(&self, row: &Row) -> Result<bool, Problem> {
+        let (first_cell, key_cell) = (row.get_cell(0), row.get_required(0));
+        if (first_cell.is_empty() || first_cell.starts_with('#') || first_cell == "```")
+            && row.find_nonempty_cell(1).is_none()
+        {
+            return Ok(true);
+        }
+        if !self.columns.iter().any(|column| key_cell.eq_ignore_ascii_case(column)) {
+            return Ok(false);
+        }
+        let names = (0..self.columns.len()).map(|index| normalize_header(row.get_cell(index))).collect_vec();
+        if names == self.columns {
+            return Ok(true);
+        }
+        let is_header = self.required_indexes.iter().all(|&index| names.contains(&self.columns[index]));
+        if is_header { Err(Problem::ConflictingHeader { first_line: self.header_line }) } else { Ok(false) }
+    }
+}
+
+/// The line of a row, and its non-empty cells by column name.
+pub type TableRow = (u32, BTreeMap<String, String>);
+
+/// Parses any CSV text by the rules of a network's files. Column names are in lower case, with `_` for spaces.
+pub fn parse_table(name: &str, text: &str, required: &[&str]) -> Result<Vec<TableRow>, NetworkError> {
+    let (text, mut rows) = (normalize_file(text), Vec::new());
+    let file = CsvFile::open(name, &text, required)?;
+    file.for_each_row(|row| {
+        let cells = file.columns.iter().zip((0..row.record.len()).map(|index| row.get_cell(index)));
+        let cells = cells.filter(|(column, cell)| !column.is_empty() && !cell.is_empty());
+        rows.push((row.line, cells.map(|(column, cell)| (column.clone(), cell.to_owned())).collect()));
+        Ok(())
+    })?;
+    Ok(rows)
+}
+
+fn describe_missing_header(text: &str, required: &[&str]) -> Problem {
+    if required.contains(&"neighbor") && text.lines().next().is_some_and(|line| line.contains("Termination A")) {
+        Problem::NetboxExport
+    } else {
+        Problem::MissingHeader(required.join(", "))
+    }
+}
+
+fn normalize_header(cell: &str) -> String {
+    trim_cell(cell).to_lowercase().split_whitespace().join("_")
+}
+
+fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
+    let mut builder = ReaderBuilder::new();
+    builder.has_headers(false).flexible(true).delimiter(delimiter).terminator(Terminator::Any(b'\n'));
+    builder.from_reader(text.as_bytes())
+}
+
+/// Removes padding, and the quotes that the CSV parser kept because padding preceded them.
+#[inline]
+fn trim_cell(cell: &str) -> &str {
+    match cell.as_bytes() {
+        [] => cell,
+        [first, .., last] if first.is_ascii_graphic() && last.is_ascii_graphic() => cell,
+        _ => {
+            let trimmed = cell.trim();
+            let unquoted = trimmed.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+            unquoted.filter(|_| !cell.starts_with('"')).map_or(trimmed, str::trim)
+        }
+    }
+}

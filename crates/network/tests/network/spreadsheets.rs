@@ -1,0 +1,106 @@
+//! Files that a CSV parser alone would misread without an error.
+
+use crate::support::compile_declarations;
+use metaroute_network::Network;
+use metaroute_policy::Sources;
+
+fn parse_routers(routers: &str) -> Result<Network, String> {
+    Network::from_csv(routers, "router,neighbor", "prefix,router").map_err(|error| error.to_string())
+}
+
+fn parse_links(columns_and_rows: &str) -> Result<Network, String> {
+    Network::from_csv("name\na\nb", &format!("router,neighbor,{columns_and_rows}"), "prefix,router")
+        .map_err(|error| error.to_string())
+}
+
+#[test]
+fn headers_and_multiline_cells_create_no_router() {
+    for routers in [
+        "name,\"site\ncode\"\na,1\nb,2",
+        "\"site\r\ncode\",name\r\n1,a\r\n2,b\r\n",
+        "Name,Site Code\na,1\nName,Site Code\nb,2",
+        "name\na\n\u{feff}name\nb",
+        "```csv\nname\na\nb\n```",
+        "name,note\na,x\rb\n",
+        "name,address\r\na,\"1 Main Street\r\nOslo, Norway\"\r\nb,\"\nsay \"\"x\"\"\n\"\r\n",
+        "name,rack,note\na,19\",\"two\nlines\"\nb,,\"x,\"",
+    ] {
+        let network = parse_routers(routers).unwrap();
+        assert_eq!((network.router_count(), network.get_router_name(1)), (2, "b"), "{routers}");
+    }
+}
+
+#[test]
+fn ambiguous_rows_are_refused() {
+    for (routers, expected) in [
+        ("name,note\na,x\nb,\"\nc,\"\n", ":3: a pair of quotes"),
+        ("name,note,region\r\na,\",x\r\nb,\",y\r\n", ":2: a pair of quotes"),
+        ("note;name;region\n\";a\n\";b\n", ":2: a pair of quotes"),
+        ("name,note\na,\"large\nb,19\"\n", ":2: a pair of quotes"),
+        ("name,note\na,\"\nb,\"quoted\"\n", ":2: a quoted cell has no closing quote"),
+        ("name,note\na,x\nb,\"", ":3: a quoted cell has no closing quote"),
+        ("name,\"note\na,x\n", ":1: a quoted cell has no closing quote"),
+        ("name,\"site\ncode\"\na,1\na,2", ":4: duplicate router"),
+        ("name,region\na,x\nregion,name\ny,b", ":3: a second header row"),
+        ("name,ports\na,4\nTotal,4", ":3: \"Total\" has no link"),
+    ] {
+        let message = parse_routers(routers).unwrap_err();
+        assert!(message.contains(expected), "{routers}: {message}");
+    }
+}
+
+#[test]
+fn a_number_with_an_unquoted_comma_is_refused() {
+    for (links, number) in [
+        ("delay_us,\na,b,1,500", "1,500"),
+        ("delay_us,notes\r\na,b,1,500\r\n", "1,500"),
+        ("delay_us,owner\na,b,1,500\na,b,900,ops", "1,500"),
+        ("delay_us,reverse_delay_us\na,b,1,500,\na,b,7,8", "1,500"),
+        ("delay_us,reverse_delay_us\na,b,12,000", "12,000"),
+        ("delay_us,owner\na,b,1,5,\na,b,7,", "1,5"),
+    ] {
+        let message = parse_links(links).unwrap_err();
+        assert!(message.starts_with(&format!("links.csv:2: {number} may be one number")), "{links}: {message}");
+    }
+    for links in
+        ["delay_us,metric\na,b,1,500\na,b,2", "delay_us,notes\na,b,1, 500", "delay_us,metric\na,b,1,500,\na,b,2,3,"]
+    {
+        assert_eq!(parse_links(links).unwrap().get_link_attribute(0, "delay_us"), Some("1"), "{links}");
+    }
+}
+
+#[test]
+fn a_spreadsheet_error_is_refused_only_in_a_declared_column() {
+    let program = compile_declarations("attribute router.region: optional symbol(4)");
+    for value in ["#N/A", "#REF!", "#NAME?", "#####"] {
+        let error = parse_routers(&format!("name,region\na,x\nb,{value}")).unwrap().bind(&program).unwrap_err();
+        let expected = format!("routers.csv:3: router.region is the spreadsheet error {value:?}");
+        assert!(error.to_string().starts_with(&expected), "{error}");
+        parse_routers(&format!("name,region,note\na,#1,{value}")).unwrap().bind(&program).unwrap();
+    }
+}
+
+#[test]
+fn a_stored_network_with_an_unmarked_spreadsheet_error_binds() {
+    let mut bytes = postcard::to_stdvec(&parse_routers("name,region\na,XN/A").unwrap()).unwrap();
+    let index = bytes.windows(4).position(|window| window == b"XN/A").unwrap();
+    bytes[index] = b'#';
+    let network: Network = postcard::from_bytes(&bytes).unwrap();
+    let bindings = network.bind(&compile_declarations("attribute router.region: symbol(4)")).unwrap();
+    assert_eq!(bindings.symbols(), ["#N/A"]);
+}
+
+#[test]
+fn spellings_that_look_the_same_are_one_name() {
+    let routers = "name,region\ne\u{301},Zürich Ost\nb,Zu\u{308}rich Ost\nc\u{200b},\u{200b} Zürich\u{a0}Ost\u{200e}";
+    let mut network = Network::from_csv(routers, "router,neighbor\né,c", "prefix,router").unwrap();
+    let policy = "attribute router.region: symbol(1)
+        policy hops = distance(max = 9) { originate 0 extend if router.region == \"Zu\u{308}rich Ost\" then add 1 else add 2 }";
+    let program = metaroute_policy::compile(&Sources::from_text("test.mr", policy)).unwrap().program;
+    let bindings = network.bind(&program).unwrap();
+    assert_eq!((bindings.symbols().len(), bindings.warnings().len()), (1, 0));
+    for event in ["isolate region=Zu\u{308}rich Ost", "link-down e\u{301} c"] {
+        network.apply(&event.parse().unwrap()).unwrap();
+    }
+    assert!(!network.is_arc_up(0));
+}
