@@ -27,7 +27,7 @@ impl ParseError {
     }
 
     /// Reports the start of `text` as not matching `expected`.
-    pub(crate) fn from_mismatch(line: u32, expected: &str, text: &str) -> Self {
+    pub(crate) fn from_mismatch(line: impl Into<Option<u32>>, expected: &str, text: &str) -> Self {
         Self::new(line, format!("expected {expected}, found {:?}", text.chars().take(80).collect::<String>()))
     }
 

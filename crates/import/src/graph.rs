@@ -1,7 +1,11 @@
 //! A topology with only the values that its file has.
 
 use foldhash::HashMap;
-use metaroute_network::mirror_relation;
+use itertools::Itertools;
+use std::collections::BTreeMap;
+
+/// Values that are copied to the network unchanged, by column name.
+pub(crate) type Attributes = BTreeMap<String, String>;
 
 #[derive(Debug, Default)]
 pub(crate) struct Node {
@@ -12,6 +16,7 @@ pub(crate) struct Node {
     pub(crate) asn: Option<u32>,
     /// The node is in a neighboring network.
     pub(crate) is_external: bool,
+    pub(crate) attributes: Attributes,
 }
 
 #[derive(Debug, Default)]
@@ -19,24 +24,43 @@ pub(crate) struct Edge {
     pub(crate) ends: [usize; 2],
     /// What `ends[1]` is to `ends[0]`.
     pub(crate) relation: Option<&'static str>,
-    pub(crate) delay_us: Option<u64>,
-    pub(crate) reverse_delay_us: Option<u64>,
-    pub(crate) bandwidth_mbps: Option<u64>,
-    pub(crate) reverse_bandwidth_mbps: Option<u64>,
+    pub(crate) delay_us: Option<f64>,
+    pub(crate) reverse_delay_us: Option<f64>,
+    pub(crate) bandwidth_mbps: Option<f64>,
+    pub(crate) reverse_bandwidth_mbps: Option<f64>,
+    pub(crate) length_km: Option<f64>,
+    pub(crate) attributes: Attributes,
+}
+
+/// One direction of a link.
+#[derive(Debug)]
+pub(crate) struct DirectedEdge {
+    pub(crate) edge: Edge,
+    pub(crate) line: Option<u32>,
+    /// Distinguishes parallel edges, as in a multigraph of NetworkX.
+    pub(crate) key: Option<String>,
+}
+
+impl From<Edge> for DirectedEdge {
+    fn from(edge: Edge) -> Self {
+        Self { edge, line: None, key: None }
+    }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Graph {
     pub(crate) nodes: Vec<Node>,
     pub(crate) edges: Vec<Edge>,
+    /// `pair_directed_edges` moves these to `edges`.
+    pub(crate) directed_edges: Vec<DirectedEdge>,
+    /// The traffic from one node to another, in Mbit/s.
+    pub(crate) demands: BTreeMap<[usize; 2], f64>,
     node_indexes: HashMap<String, usize>,
-    /// The indexes of the directed edges whose reverse has not been added, by their ends.
-    unpaired_edges: HashMap<[usize; 2], Vec<usize>>,
 }
 
 impl Graph {
     pub(crate) fn is_as_graph(&self) -> bool {
-        self.nodes.iter().all(|node| node.asn.is_some())
+        self.nodes.iter().filter_map(|node| node.asn).unique().count() == self.nodes.len()
     }
 
     pub(crate) fn find_node(&self, id: &str) -> Option<usize> {
@@ -52,23 +76,7 @@ impl Graph {
         })
     }
 
-    /// Adds `edge`, or makes it the reverse direction of an earlier opposite edge, whose relation must mirror its own.
-    pub(crate) fn add_directed_edge(&mut self, edge: Edge) -> Result<(), String> {
-        let Some(index) = self.unpaired_edges.get_mut(&[edge.ends[1], edge.ends[0]]).and_then(Vec::pop) else {
-            self.unpaired_edges.entry(edge.ends).or_default().push(self.edges.len());
-            self.edges.push(edge);
-            return Ok(());
-        };
-        let opposite = &mut self.edges[index];
-        let mirrored = edge.relation.and_then(mirror_relation);
-        if let (Some(relation), Some(other)) = (edge.relation, opposite.relation)
-            && mirrored != Some(other)
-        {
-            return Err(format!("relation {relation:?} contradicts {other:?} on the opposite edge"));
-        }
-        opposite.relation = opposite.relation.or(mirrored);
-        opposite.reverse_delay_us = edge.delay_us;
-        opposite.reverse_bandwidth_mbps = edge.bandwidth_mbps;
-        Ok(())
+    pub(crate) fn add_demand(&mut self, ends: [usize; 2], mbps: f64) {
+        *self.demands.entry(ends).or_default() += mbps;
     }
 }

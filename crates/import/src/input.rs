@@ -2,7 +2,8 @@
 
 use crate::error::ParseError;
 use crate::{Assumptions, ImportError};
-use metaroute_network::{NetworkError, decode_text};
+use encoding_rs::{Encoding, UTF_8};
+use metaroute_network::{NetworkError, decode_text, normalize_line_ends};
 use std::io::{self, BufReader, Read};
 use std::path::Path;
 
@@ -47,7 +48,18 @@ impl Input<'_> {
             let message = format!("the text is larger than the limit of {MAX_TEXT_BYTES} bytes");
             return Err(ParseError::new(None, message).locate(self.path));
         }
-        Ok(decode_text(&self.path.display().to_string(), bytes)?)
+        let text = match find_declared_encoding(&bytes) {
+            _ if bytes.starts_with(b"PK\x03\x04") => {
+                return Err(ParseError::new(
+                    None,
+                    "a ZIP archive or a workbook is not supported; extract the file, or save it as CSV",
+                )
+                .locate(self.path));
+            }
+            Some(encoding) => encoding.decode(&bytes).0.into_owned(),
+            None => decode_text(&self.path.display().to_string(), bytes)?,
+        };
+        Ok(normalize_line_ends(&text).into_owned())
     }
 
     /// Returns `Ok` only if `error` is a premature end of file and `allow_truncated` is set.
@@ -65,4 +77,11 @@ impl Input<'_> {
     fn wrap_error(self, error: io::Error) -> ImportError {
         NetworkError::Read { path: self.path.to_owned(), error }.into()
     }
+}
+
+/// Returns the encoding that an XML declaration names, unless that is UTF-8.
+fn find_declared_encoding(bytes: &[u8]) -> Option<&'static Encoding> {
+    let declaration = bytes.strip_prefix(b"<?xml")?.split(|&byte| byte == b'>').next()?;
+    let label = str::from_utf8(declaration).ok()?.split_once("encoding")?.1.split(['"', '\'']).nth(1)?;
+    Encoding::for_label(label.as_bytes()).filter(|encoding| encoding.output_encoding() != UTF_8)
 }

@@ -4,7 +4,10 @@
 //! and record each such value in [`Assumptions`].
 
 mod assumptions;
+mod columns;
+mod demands;
 mod destinations;
+mod directions;
 mod error;
 mod formats;
 mod graph;
@@ -29,6 +32,10 @@ pub struct ImportOptions<'a> {
     pub topology: &'a Path,
     /// An MRT table dump or a prefix-to-AS table. Without one, each router originates one prefix.
     pub destinations: Option<&'a Path>,
+    /// A REPETITA or SNDlib traffic matrix, which replaces the demands in `topology`.
+    pub demands: Option<&'a Path>,
+    /// NetBox's export of devices, if `topology` is its export of cables.
+    pub devices: Option<&'a Path>,
     /// Takes the complete records of a file that ends inside one.
     pub allow_truncated: bool,
 }
@@ -38,6 +45,8 @@ pub struct ImportOptions<'a> {
 pub struct ImportedNetwork {
     pub format: Format,
     pub files: NetworkFiles,
+    /// The text of `demands.csv`, if the input has demands.
+    pub demands: Option<String>,
     pub region_count: usize,
     pub assumptions: Assumptions,
 }
@@ -46,31 +55,41 @@ pub struct ImportedNetwork {
 pub fn import_network(options: ImportOptions) -> Result<ImportedNetwork, ImportError> {
     let mut assumptions = Assumptions::default();
     let create_input = |path| Input { path, allow_truncated: options.allow_truncated };
-    let (format, graph) = formats::read_topology(create_input(options.topology), &mut assumptions)?;
+    let (format, mut graph) =
+        formats::read_topology(create_input(options.topology), options.devices.map(create_input), &mut assumptions)?;
+    if let Some(path) = options.demands {
+        formats::read_demands(create_input(path), format, &mut graph, &mut assumptions)?;
+    }
     let names = names::assign_names(&graph, &mut assumptions);
+    directions::pair_directed_edges(&mut graph, &names, &mut assumptions)
+        .map_err(|error| error.locate(options.topology))?;
     let regions = regions::assign_regions(&graph, &names, &mut assumptions);
     let links = links::format_links(&graph, &names, &mut assumptions);
-    let originations = match options.destinations {
-        Some(path) => {
-            let table = prefix_table::read_prefix_table(create_input(path), &mut assumptions)?;
-            destinations::assign_origins(&table, &graph, &names, &mut assumptions)
-                .map_err(|error| error.locate(path))?
-        }
-        None => destinations::assign_prefixes(&names, &mut assumptions),
-    };
+    let demands = (!graph.demands.is_empty()).then(|| demands::format_demands(&graph, &names, &mut assumptions));
+    let mut originations = destinations::Originations::new();
+    if let Some(path) = options.destinations {
+        let table = prefix_table::read_prefix_table(create_input(path), &mut assumptions)?;
+        originations = destinations::assign_origins(&table, &graph, &names, &mut assumptions)
+            .map_err(|error| error.locate(path))?;
+    }
+    if options.destinations.is_none() || demands.is_some() {
+        originations.extend(destinations::assign_prefixes(&names, &mut assumptions));
+    }
     let files = NetworkFiles {
-        routers: format_routers(&graph, &names, &regions),
+        routers: format_routers(&graph, &names, &regions, &mut assumptions),
         links,
         destinations: destinations::format_destinations(&originations, &names, &mut assumptions),
     };
-    Ok(ImportedNetwork { format, files, region_count: regions.iter().unique().count(), assumptions })
+    Ok(ImportedNetwork { format, files, demands, region_count: regions.iter().unique().count(), assumptions })
 }
 
-fn format_routers(graph: &graph::Graph, names: &[String], regions: &[String]) -> String {
-    let header = if graph.is_as_graph() { "name,region,asn\n" } else { "name,region\n" };
-    let rows = izip!(&graph.nodes, names, regions).map(|(node, name, region)| match node.asn {
-        Some(asn) => format!("{name},{region},{asn}\n"),
-        None => format!("{name},{region}\n"),
+fn format_routers(graph: &graph::Graph, names: &[String], regions: &[String], assumptions: &mut Assumptions) -> String {
+    let columns = columns::CopiedColumns::new(graph.nodes.iter().map(|node| &node.attributes), assumptions);
+    let has_asns = graph.nodes.iter().any(|node| node.asn.is_some());
+    let header = format!("name,region{}{}\n", if has_asns { ",asn" } else { "" }, columns.format_header());
+    let rows = izip!(&graph.nodes, names, regions).map(|(node, name, region)| {
+        let asn = if has_asns { format!(",{}", node.asn.iter().format("")) } else { String::new() };
+        format!("{name},{region}{asn}{}\n", columns.format_cells(&node.attributes))
     });
-    std::iter::once(header.to_owned()).chain(rows).collect()
+    std::iter::once(header).chain(rows).collect()
 }

@@ -4,10 +4,12 @@ use crate::Assumptions;
 use crate::graph::Graph;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
+use metaroute_network::normalize_unicode;
 
 /// Replaces each run of characters other than letters, digits, `.` and `_` with one `-`, except at the ends.
 /// The result needs no quoting in CSV, events files or shells.
 pub(crate) fn sanitize_name(label: &str) -> String {
+    let label = normalize_unicode(label);
     let words = label.split(|character: char| !character.is_alphanumeric() && !"._".contains(character));
     words.filter(|word| !word.is_empty()).join("-")
 }

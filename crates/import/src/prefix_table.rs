@@ -3,10 +3,13 @@
 use crate::error::ParseError;
 use crate::input::{Input, Reader};
 use crate::{Assumptions, ImportError};
-use bgpkit_parser::{Elementor, ParserError, chunk_mrt_record};
+use bgpkit_parser::models::{
+    AsPath, AttributeValue, Attributes, EntryType, MrtMessage, TableDumpV2Message, TableDumpV2Type,
+};
+use bgpkit_parser::{ParserError, RawMrtRecord, chunk_mrt_record};
 use ipnet::IpNet;
-use metaroute_network::{list_content_lines, parse_prefix};
-use std::{collections::BTreeSet, io::BufRead};
+use metaroute_network::{list_content_lines, parse_integer, parse_prefix};
+use std::{collections::BTreeSet, fmt::Display, io::BufRead};
 
 /// Pairs of a prefix and an origin AS.
 pub(crate) type PrefixTable = BTreeSet<(IpNet, u32)>;
@@ -32,8 +35,12 @@ fn read_table_dump(
     mut reader: Reader,
     assumptions: &mut Assumptions,
 ) -> Result<PrefixTable, ImportError> {
-    let (mut table, mut elementor) = (PrefixTable::new(), Elementor::new());
+    let mut table = PrefixTable::new();
+    let mut prefixes_without_origin = BTreeSet::new();
     for record_number in 1u64.. {
+        let create_error = |error: &dyn Display| {
+            ParseError::new(None, format!("MRT record {record_number} is invalid: {error}")).locate(input.path)
+        };
         let record = match chunk_mrt_record(&mut reader).map_err(|error| error.error) {
             Err(ParserError::EofExpected) => {
                 // The parser also says this when a compressed stream is cut between two records.
@@ -44,16 +51,74 @@ fn read_table_dump(
                 input.accept_truncation(error, assumptions)?;
                 break;
             }
-            result => result.and_then(|record| record.parse()).map_err(|error| {
-                ParseError::new(None, format!("MRT record {record_number} is invalid: {error}")).locate(input.path)
-            })?,
+            result => result.map_err(|error| create_error(&error))?,
         };
-        for route in elementor.record_to_elems(record) {
-            let origins = route.origin_asns.into_iter().flatten();
-            table.extend(origins.map(|asn| (route.prefix.prefix.trunc(), asn.to_u32())));
+        let Some(record) = select_unicast_record(record) else {
+            assumptions
+                .record_omission("not IP unicast, or RIB_GENERIC_ADDPATH", format!("MRT record {record_number}"));
+            continue;
+        };
+        for (prefix, attributes) in list_routes(record.parse().map_err(|error| create_error(&error))?.message) {
+            let origins = list_origins(&attributes);
+            if origins.is_empty() {
+                prefixes_without_origin.insert(prefix.trunc());
+            }
+            table.extend(origins.into_iter().map(|asn| (prefix.trunc(), asn)));
         }
     }
+    for prefix in prefixes_without_origin {
+        assumptions.record_omission("the AS path has no origin AS", format!("route to {prefix}"));
+    }
     Ok(table)
+}
+
+/// Returns `None` for a RIB of another address family, and converts a unicast RIB_GENERIC, which the parser refuses.
+fn select_unicast_record(mut record: RawMrtRecord) -> Option<RawMrtRecord> {
+    use TableDumpV2Type::*;
+    if record.common_header.entry_type != EntryType::TABLE_DUMP_V2 {
+        return Some(record);
+    }
+    match TableDumpV2Type::try_from(record.common_header.entry_subtype) {
+        Ok(RibIpv4Multicast | RibIpv6Multicast | RibIpv4MulticastAddPath | RibIpv6MulticastAddPath) => return None,
+        Ok(RibGeneric) => {}
+        Ok(RibGenericAddPath) => return None,
+        _ => return Some(record),
+    }
+    // The AFI (2 bytes) and the SAFI follow a 4-byte sequence number.
+    record.common_header.entry_subtype = match record.message_bytes.get(4..7)? {
+        [0, 1, 1] => RibIpv4Unicast as u16,
+        [0, 2, 1] => RibIpv6Unicast as u16,
+        _ => return None,
+    };
+    record.message_bytes = [&record.message_bytes[..4], &record.message_bytes[7..]].concat().into();
+    Some(record)
+}
+
+fn list_routes(message: MrtMessage) -> Vec<(IpNet, Attributes)> {
+    match message {
+        MrtMessage::TableDumpMessage(route) => vec![(route.prefix.prefix, route.attributes)],
+        MrtMessage::TableDumpMessageBatch(routes) => {
+            routes.into_iter().map(|route| (route.prefix.prefix, route.attributes)).collect()
+        }
+        MrtMessage::TableDumpV2Message(TableDumpV2Message::RibAfi(rib)) => {
+            rib.rib_entries.into_iter().map(|entry| (rib.prefix.prefix, entry.attributes)).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// AS4_PATH has the 4-byte AS numbers that AS_PATH shows as 23456 (RFC 6793).
+fn list_origins(attributes: &Attributes) -> Vec<u32> {
+    let (mut as_path, mut as4_path) = (None, None);
+    for attribute in attributes.iter() {
+        match attribute {
+            AttributeValue::AsPath(path) => as_path = Some(path),
+            AttributeValue::As4Path(path) => as4_path = Some(path),
+            _ => {}
+        }
+    }
+    let merged = as_path.zip(as4_path).map(|(as_path, as4_path)| AsPath::merge_aspath_as4path(as_path, as4_path));
+    merged.as_ref().or(as_path).into_iter().flat_map(AsPath::iter_origins).map(|asn| asn.to_u32()).collect()
 }
 
 /// Parses lines of `PREFIX ASN` (pyasn) or `ADDRESS LENGTH ASN` (CAIDA pfx2as), with any number of origins.
@@ -61,9 +126,20 @@ fn parse_text_table(text: &str) -> Result<PrefixTable, ParseError> {
     let mut table = PrefixTable::new();
     for (line, content) in list_content_lines(text).into_iter().filter(|(_, content)| !content.starts_with(';')) {
         let create_error = || ParseError::from_mismatch(line, "`PREFIX ASN` or `ADDRESS LENGTH ASN`", &content);
-        let fields = content.split([' ', '\t', ',', ';', '|', '_', '{', '}']);
+        let fields = content.split([' ', '\t', ',', ';', '|', '_', '{', '}', '"']);
         let fields: Vec<_> = fields.filter(|field| !field.is_empty()).collect();
         let (prefix, origins) = match fields[..] {
+            [prefix, high, low]
+                if prefix.contains('/')
+                    && high.len() <= 3
+                    && low.len() == 3
+                    && content.contains(&format!("{high},{low}")) =>
+            {
+                return Err(ParseError::new(
+                    line,
+                    format!("{high},{low} may be one AS number or two; write {high}{low} or {high}_{low}"),
+                ));
+            }
             [prefix, _, ..] if prefix.contains('/') => (parse_prefix(prefix), &fields[1..]),
             [header, ..] if header.eq_ignore_ascii_case("prefix") => continue,
             [address, length, _, ..] => (parse_prefix(&format!("{address}/{length}")), &fields[2..]),
@@ -71,7 +147,8 @@ fn parse_text_table(text: &str) -> Result<PrefixTable, ParseError> {
         };
         let prefix = prefix.map_err(|problem| ParseError::new(line, problem.to_string()))?;
         for origin in origins {
-            table.insert((prefix, origin.trim_start_matches("AS").parse().map_err(|_| create_error())?));
+            let asn = parse_integer(origin.trim_start_matches("AS")).and_then(|asn| asn.try_into().ok());
+            table.insert((prefix, asn.ok_or_else(create_error)?));
         }
     }
     Ok(table)

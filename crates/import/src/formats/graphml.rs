@@ -1,112 +1,101 @@
 //! GraphML. Nested graphs are flattened.
 
 use super::elements::Element;
+use super::xml_tree::{Tag, parse_document};
 use crate::error::ParseError;
-use xml::attribute::OwnedAttribute;
-use xml::common::Position;
-use xml::reader::{EventReader, XmlEvent};
-
-/// The XML reader takes time in proportion to the depth for each tag.
-const MAX_DEPTH: usize = 100;
 
 pub(super) fn parse_elements(text: &str) -> Result<Vec<Element>, ParseError> {
-    let configuration = xml::ParserConfig::new().override_encoding(Some(xml::Encoding::Utf8));
-    let mut reader =
-        EventReader::new_with_config(text.as_bytes(), configuration.ignore_invalid_encoding_declarations(true));
-    let mut document = Document::default();
-    loop {
-        let event = reader.next().map_err(|error| ParseError::new(None, format!("invalid XML at {error}")))?;
-        let line = reader.position().row as u32 + 1;
-        match event {
-            XmlEvent::StartElement { name, attributes, .. } => {
-                document.open_tag(Tag { name: name.local_name, attributes }, line)?;
-            }
-            XmlEvent::Characters(text) | XmlEvent::CData(text) => document.text += &text,
-            XmlEvent::EndElement { .. } => document.close_tag(line)?,
-            XmlEvent::EndDocument => return Ok(document.elements),
-            _ => {}
-        }
-    }
+    let root = parse_document(text)?;
+    let mut document = Document {
+        keys: root.list_children("key").filter_map(|key| Some((key.find_attribute("id")?, key))).collect(),
+        defaults: root.list_children("key").filter_map(|key| Some((key, key.find_text("default")?))).collect(),
+        is_drawing: text.contains("www.yworks.com/xml/") && root.list_children("key").any(is_graphics_key),
+        elements: Vec::new(),
+    };
+    document.add_graphs(&root)?;
+    Ok(document.elements)
 }
 
-struct Tag {
-    name: String,
-    attributes: Vec<OwnedAttribute>,
+/// Returns true for a key under which yEd stores how an element is drawn.
+fn is_graphics_key(key: &Tag) -> bool {
+    key.find_attribute("yfiles.type").is_some()
+        || key.find_attribute("attr.uri").is_some_and(|uri| uri.contains("yworks"))
 }
 
-impl Tag {
-    /// Returns "" if the attribute is missing.
-    fn get_attribute(&self, name: &str) -> &str {
-        let attribute = self.attributes.iter().find(|attribute| attribute.name.local_name == name);
-        attribute.map_or("", |attribute| &attribute.value)
-    }
+fn get_key_name(key: &Tag) -> &str {
+    key.find_attribute("attr.name").or(key.find_attribute("id")).unwrap_or_default()
 }
 
-#[derive(Default)]
-struct Document {
-    /// The attribute name of each key id.
-    keys: foldhash::HashMap<String, String>,
-    /// The scope (`for`), attribute name and value of each default.
-    defaults: Vec<[String; 3]>,
-    open_tags: Vec<Tag>,
-    open_elements: Vec<Element>,
+/// Returns the first label that is not blank in the graphics of yEd.
+fn find_drawn_label(tag: &Tag) -> Option<&str> {
+    let text = match tag.name.as_str() {
+        "NodeLabel" | "EdgeLabel" | "Label.Text" => Some(tag.text.trim()),
+        "Label" => tag.find_attribute("Text"),
+        _ => None,
+    };
+    text.filter(|text| !text.is_empty()).or_else(|| tag.children.iter().find_map(find_drawn_label))
+}
+
+struct Document<'a> {
+    keys: foldhash::HashMap<&'a str, &'a Tag>,
+    /// The keys that have a default, and its value.
+    defaults: Vec<(&'a Tag, &'a str)>,
+    /// yEd declares every drawing as directed, though each line in it is a whole link.
+    is_drawing: bool,
     elements: Vec<Element>,
-    /// The text since the last tag.
-    text: String,
 }
 
-impl Document {
-    fn open_tag(&mut self, tag: Tag, line: u32) -> Result<(), ParseError> {
-        match tag.name.as_str() {
-            _ if self.open_tags.len() == MAX_DEPTH => {
-                return Err(ParseError::new(line, format!("the tags are nested more than {MAX_DEPTH} deep")));
-            }
-            "hyperedge" => return Err(ParseError::new(line, "<hyperedge> is not supported: a link has two ends")),
-            "key" => {
-                _ = self.keys.insert(tag.get_attribute("id").to_owned(), tag.get_attribute("attr.name").to_owned())
-            }
-            "node" | "edge" => {
-                let mut element = Element::new(tag.name == "node", line);
-                let graph = self.open_tags.iter().rfind(|tag| tag.name == "graph");
-                let is_graph_directed = graph.is_some_and(|graph| graph.get_attribute("edgedefault") == "directed");
-                element.is_directed = tag.get_attribute("directed").parse().unwrap_or(is_graph_directed);
-                for name in ["id", "source", "target"] {
-                    element.add_attribute(name, tag.get_attribute(name));
+impl Document<'_> {
+    fn add_graphs(&mut self, parent: &Tag) -> Result<(), ParseError> {
+        for graph in parent.list_children("graph") {
+            let is_graph_directed = graph.find_attribute("edgedefault") == Some("directed");
+            for tag in &graph.children {
+                match tag.name.as_str() {
+                    "hyperedge" => {
+                        return Err(ParseError::new(tag.line, "<hyperedge> is not supported: a link has two ends"));
+                    }
+                    "locator" => {
+                        return Err(ParseError::new(tag.line, "<locator> is not supported: it refers to another file"));
+                    }
+                    "node" | "edge" => {}
+                    _ => continue,
                 }
-                self.open_elements.push(element);
+                let mut element = self.parse_element(tag)?;
+                let is_directed =
+                    tag.find_attribute("directed").map_or(is_graph_directed, |text| matches!(text, "true" | "1"));
+                element.is_directed = is_directed && !self.is_drawing;
+                element.is_group = tag.list_children("graph").next().is_some();
+                element.group_id = parent.find_attribute("id").map(str::to_owned);
+                self.elements.push(element);
+                self.add_graphs(tag)?;
             }
-            _ => {}
         }
-        self.text.clear();
-        self.open_tags.push(tag);
         Ok(())
     }
 
-    fn close_tag(&mut self, line: u32) -> Result<(), ParseError> {
-        let tag = self.open_tags.pop().expect("the XML reader checks that tags are balanced");
-        let text = std::mem::take(&mut self.text);
-        match (tag.name.as_str(), self.open_elements.last_mut(), self.open_tags.last()) {
-            ("default", _, Some(key)) => {
-                self.defaults
-                    .push([key.get_attribute("for"), key.get_attribute("attr.name"), &text].map(str::to_owned));
-            }
-            ("data", Some(element), _) => {
-                let id = tag.get_attribute("key");
-                let name = self.keys.get(id).ok_or_else(|| ParseError::new(line, format!("undeclared key {id:?}")))?;
-                element.add_attribute(name, &text);
-            }
-            // yEd stores a node's label in its graphics.
-            ("NodeLabel", Some(element), _) => element.add_attribute("label", &text),
-            (kind @ ("node" | "edge"), Some(element), _) => {
-                for [scope, name, value] in &self.defaults {
-                    if [kind, "all", ""].contains(&scope.as_str()) {
-                        element.add_attribute(name, value);
-                    }
-                }
-                self.elements.extend(self.open_elements.pop());
-            }
-            _ => {}
+    fn parse_element(&self, tag: &Tag) -> Result<Element, ParseError> {
+        let mut element = Element::new(tag.name == "node", tag.line);
+        for name in ["id", "source", "target"] {
+            element.add_attribute(name, tag.find_attribute(name).unwrap_or_default());
         }
-        Ok(())
+        for data in tag.list_children("data") {
+            let id = data.find_attribute("key").unwrap_or_default();
+            let key = self.keys.get(id).ok_or_else(|| ParseError::new(data.line, format!("undeclared key {id:?}")))?;
+            if is_graphics_key(key) {
+                element.add_attribute("label", find_drawn_label(data).unwrap_or_default());
+            } else if data.children.is_empty() {
+                element.add_attribute(get_key_name(key), &data.text);
+            } else {
+                element.omitted_names.push(get_key_name(key).to_owned());
+            }
+        }
+        for (key, value) in &self.defaults {
+            if key.find_attribute("for").is_none_or(|scope| scope == "all" || scope == tag.name)
+                && !is_graphics_key(key)
+            {
+                element.add_attribute(get_key_name(key), value);
+            }
+        }
+        Ok(element)
     }
 }

@@ -1,19 +1,40 @@
-//! Rocketfuel router-level maps (`.cch`) and backbone latencies (`latencies.intra`).
+//! Rocketfuel router-level maps (`.cch`) and backbone maps (`latencies.intra` and `weights.intra`).
 
+use super::elements::QUANTITY_RANGE;
+use crate::Assumptions;
 use crate::error::ParseError;
 use crate::graph::{Edge, Graph, Node};
 use metaroute_network::list_content_lines;
 
-/// Parses lines of `ROUTER NEIGHBOR MILLISECONDS`. A router's name is its city and a number.
+/// Rocketfuel's weights have fractions, and an attribute is an integer.
+const METRIC_PER_WEIGHT: f64 = 100.0;
+
 pub(super) fn parse_latencies(text: &str) -> Result<Graph, ParseError> {
-    parse_records(text, "`ROUTER NEIGHBOR MILLISECONDS`", |graph, words| {
-        let &[router, neighbor, delay] = words else { return None };
-        let delay_ms = delay.parse().ok().filter(|delay: &f64| delay.is_finite() && *delay >= 0.0)?;
+    parse_backbone(text, "`ROUTER NEIGHBOR MILLISECONDS`", |delay_ms| Edge {
+        delay_us: Some(delay_ms * 1e3),
+        ..Edge::default()
+    })
+}
+
+pub(super) fn parse_weights(text: &str, assumptions: &mut Assumptions) -> Result<Graph, ParseError> {
+    assumptions.record_value("metric", "100 times the weight, which may have a fraction", "every link".to_owned(), "");
+    parse_backbone(text, "`ROUTER NEIGHBOR WEIGHT`", |weight| {
+        let metric = (weight * METRIC_PER_WEIGHT).round().to_string();
+        Edge { attributes: [("metric".to_owned(), metric)].into(), ..Edge::default() }
+    })
+}
+
+/// Parses lines of `ROUTER NEIGHBOR NUMBER`. A router's name is its city and a number.
+fn parse_backbone(text: &str, expected: &str, create_edge: impl Fn(f64) -> Edge) -> Result<Graph, ParseError> {
+    parse_records(text, expected, |graph, words| {
+        let &[router, neighbor, number] = words else { return None };
+        let number = number.parse().ok().filter(|number| QUANTITY_RANGE.contains(number))?;
         let ends = [router, neighbor].map(|label| {
             let region = Some(label.trim_end_matches(char::is_numeric).to_owned());
             graph.intern_node(label, || Node { label: label.to_owned(), region, ..Node::default() })
         });
-        graph.add_directed_edge(Edge { ends, delay_us: Some((delay_ms * 1e3).round() as u64), ..Edge::default() }).ok()
+        graph.directed_edges.push(Edge { ends, ..create_edge(number) }.into());
+        Some(())
     })
 }
 
@@ -29,7 +50,7 @@ pub(super) fn parse_map(text: &str) -> Result<Graph, ParseError> {
                 graph.nodes[node].region = Some(location.to_owned());
             } else if let Some(neighbor) = field.strip_prefix(['<', '{']) {
                 let ends = [node, intern_map_node(graph, neighbor.strip_suffix(['>', '}'])?)?];
-                graph.add_directed_edge(Edge { ends, ..Edge::default() }).ok()?;
+                graph.directed_edges.push(Edge { ends, ..Edge::default() }.into());
             }
         }
         Some(())

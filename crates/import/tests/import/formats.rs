@@ -1,28 +1,18 @@
-//! Each input format, from small fixtures.
+//! Detection and compression, and the formats of research data sets.
 
-use metaroute_import::{ImportOptions, ImportedNetwork, import_network};
+use crate::support::{import_files, import_text, list_rows};
+use metaroute_import::ImportedNetwork;
 use std::io::Read;
 
-const GRAPHML: &str = include_str!("fixtures/cities.graphml");
-const GML: &str = include_str!("fixtures/cities.gml");
-const RELATIONSHIPS: &str = include_str!("fixtures/relationships.txt");
+const GRAPHML: &str = include_str!("../fixtures/cities.graphml");
+const GML: &str = include_str!("../fixtures/cities.gml");
+const BACKBONE: &str = "San+Jose,+CA1 Oslo2 4\nOslo2 San+Jose,+CA1 4.5\n";
+const RELATIONSHIPS: &str = include_str!("../fixtures/relationships.txt");
 
 fn import_bytes(topology: &[u8], table: Option<&[u8]>, allow_truncated: bool) -> Result<ImportedNetwork, String> {
-    let directory = tempfile::tempdir().unwrap();
-    let [topology_path, table_path] = ["topology", "table"].map(|name| directory.path().join(name));
-    std::fs::write(&topology_path, topology).unwrap();
-    std::fs::write(&table_path, table.unwrap_or_default()).unwrap();
-    let options =
-        ImportOptions { topology: &topology_path, destinations: table.and(Some(&table_path)), allow_truncated };
-    import_network(options).inspect(|imported| _ = imported.files.parse().unwrap()).map_err(|error| error.to_string())
-}
-
-fn import_text(topology: &str) -> ImportedNetwork {
-    import_bytes(topology.as_bytes(), None, false).unwrap()
-}
-
-fn list_rows(text: &str) -> Vec<&str> {
-    text.lines().skip(1).collect()
+    let files: Vec<_> =
+        std::iter::once(("topology", topology)).chain(table.map(|table| ("destinations", table))).collect();
+    import_files(&files, allow_truncated)
 }
 
 /// Returns the gzip and bzip2 forms.
@@ -67,7 +57,11 @@ fn graphml_and_gml_give_the_same_complete_network() {
 
 #[test]
 fn rocketfuel_directions_become_one_link() {
-    let latencies = import_text("San+Jose,+CA1 Oslo2 4\nOslo2 San+Jose,+CA1 4.5\n").files;
+    let latencies = import_files(&[("latencies.intra", BACKBONE)], false).unwrap().files;
+    let weights = import_files(&[("weights.intra", BACKBONE)], false).unwrap().files;
+    assert!(
+        weights.links.ends_with(",metric,reverse_metric\nSan-Jose-CA1,Oslo2,internal,1000,,10000,,\"400\",\"450\"\n")
+    );
     assert_eq!(list_rows(&latencies.routers), ["San-Jose-CA1,San-Jose-CA", "Oslo2,Oslo"]);
     assert_eq!(list_rows(&latencies.links), ["San-Jose-CA1,Oslo2,internal,4000,4500,10000,"]);
     let map = import_text("1 @Oslo + bb\t(1) &1 -> <2> {-1} =a r0\n2 @? (1) -> <1> =b r1\n-1 =c r1\n-2 =d r1\n").files;
@@ -80,7 +74,8 @@ fn rocketfuel_directions_become_one_link() {
 
 #[test]
 fn more_than_64_regions_are_merged() {
-    let imported = import_text(&(0..99).map(|index| format!("c{index}x1 c{}x1 1\n", index + 1)).collect::<String>());
+    let text: String = (0..99).map(|index| format!("c{index}x1 c{}x1 1\n", index + 1)).collect();
+    let imported = import_files(&[("latencies", text)], false).unwrap();
     assert_eq!((imported.region_count, list_rows(&imported.files.routers).len()), (64, 100));
 }
 
@@ -93,6 +88,9 @@ fn as_relationships_take_prefixes_from_a_text_table() {
     let destinations = imported.files.destinations.replace(",customer,", "");
     assert_eq!(list_rows(&destinations), ["192.0.2.0/24,AS64500", "2001:db8::/32,AS64501", "2001:db8::/32,AS64502"]);
     assert!(imported.assumptions.format_csv().contains("prefix 2001:db8::/32 of AS1,omitted"));
+    let import_table = |table: &str| import_bytes(RELATIONSHIPS.as_bytes(), Some(table.as_bytes()), false);
+    assert!(import_table("\"192.0.2.0/24\",\"64500.0\"").unwrap().files.destinations.contains("/24,AS64500,"));
+    assert!(import_table("192.0.2.0/24\t64,500").unwrap_err().contains("may be one AS number or two"));
     let without_asns = import_bytes(GML.as_bytes(), Some(table), false).unwrap();
     assert_eq!(without_asns.files.parse().unwrap().destination_count(), 2);
 }
@@ -117,7 +115,7 @@ fn errors_name_the_line_and_cause() {
     for (text, expected) in [
         (GRAPHML.replace("target=\"0\"", "target=\"9\""), "topology:14: target \"9\" is not a node"),
         (GRAPHML[..600].to_owned(), "invalid XML"),
-        ("<a>".repeat(100_000), "nested more than 100 deep"),
+        ("<graphml>".repeat(100_000), "nested more than 100 deep"),
         ("graph [".repeat(100_000), "ends before a closing `]`"),
         (GML.replace("id 3", "id 2"), "topology:6: duplicate node id \"2\""),
         (GML.replace("Latitude 0", "Latitude 91"), "topology:3: expected latitude from -90 to 90"),
@@ -125,6 +123,11 @@ fn errors_name_the_line_and_cause() {
         ("1|2|7".to_owned(), "topology:1: expected `ASN|ASN|CODE`"),
         ("graph [ ]".to_owned(), "has no nodes"),
         ("name,region".to_owned(), "topology:1: expected GraphML"),
+        (BACKBONE.to_owned(), "4 may be milliseconds or a weight"),
+        ("<gexf><graph><node id='a'/></graph></gexf>".to_owned(), "GEXF is not supported"),
+        ("<lab><node id='a'/></lab>".to_owned(), "root element <lab> is not supported"),
+        ("graph G { a -- b }".to_owned(), "Graphviz DOT is not supported"),
+        ("{\"nodes\": []}".to_owned(), "JSON is not supported"),
         (String::new(), "too short"),
     ] {
         let message = import_bytes(text.as_bytes(), None, false).unwrap_err();

@@ -8,16 +8,23 @@ use metaroute_import::{AssumptionSummary, Format, ImportOptions, import_network}
 use std::path::PathBuf;
 
 const ASSUMPTIONS_FILE: &str = "assumptions.csv";
+const DEMANDS_FILE: &str = "demands.csv";
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// GraphML, GML, a Rocketfuel map or CAIDA AS relationships; plain, gzip or bzip2
+    /// GraphML, GML, SNDlib, REPETITA, containerlab, NetBox cables, Rocketfuel or CAIDA; plain, gzip or bzip2
     file: PathBuf,
     #[command(flatten)]
     output_directory: OutputDirectory,
     /// An MRT table dump or a prefix-to-AS table [default: one prefix for each router]
     #[arg(long, value_name = "FILE")]
     destinations: Option<PathBuf>,
+    /// A REPETITA or SNDlib traffic matrix, for demands.csv [default: the demands in an SNDlib network]
+    #[arg(long, value_name = "FILE")]
+    demands: Option<PathBuf>,
+    /// NetBox's CSV export of devices, which its export of cables needs
+    #[arg(long, value_name = "FILE")]
+    devices: Option<PathBuf>,
     /// Take the complete records of a truncated file
     #[arg(long)]
     allow_truncated: bool,
@@ -37,12 +44,14 @@ impl Arguments {
         let imported = import_network(ImportOptions {
             topology: &self.file,
             destinations: self.destinations.as_deref(),
+            demands: self.demands.as_deref(),
+            devices: self.devices.as_deref(),
             allow_truncated: self.allow_truncated,
         })?;
         let summary = NetworkSummary::new(&self.output_directory.path, &imported.files, imported.region_count)?;
         let assumptions_csv = imported.assumptions.format_csv();
         let files = imported.files.list_files().into_iter().chain([(ASSUMPTIONS_FILE, assumptions_csv.as_str())]);
-        self.output_directory.write_files(files)?;
+        self.output_directory.write_files(files.chain(imported.demands.as_deref().map(|text| (DEMANDS_FILE, text))))?;
         drop(progress);
         let report = Report { format: imported.format, summary, assumptions: imported.assumptions.list_summaries() };
         output.print_report(&report, || render_report(&report))

@@ -1,0 +1,8 @@
+//! Tests of the public interface.
+
+mod formats;
+mod graphs;
+mod inventories;
+mod mrt;
+mod support;
+mod traffic;
