@@ -1,7 +1,7 @@
 //! Selectors of routers.
 
 use itertools::Itertools;
-use metaroute_network::{Network, RouterId};
+use metaroute_network::{Network, RouterId, normalize_unicode};
 use serde::{Deserialize, Serialize};
 use std::str::FromStr;
 
@@ -59,13 +59,17 @@ fn parse_condition(text: &str) -> Result<Condition, String> {
 pub(crate) fn select_routers(selector: &RouterSelector, network: &Network) -> (Vec<bool>, Option<String>) {
     let (mut is_selected, mut error) = (vec![true; network.router_count()], None);
     for Condition { column, is_negated, values } in &selector.0 {
-        let mut is_found: foldhash::HashMap<_, _> = values.iter().map(|value| (value.as_str(), false)).collect();
+        let mut is_found: foldhash::HashMap<_, _> =
+            values.iter().map(|value| (normalize_unicode(value), false)).collect();
         for (router, is_selected) in is_selected.iter_mut().enumerate() {
             let cell = network.get_router_attribute(router as RouterId, column);
-            let has_value = cell.and_then(|cell| is_found.get_mut(cell)).map(|is_found| *is_found = true).is_some();
+            let has_value = cell
+                .and_then(|cell| is_found.get_mut(&*normalize_unicode(cell)))
+                .map(|is_found| *is_found = true)
+                .is_some();
             *is_selected &= has_value != *is_negated;
         }
-        let unknown_value = values.iter().find(|value| !is_found[value.as_str()]);
+        let unknown_value = values.iter().find(|value| !is_found[&*normalize_unicode(value)]);
         error = error.or(unknown_value.map(|value| format!("no router has {column} `{value}`")));
     }
     if selector.0.len() > 1 && !is_selected.contains(&true) {
