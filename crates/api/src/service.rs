@@ -102,6 +102,9 @@ pub trait ControlPlane: NetworkReader {
     /// Validates and replaces the stored assertions.
     async fn set_assertions(&self, caller: Caller, assertions: AssertionsFile) -> ApiResult<()>;
 
+    /// Returns a temporary file with a backup that has every confirmed write.
+    async fn create_backup(&self) -> ApiResult<std::fs::File>;
+
     /// Lists the named tokens.
     async fn list_tokens(&self) -> ApiResult<TokenList>;
 

@@ -175,7 +175,7 @@ fn bad_requests_name_the_cause() {
         ("/v1/rollouts", r#"{"timeout": 1e300}"#.to_owned(), 400, "at most 86400"),
         ("/v1/events", r#"{"events": ["link-down a"]}"#.to_owned(), 400, "link-down ROUTER NEIGHBOR"),
         ("/v1/workers", r#"{"id": "controller-1", "action": "evict"}"#.to_owned(), 400, "not a worker"),
-        ("/v1/rollouts", format!(r#"{{"{}": 1}}"#, "é".repeat(1 << 20)), 400, "expected one of `policy`"),
+        ("/v1/events", format!(r#"{{"{}": 1}}"#, "é".repeat(1 << 20)), 400, "expected one of `reset`"),
         ("/v1/events?request_id=", "{}".to_owned(), 400, "request_id has 0 bytes"),
         ("/v1/missing", String::new(), 404, "no endpoint POST /v1/missing"),
         ("/v1/status", String::new(), 405, "no endpoint POST /v1/status"),

@@ -8,4 +8,5 @@ pub mod leader;
 mod process;
 pub mod state;
 
-pub use process::run;
+pub use consensus::verify_backup;
+pub use process::{StagedRestore, retire_database, run};

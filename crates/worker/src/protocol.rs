@@ -82,7 +82,7 @@ pub struct Directive {
     pub admitted: Option<Incarnation>,
     /// The newest entry that the leader has applied.
     pub confirmed: LogPosition,
-    /// Whether `confirmed` needs a write of its own, because a controller lacks that entry.
+    /// Whether `confirmed` needs a write of its own, because a client waits for witnesses of its entry.
     pub must_store_confirmed: bool,
     /// `None` before the first commit. A manifest with the configuration of the proposal activates it.
     pub manifest: Option<Manifest>,
@@ -109,6 +109,8 @@ pub struct WorkerStatus {
     pub has_quorum: bool,
     /// The position of the stored manifest; `None` for an empty disk.
     pub stored: Option<LogPosition>,
+    /// The highest version on disk, committed or proposed. A leader that runs on a restored backup does not reuse it.
+    pub stored_version: u64,
     /// The newest [`Directive::confirmed`] seen: evidence for a controller that restarts. Stored with each manifest.
     pub confirmed: LogPosition,
     /// The value of `confirmed` that is on disk.

@@ -12,7 +12,11 @@ use metaroute_transport::{ClusterConfig, NodeId};
 use reqwest::Method;
 use serde::{Serialize, de::DeserializeOwned};
 use session::Session;
-use std::{io::Write, time::Duration};
+use std::{
+    fs::File,
+    io::{Seek, Write},
+    time::Duration,
+};
 
 /// A connection to a cluster. It must not be used on a thread of an async runtime.
 pub struct Client {
@@ -98,20 +102,19 @@ impl Client {
     /// Writes the full diff to `output` as CSV. A transfer that breaks after its first byte is an error.
     pub fn write_diff(&self, request: &DiffRequest, mut output: impl Write) -> anyhow::Result<()> {
         let mut has_written = false;
-        let copy_body = async |mut response: reqwest::Response| {
+        let copy_body = async |response| {
             if has_written {
                 return Err(ApiError::internal("the transfer of the diff was interrupted; the output is incomplete"));
             }
-            while let Some(chunk) = response.chunk().await? {
+            let write_chunk = |chunk: &[u8]| {
                 has_written = true;
-                if let Err(error) = output.write_all(&chunk) {
-                    return Ok(Err(error));
-                }
-            }
-            Ok(output.flush())
+                output.write_all(chunk)
+            };
+            response::copy_body(response, write_chunk).await
         };
         let transfer = self.session.send_request(Method::POST, "/v1/diff", encode_body(request)?, copy_body);
-        Ok(self.runtime.block_on(transfer)??)
+        self.runtime.block_on(transfer)??;
+        Ok(output.flush()?)
     }
 
     /// Lists committed versions, newest first.
@@ -127,6 +130,15 @@ impl Client {
     /// Replaces the stored assertions.
     pub fn set_assertions(&self, assertions: &AssertionsFile) -> ApiResult<()> {
         self.send_write(Method::PUT, "/v1/assertions", encode_body(assertions)?)
+    }
+
+    /// Replaces the contents of `file` with a backup. A transfer that breaks starts again.
+    pub fn write_backup(&self, mut file: &File) -> anyhow::Result<()> {
+        let read_body = async |response| match file.set_len(0).and_then(|()| file.rewind()) {
+            Ok(()) => response::copy_body(response, |chunk| file.write_all(chunk)).await,
+            error => Ok(error),
+        };
+        Ok(self.runtime.block_on(self.session.send_request(Method::GET, "/v1/backup", Bytes::new(), read_body))??)
     }
 
     /// Lists the named tokens.

@@ -40,6 +40,19 @@ pub(super) async fn read_result<T: DeserializeOwned>(
     Err(ApiError::unavailable("the response ended before its result"))
 }
 
+/// Passes each chunk of the body to `write_chunk`. Its error is the inner one, which is not retried.
+pub(super) async fn copy_body(
+    mut response: Response,
+    mut write_chunk: impl FnMut(&[u8]) -> std::io::Result<()>,
+) -> ApiResult<std::io::Result<()>> {
+    while let Some(chunk) = response.chunk().await? {
+        if let Err(error) = write_chunk(&chunk) {
+            return Ok(Err(error));
+        }
+    }
+    Ok(Ok(()))
+}
+
 fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> ApiResult<T> {
     serde_json::from_slice(bytes).map_err(|error| ApiError::internal(format!("invalid response: {error}")))
 }

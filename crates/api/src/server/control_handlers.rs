@@ -7,12 +7,14 @@ use axum::{
     Extension, Json,
     body::Body,
     extract::{Path, State},
-    response::Response,
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
 };
 use metaroute_analysis::{Explanation, SweepReport};
 use metaroute_network::EventScript;
 use metaroute_policy::Sources;
 use std::sync::Arc;
+use tokio_util::io::ReaderStream;
 
 type Plane = State<Arc<dyn ControlPlane>>;
 
@@ -130,6 +132,13 @@ pub(super) async fn set_assertions(
     file: Input<AssertionsFile>,
 ) -> ApiResult<Json<()>> {
     plane.set_assertions(caller.0, file.0).await.map(Json)
+}
+
+/// A backup with every confirmed write, for `cluster restore`
+#[utoipa::path(get, path = "/v1/backup", responses((status = OK, content_type = "application/octet-stream")))]
+pub(super) async fn create_backup(plane: Plane) -> ApiResult<Response> {
+    let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(plane.create_backup().await?), 1 << 20);
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], Body::from_stream(chunks)).into_response())
 }
 
 /// The named tokens

@@ -20,7 +20,7 @@ pub enum Right {
     Verify,
     /// Rollouts, rollbacks, network updates and events.
     Deploy,
-    /// Tokens, assertions and the set of workers.
+    /// Tokens, assertions, backups and the set of workers.
     Admin,
 }
 

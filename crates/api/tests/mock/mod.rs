@@ -195,6 +195,10 @@ impl ControlPlane for MockController {
             .boxed())
     }
 
+    async fn create_backup(&self) -> ApiResult<std::fs::File> {
+        tempfile::tempfile().map_err(ApiError::internal)
+    }
+
     async fn create_token(&self, _: Caller, request: TokenRequest) -> ApiResult<()> {
         self.lock_state().tokens.push(request);
         Ok(())

@@ -13,12 +13,13 @@ use tokio::sync::oneshot;
 
 /// Versions 2 and 3 added kinds of commands, and `Rollout` reads its older encoding, so no data is converted.
 const FORMAT_VERSION: u32 = 3;
+pub(crate) const FILE_NAME: &str = "controller.redb";
 const FORMAT_VERSION_KEY: &str = "format_version";
 /// The log and the state are in memory anyway, and the kernel caches the archive.
 const CACHE_BYTES: usize = 256 << 10;
 
 /// Single values, in postcard.
-const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
+pub(super) const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
 /// Entries by index, in postcard.
 pub(super) const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 /// The archived records, as of the snapshot.
@@ -36,8 +37,7 @@ pub(super) struct Database {
 
 impl Database {
     pub(super) fn open(directory: &Path) -> anyhow::Result<Self> {
-        let path = directory.join("controller.redb");
-        let store = Arc::new(open_store(&path).with_context(|| format!("cannot open {}", path.display()))?);
+        let store = Arc::new(open_store(&directory.join(FILE_NAME))?);
         File::open(directory)?.sync_all()?;
         let (writes, receiver) = mpsc::channel();
         let database = Self { store: store.clone(), writes };

@@ -55,6 +55,10 @@ impl LogStore {
         log.entries.last_key_value().map(|(_, entry)| entry.log_id).or(log.last_purged)
     }
 
+    pub(super) fn get_log_id(&self, index: u64) -> Option<LogId> {
+        self.lock_log().entries.get(&index).map(|entry| entry.log_id)
+    }
+
     /// Returns the index of the newest entry that, with its successors up to `last_index`, exceeds `max_bytes`.
     pub(super) fn find_excess_index(&self, last_index: u64, max_bytes: usize) -> Option<u64> {
         let mut byte_count = 0;

@@ -1,8 +1,11 @@
 //! The replicated log: `openraft` on `redb`, behind a gate for controllers that may have lost data.
 
+mod backup;
 mod compaction;
 mod database;
+mod lineage;
 mod log_store;
+mod lost_entries;
 mod network;
 mod peers;
 mod read_barrier;
@@ -13,13 +16,18 @@ mod state_machine;
 #[cfg(test)]
 mod tests;
 mod types;
+mod witnesses;
 
+pub(crate) use backup::restart_history;
+pub use backup::verify_backup;
+pub(crate) use database::FILE_NAME as DATABASE_FILE_NAME;
 pub(crate) use types::{Applied, Record, ReplicatedState};
 
-use database::Database;
+use anyhow::Context;
+use database::{Database, read_value};
 use log_store::LogStore;
 use metaroute_api::{ApiError, ApiResult, Leadership};
-use metaroute_transport::{ClusterConfig, Endpoint, NodeId, Role};
+use metaroute_transport::{ClusterConfig, Endpoint, NodeId, Role, catch_database_panic};
 use metaroute_worker::{Bytes, LogPosition, WorkerId, WorkerStatus, encode_value};
 use network::Network;
 use openraft::{Instant as _, Raft, ReadPolicy, async_runtime::WatchReceiver};
@@ -30,7 +38,7 @@ use std::{
     ops::RangeInclusive,
     path::Path,
     sync::{Arc, OnceLock},
-    time::{Duration, Instant},
+    time::Duration,
 };
 use tokio::sync::watch;
 use types::{Proposal, RaftTypes};
@@ -47,6 +55,14 @@ pub(crate) struct Consensus<S: ReplicatedState> {
     gate: watch::Sender<RestartGate>,
     peers: watch::Sender<BTreeMap<NodeId, peers::PeerHealth>>,
     read_barrier: tokio::sync::Mutex<read_barrier::ReadBarrier>,
+    /// The position that the workers are asked to store.
+    requested_position: watch::Sender<LogPosition>,
+    /// The newest entry that was confirmed with the controllers as its witnesses, instead of the workers.
+    witnessed_position: watch::Sender<LogPosition>,
+    /// The term whose leader is known to have the entry at `witnessed_position`.
+    verified_term: watch::Sender<u64>,
+    /// A node that has seen an entry that this controller lacks.
+    lost_entry_witness: watch::Sender<Option<NodeId>>,
     /// Set once the gate is passed.
     raft: OnceLock<Raft<RaftTypes, StateMachine<S>>>,
 }
@@ -59,7 +75,17 @@ impl<S: ReplicatedState> Consensus<S> {
         endpoint: Endpoint,
         directory: &Path,
     ) -> anyhow::Result<Self> {
+        catch_database_panic(|| Self::load(config, id, endpoint, directory)).with_context(|| {
+            format!(
+                "cannot read {} (if it is damaged, move it away; the controller then catches up from the others)",
+                directory.join(DATABASE_FILE_NAME).display()
+            )
+        })
+    }
+
+    fn load(config: Arc<ClusterConfig>, id: NodeId, endpoint: Endpoint, directory: &Path) -> anyhow::Result<Self> {
         let database = Database::open(directory)?;
+        let witnessed_position = read_value(&database.begin_read()?, witnesses::WITNESSED_KEY)?.unwrap_or_default();
         let log_store = LogStore::load(database.clone())?;
         let gate = RestartGate {
             peer_count: config.get_nodes(Role::Controller).count() - 1,
@@ -75,6 +101,10 @@ impl<S: ReplicatedState> Consensus<S> {
             gate: watch::Sender::new(gate),
             peers: watch::Sender::default(),
             read_barrier: Default::default(),
+            requested_position: watch::Sender::default(),
+            witnessed_position: watch::Sender::new(witnessed_position),
+            verified_term: watch::Sender::default(),
+            lost_entry_witness: watch::Sender::default(),
             raft: OnceLock::new(),
         })
     }
@@ -82,15 +112,21 @@ impl<S: ReplicatedState> Consensus<S> {
     /// Passes the restart gate and runs Raft. It returns only if the storage fails.
     pub(crate) async fn run(&self) -> anyhow::Result<()> {
         let peers = self.list_controller_ids().filter(|&id| id != self.id).map(|id| self.poll_peer(id));
-        let poll_peers = async { Ok(futures_util::future::join_all(peers).await) };
-        tokio::try_join!(self.run_raft(), poll_peers).map(drop)
+        let watch_nodes =
+            async { Ok(tokio::join!(futures_util::future::join_all(peers), self.watch_for_lost_entries())) };
+        tokio::try_join!(self.run_raft(), watch_nodes).map(drop)
     }
 
     /// Passes a worker's knowledge of the log to the restart gate.
     pub(crate) fn observe_worker(&self, worker: WorkerId, status: &WorkerStatus) {
         let bound = LogBound { term: status.term, position: status.confirmed.max(status.stored.unwrap_or_default()) };
         let stored_position = status.stored_confirmed.max(status.stored.unwrap_or_default());
-        let report = WorkerReport { bound, stored_position, member_count: status.member_count };
+        let report = WorkerReport {
+            bound,
+            stored_position,
+            manifest_position: status.stored.unwrap_or_default(),
+            member_count: status.member_count,
+        };
         self.gate.send_modify(|gate| gate.workers.extend([(worker, report)]));
     }
 
@@ -113,7 +149,7 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     /// This controller counts as the leader once it has applied the entries of earlier terms, and only while a quorum
-    /// has answered it recently.
+    /// has answered it recently and no node has seen an entry that it lacks.
     pub(crate) fn get_leadership(&self) -> Leadership {
         let Some(raft) = self.raft.get() else { return Leadership::default() };
         let receiver = raft.metrics();
@@ -121,9 +157,10 @@ impl<S: ReplicatedState> Consensus<S> {
         let timeout = 2 * self.network.config.settings.election_timeout();
         let has_quorum = metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < timeout);
         let has_caught_up = metrics.last_applied.is_some_and(|log_id| log_id.leader_id.term == metrics.current_term);
+        let is_log_complete = self.lost_entry_witness.borrow().is_none();
         let leader = metrics.current_leader.map(|number| NodeId::controller(number as u32));
         Leadership {
-            leader: leader.filter(|&id| id != self.id || (has_quorum && has_caught_up)),
+            leader: leader.filter(|&id| id != self.id || (has_quorum && has_caught_up && is_log_complete)),
             term: metrics.current_term,
         }
     }
@@ -137,31 +174,6 @@ impl<S: ReplicatedState> Consensus<S> {
         };
         let position = response.map(|response| types::to_position(response.log_id));
         position.filter(|position| position.term == term).ok_or_else(|| self.create_not_leader_error())
-    }
-
-    /// Whether every controller has acknowledged the entry at `position` to this leader.
-    pub(crate) fn is_fully_replicated(&self, position: LogPosition) -> bool {
-        let replication = self.raft.get().and_then(|raft| raft.metrics().borrow_watched().replication.clone());
-        replication
-            .is_some_and(|matched| matched.values().all(|log_id| log_id.map(types::to_position) >= Some(position)))
-    }
-
-    /// Waits until the applied entries would survive one controller's old disk while another is unreachable.
-    pub(crate) async fn wait_for_witnesses(&self) -> ApiResult<()> {
-        let position = self.watch_state().borrow().position;
-        let deadline = Instant::now() + 2 * self.network.config.settings.failure_timeout();
-        let mut metrics = self.get_raft()?.metrics();
-        while !self.is_fully_replicated(position) && !self.gate.borrow().is_witnessed(position) {
-            if self.get_leadership().leader != Some(self.id) {
-                return Err(self.create_not_leader_error());
-            } else if Instant::now() > deadline {
-                return Err(ApiError::timeout(
-                    "the outcome is not confirmed yet: a controller and most workers do not answer",
-                ));
-            }
-            drop(tokio::time::timeout(POLL_INTERVAL, metrics.changed()).await);
-        }
-        Ok(())
     }
 
     /// Returns the term, once a quorum has confirmed the leadership and every committed entry is applied.

@@ -26,6 +26,10 @@ pub(super) enum Request {
     Report,
     /// Answered by the leader's applied position, once a quorum has confirmed the leadership.
     ReadPosition,
+    /// Answered by `()`, once the position is durable.
+    StoreWitnessedPosition(LogPosition),
+    /// Answered by a `bool`.
+    ContainsPosition(LogPosition),
     AppendEntries(AppendEntriesRequest<RaftTypes>),
     Vote {
         request: VoteRequest<RaftTypes>,
@@ -81,6 +85,14 @@ impl PeerClient {
 
     pub(super) async fn fetch_read_position(&mut self) -> io::Result<LogPosition> {
         self.exchange_messages(Request::ReadPosition).await
+    }
+
+    pub(super) async fn store_witnessed_position(mut self, position: LogPosition) -> io::Result<()> {
+        self.exchange_messages(Request::StoreWitnessedPosition(position)).await
+    }
+
+    pub(super) async fn contains_position(mut self, position: LogPosition) -> io::Result<bool> {
+        self.exchange_messages(Request::ContainsPosition(position)).await
     }
 
     async fn call_peer<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Unreachable<RaftTypes>> {

@@ -29,7 +29,8 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(crate) async fn serve_peer(&self, mut connection: Connection) -> anyhow::Result<()> {
         let mut archive = None;
         loop {
-            let response = self.handle_request(connection.receiver.receive().await?, &mut archive).await?;
+            let response =
+                self.handle_request(connection.peer, connection.receiver.receive().await?, &mut archive).await?;
             connection.sender.send_frame(response).await?;
         }
     }
@@ -84,18 +85,30 @@ impl<S: ReplicatedState> Consensus<S> {
             bound: LogBound { term, position: position.unwrap_or_default() },
             is_elected: raft.is_some_and(|raft| raft.is_leader()),
             is_recovering: raft.is_none() || position < Some(*self.network.required_position.borrow()),
+            witnessed_position: *self.witnessed_position.borrow(),
             pid: std::process::id(),
         }
     }
 
     /// `archive` belongs to the snapshot that is being received.
-    async fn handle_request(&self, request: Request, archive: &mut Option<IncomingArchive>) -> anyhow::Result<Bytes> {
+    async fn handle_request(
+        &self,
+        peer: NodeId,
+        request: Request,
+        archive: &mut Option<IncomingArchive>,
+    ) -> anyhow::Result<Bytes> {
         let raft = self.raft.get().context("this controller has not passed the restart gate");
         let create_archive = || IncomingArchive::new(self.database.clone());
         Ok(match request {
             Request::Report => encode_message(&self.build_report()),
             Request::ReadPosition => encode_message(&self.confirm_read_position().await?),
+            Request::StoreWitnessedPosition(position) => {
+                self.store_witnessed_position(position).await?;
+                encode_message(&())
+            }
+            Request::ContainsPosition(position) => encode_message(&self.contains_position(position)),
             Request::AppendEntries(request) => {
+                self.verify_leader(peer, request.vote.leader_id.term).await?;
                 let result: StreamAppendResult<RaftTypes> = raft?.append_entries(request).await?.map_err(Into::into);
                 encode_message(&result)
             }
@@ -110,6 +123,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 encode_message(&())
             }
             Request::InstallSnapshot { vote, meta, state } => {
+                self.verify_leader(peer, vote.leader_id.term).await?;
                 let archive = archive.take().unwrap_or_else(create_archive);
                 let snapshot = Snapshot { meta, snapshot: SnapshotData::Received { state, archive } };
                 encode_message(&raft?.install_full_snapshot(vote, snapshot).await?)

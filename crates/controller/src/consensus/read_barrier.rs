@@ -32,6 +32,7 @@ impl<S: ReplicatedState> Consensus<S> {
     /// Returns a position that includes every committed entry. Only the leader succeeds.
     pub(super) async fn confirm_read_position(&self) -> anyhow::Result<LogPosition> {
         self.confirm_leadership().await?;
+        self.check_log()?;
         Ok(self.watch_state().borrow().position)
     }
 

@@ -26,6 +26,8 @@ pub(super) struct PeerReport {
     /// Whether it won the election of `bound.term` and has run since, even if it has no quorum now.
     pub(super) is_elected: bool,
     pub(super) is_recovering: bool,
+    /// The newest entry that was confirmed without the workers as witnesses.
+    pub(super) witnessed_position: LogPosition,
     pub(super) pid: u32,
 }
 
@@ -35,6 +37,7 @@ pub(super) struct WorkerReport {
     pub(super) bound: LogBound,
     /// The position that it would still report after a power cut.
     pub(super) stored_position: LogPosition,
+    pub(super) manifest_position: LogPosition,
     /// The number of workers, or 0 if this one is no member or has an empty disk.
     pub(super) member_count: usize,
 }
@@ -60,9 +63,28 @@ impl RestartGate {
         })
     }
 
-    /// Whether the missing controller may have won a term that no other node has seen, with a forgotten vote.
+    /// Whether a term that no report names may have had a leader: the missing controller, with a forgotten vote, or any
+    /// controller if all have restarted, since all disks may be old.
     pub(super) fn may_miss_term(&self) -> bool {
-        self.peers.len() < self.peer_count && !self.peers.values().any(|peer| peer.is_elected)
+        let is_cold_start = self.peers.values().all(|peer| peer.is_recovering)
+            && self.peers.values().any(|peer| peer.bound.position != LogPosition::default());
+        (is_cold_start || self.peers.len() < self.peer_count) && !self.peers.values().any(|peer| peer.is_elected)
+    }
+
+    /// Whether `worker` has seen an entry that the log of `term` must contain but does not. An entry of an earlier term
+    /// that a majority of workers has not seen was never confirmed, and may be lost unless a worker forwards by it.
+    pub(super) fn has_seen_lost_entry(
+        &self,
+        worker: WorkerId,
+        term: u64,
+        contains: impl Fn(LogPosition) -> bool,
+    ) -> bool {
+        let Some(report) = self.workers.get(&worker) else { return false };
+        let is_unconfirmed = || {
+            let consistent_members = self.list_members().filter(|member| contains(member.bound.position));
+            report.bound.position.term < term && 2 * consistent_members.count() > self.count_members()
+        };
+        !contains(report.manifest_position) || !(contains(report.bound.position) || is_unconfirmed())
     }
 
     /// Whether every majority of workers includes one that has stored `position`.
@@ -101,7 +123,12 @@ mod tests {
 
     fn create_worker(term: u64, index: u64) -> WorkerReport {
         let bound = create_bound(term, index);
-        WorkerReport { bound, stored_position: bound.position, member_count: 3 }
+        WorkerReport {
+            bound,
+            stored_position: bound.position,
+            manifest_position: LogPosition::default(),
+            member_count: 3,
+        }
     }
 
     fn create_gate(is_disk_empty: bool, is_peer_elected: bool) -> RestartGate {
@@ -128,6 +155,18 @@ mod tests {
         assert_eq!(gate.compute_bound(REPORT_TIMEOUT), Some(create_bound(2, 12)));
         assert!(gate.may_miss_term());
         assert_eq!([9, 10].map(|index| gate.is_witnessed(create_bound(2, index).position)), [true, false]);
+    }
+
+    #[test]
+    fn missing_entry_is_tolerated_only_if_most_workers_have_not_seen_it_and_none_forwards_by_it() {
+        let mut gate = create_gate(false, false);
+        let is_lost = |gate: &RestartGate| gate.has_seen_lost_entry(1, 3, |position| position.index <= 10);
+        gate.workers.extend([(1, create_worker(2, 11)), (2, create_worker(2, 10))]);
+        assert!(is_lost(&gate));
+        gate.workers.insert(3, create_worker(2, 10));
+        assert!(!is_lost(&gate));
+        gate.workers.get_mut(&1).unwrap().manifest_position = create_bound(2, 11).position;
+        assert!(is_lost(&gate));
     }
 
     #[test]

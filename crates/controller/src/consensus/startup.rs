@@ -10,9 +10,9 @@ use openraft::{EmptyNode, Raft, storage::RaftLogStorage};
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Instant};
 
 /// Skips any term that may have had a leader already: two leaders of one term would reuse log IDs.
-const TERM_SKIP_RANGE: RangeInclusive<u64> = 1_000_000..=2_000_000;
+pub(super) const TERM_SKIP_RANGE: RangeInclusive<u64> = 1_000_000..=2_000_000;
 /// A vote for this number, which no controller has, excludes any other vote in its term.
-const NO_CONTROLLER: u64 = 0;
+pub(super) const NO_CONTROLLER: u64 = 0;
 
 impl<S: ReplicatedState> Consensus<S> {
     pub(super) async fn run_raft(&self) -> anyhow::Result<()> {

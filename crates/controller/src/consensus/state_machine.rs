@@ -4,6 +4,7 @@
 
 use super::{
     database::{Database, RECORDS},
+    lineage::{LINEAGE_KEY, Lineage},
     snapshot::{IncomingArchive, Snapshot, SnapshotData, StoredSnapshot, write_snapshot},
     types::{Applied, LogId, RaftTypes, Record, ReplicatedState, SnapshotMeta, to_position},
 };
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use itertools::{EitherOrBoth, Itertools};
 use metaroute_transport::{decode_message, encode_message};
+use metaroute_worker::LogPosition;
 use openraft::{
     EntryPayload, RaftSnapshotBuilder, StoredMembership,
     alias::StoredMembershipOf,
@@ -39,6 +41,7 @@ pub(super) struct StateMachine<S> {
 #[derive(Clone, Default)]
 struct Progress {
     meta: SnapshotMeta,
+    lineage: Lineage,
     /// The records that no snapshot has stored yet.
     recent_records: BTreeMap<String, Bytes>,
 }
@@ -54,7 +57,7 @@ impl<S: ReplicatedState> StateMachine<S> {
         };
         if let Some(snapshot) = StoredSnapshot::open(&machine.database)? {
             let state = decode_message(&snapshot.read_state()?)?;
-            machine.replace_state(snapshot.meta, state);
+            machine.replace_state(snapshot.meta, state)?;
         }
         Ok(machine)
     }
@@ -86,14 +89,35 @@ impl<S: ReplicatedState> StateMachine<S> {
         }))
     }
 
-    fn replace_state(&self, meta: SnapshotMeta, state: S) {
+    /// Whether the applied history has the entry at `position`.
+    pub(super) fn contains_position(&self, position: LogPosition) -> bool {
+        let progress = self.lock_progress();
+        progress.lineage.contains(progress.meta.last_log_id.map(to_position).unwrap_or_default(), position)
+    }
+
+    /// Continues from the stored snapshot, which has `meta` and `state`.
+    fn replace_state(&self, meta: SnapshotMeta, state: S) -> anyhow::Result<()> {
+        let record = self.database.begin_read()?.open_table(RECORDS)?.get(LINEAGE_KEY)?;
+        let lineage = record.map(|record| decode_message(record.value())).transpose()?.unwrap_or_default();
         let mut progress = self.lock_progress();
         let position = meta.last_log_id.map(to_position).unwrap_or_default();
         self.applied.send_replace(Applied { position, state: Arc::new(state) });
-        *progress = Progress { meta, recent_records: BTreeMap::new() };
+        *progress = Progress { meta, lineage, recent_records: BTreeMap::new() };
+        Ok(())
     }
 
-    fn apply_entry(&self, entry: super::types::Entry) -> io::Result<()> {
+    /// Makes the applied state, after `edit_state`, the start of a new history at `log_id`.
+    pub(super) fn restart_history(&self, log_id: LogId, edit_state: impl FnOnce(&mut S)) {
+        let mut progress = self.lock_progress();
+        (progress.meta.last_log_id, progress.lineage) = (Some(log_id), Lineage::default());
+        progress.recent_records.extend([Lineage::default().to_record()]);
+        self.applied.send_modify(|applied| {
+            applied.position = to_position(log_id);
+            edit_state(Arc::make_mut(&mut applied.state));
+        });
+    }
+
+    pub(super) fn apply_entry(&self, entry: super::types::Entry) -> io::Result<()> {
         let position = to_position(entry.log_id);
         let mut progress = self.lock_progress();
         let mut command = None;
@@ -106,7 +130,13 @@ impl<S: ReplicatedState> StateMachine<S> {
             }
             EntryPayload::Normal(_) | EntryPayload::Blank => {}
         }
-        progress.meta.last_log_id = Some(entry.log_id);
+        if let Some(previous) = progress.meta.last_log_id.replace(entry.log_id).map(to_position)
+            && previous.term != position.term
+        {
+            progress.lineage.end_term(previous);
+            let record = progress.lineage.to_record();
+            progress.recent_records.extend([record]);
+        }
         self.applied.send_modify(|applied| {
             applied.position = position;
             if let Some(command) = command {
@@ -156,8 +186,7 @@ impl<S: ReplicatedState> RaftStateMachine<RaftTypes> for StateMachine<S> {
         let state = decode_message(&encoded_state)?;
         let _guard = self.snapshot_lock.lock().await;
         archive.install_snapshot(meta.clone(), encoded_state).await?;
-        self.replace_state(meta.clone(), state);
-        Ok(())
+        self.replace_state(meta.clone(), state).map_err(io::Error::other)
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
@@ -171,7 +200,7 @@ impl<S: ReplicatedState> RaftSnapshotBuilder<RaftTypes> for StateMachine<S> {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let _guard = self.snapshot_lock.clone().lock_owned().await;
-        let (Progress { meta, recent_records }, state) = {
+        let (Progress { meta, recent_records, .. }, state) = {
             let progress = self.lock_progress();
             (progress.clone(), self.applied.borrow().state.clone())
         };

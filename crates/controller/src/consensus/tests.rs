@@ -2,7 +2,7 @@
 
 use super::{compaction::*, *};
 use metaroute_transport::{Settings, create_local_cluster};
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, time::Instant};
 use tokio::runtime::Runtime;
 
 /// The length of each command. The command is also archived, under its index in this list.
@@ -157,7 +157,7 @@ fn entry_that_a_controller_lacks_needs_workers_as_witnesses() {
     controllers.wait_for_state(&[1]);
     let wait_for_witnesses = |controllers: &Controllers| {
         let (runtime, node) = &controllers.nodes[&wait_for(|| controllers.find_leader()).0];
-        runtime.block_on(node.wait_for_witnesses()).ok()
+        runtime.block_on(node.wait_for_witnesses(node.request_witnesses())).ok()
     };
     wait_for(|| wait_for_witnesses(&controllers));
     controllers.kill_node(3);

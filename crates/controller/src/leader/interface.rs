@@ -52,7 +52,7 @@ pub enum Input {
     Worker(WorkerId, WorkerMessage),
     /// Optional: the worker's newest connection closed. This saves the silence timeout.
     WorkerDisconnected(WorkerId),
-    /// A controller lacks an entry that a client waits for, so the workers must learn its position at once.
+    /// A client waits for the confirmation of an entry, so the workers must learn its position at once.
     WitnessesRequired,
     Request(RequestId, Request),
     /// The client is gone. Its job is cancelled; its rollout continues.

@@ -23,6 +23,7 @@ pub(super) fn log_command(command: &Command) {
             }
             Change::CreateToken { identity, .. } => info!(identity.name, %identity.right, "creating a token"),
             Change::RevokeToken { name } => info!(name, "revoking a token"),
+            Change::SkipVersions { last_version } => info!(last_version, "reserving the numbers of lost versions"),
             Change::SetAssertions(_) => info!("replacing the assertions"),
             Change::ArchiveVerdict { .. }
             | Change::ArchiveRecord { .. }

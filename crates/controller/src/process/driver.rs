@@ -16,8 +16,6 @@ use tokio::{
 
 /// When the queue is full, connections are no longer read.
 const QUEUE_CAPACITY: usize = 4096;
-/// How long a write waits for the last controller before the workers are asked to store its position.
-const WITNESS_DELAY: Duration = Duration::from_millis(10);
 const ELECTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) enum Message {
@@ -49,12 +47,9 @@ impl Controller {
 
     /// Waits until the applied entries may be confirmed to a client.
     pub(super) async fn confirm_durability(&self) -> ApiResult<()> {
-        let mut confirmation = std::pin::pin!(self.consensus.wait_for_witnesses());
-        if let Ok(result) = tokio::time::timeout(WITNESS_DELAY, &mut confirmation).await {
-            return result;
-        }
+        let position = self.consensus.request_witnesses();
         self.send_to_driver(Message::Input(Input::WitnessesRequired)).await;
-        confirmation.await
+        self.consensus.wait_for_witnesses(position).await
     }
 }
 
@@ -172,7 +167,7 @@ impl Driver {
             }
             Output::Worker(worker, mut message) => {
                 if let ControllerMessage::Directive(directive) = &mut message {
-                    directive.must_store_confirmed = !controller.consensus.is_fully_replicated(directive.confirmed);
+                    directive.must_store_confirmed = controller.consensus.is_witness_required(worker);
                 }
                 controller.send_to_worker(worker, message);
             }

@@ -1,5 +1,6 @@
 //! The controller's process: its threads, sockets and HTTP API.
 
+mod backup;
 mod command_log;
 mod driver;
 mod history;
@@ -10,6 +11,8 @@ mod rollout_ages;
 mod service;
 mod verify;
 mod workers;
+
+pub use backup::{StagedRestore, retire_database};
 
 use crate::{
     consensus::{Consensus, Record, ReplicatedState},

@@ -58,6 +58,7 @@ impl NetworkReader for Service {
     }
 
     async fn refresh_tokens(&self) -> ApiResult<()> {
+        self.0.consensus.check_log()?;
         self.0.consensus.wait_for_current_state().await.map_err(|_| {
             ApiError::unavailable("recovering or not in contact with a leader, so it accepts only the admin token")
         })
@@ -88,6 +89,14 @@ impl NetworkReader for Service {
 impl ControlPlane for Service {
     fn get_leadership(&self) -> Leadership {
         self.0.consensus.get_leadership()
+    }
+
+    fn check_log(&self) -> ApiResult<()> {
+        self.0.consensus.check_log()
+    }
+
+    async fn create_backup(&self) -> ApiResult<std::fs::File> {
+        self.0.create_backup().await
     }
 
     async fn verify_policy(&self, caller: Caller, request: VerifyRequest) -> ApiResult<Verdict> {

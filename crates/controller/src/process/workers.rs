@@ -1,9 +1,12 @@
 //! The connections that workers open to this controller.
 
 use super::{Controller, driver::Message};
-use crate::leader::Input;
+use crate::{
+    leader::Input,
+    state::{Change, Command},
+};
 use metaroute_transport::{Connection, FrameReceiver, FrameSender, NodeId, fence_stopped_node};
-use metaroute_worker::{ControllerMessage, STATUS_INTERVAL, WorkerId, WorkerMessage};
+use metaroute_worker::{ControllerMessage, STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus};
 use std::{collections::BTreeMap, io, time::Instant};
 use tokio::sync::{mpsc, watch};
 
@@ -15,6 +18,7 @@ pub(super) type WorkerLinks = watch::Sender<BTreeMap<WorkerId, Link>>;
 /// A worker's newest connection.
 pub(super) struct Link {
     queue: mpsc::Sender<ControllerMessage>,
+    /// `None` until a status is consistent with the log. Until then, no directive overwrites what the worker knows.
     last_status: Option<(Instant, WorkerMessage)>,
 }
 
@@ -46,7 +50,12 @@ impl Controller {
     }
 
     pub(super) fn send_to_worker(&self, worker: WorkerId, message: ControllerMessage) {
-        if self.workers.borrow().get(&worker).is_none_or(|link| link.queue.try_send(message).is_err()) {
+        if self
+            .workers
+            .borrow()
+            .get(&worker)
+            .is_none_or(|link| link.last_status.is_none() || link.queue.try_send(message).is_err())
+        {
             tracing::trace!(worker, "dropped a message");
         }
     }
@@ -68,12 +77,33 @@ impl Controller {
             let message = receiver.receive().await?;
             if let WorkerMessage::Status(status) = &message {
                 self.consensus.observe_worker(worker, status);
-                self.workers.send_modify(|links| {
-                    links.entry(worker).and_modify(|link| link.last_status = Some((Instant::now(), message.clone())));
-                });
+                let is_consistent = !self.consensus.has_seen_lost_entry(worker) && self.reserve_versions(status).await;
+                let last_status = is_consistent.then(|| (Instant::now(), message.clone()));
+                self.workers
+                    .send_modify(|links| _ = links.entry(worker).and_modify(|link| link.last_status = last_status));
+                if !is_consistent {
+                    continue;
+                }
             }
             self.send_to_driver(Message::Input(Input::Worker(worker, message))).await;
         }
+    }
+
+    /// After a restore, a worker may hold a version that the backup lacks. Returns whether its number is reserved.
+    async fn reserve_versions(&self, status: &WorkerStatus) -> bool {
+        let state = self.get_state();
+        if status.stored_version <= state.last_version {
+            return true;
+        }
+        let leadership = self.consensus.get_leadership();
+        if leadership.leader == Some(self.id) {
+            let changes = vec![Change::SkipVersions { last_version: status.stored_version }];
+            let command = Command { revision: state.revision, changes };
+            super::command_log::log_command(&command);
+            // After a failure, the worker's next status repeats this.
+            drop(self.consensus.propose_command(leadership.term, &command).await);
+        }
+        status.stored_version <= self.get_state().last_version
     }
 }
 

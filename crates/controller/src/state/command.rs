@@ -78,6 +78,10 @@ pub enum Change {
         key: String,
         value: Bytes,
     },
+    /// Reserves the numbers of versions that a restore discarded.
+    SkipVersions {
+        last_version: u64,
+    },
 }
 
 /// The hash of a request's content, and the archive key that its request ID determines.
@@ -116,6 +120,7 @@ impl State {
                 self.rollouts[index] = rollout;
             }
             Change::ArchiveRecord { key, value } => return Some((key, value)),
+            Change::SkipVersions { last_version } => self.last_version = last_version,
             Change::ReserveVersion => {
                 self.last_version += 1;
                 self.rollouts.first_mut()?.version = Some(self.last_version);

@@ -51,6 +51,21 @@ impl TestCluster {
         write_file(&self.directory, name, content)
     }
 
+    /// Creates a token with the right `read`, and returns the path of its file.
+    pub(crate) fn create_read_token(&self, name: &str) -> PathBuf {
+        self.write_file(name, &self.run_command(&[&"token", &"create", &name]).assert_status(0).stdout)
+    }
+
+    pub(crate) fn get_database_path(&self, id: &str) -> PathBuf {
+        self.directory.path().join(format!("nodes/{id}/{}.redb", id.split_once('-').unwrap().0))
+    }
+
+    /// Runs the nodes `ids` until the result is dropped.
+    pub(crate) fn start_nodes(&self, ids: &[&str]) -> impl Sized + use<> {
+        let root = self.directory.path();
+        Vec::from_iter(ids.iter().map(|id| start_node(id, root, &root.join("nodes").join(id))))
+    }
+
     pub(crate) fn list_nodes(&self) -> Vec<Value> {
         self.run_json(0, &[&"status"])["nodes"].as_array().unwrap().clone()
     }
@@ -111,6 +126,15 @@ pub(crate) fn start_node(id: &str, config: &Path, data_directory: &Path) -> impl
     scopeguard::guard(command.stderr(Stdio::null()).spawn().unwrap(), |mut child| {
         child.kill().and_then(|()| child.wait()).unwrap();
     })
+}
+
+/// Sends `request`, such as `GET /v1/status`, to `node` alone and returns the HTTP status.
+pub(crate) fn send_request(node: &Value, token_path: &Path, request: &str, body: &str) -> u16 {
+    let (method, path) = request.split_once(' ').unwrap();
+    let (url, token) =
+        (node["api_url"].as_str().unwrap().to_owned() + path, std::fs::read_to_string(token_path).unwrap());
+    let request = ureq::request(method, &url).set("Authorization", &format!("Bearer {}", token.trim()));
+    ureq::OrAnyStatus::or_any_status(request.send_string(body)).unwrap().status()
 }
 
 pub(crate) fn signal_node(node: &Value, signal: Signal) {

@@ -1,6 +1,7 @@
 //! Real clusters, driven through the binary.
 
 mod analysis;
+mod backups;
 mod clocks;
 #[path = "../common/mod.rs"]
 mod common;
@@ -9,6 +10,8 @@ mod fixture;
 mod lifecycle;
 mod operations;
 mod outages;
+mod retries;
 mod rollouts;
 mod teamwork;
+mod tokens;
 mod verdicts;

@@ -54,6 +54,18 @@ fn killed_leader_and_worker_return_with_empty_disks() {
     cluster.wait_for_routes("delay-first", version);
 }
 
+/// The pause exceeds both `--timeout` and the TCP timeout between nodes.
+fn assert_diff_survives_a_paused_reader(cluster: &TestCluster) {
+    let policy = cluster.write_file("one-hop.mr", "policy one_hop = distance(max = 1) { originate 0  extend add 1 }");
+    let expected = cluster.run_command(&[&"diff", &policy]).assert_status(0).stdout;
+    assert!(expected.len() > 1 << 20, "a diff of {} bytes fits in the socket's receive buffer", expected.len());
+    let mut command = create_command(&[&"diff", &policy, &"--timeout=5", &"--cluster", &cluster.directory.path()]);
+    let process = command.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(15));
+    let output = process.wait_with_output().unwrap();
+    assert_eq!((output.status.code(), output.stdout.len()), (Some(0), expected.len()));
+}
+
 /// `localhost` and `127.0.0.1` stand for two hosts; the API of the first is HTTPS.
 #[test]
 fn nodes_run_from_their_bundles_and_a_controller_moves() {
@@ -75,6 +87,7 @@ fn nodes_run_from_their_bundles_and_a_controller_moves() {
     wait_for_nodes(4);
     cluster.run_json(0, &[&"rollout", &get_policy("rasmark"), &"--network", &cluster.network.path()]);
     assert_contains(run_json(2, &[&"status", &"--cluster", &root.join("client")]), "no token given");
+    assert_diff_survives_a_paused_reader(&cluster);
 
     cluster.run_lifecycle("set-host", &[&"worker-2", &"127.0.0.1", &second_port]).assert_status(0);
     assert_eq!(fs::read_dir(root.join("hosts/127.0.0.1/credentials")).unwrap().count(), 2);

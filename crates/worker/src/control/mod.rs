@@ -186,6 +186,7 @@ impl Worker {
     fn handle_payload(&mut self, peer: WorkerId, payload: Payload) -> bool {
         match payload {
             Payload::Heartbeat(heartbeat) => {
+                self.relay_api_tokens(peer, heartbeat.api_tokens);
                 return heartbeat.manifest.is_some_and(|manifest| self.replica.handle_manifest(self.now, *manifest));
             }
             Payload::Table(message) => {
@@ -195,6 +196,7 @@ impl Worker {
             }
             Payload::FetchChunk(request) => self.handle_chunk_request(peer, request),
             Payload::Chunk(chunk) => self.handle_chunk(chunk),
+            Payload::ApiTokens(position, tokens) => self.replica.handle_api_tokens(position, tokens),
         }
         true
     }
@@ -248,8 +250,8 @@ impl Worker {
         let desired = &mut self.replica.desired;
         if directive.confirmed >= desired.confirmed {
             (desired.confirmed, desired.tokens) = (directive.confirmed, directive.tokens);
+            desired.deployed_version = directive.deployed_version;
         }
-        desired.deployed_version = desired.deployed_version.max(directive.deployed_version);
         desired.term = desired.term.max(directive.term);
         if directive.admitted == Some(self.status.incarnation) {
             desired.admitted_boot_id = Some(self.options.boot_id);
@@ -330,6 +332,7 @@ impl Worker {
             is_recovering: !self.is_serving(),
             has_quorum: self.has_quorum(),
             stored: self.replica.stored.get_position(),
+            stored_version: self.replica.get_stored_version(),
             confirmed: self.replica.desired.confirmed,
             stored_confirmed: self.replica.stored.confirmed,
             term: self.replica.desired.term,

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::session::{Disposition, Heartbeat, Payload, Session, Token};
-use crate::{Envelope, LogPosition, Manifest, Output, PeerState, RoutingInput, TableMessage, WorkerId, WorkerOptions};
+use crate::{
+    BlobId, Envelope, LogPosition, Manifest, Output, PeerState, RoutingInput, TableMessage, WorkerId, WorkerOptions,
+};
 
 #[derive(Debug)]
 struct Peer {
@@ -33,6 +35,8 @@ pub(super) struct Peers {
     peers: BTreeMap<WorkerId, Peer>,
     /// What heartbeats offer.
     pub(super) sponsor_depth: Option<u32>,
+    /// The list of API tokens that heartbeats name.
+    pub(super) api_tokens: Option<(LogPosition, BlobId)>,
     /// The number of state changes passed to routing.
     pub(super) change_count: u64,
     pub(super) outputs: VecDeque<Output>,
@@ -47,6 +51,7 @@ impl Peers {
             manifest: None,
             peers: BTreeMap::new(),
             sponsor_depth: None,
+            api_tokens: None,
             change_count: 0,
             outputs: VecDeque::new(),
         }
@@ -185,7 +190,13 @@ impl Peers {
         let address = peer.is_neighbor.then(|| self.address.clone());
         self.transmit_payload(
             id,
-            Payload::Heartbeat(Heartbeat { address, stored, sponsor_depth: self.sponsor_depth, manifest }),
+            Payload::Heartbeat(Heartbeat {
+                address,
+                api_tokens: self.api_tokens,
+                stored,
+                sponsor_depth: self.sponsor_depth,
+                manifest,
+            }),
         );
     }
 

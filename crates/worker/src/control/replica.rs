@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobId, BlobStore, Configuration, LogPosition, Manifest, Placement, WorkerId};
+use crate::{Blob, BlobId, BlobStore, Configuration, LogPosition, Manifest, Placement, WorkerId};
 
 /// The delay before a failed write is retried.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -93,8 +93,8 @@ impl Replica {
         let is_incomplete = self.writing.is_none()
             && self.desired.get_active().is_some_and(|active| !active.list_blobs().all(|id| self.blobs.contains(id)));
         if is_incomplete {
-            let DurableState { confirmed, term, .. } = self.desired;
-            (self.desired, self.lag_start) = (DurableState { confirmed, term, ..self.stored.clone() }, None);
+            let DurableState { confirmed, tokens, term, .. } = self.desired;
+            (self.desired, self.lag_start) = (DurableState { confirmed, tokens, term, ..self.stored.clone() }, None);
         }
         is_incomplete
     }
@@ -108,6 +108,22 @@ impl Replica {
     /// Returns true if a newer manifest cannot be stored, or has been pending for `timeout`.
     pub(super) fn is_stale(&self, now: Duration, timeout: Duration) -> bool {
         self.lag_start.is_some_and(|start| self.failure.is_some() || now >= start + timeout)
+    }
+
+    /// Returns the newest list of API tokens with the position at which it was current, once its blob has arrived.
+    pub(super) fn get_api_tokens(&self) -> Option<(LogPosition, Blob)> {
+        Some((self.desired.confirmed, self.blobs.get(self.desired.tokens?)?))
+    }
+
+    /// Adopts a peer's list of API tokens if it is newer.
+    pub(super) fn handle_api_tokens(&mut self, position: LogPosition, tokens: Blob) {
+        if position >= self.desired.confirmed {
+            (self.desired.confirmed, self.desired.tokens) = (position, Some(self.blobs.insert(tokens)));
+        }
+    }
+
+    pub(super) fn get_stored_version(&self) -> u64 {
+        self.stored.proposal.as_ref().or(self.stored.get_active()).map_or(0, |configuration| configuration.version)
     }
 
     pub(super) fn get_error(&self) -> Option<String> {
@@ -133,7 +149,7 @@ impl Replica {
             state.proposal = self.stored.proposal.clone().filter(|stored| stored.version == incomplete.version);
         }
         if state.tokens.is_some_and(|tokens| !self.blobs.contains(tokens)) {
-            state.tokens = self.stored.tokens;
+            (state.tokens, state.confirmed) = (self.stored.tokens, self.stored.confirmed);
         }
         // `confirmed` advances with every entry, which is too often to justify a write unless the leader asks.
         let confirmed = if self.must_store_confirmed { self.stored.confirmed } else { state.confirmed };

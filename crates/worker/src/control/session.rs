@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, ChunkRequest, LogPosition, Manifest, PeerState, TableMessage};
+use crate::{Blob, BlobId, Chunk, ChunkRequest, LogPosition, Manifest, PeerState, TableMessage};
 
 /// A message that is unacknowledged for this many failure timeouts ends the session, which bounds the send queue.
 const MAX_LAG_FACTOR: u32 = 8;
@@ -46,6 +46,8 @@ pub(super) enum Payload {
     FetchChunk(ChunkRequest),
     Chunk(Chunk),
     Table(TableMessage),
+    /// The API tokens as of a log position, for a peer whose heartbeat names an older list.
+    ApiTokens(LogPosition, Blob),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +55,8 @@ pub(super) struct Heartbeat {
     /// The sender's address, if its placement makes the two workers neighbors. The receiver may not know that yet.
     pub(super) address: Option<String>,
     pub(super) stored: Option<LogPosition>,
+    /// The sender's list of API tokens, and the log position at which it was current.
+    pub(super) api_tokens: Option<(LogPosition, BlobId)>,
     /// The sender's sponsor depth, if the receiver may host routes on its authority.
     pub(super) sponsor_depth: Option<u32>,
     /// The sender's manifest, if the receiver's is older.

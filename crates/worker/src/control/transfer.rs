@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::fetch::Source;
 use super::session::Payload;
-use crate::{BlobId, Chunk, ChunkRequest, ControllerId, Output, Worker, WorkerId, WorkerMessage};
+use crate::{BlobId, Chunk, ChunkRequest, ControllerId, LogPosition, Output, Worker, WorkerId, WorkerMessage};
 
 /// A longer blob is requested from a peer first, so that the leader sends it to few workers.
 const MAX_DIRECT_LENGTH: u64 = 256 << 10;
@@ -31,7 +31,17 @@ impl Worker {
         }
     }
 
+    /// Sends the list of API tokens to `peer` if its own is older, so that a revocation spreads without a quorum.
+    pub(super) fn relay_api_tokens(&mut self, peer: WorkerId, peer_tokens: Option<(LogPosition, BlobId)>) {
+        if let Some((position, tokens)) = self.replica.get_api_tokens()
+            && peer_tokens.is_none_or(|(peer_position, peer_id)| peer_position < position && peer_id != tokens.id())
+        {
+            self.peers.send_payload(peer, Payload::ApiTokens(position, tokens));
+        }
+    }
+
     pub(super) fn transfer_blobs(&mut self) {
+        self.peers.api_tokens = self.replica.get_api_tokens().map(|(position, tokens)| (position, tokens.id()));
         self.chunk_requests.retain(|&(peer, _), &mut (request, deadline)| {
             let Some(chunk) = self.replica.blobs.read_chunk(request) else { return self.now < deadline };
             self.peers.send_payload(peer, Payload::Chunk(chunk));

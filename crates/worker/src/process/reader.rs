@@ -88,6 +88,16 @@ impl NetworkReader for Reader {
         snapshot.blobs.decode::<BTreeMap<String, Identity>>(snapshot.state.tokens?).ok()?.remove(sha256)
     }
 
+    async fn refresh_tokens(&self) -> ApiResult<()> {
+        if self.status.borrow().is_recovering {
+            return Err(ApiError::unavailable(format!(
+                "{} is recovering, so it accepts only the admin token",
+                self.id
+            )));
+        }
+        Ok(())
+    }
+
     async fn get_status(&self) -> ApiResult<Status> {
         let is_converged = self.status.borrow().active.as_ref().is_some_and(|table| table.convergence.is_some());
         let local = if is_converged { self.read_component(Query::Totals, MEMBERSHIP_TIMEOUT).await.ok() } else { None };

@@ -1,6 +1,7 @@
 //! The commands that create, run, change and read a cluster.
 
 mod assertions;
+mod backup;
 mod connection;
 mod demo;
 mod history;
@@ -26,7 +27,7 @@ use crate::output::{ExitStatus, Output};
 pub(crate) enum Command {
     /// Start a temporary cluster, have one policy rejected and one deployed, and stop it
     Demo(demo::Arguments),
-    /// Start, stop or resize a cluster
+    /// Start, stop, resize, back up or restore a cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
     /// Run one node of a cluster in the foreground
@@ -76,6 +77,10 @@ pub(crate) enum ClusterCommand {
     Evict(workers::Arguments),
     /// State that an unreachable worker's machine is off, so that rollouts skip it until it returns
     MarkStopped(workers::Arguments),
+    /// Write every version, verdict, event, assertion and token of a running cluster to a file
+    Backup(backup::BackupArguments),
+    /// Return a stopped cluster to a backup, discarding every later write
+    Restore(backup::RestoreArguments),
 }
 
 impl Command {
@@ -89,6 +94,8 @@ impl Command {
             Self::Cluster(ClusterCommand::AddWorker(arguments)) => arguments.run(output),
             Self::Cluster(ClusterCommand::Evict(arguments)) => arguments.evict_worker(output),
             Self::Cluster(ClusterCommand::MarkStopped(arguments)) => arguments.mark_stopped(output),
+            Self::Cluster(ClusterCommand::Backup(arguments)) => arguments.run(output),
+            Self::Cluster(ClusterCommand::Restore(arguments)) => arguments.run(output),
             Self::Node(arguments) => arguments.run(output),
             Self::Verify(arguments) => arguments.run(output),
             Self::Rollout(arguments) => arguments.run(output),

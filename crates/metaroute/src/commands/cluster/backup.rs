@@ -1,0 +1,105 @@
+//! `metaroute cluster backup` and `cluster restore`.
+
+use super::{ClusterArguments, processes::lock_cluster_directory};
+use crate::output::{ExitStatus, Output, start_progress};
+use anyhow::{Context, ensure};
+use itertools::Itertools;
+use metaroute_controller::{StagedRestore, retire_database, state::State, verify_backup};
+use metaroute_transport::{ClusterConfig, DataDirectory, NodeId, Role, abort_on_panic, find_running_pid};
+use serde_json::json;
+use std::{fs::File, path::PathBuf};
+
+#[derive(clap::Args)]
+pub(crate) struct BackupArguments {
+    /// The file to write; an existing one is replaced only by a complete backup
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+impl BackupArguments {
+    pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
+        let path = std::path::absolute(&self.out)?;
+        let describe_error = || format!("cannot write {}", self.out.display());
+        ensure!(!path.exists() || path.is_file(), "--out {} is not a regular file", self.out.display());
+        let directory = path.parent().with_context(describe_error)?;
+        let file = tempfile::NamedTempFile::new_in(directory).with_context(describe_error)?;
+        self.cluster.connect("Writing the backup")?.write_backup(file.as_file())?;
+        verify_backup(file.path(), &self.cluster.load_config()?.cluster_id)
+            .context("the received backup is invalid")?;
+        file.as_file().sync_all().with_context(describe_error)?;
+        let byte_count = file.persist(&path).with_context(describe_error)?.metadata()?.len();
+        File::open(directory)?.sync_all().with_context(describe_error)?;
+        let report = json!({ "path": path, "byte_count": byte_count });
+        output.print_report(&report, || format!("Wrote a backup of {byte_count} bytes to {}.", self.out.display()))?;
+        Ok(ExitStatus::Success)
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct RestoreArguments {
+    /// A file from `cluster backup`, or the controller.redb of a stopped controller
+    file: PathBuf,
+    /// The directory that was given to `cluster up`; with --id, the data directory of that controller
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// For a cluster on several machines: the controller of this machine
+    #[arg(long, requires = "config")]
+    id: Option<NodeId>,
+    /// With --id: the cluster's cluster.toml
+    #[arg(long, value_name = "FILE", requires = "id")]
+    config: Option<PathBuf>,
+    /// The highest version number that was used; needed only if the workers' disks are lost too
+    #[arg(long, value_name = "N")]
+    last_version: Option<u32>,
+}
+
+impl RestoreArguments {
+    pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
+        abort_on_panic(|panic| eprintln!("{panic}"));
+        let config = ClusterConfig::load(self.config.as_ref().unwrap_or(&self.data_dir))?;
+        let _lock = lock_cluster_directory(config.directory())?;
+        let directories = self.lock_data_directories(&config)?;
+        let first_directory = directories
+            .first()
+            .context("the controllers run on other machines: run this on one of them, with --id and --config")?;
+        let progress = start_progress("Restoring the backup", None);
+        let last_version = self.last_version.unwrap_or_default().into();
+        let restore = StagedRestore::prepare(&self.file, &config.cluster_id, first_directory, last_version)
+            .with_context(|| format!("cannot restore {}", self.file.display()))?;
+        let retired_paths: Vec<_> = directories.iter().map(retire_database).flatten_ok().try_collect()?;
+        let state = restore.state.clone();
+        restore.install_database()?;
+        drop(progress);
+        print_restore(&state, &retired_paths, output)?;
+        Ok(ExitStatus::Success)
+    }
+
+    /// Locks the directory of `--id`, or else those of all controllers that `cluster up` manages.
+    fn lock_data_directories(&self, config: &ClusterConfig) -> anyhow::Result<Vec<DataDirectory>> {
+        let lock_directory = |(id, path): (NodeId, PathBuf)| {
+            ensure!(config.get_node(id)?.id.role == Role::Controller, "{id} is not a controller");
+            ensure!(find_running_pid(&path).is_none(), "{id} is running: stop all controllers first");
+            DataDirectory::lock(&path, config, id)
+        };
+        if let Some(id) = self.id {
+            return Ok(vec![lock_directory((id, self.data_dir.clone()))?]);
+        }
+        let controllers = config.get_nodes(Role::Controller);
+        controllers.filter_map(|node| Some((node.id, config.get_data_directory(node)?))).map(lock_directory).collect()
+    }
+}
+
+fn print_restore(state: &State, retired_paths: &[PathBuf], output: Output) -> anyhow::Result<()> {
+    let version = state.get_committed_version();
+    let tokens = state.tokens.values().map(|token| token.name.as_str()).sorted().collect_vec();
+    output.print_report(&json!({ "version": version, "tokens": tokens, "previous_databases": retired_paths }), || {
+        let mut lines = vec![format!("Restored version {version}. Start all nodes; the workers return to it.")];
+        if !tokens.is_empty() {
+            lines.push(format!("These tokens are valid, even if revoked after the backup: {}.", tokens.join(", ")));
+        }
+        lines.extend(retired_paths.iter().map(|path| format!("Kept a previous database as {}.", path.display())));
+        lines.join("\n")
+    })
+}

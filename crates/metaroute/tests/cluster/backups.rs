@@ -1,0 +1,146 @@
+//! Backups, restores, and nodes that start on old or damaged disks.
+
+use crate::{common::*, fixture::*};
+use std::fs;
+
+const CONTROLLERS: [&str; 3] = ["controller-1", "controller-2", "controller-3"];
+const WORKERS: [&str; 3] = ["worker-1", "worker-2", "worker-3"];
+const ASSERTIONS: &str = "max hops 64\n";
+
+impl TestCluster {
+    /// Copies the databases of the nodes `ids`, and returns a function that puts the copies back.
+    fn copy_disks(&self, ids: &[&str]) -> impl FnOnce() + use<> {
+        let paths = ids.iter().map(|id| self.get_database_path(id));
+        let copies = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+        || copies.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap())
+    }
+
+    fn store_assertions(&self) {
+        self.run_json(0, &[&"assertions", &"set", &self.write_file("intent.txt", ASSERTIONS)]);
+    }
+
+    fn wait_for_lost_write_error(&self) {
+        wait_until(|| self.run_command(&[&"status", &"--timeout=1"]).stderr.contains("has seen a write that"));
+    }
+}
+
+#[test]
+fn restore_returns_to_the_backup_and_reuses_no_version_number() {
+    let cluster = TestCluster::start();
+    let (token, backup) = (cluster.create_read_token("ada"), cluster.directory.path().join("backup"));
+    cluster.store_assertions();
+    let verdict = cluster.run_json(0, &[&"verify", &get_policy("delay-first")]);
+    cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
+    assert_contains(cluster.run_lifecycle("restore", &[&backup]).assert_status(2).stderr, "controller-1 is running");
+    assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["version"], 2);
+
+    // The second restore is that of several machines, in which the other controllers keep their newer disks.
+    let (root, controller_directory) = (cluster.directory.path(), cluster.directory.path().join("nodes/controller-2"));
+    let targets: [Arguments; 2] = [&[&root], &[&controller_directory, &"--id=controller-2", &"--config", &root]];
+    for (target, next_version) in targets.into_iter().zip([3, 4]) {
+        cluster.run_lifecycle("down", &[]).assert_status(0);
+        let command: Arguments = &[&"cluster", &"restore", &backup, &"--data-dir"];
+        assert_eq!(run_json(0, &[command, target].concat())["version"], 1);
+        cluster.run_lifecycle("up", &[]).assert_status(0);
+        cluster.wait_for_routes("rasmark", 1);
+        assert_eq!(cluster.run_json(0, &[&"status", &"--node=worker-1"])["deployed_version"], 1);
+        assert_eq!(cluster.run_json(0, &[&"assertions", &"show", &"--token-file", &token])["text"], ASSERTIONS);
+        assert_eq!(cluster.run_json(0, &[&"verdict", &verdict["request_id"].as_str().unwrap()]), verdict);
+        assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["version"], next_version);
+        cluster.wait_for_routes("delay-first", next_version);
+    }
+
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    fs::remove_dir_all(root.join("nodes")).unwrap();
+    cluster.run_lifecycle("restore", &[&backup, &"--last-version=4"]).assert_status(0);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["version"], 5);
+}
+
+#[test]
+fn three_old_controllers_serve_nothing_until_a_restore() {
+    let cluster = TestCluster::start();
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    let revert_disks = cluster.copy_disks(&CONTROLLERS);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    cluster.run_json(0, &[&"rollout", &get_policy("delay-first")]);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    revert_disks();
+    let controllers = cluster.start_nodes(&CONTROLLERS);
+    cluster.run_json(0, &[&"token", &"list"]);
+    let _workers = cluster.start_nodes(&WORKERS);
+    cluster.wait_for_lost_write_error();
+    assert_contains(cluster.run_json(3, &[&"rollback", &"1", &"--timeout=2"]), "cluster restore");
+
+    drop(controllers);
+    cluster.run_lifecycle("restore", &[&cluster.get_database_path("controller-3")]).assert_status(0);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    cluster.wait_for_routes("rasmark", 1);
+    assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["version"], 3);
+}
+
+#[test]
+fn two_old_controllers_wait_for_the_intact_one() {
+    let cluster = TestCluster::start();
+    // The copies are of the same term as the write, so only the write itself distinguishes them.
+    let nodes = cluster.list_nodes();
+    nodes.iter().for_each(|node| signal_node(node, rustix::process::Signal::STOP));
+    let revert_disks = cluster.copy_disks(&CONTROLLERS[..2]);
+    nodes.iter().for_each(|node| signal_node(node, rustix::process::Signal::CONT));
+    cluster.store_assertions();
+    kill_nodes(&nodes);
+    revert_disks();
+
+    let _processes = cluster.start_nodes(&[&CONTROLLERS[..2], &WORKERS].concat());
+    cluster.wait_for_lost_write_error();
+    cluster.run_json(3, &[&"status", &"--timeout=5"]);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    assert_eq!(cluster.run_json(0, &[&"assertions", &"show"])["text"], ASSERTIONS);
+}
+
+#[test]
+fn intact_controller_keeps_a_write_that_no_worker_has_seen() {
+    let cluster = TestCluster::start();
+    let nodes = cluster.list_nodes();
+    kill_nodes(&nodes[3..]);
+    kill_nodes(&nodes[..3]);
+    let revert_disks = cluster.copy_disks(&CONTROLLERS[..2]);
+    let controllers = cluster.start_nodes(&CONTROLLERS);
+    let token = cluster.create_read_token("ada");
+    drop(controllers);
+    revert_disks();
+
+    let processes = cluster.start_nodes(&[&CONTROLLERS[..2], &WORKERS].concat());
+    cluster.run_json(0, &[&"status"]);
+    let intact_controller = cluster.start_nodes(&CONTROLLERS[2..]);
+    cluster.wait_for_lost_write_error();
+    drop((processes, intact_controller));
+    cluster.run_lifecycle("restore", &[&cluster.get_database_path("controller-3")]).assert_status(0);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    cluster.run_json(0, &[&"status", &"--token-file", &token]);
+}
+
+#[test]
+fn truncated_file_is_named_and_replaces_nothing() {
+    let cluster = TestCluster::start();
+    let (root, backup) = (cluster.directory.path(), cluster.directory.path().join("backup"));
+    cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    let truncate_file =
+        |path: &std::path::Path| fs::File::options().write(true).open(path).unwrap().set_len(8192).unwrap();
+
+    truncate_file(&backup);
+    let expected = fs::read(cluster.get_database_path("controller-1")).unwrap();
+    assert_contains(cluster.run_lifecycle("restore", &[&backup]).assert_status(2).stderr, "truncated or damaged");
+    assert!(fs::read(cluster.get_database_path("controller-1")).unwrap() == expected);
+
+    for id in ["controller-1", "worker-1"] {
+        let path = cluster.get_database_path(id);
+        truncate_file(&path);
+        let output = run_command(&[&"node", &"--id", &id, &"--config", &root, &"--data-dir", &path.parent().unwrap()]);
+        assert_contains(output.assert_status(2).stderr, &format!("{} (if it is damaged, move it away", path.display()));
+        fs::remove_file(path).unwrap();
+    }
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    cluster.wait_for_routes("rasmark", 1);
+}
