@@ -39,6 +39,7 @@ mod diagnostic;
 mod evaluate;
 mod excerpt;
 mod format;
+pub mod ir;
 pub mod limits;
 mod load;
 mod prefix_list;
