@@ -34,7 +34,7 @@ pub(crate) enum Reach {
     Deferred,
 }
 
-/// The edges are sorted by node, then by [`Reach`], then by extension.
+/// The edges are sorted by node, then by [`Reach`].
 #[derive(Clone)]
 pub(crate) struct Adjacency {
     offsets: Vec<u32>,
@@ -50,6 +50,7 @@ impl Adjacency {
         model: &Model,
         node_count: usize,
         entries: impl Iterator<Item = (NodeIndex, Reach, Edge, ArcId)> + Clone,
+        sorts_by_extension: bool,
     ) -> Self {
         let entries = entries.map(|(node, reach, edge, arc)| (2 * node as usize + reach as usize, (edge, arc)));
         let mut offsets = vec![0; 2 * node_count + 1];
@@ -60,11 +61,11 @@ impl Adjacency {
             sorted[ends[part] as usize] = entry;
             ends[part] += 1;
         }
-        for (&start, &end) in offsets.iter().tuple_windows() {
+        for (&start, &end) in offsets.iter().tuple_windows().filter(|_| sorts_by_extension) {
             sorted[start as usize..end as usize].sort_by_key(|(edge, _)| edge.extension);
         }
         let (edges, arcs): (_, Vec<_>) = sorted.into_iter().unzip();
-        let get_leading_operands = |&arc| &model.extensions.get_operands(arc)[..model.layout.key_word_count - 1];
+        let get_leading_operands = |&arc| &model.get_operands(arc)[..model.layout.key_word_count - 1];
         Self { offsets, edges, leading_operands: arcs.iter().flat_map(get_leading_operands).copied().collect(), arcs }
     }
 

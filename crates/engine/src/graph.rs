@@ -5,7 +5,7 @@ use crate::block::Block;
 use crate::compile::{ExtensionId, Extensions};
 use crate::schedule::{ForwardingTree, SAMPLE_COUNT, learn_groups, order_by_topology};
 use crate::table::{FIRST_ARC_SLOT, TableFormat};
-use crate::{ClassId, Classes, Model, Selection};
+use crate::{Classes, Model, Selection};
 use itertools::Itertools;
 use metaroute_network::{ArcId, DestinationId, RouterId};
 use std::{ops::Range, sync::Arc};
@@ -24,7 +24,9 @@ pub(crate) struct Graph {
     /// The nodes of each group of the schedule.
     pub(crate) groups: Vec<Range<usize>>,
     pub(crate) live_count: u64,
+    /// The edges of each node are sorted by slot.
     pub(crate) incoming: Adjacency,
+    /// The edges of each node and reach are sorted by extension, so that they share the result of its steps.
     pub(crate) outgoing: Adjacency,
     /// The digest term of each outgoing edge, so that the audit reads them in sequence.
     pub(crate) outgoing_hashes: Vec<u64>,
@@ -47,6 +49,11 @@ impl Graph {
         let graph = Self::build(model, vec![order_by_topology(model.network())], |_| true);
         let groups = learn_groups(model.network(), &graph.routers, &graph.converge_samples(model));
         Self::build(model, groups, |_| true)
+    }
+
+    /// Builds the graph that hosts every router, with the schedule of `other`, which has the same routers.
+    pub(crate) fn with_schedule(model: &Model, other: &Self) -> Self {
+        Self::build(model, other.groups.iter().map(|group| other.routers[group.clone()].to_vec()).collect(), |_| true)
     }
 
     pub(crate) fn new_partial(model: &Model, is_hosted: impl Fn(RouterId) -> bool) -> Self {
@@ -77,10 +84,9 @@ impl Graph {
         let mut entries = Vec::new();
         for &router in &hosted {
             for (slot, &arc) in (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(router)) {
-                let extension = model.extensions.get_extension(arc);
+                let extension = model.get_extension(arc);
                 if network.is_arc_up(arc) && extension != Extensions::CLOSED {
-                    let last_operand =
-                        model.extensions.get_operands(arc)[model.layout.key_word_count - 1] + u64::from(slot);
+                    let last_operand = model.get_operands(arc)[model.layout.key_word_count - 1] + u64::from(slot);
                     let node = get_node(network.get_sender(arc));
                     properties[node as usize].operand_bound |= last_operand;
                     entries.push((get_node(router), Reach::Immediate, Edge { node, extension, last_operand }, arc));
@@ -95,10 +101,10 @@ impl Graph {
             let is_deferred = sender_group == groups.len() - 1 && receiver_group != sender_group;
             (edge.node, if is_deferred { Reach::Deferred } else { Reach::Immediate }, Edge { node, ..edge }, arc)
         });
-        let outgoing = Adjacency::new(model, routers.len(), reversed_entries);
+        let outgoing = Adjacency::new(model, routers.len(), reversed_entries, true);
         Self {
             live_count: hosted.iter().filter(|&&router| network.is_router_live(router)).count() as u64,
-            incoming: Adjacency::new(model, routers.len(), entries.iter().copied()),
+            incoming: Adjacency::new(model, routers.len(), entries.iter().copied(), false),
             outgoing_hashes: outgoing.arcs.iter().map(|&arc| network.get_arc_hash(arc)).collect(),
             outgoing,
             table_bytes: format.bytes.iter().map(|&(index, shift)| (get_node(hosted[index as usize]), shift)).collect(),
@@ -117,7 +123,7 @@ impl Graph {
         let samples = (0..count).step_by(count as usize / SAMPLE_COUNT + 1).filter_map(find_sample).collect_vec();
         let classes = Classes::new_unordered(model, &samples);
         let mut block = Block::new(model, self);
-        block.load_classes(model, self, &classes, &(0..classes.len() as ClassId).collect_vec());
+        block.load_classes(model, self, &classes, &classes.list_ids());
         block.converge(model, self, 0);
         let mut trees = vec![vec![None; self.routers.len()]; classes.len()];
         for (node, &router) in (0..).zip(&self.routers) {
@@ -150,6 +156,18 @@ impl Graph {
 
     pub(crate) fn find_hosted_node(&self, router: RouterId) -> Option<NodeIndex> {
         self.nodes[router as usize].filter(|&node| self.is_hosted(node))
+    }
+
+    /// Returns the index of the incoming edge of `node` that has `slot`, unless there is no such usable arc.
+    #[inline(always)]
+    pub(crate) fn find_incoming_edge(&self, node: NodeIndex, slot: u32, slot_mask: u64) -> Option<usize> {
+        let range = self.incoming.get_range(node);
+        let (edges, expected) = (&self.incoming.edges[range.clone()], slot.checked_sub(FIRST_ARC_SLOT)? as usize);
+        let index = match edges.get(expected) {
+            Some(edge) if edge.get_slot(slot_mask) == slot => expected,
+            _ => edges.binary_search_by_key(&slot, |edge| edge.get_slot(slot_mask)).ok()?,
+        };
+        Some(range.start + index)
     }
 
     /// Replaces the steps of `arc`, which `receiver` learns over. Returns its edge, unless the arc is not usable.

@@ -29,11 +29,7 @@ impl MergedTables {
 
     /// Returns the route changes of a class of `prefix_count` prefixes that reached `table` in `change_count` changes.
     pub(crate) fn count_route_changes(&self, prefix_count: usize, change_count: u64, table: &Table) -> u64 {
-        let count_differences = |old: &Table| {
-            let mut count = 0;
-            old.for_each_difference(table, |_, _, _| count += 1);
-            count
-        };
+        let count_differences = |old: &Table| old.count_differences(table);
         let continued_count = prefix_count as u64 - self.0.iter().map(|(_, count)| count).sum::<u64>();
         let switch_counts =
             self.0.iter().map(|(old, count)| count * old.as_deref().map_or(table.routed_count(), count_differences));

@@ -1,47 +1,36 @@
 //! A policy compiled for one state of a network.
 
-use crate::compile::{Extensions, Layout, MAX_WORD_COUNT};
+use crate::compile::{ExtensionId, Extensions, Functions, Layout};
 use crate::graph::Graph;
-use metaroute_network::{Bindings, Network, NetworkError, RouterId};
+use metaroute_network::{ArcId, Bindings, Network, NetworkError, RouterId};
+use metaroute_policy::ir::Translator;
 use metaroute_policy::{Attribute, Policy, PrefixIndex, Scope};
 use std::sync::{Arc, OnceLock};
-
-#[derive(Debug, thiserror::Error)]
-pub enum ModelError {
-    #[error(transparent)]
-    Network(#[from] NetworkError),
-    #[error("a weight needs {word_count} words of 64 bits on this network; the limit is {MAX_WORD_COUNT}")]
-    WeightTooWide { word_count: usize },
-    #[error("the rank of component `{0}` can exceed 2^60 on this network")]
-    ComponentTooWide(String),
-    #[error(
-        "the policy needs more than {limit} steps on this network; use fewer rules that read attributes with many values"
-    )]
-    TooManySteps { limit: usize },
-    #[error("compiling the policy for this network evaluates more than {limit} expressions; merge rules with `in`")]
-    TooManyEvaluations { limit: usize },
-}
 
 /// The packed weight layout and the extension of each arc. The policy must be strictly monotonic.
 pub struct Model {
     policy: Arc<Policy>,
     network: Network,
     bindings: Bindings,
-    pub(crate) prefix_index: PrefixIndex,
+    pub(crate) functions: Functions,
     pub(crate) layout: Layout,
     pub(crate) extensions: Extensions,
-    full_graph: OnceLock<Graph>,
+    prefix_index: OnceLock<PrefixIndex>,
+    full_graph: OnceLock<Arc<Graph>>,
 }
 
 impl Model {
     /// Checks `network` against the declarations of `policy`, and compiles the policy for it.
-    pub fn new(policy: Arc<Policy>, network: Network) -> Result<Self, ModelError> {
+    pub fn new(policy: Arc<Policy>, network: Network) -> Result<Self, NetworkError> {
         let program = &policy.program;
         let bindings = network.bind(program)?;
-        let layout = Layout::new(program, &network, &bindings)?;
-        let extensions = Extensions::new(program, &network, &bindings, &layout)?;
-        let prefix_index = PrefixIndex::new(&program.prefix_lists);
-        Ok(Self { policy, network, bindings, prefix_index, layout, extensions, full_graph: OnceLock::new() })
+        let translator = Translator::new(program, bindings.symbols());
+        let (functions, specializers) = Functions::new(program, &translator, &network, &bindings);
+        let layout = Layout::new(translator.list_registers(), &network, &functions, &specializers);
+        drop(specializers);
+        let extensions = Extensions::new(&functions, &layout);
+        let (prefix_index, full_graph) = Default::default();
+        Ok(Self { policy, network, bindings, functions, layout, extensions, prefix_index, full_graph })
     }
 
     pub fn policy(&self) -> &Arc<Policy> {
@@ -72,8 +61,22 @@ impl Model {
             && attributes.filter(|attribute| attribute.scope == Scope::Router).all(has_same_values)
     }
 
-    /// The graph that hosts every router.
-    pub(crate) fn full_graph(&self) -> &Graph {
-        self.full_graph.get_or_init(|| Graph::new_full(self))
+    pub(crate) fn get_extension(&self, arc: ArcId) -> ExtensionId {
+        self.extensions.get_extension(self.functions.arcs.ids[arc as usize])
+    }
+
+    /// Returns the operand of `arc` for each key word.
+    pub(crate) fn get_operands(&self, arc: ArcId) -> &[u64] {
+        self.extensions.get_operands(self.functions.arcs.ids[arc as usize])
+    }
+
+    /// The index of `extensions.prefix_sets`.
+    pub(crate) fn prefix_index(&self) -> &PrefixIndex {
+        self.prefix_index.get_or_init(|| self.extensions.prefix_sets.build_index())
+    }
+
+    /// The graph that hosts every router. Its schedule depends on this model alone.
+    pub(crate) fn full_graph(&self) -> &Arc<Graph> {
+        self.full_graph.get_or_init(|| Arc::new(Graph::new_full(self)))
     }
 }

@@ -1,12 +1,10 @@
 //! The stable state of all routers for some destinations.
 
-use crate::impact::Impact;
-use crate::merge::MergedTables;
-use crate::parallel_run::{ParallelRun, Start};
-use crate::residual::Residuals;
-use crate::{ClassId, Classes, Model, Progress, Selection, Table, Totals};
+use crate::graph::Graph;
+use crate::parallel_run::{ClassResult, ParallelRun};
+use crate::recheck::recheck_table;
+use crate::{ClassId, Classes, Model, Progress, Selection, Table, Totals, Violation};
 use metaroute_network::{DestinationId, RouterId};
-use rayon::prelude::*;
 use std::sync::Arc;
 
 /// Converged and audited tables. Clones and successors share the tables that they have in common.
@@ -14,7 +12,8 @@ use std::sync::Arc;
 pub struct Simulation {
     model: Arc<Model>,
     classes: Arc<Classes>,
-    tables: Arc<[Arc<Table>]>,
+    pub(crate) graph: Arc<Graph>,
+    pub(crate) tables: Arc<[Arc<Table>]>,
     totals: Totals,
 }
 
@@ -22,74 +21,40 @@ impl Simulation {
     /// Runs the protocol for `destinations` from empty tables until it quiesces, and audits the result.
     pub fn converge(model: Arc<Model>, destinations: &[DestinationId], progress: &Progress) -> Self {
         let classes = Classes::new(&model, destinations);
-        let starts = classes.iter().map(|_| Start::Empty).collect();
-        Self::converge_classes(model, classes, starts, None, progress)
+        let graph = model.full_graph().clone();
+        let mut results = ParallelRun::new(&model, &graph, &classes, progress).compute_tables(&classes.list_ids());
+        for ((_, change_count), destinations) in results.iter_mut().zip(classes.iter()) {
+            *change_count *= destinations.len() as u64;
+        }
+        Self::from_results(model, graph, classes, results)
     }
 
     /// Returns the totals of [`Self::converge`]. It is faster and needs less memory, because it keeps no table.
     pub fn compute_totals(model: &Model, destinations: &[DestinationId], progress: &Progress) -> Totals {
-        ParallelRun { model, classes: &Classes::new(model, destinations), progress }.compute_totals()
+        ParallelRun::new(model, model.full_graph(), &Classes::new(model, destinations), progress).compute_totals()
     }
 
-    /// Continues from the current routes in `model`, which has the same policy on the network after some events.
-    /// After any other difference it starts from empty tables.
-    pub fn apply_network(&self, model: Arc<Model>, destinations: &[DestinationId], progress: &Progress) -> Self {
-        if !self.model.can_continue_in(&model) {
-            return Self::converge(model, destinations, progress);
-        }
-        let (classes, impact) = (Classes::new(&model, destinations), Impact::new(&self.model, &model));
-        let find_start = |destination| match self.find_table(destination) {
-            Some(table) if impact.preserves_table(destination, table) => Start::Stable(table.clone()),
-            Some(table) => Start::Outdated(table.clone()),
-            None => Start::Empty,
-        };
-        let starts = classes.iter().map(|destinations| find_start(destinations[0])).collect();
-        Self::converge_classes(model, classes, starts, Some(self), progress)
-    }
-
-    /// Converges `model`, which has another policy on the same network, from empty tables. A class for which both
-    /// policies have the same rules keeps its table.
-    pub fn apply_policy(&self, model: Arc<Model>, progress: &Progress) -> Self {
-        let classes = Classes::new(&model, &self.classes.list_destinations());
-        let mut residuals = Residuals::new([&self.model, &model]);
-        let find_start = |(class, destinations): (ClassId, &[DestinationId])| {
-            let old_class = self.classes.get_class(destinations[0]).expect("both partition the same destinations");
-            let lists = [self.classes.get_prefix_lists(old_class), classes.get_prefix_lists(class)];
-            if residuals.are_equal(lists) {
-                Start::Stable(self.tables[old_class as usize].clone())
-            } else {
-                Start::Empty
-            }
-        };
-        let starts = (0..).zip(classes.iter()).map(find_start).collect();
-        Self::converge_classes(model.clone(), classes, starts, None, progress)
-    }
-
-    /// `predecessor` is the state that route changes are counted from, if any.
-    fn converge_classes(
+    /// Each of `results` counts the route changes of all prefixes of its class.
+    pub(crate) fn from_results(
         model: Arc<Model>,
+        graph: Arc<Graph>,
         classes: Classes,
-        starts: Vec<Start>,
-        predecessor: Option<&Self>,
-        progress: &Progress,
+        results: Vec<ClassResult>,
     ) -> Self {
-        let results = ParallelRun { model: &model, classes: &classes, progress }.compute_tables(starts);
-        let compute_totals = |(class, (table, change_count)): (usize, &(Arc<Table>, u64))| {
-            let destinations = classes.get_destinations(class as ClassId);
-            let merged =
-                predecessor.map(|old| MergedTables::new(destinations, |destination| old.find_table(destination)));
-            Totals {
-                route_change_count: merged.unwrap_or_default().count_route_changes(
-                    destinations.len(),
-                    *change_count,
-                    table,
-                ),
-                ..table.findings.compute_totals(model.network(), destinations, model.full_graph().live_count)
-            }
+        let compute_totals = |(&(ref table, route_change_count), destinations): (&ClassResult, _)| Totals {
+            route_change_count,
+            ..table.findings.compute_totals(model.network(), destinations, graph.live_count)
         };
-        let totals = results.par_iter().enumerate().map(compute_totals).sum();
+        let totals = results.iter().zip(classes.iter()).map(compute_totals).sum();
         let tables = results.into_iter().map(|(table, _)| table).collect();
-        Self { model, classes: Arc::new(classes), tables, totals }
+        Self { model, graph, classes: Arc::new(classes), tables, totals }
+    }
+
+    /// Audits the routes to `destination` with the reference evaluator, at every `stride`-th router.
+    pub fn recheck_routes(&self, destination: DestinationId, stride: usize) -> Vec<Violation> {
+        let violations =
+            self.find_table(destination).map(|table| recheck_table(&self.model, destination, table, stride));
+        violations.into_iter().flatten().map(|(router, kind)| Violation { kind, router, destination }).collect()
     }
 
     pub fn model(&self) -> &Arc<Model> {

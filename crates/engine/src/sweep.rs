@@ -2,6 +2,7 @@
 
 use crate::block::Block;
 use crate::compile::Extensions;
+use crate::graph::Graph;
 use crate::simd::iterate_lanes;
 use crate::{ClassId, LANE_COUNT, Selection, Simulation};
 use itertools::Itertools;
@@ -44,7 +45,7 @@ impl FailureOutcome<'_> {
     /// Returns the selections that differ from the simulation's. Failed routers have lost all their routes.
     pub fn changes(&self) -> impl Iterator<Item = RouteChange> {
         self.block.list_slot_changes(self.simulation.model()).flat_map(move |(node, lanes)| {
-            let router = self.simulation.model().full_graph().routers[node as usize];
+            let router = self.simulation.graph.routers[node as usize];
             iterate_lanes(lanes).map(move |lane| {
                 let class = self.classes()[lane];
                 let old = self.simulation.get_table(class).get_selection(router);
@@ -57,7 +58,7 @@ impl FailureOutcome<'_> {
     pub fn get_selection(&self, router: RouterId, class: ClassId) -> Selection {
         let model = self.simulation.model();
         let slot =
-            self.block.get_slot(model, model.full_graph().get_node(router), (class - self.classes()[0]) as usize);
+            self.block.get_slot(model, self.simulation.graph.get_node(router), (class - self.classes()[0]) as usize);
         Selection::from_slot(model.network(), router, slot)
     }
 }
@@ -67,7 +68,7 @@ impl Simulation {
     /// failure and block of classes in which it removes a route.
     pub fn sweep_failures(&self, failures: &[Failure], mut visit: impl FnMut(usize, &FailureOutcome)) {
         let (model, network) = (&**self.model(), self.model().network());
-        let mut graph = model.full_graph().clone();
+        let mut graph = Graph::clone(&self.graph);
         let mut block = Block::new(model, &graph);
         for class_ids in (0..self.classes().len() as ClassId).collect_vec().chunks(LANE_COUNT) {
             block.load_classes(model, &graph, self.classes(), class_ids);
@@ -89,11 +90,7 @@ impl Simulation {
                     block.revert_changes(model);
                 }
                 for arc in failure.list_arcs(network) {
-                    graph.set_extension(
-                        graph.get_node(network.get_receiver(arc)),
-                        arc,
-                        model.extensions.get_extension(arc),
-                    );
+                    graph.set_extension(graph.get_node(network.get_receiver(arc)), arc, model.get_extension(arc));
                 }
             }
         }

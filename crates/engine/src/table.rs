@@ -4,13 +4,17 @@
 //! next hops, and its weight is recomputed along that path. A slot takes one byte, or more at a hub.
 
 use crate::{Totals, Violation, ViolationKind};
+use itertools::Itertools;
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
-use std::sync::Arc;
+use std::{borrow::Cow, ops::Range, sync::Arc};
 
 pub(crate) const PROHIBITED_SLOT: u32 = 0;
 pub(crate) const ORIGINATED_SLOT: u32 = 1;
 /// The slot of the first of a router's incoming arcs; the others follow.
 pub const FIRST_ARC_SLOT: u32 = 2;
+
+/// A table shares its words only while its patch has at most one entry for this many of them.
+const WORDS_PER_PATCH_ENTRY: usize = 4;
 
 /// What a router has selected for a destination.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
@@ -51,6 +55,23 @@ impl TableFormat {
         }
         Self { network: network.clone(), routers: routers.to_vec(), bytes }
     }
+
+    /// Returns the index and the shift of each byte of a router's slot.
+    #[inline]
+    fn list_bytes(&self, router_index: usize) -> impl Iterator<Item = (usize, u32)> {
+        let high_bytes = self.get_high_bytes();
+        let start = high_bytes.partition_point(|&(hub, _)| (hub as usize) < router_index);
+        let shifts = high_bytes[start..]
+            .iter()
+            .take_while(move |(hub, _)| *hub as usize == router_index)
+            .map(|&(_, shift)| shift);
+        [(router_index, 0)].into_iter().chain((self.routers.len() + start..).zip(shifts))
+    }
+
+    #[inline]
+    fn get_high_bytes(&self) -> &[(u32, u32)] {
+        &self.bytes[self.routers.len()..]
+    }
 }
 
 /// What the audit found in a [`Table`].
@@ -63,6 +84,17 @@ pub struct Findings {
 }
 
 impl Findings {
+    /// Accounts for the change of the slot of `router` from `old` to `new`.
+    pub(crate) fn replace_slot(&mut self, network: &Network, router: RouterId, [old, new]: [u32; 2]) {
+        let [old_hash, new_hash] = [old, new].map(|slot| match Selection::from_slot(network, router, slot) {
+            Selection::Prohibited => 0,
+            Selection::Originated => network.get_origin_hash(router),
+            Selection::Learned(arc) => network.get_arc_hash(arc),
+        });
+        self.hash_sum = self.hash_sum.wrapping_add(new_hash).wrapping_sub(old_hash);
+        self.routed_count = self.routed_count + u64::from(new != PROHIBITED_SLOT) - u64::from(old != PROHIBITED_SLOT);
+    }
+
     /// Returns the totals of a class of `destinations`, without its route changes.
     pub fn compute_totals(&self, network: &Network, destinations: &[DestinationId], live_count: u64) -> Totals {
         let prefix_count = destinations.len() as u64;
@@ -87,11 +119,65 @@ pub(crate) fn sum_prefix_hashes(network: &Network, destinations: &[DestinationId
 pub struct Table {
     pub(crate) format: Arc<TableFormat>,
     /// The bytes that `format` lists, eight to a word in little-endian order.
-    pub(crate) words: Vec<u64>,
+    pub(crate) words: Arc<Vec<u64>>,
+    /// The slots that replace those in `words`, sorted by the index of the router.
+    patch: Vec<(u32, u32)>,
     pub(crate) findings: Findings,
 }
 
 impl Table {
+    pub(crate) fn new(format: Arc<TableFormat>, words: Vec<u64>, findings: Findings) -> Self {
+        Self { format, words: Arc::new(words), patch: Vec::new(), findings }
+    }
+
+    /// Returns this table with the slots of `patch`, each given with the index of its router.
+    pub(crate) fn apply_patch(&self, mut patch: Vec<(u32, u32)>, violations: Vec<(RouterId, ViolationKind)>) -> Self {
+        let mut findings = Findings { violations, ..self.findings };
+        for &(router_index, slot) in &patch {
+            let slots = [self.get_slot(router_index as usize), slot];
+            findings.replace_slot(&self.format.network, self.format.routers[router_index as usize], slots);
+        }
+        patch.extend(&self.patch);
+        Self { format: self.format.clone(), words: self.words.clone(), patch, findings }.normalize_patch()
+    }
+
+    /// Returns a table in another `format`. Each of `runs` moves the lowest bytes of some routers to a new first index.
+    /// `patch` has the slots of the others.
+    pub(crate) fn move_routers(
+        &self,
+        format: &Arc<TableFormat>,
+        runs: &[(Range<usize>, usize)],
+        mut patch: Vec<(u32, u32)>,
+        findings: Findings,
+    ) -> Self {
+        let has_same_routers = [format, &self.format].iter().all(|format| runs == [(0..format.routers.len(), 0)]);
+        let words = if has_same_routers && format.get_high_bytes() == self.format.get_high_bytes() {
+            patch.extend(&self.patch);
+            self.words.clone()
+        } else {
+            let old_bytes = self.slot_words().iter().flat_map(|word| word.to_le_bytes()).collect_vec();
+            let mut bytes = vec![0; format.bytes.len().next_multiple_of(8)];
+            for (old_range, start) in runs {
+                bytes[*start..][..old_range.len()].copy_from_slice(&old_bytes[old_range.clone()]);
+            }
+            Arc::new(bytes.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)).collect())
+        };
+        Self { format: format.clone(), words, patch, findings }.normalize_patch()
+    }
+
+    /// Sorts the patch, in which the first entry of a router counts, and writes a large one into a copy of the words.
+    fn normalize_patch(mut self) -> Self {
+        let mut patch = std::mem::take(&mut self.patch);
+        patch.sort_by_key(|&(router_index, _)| router_index);
+        patch.dedup_by_key(|&mut (router_index, _)| router_index);
+        patch.retain(|&(router_index, slot)| self.get_slot(router_index as usize) != slot);
+        self.patch = patch;
+        if self.patch.len() > self.words.len().div_ceil(WORDS_PER_PATCH_ENTRY) {
+            (self.words, self.patch) = (Arc::new(self.slot_words().into_owned()), Vec::new());
+        }
+        self
+    }
+
     /// Returns the selection of `router`, which is prohibited if this table does not host it.
     #[inline]
     pub fn get_selection(&self, router: RouterId) -> Selection {
@@ -105,8 +191,16 @@ impl Table {
 
     /// Returns the slot of each hosted router modulo 256, eight to a word in little-endian order; other bytes follow.
     /// A slot is 0 for prohibited, 1 for originated, or 2 plus an index into [`Network::get_incoming_arcs`].
-    pub fn slot_words(&self) -> &[u64] {
-        &self.words
+    /// A table that was repaired from another has to copy the words.
+    pub fn slot_words(&self) -> Cow<'_, [u64]> {
+        let mut words = Cow::from(self.words.as_slice());
+        for &(router_index, slot) in &self.patch {
+            for (index, shift) in self.format.list_bytes(router_index as usize) {
+                let (word, offset) = (&mut words.to_mut()[index / 8], index % 8 * 8);
+                *word = *word & !(0xff << offset) | u64::from(slot >> shift & 0xff) << offset;
+            }
+        }
+        words
     }
 
     /// Returns the number of routers that have a route.
@@ -118,35 +212,52 @@ impl Table {
     /// tables must have the same topology.
     #[inline]
     pub fn for_each_difference(&self, other: &Table, mut visit: impl FnMut(RouterId, Selection, Selection)) {
-        if std::ptr::eq(self, other) {
+        let TableFormat { network, routers, bytes } = &*self.format;
+        let mut visit_slots = |router_index: u32, slots: [u32; 2]| {
+            let router = routers[router_index as usize];
+            let [own, other] = slots.map(|slot| Selection::from_slot(network, router, slot));
+            visit(router, own, other);
+        };
+        let get_slots = |router_index: u32| [self, other].map(|table| table.get_slot(router_index as usize));
+        if Arc::ptr_eq(&self.words, &other.words) {
+            for router_index in self.patch.iter().merge(&other.patch).map(|&(router_index, _)| router_index).dedup() {
+                let slots = get_slots(router_index);
+                if slots[0] != slots[1] {
+                    visit_slots(router_index, slots);
+                }
+            }
             return;
         }
-        let TableFormat { network, routers, bytes } = &*self.format;
-        for (word_index, (own_word, other_word)) in self.words.iter().zip(&other.words).enumerate() {
+        for (word_index, (own_word, other_word)) in self.slot_words().iter().zip(&*other.slot_words()).enumerate() {
             let mut difference = own_word ^ other_word;
             while difference != 0 {
                 let byte_index = difference.trailing_zeros() as usize / 8;
                 difference &= !(0xff << (8 * byte_index));
                 let (router_index, shift) = bytes[8 * word_index + byte_index];
-                let slots = [self, other].map(|table| table.get_slot(router_index as usize));
+                let slots = get_slots(router_index);
                 // A hub is reported at the lowest byte that differs.
                 if (slots[0] ^ slots[1]).trailing_zeros() >= shift {
-                    let router = routers[router_index as usize];
-                    let [own, other] = slots.map(|slot| Selection::from_slot(network, router, slot));
-                    visit(router, own, other);
+                    visit_slots(router_index, slots);
                 }
             }
         }
     }
 
+    pub(crate) fn count_differences(&self, other: &Table) -> u64 {
+        let mut count = 0;
+        self.for_each_difference(other, |_, _, _| count += 1);
+        count
+    }
+
     #[inline]
-    fn get_slot(&self, router_index: usize) -> u32 {
+    pub(crate) fn get_slot(&self, router_index: usize) -> u32 {
         let get_byte = |index: usize| u32::from((self.words[index / 8] >> (index % 8 * 8)) as u8);
-        let low_count = self.format.routers.len();
-        let high_bytes = &self.format.bytes[low_count..];
-        let start = high_bytes.partition_point(|&(hub, _)| (hub as usize) < router_index);
-        let own_bytes =
-            (low_count + start..).zip(&high_bytes[start..]).take_while(|(_, (hub, _))| *hub as usize == router_index);
-        own_bytes.fold(get_byte(router_index), |slot, (index, (_, shift))| slot | get_byte(index) << shift)
+        match self.patch.binary_search_by_key(&(router_index as u32), |&(router_index, _)| router_index) {
+            Ok(index) => self.patch[index].1,
+            Err(_) if self.format.bytes.len() == self.format.routers.len() => get_byte(router_index),
+            Err(_) => {
+                self.format.list_bytes(router_index).fold(0, |slot, (index, shift)| slot | get_byte(index) << shift)
+            }
+        }
     }
 }

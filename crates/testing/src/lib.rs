@@ -1,6 +1,7 @@
 //! Seeded generators of policies, networks and events, and the oracle that tests compare routes with.
 
 mod case;
+mod edit_sequence;
 mod events;
 mod network;
 mod oracle;
@@ -9,6 +10,7 @@ mod schema;
 mod seeds;
 
 pub use case::{RandomCase, list_pairs};
+pub use edit_sequence::EditSequence;
 pub use events::generate_event;
 pub use network::{NetworkShape, generate_network};
 pub use oracle::{Oracle, OracleRoute};

@@ -68,7 +68,8 @@ impl<'a> SlotCounters<'a> {
         if std::ptr::eq(tables.old, tables.new) {
             return counts;
         }
-        let [old, new] = [tables.old, tables.new].map(|table| table.slot_words().chunks(CHUNK_SIZE / 8));
+        let words = [tables.old, tables.new].map(|table| table.slot_words());
+        let [old, new] = words.each_ref().map(|words| words.chunks(CHUNK_SIZE / 8));
         let (offsets, routers) = (self.layout.offsets.chunks(CHUNK_SIZE), self.counters.routers.chunks_mut(CHUNK_SIZE));
         let slots = &mut self.slots[..];
         self.change_masks.fill([0; 3]);

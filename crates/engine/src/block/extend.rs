@@ -1,10 +1,10 @@
 //! Extension of a row of routes over edges: the steps, which many edges share, then the operands of each edge.
 
-use super::interpreter::{run_nested_steps, run_test};
+use super::interpreter::Interpreter;
 use super::kernel::{Kernel, Variant};
 use super::offer::Offer;
 use crate::adjacency::{Adjacency, Edge};
-use crate::compile::{ExtensionId, Extensions, MAX_WORD_COUNT, PROHIBITED_KEY, Step};
+use crate::compile::{ExtensionId, Extensions, MAX_KEY_WORD_COUNT, PROHIBITED_KEY, Step};
 use crate::graph::NodeIndex;
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
 use crate::table::ORIGINATED_SLOT;
@@ -12,8 +12,8 @@ use std::ops::Range;
 
 /// A first key that loses even to a prohibited route, whatever its slot.
 const NO_OFFERS: Word = Word([PROHIBITED_KEY + (1 << u32::BITS); LANE_COUNT]);
-static FULL_OPERAND_MASKS: [Word; MAX_WORD_COUNT] = [Word([u64::MAX; LANE_COUNT]); MAX_WORD_COUNT];
-static NO_OPERANDS: [u64; MAX_WORD_COUNT] = [0; MAX_WORD_COUNT];
+static FULL_OPERAND_MASKS: [Word; MAX_KEY_WORD_COUNT] = [Word([u64::MAX; LANE_COUNT]); MAX_KEY_WORD_COUNT];
+static NO_OPERANDS: [u64; MAX_KEY_WORD_COUNT] = [0; MAX_KEY_WORD_COUNT];
 
 impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     /// Calls `visit` with the index of each of the outgoing edges `indexes` of `sender`, the edge, and the extension over
@@ -86,22 +86,28 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
         scratch: &'a mut [Word],
     ) -> Offer<'a> {
         let is_additive = extension == Extensions::ADDITIVE;
-        let steps = if is_additive { &[] } else { self.inputs.steps[extension as usize].as_slice() };
+        let steps = if is_additive { &[] } else { self.model.extensions.steps[extension as usize].as_slice() };
         let (words, operand_masks, lanes): (&[Word], &[Word], _) = match steps {
             [] => (source, &FULL_OPERAND_MASKS, lanes),
             [Step::Prohibit(test)] => {
-                (source, &FULL_OPERAND_MASKS, lanes & !run_test(self.simd, test, source, source, lanes))
+                (source, &FULL_OPERAND_MASKS, lanes & !self.create_interpreter(source).run_test(test, source, lanes))
             }
             _ => {
                 scratch[..self.word_count()].copy_from_slice(source);
                 if !V::ONLY_ADDS {
                     scratch[self.word_count()..][..self.key_word_count()].fill(FULL_OPERAND_MASKS[0]);
                 }
-                let lanes = run_nested_steps(self.simd, steps, source, scratch, lanes);
+                let lanes = self.create_interpreter(source).run_steps(steps, scratch, lanes);
                 (scratch, &scratch[self.word_count()..], lanes)
             }
         };
         Offer { is_isotonic: V::ONLY_ADDS && is_additive, ..self.create_offer(words, operand_masks, lanes) }
+    }
+
+    #[inline(always)]
+    pub(super) fn create_interpreter(self, source: &'a [Word]) -> Interpreter<'a, S> {
+        let (simd, inputs, rule_lists) = (self.simd, self.inputs, &self.model.extensions.rule_lists);
+        Interpreter { simd, rule_lists, inputs, prefix_lanes: &inputs.prefix_lanes, source }
     }
 
     #[inline(always)]

@@ -1,18 +1,46 @@
 //! Runs the steps of an extension on a row of routes.
 
-use crate::compile::{Bits, Stage, Step, Test};
+use super::Inputs;
+use crate::compile::{Bits, EntryAction, RuleLists, SetTable, Stage, Step, Test, TestKind};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
 
-/// Runs `steps` on `lanes` of `offer`, and returns the lanes that are not prohibited.
-#[inline(always)]
-fn run_steps<S: Simd>(simd: S, steps: &[Step], source: &[Word], offer: &mut [Word], mut lanes: LaneMask) -> LaneMask {
-    for step in steps {
+/// What steps read, besides the offer that they build.
+pub(super) struct Interpreter<'a, S> {
+    pub(super) simd: S,
+    pub(super) rule_lists: &'a RuleLists,
+    pub(super) inputs: &'a Inputs,
+    /// The lanes whose prefixes are in each prefix list.
+    pub(super) prefix_lanes: &'a [LaneMask],
+    pub(super) source: &'a [Word],
+}
+
+impl<S: Simd> Interpreter<'_, S> {
+    /// Runs `steps` on `lanes` of `offer`, and returns the lanes that are not prohibited. Like the other recursive
+    /// methods, it cannot be inlined and so enables the instruction set again.
+    #[inline(never)]
+    pub(super) fn run_steps(&self, steps: &[Step], offer: &mut [Word], mut lanes: LaneMask) -> LaneMask {
+        self.simd.vectorize(
+            #[inline(always)]
+            || {
+                for step in steps {
+                    if lanes == 0 {
+                        break;
+                    }
+                    lanes = self.run_step(step, offer, lanes);
+                }
+                lanes
+            },
+        )
+    }
+
+    #[inline(always)]
+    fn run_step(&self, step: &Step, offer: &mut [Word], lanes: LaneMask) -> LaneMask {
+        let simd = self.simd;
         match *step {
-            _ if lanes == 0 => break,
-            Step::Prohibit(ref test) => lanes &= !run_test(simd, test, source, offer, lanes),
+            Step::Prohibit(ref test) => return lanes & !self.run_test(test, offer, lanes),
             Step::Update { ref test, cleared, addend } => {
-                let passed = run_test(simd, test, source, offer, lanes);
-                update_lanes(simd, offer, passed, cleared, addend);
+                let passed = self.run_test(test, offer, lanes);
+                self.update_lanes(offer, passed, cleared, addend);
             }
             Step::Raise { bits, minimum } => {
                 let word = &mut offer[bits.word];
@@ -20,15 +48,15 @@ fn run_steps<S: Simd>(simd: S, steps: &[Step], source: &[Word], offer: &mut [Wor
             }
             Step::Map { bits, ref pairs } => {
                 let (word, mut unmapped) = (&mut offer[bits.word], lanes);
-                for &(from, to) in pairs {
+                for &(from, to) in &**pairs {
                     let matching = unmapped & simd.match_bits(word, bits.mask, from);
                     simd.copy_lanes(word, matching, &simd.mask_and_add(word, !bits.mask, to));
                     unmapped &= !matching;
                 }
-                lanes &= !unmapped;
+                return lanes & !unmapped;
             }
             Step::Multiply { bits, zero, fraction } => {
-                let (shift, mut products) = (bits.mask.trailing_zeros() % 64, offer[bits.word]);
+                let (shift, mut products) = (bits.shift(), offer[bits.word]);
                 for word in &mut products.0 {
                     let code = *word & bits.mask;
                     let product = code.abs_diff(zero).carrying_mul(fraction, 0).1 >> shift << shift;
@@ -36,87 +64,147 @@ fn run_steps<S: Simd>(simd: S, steps: &[Step], source: &[Word], offer: &mut [Wor
                 }
                 simd.copy_lanes(&mut offer[bits.word], lanes, &products);
             }
+            Step::ChangeSet { bits, member, is_member } => {
+                let old = offer[bits.word];
+                self.for_each_set(
+                    &old,
+                    bits,
+                    lanes,
+                    #[inline(always)]
+                    |sets, set, lanes| {
+                        let addend = u64::from(sets.set_membership(set, member, is_member)) << bits.shift();
+                        self.update_lanes(offer, lanes, bits, addend);
+                    },
+                );
+            }
             Step::If { ref test, ref then, ref otherwise } => {
-                let passed = run_test(simd, test, source, offer, lanes);
-                lanes = run_branch(simd, then, source, offer, passed)
-                    | run_branch(simd, otherwise, source, offer, lanes & !passed);
+                let passed = self.run_test(test, offer, lanes);
+                return self.run_branch(then, offer, passed) | self.run_branch(otherwise, offer, lanes & !passed);
             }
-        }
-    }
-    lanes
-}
-
-/// Most branches have no lanes or a single update, and need no call.
-#[inline(always)]
-fn run_branch<S: Simd>(simd: S, steps: &[Step], source: &[Word], offer: &mut [Word], lanes: LaneMask) -> LaneMask {
-    match *steps {
-        _ if lanes == 0 || steps.is_empty() => {}
-        [Step::Update { test: Test::Lanes(passed), cleared, addend }] => {
-            update_lanes(simd, offer, lanes & passed, cleared, addend)
-        }
-        _ => return run_nested_steps(simd, steps, source, offer, lanes),
-    }
-    lanes
-}
-
-#[inline(always)]
-fn update_lanes<S: Simd>(simd: S, offer: &mut [Word], lanes: LaneMask, cleared: Bits, addend: u64) {
-    if lanes != 0 {
-        let word = &mut offer[cleared.word];
-        simd.copy_lanes(word, lanes, &simd.mask_and_add(word, !cleared.mask, addend));
-    }
-}
-
-/// The recursive call of [`run_steps`], which cannot be inlined and so enables the instruction set again.
-#[inline(never)]
-pub(super) fn run_nested_steps<S: Simd>(
-    simd: S,
-    steps: &[Step],
-    source: &[Word],
-    offer: &mut [Word],
-    lanes: LaneMask,
-) -> LaneMask {
-    simd.vectorize(
-        #[inline(always)]
-        || run_steps(simd, steps, source, offer, lanes),
-    )
-}
-
-/// Returns those of `lanes` that pass `test`.
-#[inline(always)]
-pub(super) fn run_test<S: Simd>(simd: S, test: &Test, source: &[Word], offer: &[Word], lanes: LaneMask) -> LaneMask {
-    let get_word = |stage, bits: Bits| if stage == Stage::Source { &source[bits.word] } else { &offer[bits.word] };
-    let (passed, is_negated) = match *test {
-        Test::Lanes(passed) => (passed, false),
-        Test::InRange { stage, bits, min, max, is_negated } if min == max => {
-            (simd.match_bits(get_word(stage, bits), bits.mask, min), is_negated)
-        }
-        Test::InRange { stage, bits, min, max, is_negated } => {
-            let code = simd.mask_and_add(get_word(stage, bits), bits.mask, 0);
-            let (min, max) = (Word([min; LANE_COUNT]), Word([max; LANE_COUNT]));
-            (simd.compare_less(&code, &min) | simd.compare_less(&max, &code), !is_negated)
-        }
-        Test::HasBit { stage, bits, is_negated } => (simd.match_bits(get_word(stage, bits), bits.mask, 0), !is_negated),
-        Test::Any { ref tests, is_negated } => (run_nested_tests(simd, tests, source, offer, lanes), is_negated),
-        Test::PrefixIn(_) => unreachable!("steps are specialized for their block"),
-    };
-    lanes & if is_negated { !passed } else { passed }
-}
-
-/// Returns those of `lanes` that pass any of `tests`.
-#[inline(never)]
-fn run_nested_tests<S: Simd>(simd: S, tests: &[Test], source: &[Word], offer: &[Word], lanes: LaneMask) -> LaneMask {
-    simd.vectorize(
-        #[inline(always)]
-        || {
-            let mut undecided = lanes;
-            for test in tests {
-                undecided &= !run_test(simd, test, source, offer, undecided);
-                if undecided == 0 {
-                    break;
+            Step::Rules { ref lists, ref otherwise } => {
+                let (mut pending, mut finished) = (lanes, 0);
+                for &list in lists {
+                    let mut indexes = self.rule_lists.get_active_indexes(list, &self.inputs.active_rules);
+                    while let Some(&index) = indexes.split_off_first() {
+                        let (test, action) = self.rule_lists.get_entry(list, index);
+                        match (self.run_test(test, offer, pending), action) {
+                            (0, EntryAction::SkipTo(end)) => {
+                                indexes = &indexes[indexes.partition_point(|&next| next < end)..]
+                            }
+                            (_, EntryAction::SkipTo(_)) => {}
+                            (passed, EntryAction::Run(steps)) => {
+                                let permitted = self.run_branch(steps, offer, passed);
+                                pending &= !passed;
+                                *(if otherwise.is_some() { &mut finished } else { &mut pending }) |= permitted;
+                            }
+                        }
+                    }
                 }
+                return finished | self.run_branch(otherwise.as_deref().unwrap_or_default(), offer, pending);
             }
-            lanes & !undecided
-        },
-    )
+        }
+        lanes
+    }
+
+    /// Most branches have no lanes or a single update, and need no call.
+    #[inline(always)]
+    fn run_branch(&self, steps: &[Step], offer: &mut [Word], lanes: LaneMask) -> LaneMask {
+        match *steps {
+            _ if lanes == 0 || steps.is_empty() => {}
+            [Step::Update { test: Test { kind: TestKind::Always, is_negated: false }, cleared, addend }] => {
+                self.update_lanes(offer, lanes, cleared, addend)
+            }
+            _ => return self.run_steps(steps, offer, lanes),
+        }
+        lanes
+    }
+
+    #[inline(always)]
+    fn update_lanes(&self, offer: &mut [Word], lanes: LaneMask, cleared: Bits, addend: u64) {
+        if lanes != 0 {
+            let word = &mut offer[cleared.word];
+            self.simd.copy_lanes(word, lanes, &self.simd.mask_and_add(word, !cleared.mask, addend));
+        }
+    }
+
+    /// Returns those of `lanes` that pass `test`.
+    #[inline(always)]
+    pub(super) fn run_test(&self, test: &Test, offer: &[Word], lanes: LaneMask) -> LaneMask {
+        let (simd, source) = (self.simd, self.source);
+        let get_word = |stage, bits: Bits| if stage == Stage::Source { &source[bits.word] } else { &offer[bits.word] };
+        let passed = match test.kind {
+            TestKind::Always => lanes,
+            TestKind::PrefixIn(list) => self.prefix_lanes[list],
+            TestKind::InRange { stage, bits, min, max } if min == max => {
+                simd.match_bits(get_word(stage, bits), bits.mask, min)
+            }
+            TestKind::InRange { stage, bits, min, max } => {
+                let code = simd.mask_and_add(get_word(stage, bits), bits.mask, 0);
+                let (min, max) = (Word([min; LANE_COUNT]), Word([max; LANE_COUNT]));
+                !(simd.compare_less(&code, &min) | simd.compare_less(&max, &code))
+            }
+            TestKind::HasBit { stage, bits } => !simd.match_bits(get_word(stage, bits), bits.mask, 0),
+            TestKind::HasMember { stage, bits, ref members } => {
+                self.find_member_lanes(get_word(stage, bits), bits, members, lanes)
+            }
+            TestKind::Any(ref tests) => self.run_alternatives(tests, offer, lanes),
+        };
+        lanes & if test.is_negated { !passed } else { passed }
+    }
+
+    /// Returns those of `lanes` that pass any of `tests`.
+    #[inline(never)]
+    fn run_alternatives(&self, tests: &[Test], offer: &[Word], lanes: LaneMask) -> LaneMask {
+        self.simd.vectorize(
+            #[inline(always)]
+            || {
+                let mut undecided = lanes;
+                for test in tests {
+                    undecided &= !self.run_test(test, offer, undecided);
+                    if undecided == 0 {
+                        break;
+                    }
+                }
+                lanes & !undecided
+            },
+        )
+    }
+
+    /// Returns those of `lanes` whose interned set has any of `members`.
+    #[inline(never)]
+    fn find_member_lanes(&self, word: &Word, bits: Bits, members: &[u32], lanes: LaneMask) -> LaneMask {
+        self.simd.vectorize(
+            #[inline(always)]
+            || {
+                let (mut passed, nonempty) = (0, lanes & !self.simd.match_bits(word, bits.mask, 0));
+                self.for_each_set(word, bits, nonempty, |sets, set, lanes| {
+                    if sets.list_members(set).any(|member| members.binary_search(&member).is_ok()) {
+                        passed |= lanes;
+                    }
+                });
+                passed
+            },
+        )
+    }
+
+    /// Calls `visit` with each distinct interned set in `lanes` of `word`, and the lanes that have it.
+    #[inline(always)]
+    fn for_each_set(
+        &self,
+        word: &Word,
+        bits: Bits,
+        mut lanes: LaneMask,
+        mut visit: impl FnMut(&mut SetTable, u32, LaneMask),
+    ) {
+        if lanes == 0 {
+            return;
+        }
+        let mut sets = self.inputs.lock_sets();
+        while lanes != 0 {
+            let code = word.0[lanes.trailing_zeros() as usize] & bits.mask;
+            let matching = lanes & self.simd.match_bits(word, bits.mask, code);
+            visit(&mut sets, (code >> bits.shift()) as u32, matching);
+            lanes &= !matching;
+        }
+    }
 }

@@ -39,15 +39,24 @@ pub(super) struct Kernel<'a, S, V> {
 }
 
 /// Evaluates `$body` with `$kernel` bound to the [`Kernel`] for `$block`, and with its instruction set enabled.
+/// Debug builds have only the variant for any width, because the others take minutes to compile. Tests have all.
 macro_rules! dispatch_kernel {
     ($block:expr, $model:expr, $graph:expr, |$kernel:ident| $body:expr) => {
         $crate::simd::dispatch_simd!($block.instruction_set, |simd| {
             match ($model.layout.key_word_count, $model.layout.word_count, $model.extensions.only_adds) {
+                #[cfg(not(debug_assertions))]
                 (1, 1, true) => dispatch_kernel!(@run <1, 1, true>, simd, $block, $model, $graph, $kernel, $body),
+                #[cfg(not(debug_assertions))]
                 (1, 1, false) => dispatch_kernel!(@run <1, 1, false>, simd, $block, $model, $graph, $kernel, $body),
+                #[cfg(not(debug_assertions))]
                 (1, 2, true) => dispatch_kernel!(@run <1, 2, true>, simd, $block, $model, $graph, $kernel, $body),
+                #[cfg(not(debug_assertions))]
                 (1, 2, false) => dispatch_kernel!(@run <1, 2, false>, simd, $block, $model, $graph, $kernel, $body),
+                #[cfg(not(debug_assertions))]
+                (1, 3, true) => dispatch_kernel!(@run <1, 3, true>, simd, $block, $model, $graph, $kernel, $body),
+                #[cfg(not(debug_assertions))]
                 (2, 2, true) => dispatch_kernel!(@run <2, 2, true>, simd, $block, $model, $graph, $kernel, $body),
+                #[cfg(not(debug_assertions))]
                 (2, 2, false) => dispatch_kernel!(@run <2, 2, false>, simd, $block, $model, $graph, $kernel, $body),
                 _ => dispatch_kernel!(@run <0, 0, false>, simd, $block, $model, $graph, $kernel, $body),
             }

@@ -8,10 +8,13 @@
 mod audit;
 mod export;
 mod extend;
+mod inputs;
 mod interpreter;
 mod kernel;
 mod offer;
+mod overlay;
 mod protocol;
+mod repair;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -19,13 +22,13 @@ mod undo;
 mod worklist;
 
 pub(crate) use export::Unsent;
+pub(crate) use repair::OutdatedTable;
 
-use crate::compile::{PROHIBITED_KEY, Step};
+use crate::compile::PROHIBITED_KEY;
 use crate::graph::{Graph, NodeIndex};
 use crate::simd::{InstructionSet, LANE_COUNT, LaneMask, Word};
-use crate::table::ORIGINATED_SLOT;
 use crate::{ClassId, Classes, Model};
-use metaroute_network::OriginContext;
+use inputs::Inputs;
 use worklist::{NodeLanes, Worklist};
 
 pub(crate) const NO_ROUTES: Word = Word([PROHIBITED_KEY; LANE_COUNT]);
@@ -36,19 +39,6 @@ pub(crate) struct Block {
     inputs: Inputs,
     state: State,
     snapshot: undo::Snapshot,
-}
-
-/// What the classes of the block determine.
-struct Inputs {
-    /// The class in each lane.
-    classes: Vec<ClassId>,
-    /// The lanes whose prefixes are in each prefix list.
-    prefix_lanes: Vec<LaneMask>,
-    /// The steps of each extension, specialized for `prefix_lanes`.
-    steps: Vec<Vec<Step>>,
-    /// The row of `originations` for each node. Row 0 has no routes.
-    origination_rows: Vec<u32>,
-    originations: Vec<Word>,
 }
 
 /// What the protocol changes.
@@ -71,18 +61,23 @@ struct State {
     /// The routes that may have changed since `load_classes` or `revert_changes`.
     changes: NodeLanes,
     change_counts: Word,
+    /// Set during a repair, in which only some of `routes` are valid.
+    overlay: Option<Box<overlay::Overlay>>,
+}
+
+impl State {
+    fn reset(&mut self, offered_lanes: LaneMask) {
+        self.changes.clear();
+        self.offered_lanes.fill([offered_lanes; 2]);
+        self.origin_groups.clear();
+        self.change_counts = Word([0; LANE_COUNT]);
+    }
 }
 
 impl Block {
     pub(crate) fn new(model: &Model, graph: &Graph) -> Self {
         let node_count = graph.routers.len();
-        let inputs = Inputs {
-            classes: Vec::new(),
-            prefix_lanes: Vec::new(),
-            steps: Vec::new(),
-            origination_rows: vec![0; node_count],
-            originations: Vec::new(),
-        };
+        let inputs = Inputs::new(model, graph);
         let state = State {
             routes: Vec::new(),
             scratch: vec![Word([0; LANE_COUNT]); 2 * model.layout.word_count + model.layout.key_word_count],
@@ -94,62 +89,25 @@ impl Block {
             held_reselections: NodeLanes::new(node_count),
             changes: NodeLanes::new(node_count),
             change_counts: Word([0; LANE_COUNT]),
+            overlay: None,
         };
         Self { instruction_set: InstructionSet::list_supported()[0], inputs, state, snapshot: Default::default() }
     }
 
     /// Starts on the classes `class_ids`, with no routes. The previous block must have converged.
     pub(crate) fn load_classes(&mut self, model: &Model, graph: &Graph, classes: &Classes, class_ids: &[ClassId]) {
-        let program = &model.policy().program;
-        let mut prefix_lanes = vec![0; program.prefix_lists.len()];
-        for (lane, &class) in class_ids.iter().enumerate() {
-            classes.get_prefix_lists(class).iter().for_each(|&list| prefix_lanes[list] |= 1 << lane);
-        }
-        if self.inputs.steps.is_empty() || prefix_lanes != self.inputs.prefix_lanes {
-            self.inputs.steps = model.extensions.specialize(&prefix_lanes);
-            self.inputs.prefix_lanes = prefix_lanes;
-        }
-        class_ids.clone_into(&mut self.inputs.classes);
         for row in self.state.routes.chunks_mut(model.layout.word_count) {
             row[..model.layout.key_word_count].fill(NO_ROUTES);
         }
         self.state.routes.resize(graph.routers.len() * model.layout.word_count, NO_ROUTES);
-        self.state.changes.clear();
-        self.state.offered_lanes.fill([0; 2]);
-        self.state.origin_groups.clear();
-        self.state.change_counts = Word([0; LANE_COUNT]);
-        self.load_originations(model, graph, classes);
+        self.state.reset(0);
+        self.state.overlay = None;
+        self.load_inputs((model, graph), classes, class_ids, |state, node, lane| {
+            state.origin_groups.push(graph.properties[node as usize].group as usize);
+            state.worklist.schedule_node(node).reselections |= 1 << lane;
+        });
         self.state.origin_groups.sort_unstable();
-    }
-
-    fn load_originations(&mut self, model: &Model, graph: &Graph, classes: &Classes) {
-        let (network, program, word_count) = (model.network(), &model.policy().program, model.layout.word_count);
-        let Inputs { classes: class_ids, origination_rows, originations, .. } = &mut self.inputs;
-        origination_rows.fill(0);
-        originations.resize(word_count, NO_ROUTES);
-        for (lane, &class) in class_ids.iter().enumerate() {
-            let destination = classes.get_destinations(class)[0];
-            for &origination in network.get_originations(destination) {
-                let prefix = network.get_prefix(destination);
-                let context = OriginContext { program, bindings: model.bindings(), origination, prefix };
-                if let Some(node) = graph.find_hosted_node(origination.router)
-                    && network.is_router_live(origination.router)
-                    && let Ok(weight) = program.originate(&context)
-                {
-                    let row = &mut origination_rows[node as usize];
-                    if *row == 0 {
-                        self.state.origin_groups.push(graph.properties[node as usize].group as usize);
-                        *row = (originations.len() / word_count) as u32;
-                        originations.resize(originations.len() + word_count, NO_ROUTES);
-                    }
-                    let route = model.layout.pack_route(program, &weight, ORIGINATED_SLOT);
-                    for (word, value) in originations[*row as usize * word_count..].iter_mut().zip(route) {
-                        word.0[lane] = value;
-                    }
-                    self.state.worklist.schedule_node(node).reselections |= 1 << lane;
-                }
-            }
-        }
+        self.state.origin_groups.dedup();
     }
 
     pub(crate) fn classes(&self) -> &[ClassId] {

@@ -28,7 +28,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         loop {
             let (node, lanes, reach) = if let Some((node, tasks)) = state.worklist.pop_from_group(self.graph) {
                 let lanes = self.select_routes(state, node, tasks, held_lanes);
-                self.record_change(state, node, lanes);
+                state.changes.insert(node, lanes);
                 if !self.graph.outgoing.get_part(node, Reach::Deferred).is_empty() {
                     state.deferred_advertisements.insert(node, lanes);
                 }
@@ -49,6 +49,8 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     /// Runs the withdrawals and reselections of `tasks`, and returns the lanes to advertise.
     #[inline(always)]
     fn select_routes(self, state: &mut State, node: NodeIndex, mut tasks: Tasks, held_lanes: LaneMask) -> LaneMask {
+        let active = self.prepare_node(state, node, tasks.worsened | tasks.reselections | tasks.advertisements);
+        (tasks.worsened, tasks.reselections) = (tasks.worsened & active, tasks.reselections & active);
         if tasks.worsened != 0 {
             self.withdraw(state, node, tasks.worsened);
             self.spread_withdrawals(state);
@@ -57,15 +59,18 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         }
         state.held_reselections.insert(node, tasks.reselections & held_lanes);
         if tasks.reselections & !held_lanes != 0 {
-            tasks.advertisements |= self.reselect(state, node, tasks.reselections & !held_lanes);
+            let changed = self.reselect(state, node, tasks.reselections & !held_lanes);
+            self.record_change(state, node, changed);
+            tasks.advertisements |= changed;
         }
-        tasks.advertisements
+        tasks.advertisements & active
     }
 
     /// Bad news does not wait for the schedule.
     #[inline(always)]
     fn spread_withdrawals(self, state: &mut State) {
         while let Some((node, lanes)) = state.withdrawals.pop() {
+            let lanes = self.prepare_node(state, node, lanes);
             self.withdraw(state, node, lanes);
             let tasks = state.worklist.schedule_node(node);
             tasks.worsened &= !lanes;
@@ -82,6 +87,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         source.copy_from_slice(self.get_row(routes, sender));
         let offered = &mut state.offered_lanes[sender as usize][reach as usize];
         let repeated = lanes & std::mem::replace(offered, *offered | lanes);
+        let mut change_counts = state.change_counts;
         self.for_each_offer(
             (sender, self.graph.outgoing.get_part(sender, reach)),
             source,
@@ -96,8 +102,10 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
                     false => repeated & !accepted & self.find_slot_lanes(row, edge.get_slot(self.slot_mask)),
                 };
                 worklist.record_offer(edge.node, accepted, worsened);
+                self.add_to_lanes(&mut change_counts, accepted, 1);
             },
         );
+        state.change_counts = change_counts;
     }
 
     /// Removes `lanes` of the routes of `node`, and tells the neighbors whose next hop it is.
@@ -107,7 +115,9 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         self.prohibit_lanes(self.get_row_mut(&mut state.routes, node), lanes);
 
         let outgoing = &self.graph.outgoing;
-        let indexes = match state.offered_lanes[node as usize].map(|offered| offered & lanes != 0) {
+        let offered_lanes = state.offered_lanes[node as usize];
+        state.offered_lanes[node as usize] = offered_lanes.map(|offered| offered & !lanes);
+        let indexes = match offered_lanes.map(|offered| offered & lanes != 0) {
             [_, true] => outgoing.get_range(node),
             [true, false] => outgoing.get_part(node, Reach::Immediate),
             [false, false] => return,
@@ -128,7 +138,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         }
         for index in self.graph.incoming.get_range(node) {
             let sender = self.graph.incoming.edges[index].node;
-            // A route that its router has never advertised arrives when it does.
+            // A route that its router has not advertised yet arrives when it does.
             let [immediate, deferred] = &mut state.offered_lanes[sender as usize];
             if lanes & *immediate != 0 {
                 let source = self.get_row(&state.routes, sender);

@@ -11,13 +11,15 @@ use std::sync::Arc;
 impl Block {
     /// Audits the routes, and returns the table of each class.
     pub(crate) fn save_tables(&mut self, model: &Model, graph: &Graph) -> Vec<Table> {
-        let create_table = |findings| {
-            let words = Vec::with_capacity(graph.table_bytes.len().div_ceil(8));
-            Table { format: graph.format.clone(), words, findings }
-        };
-        let mut tables: Vec<_> = self.audit(model, graph).into_iter().map(create_table).collect();
+        let findings = self.audit(model, graph);
+        let mut tables: Vec<_> =
+            findings.iter().map(|_| Vec::with_capacity(graph.table_bytes.len().div_ceil(8))).collect();
         dispatch_kernel!(self, model, graph, |kernel| kernel.pack_slots(&self.state.routes, &mut tables));
         tables
+            .into_iter()
+            .zip(findings)
+            .map(|(words, findings)| Table::new(graph.format.clone(), words, findings))
+            .collect()
     }
 
     /// Loads the table of each lane that has one, and recomputes the weights along the paths. A route whose path
@@ -53,7 +55,7 @@ impl Block {
 impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     /// Transposes the slots, 64 bytes of each table at a time.
     #[inline(always)]
-    fn pack_slots(self, routes: &[Word], tables: &mut [Table]) {
+    fn pack_slots(self, routes: &[Word], tables: &mut [Vec<u64>]) {
         for line in self.graph.table_bytes.chunks(64) {
             let mut words = [Word([0; LANE_COUNT]); 8];
             for (word, bytes) in words.iter_mut().zip(line.chunks(8)) {
@@ -67,17 +69,18 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
                 *word = Word(packed);
             }
             for (lane, table) in (0..LANE_COUNT).zip(&mut *tables) {
-                table.words.extend(words[..line.len().div_ceil(8)].iter().map(|word| word.0[lane]));
+                table.extend(words[..line.len().div_ceil(8)].iter().map(|word| word.0[lane]));
             }
         }
     }
 
     #[inline(always)]
     fn unpack_slots(self, routes: &mut [Word], tables: &[Option<Arc<Table>>]) {
+        let tables: Vec<_> = tables.iter().map(|table| table.as_deref().map(Table::slot_words)).collect();
         for (index, bytes) in self.graph.table_bytes.chunks(8).enumerate() {
             let mut packed = [0; LANE_COUNT];
-            for (packed, table) in packed.iter_mut().zip(tables) {
-                *packed = table.as_ref().map_or(0, |table| table.words[index]);
+            for (packed, table) in packed.iter_mut().zip(&tables) {
+                *packed = table.as_ref().map_or(0, |words| words[index]);
             }
             for &(node, shift) in bytes {
                 let keys = &mut self.get_row_mut(routes, node)[self.last_key_index()].0;

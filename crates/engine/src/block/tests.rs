@@ -55,7 +55,7 @@ fn corrupt_slot(model: &Model, router: RouterId, slot: u32) -> Table {
     let mut table = converge_first_block(model, InstructionSet::list_supported()[0])
         .save_tables(model, model.full_graph())
         .remove(0);
-    table.words[0] = table.words[0] & !(0xff << (8 * router)) | u64::from(slot) << (8 * router);
+    Arc::make_mut(&mut table.words)[0] = table.words[0] & !(0xff << (8 * router)) | u64::from(slot) << (8 * router);
     table
 }
 

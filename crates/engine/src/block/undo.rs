@@ -59,6 +59,7 @@ impl Block {
             let (node, word_count) = (node as usize, model.layout.word_count);
             let row = node * word_count..(node + 1) * word_count;
             self.state.routes[row.clone()].copy_from_slice(&self.snapshot.routes[row]);
+            self.state.offered_lanes[node] = [LaneMask::MAX; 2];
             self.inputs.origination_rows[node] = self.snapshot.origination_rows[node];
         }
     }

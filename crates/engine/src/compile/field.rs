@@ -1,98 +1,122 @@
-//! The encoding of one component of a weight.
+//! The encoding of one register of a weight.
 
-use super::inspect::has_addition;
-use crate::ModelError;
-use metaroute_policy::{ABSENT, AbsentRank, Component, ComponentKind, ComponentValue, Preference, Value};
+use super::members::Members;
+use super::set_table::MemberIndex;
+use super::steps::Bits;
+use itertools::Itertools;
+use metaroute_policy::AbsentRank;
+use metaroute_policy::ir::{Member, Rank, Register, Specializer, Statement, Update};
 
-const MAX_RANK: u64 = 1 << 60;
-
-/// Where one component is stored, and its codes, of which a smaller one is better.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// Where one register is stored, and its codes, of which a smaller one is better.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Field {
     pub(super) word: usize,
     pub(super) shift: u32,
     pub(super) bit_count: u32,
-    /// The rank of the worst weight that is not absent, where the best has rank 0.
-    pub(super) max_rank: u64,
+    pub(super) max_rank: Rank,
     /// The first and last code of a weight that is not absent.
     pub(super) best_code: u64,
     pub(super) worst_code: u64,
-    absent_code: u64,
+    pub(super) absent_code: Option<u64>,
     /// The code after `worst_code`, which is a bit that no valid code has. It is 0 in a field without additions.
     pub(super) carry: u64,
-    /// Unless it is empty, only these numbers have a code. It is sorted.
-    dictionary: Vec<Value>,
-    /// The members that can affect a rank or a condition, sorted.
-    pub(super) members: Vec<Value>,
-    /// The index of the first member's bit among all bits of the route.
-    pub(super) first_member_bit: usize,
+    /// Whether some link replaces the rank by the worse of it and a bound.
+    pub(super) has_lower_bound: bool,
+    /// Unless it is empty, only these ranks have a code. It is sorted.
+    dictionary: Vec<Rank>,
+    /// The members that a route carries, and those that a condition names. Both are sorted.
+    pub(super) members: Vec<Member>,
+    pub(super) tested_members: Vec<Member>,
+    pub(super) set: SetEncoding,
+}
+
+/// Where a route stores the members of a register.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum SetEncoding {
+    /// One bit for each member, from this index among all bits of the route.
+    Bitset(usize),
+    /// An id in a [`super::SetTable`].
+    Interned(Bits),
+}
+
+impl Default for SetEncoding {
+    fn default() -> Self {
+        Self::Bitset(0)
+    }
 }
 
 impl Field {
-    /// Returns the field of `component`, without its position.
-    pub(super) fn new(component: &Component, members: Vec<Value>, dictionary: Vec<Value>) -> Result<Self, ModelError> {
-        let max_rank = match &component.kind {
-            ComponentKind::Ranked(values) => values.len() as u64 - 1,
-            ComponentKind::Number { max, .. } | ComponentKind::Sequence { max_length: max, .. } => *max,
-            kind @ ComponentKind::Tags { .. } => {
-                members.iter().map(|&member| kind.get_member_cost(member)).fold(0, u64::saturating_add)
-            }
+    /// Returns the field of `register`, without its position.
+    pub(super) fn new(register: Register, extend: &Specializer, members: &Members, dictionary: Vec<Rank>) -> Self {
+        let has_update = |is_match: fn(&Update) -> bool| {
+            extend.statements().any(|statement| matches!(statement, Statement::Update(update) if is_match(update)))
         };
-        if max_rank > MAX_RANK {
-            return Err(ModelError::ComponentTooWide(component.name.clone()));
-        }
+        let max_rank = register.max_rank.unwrap_or(members.max_cost);
         let code_span = (dictionary.len() as u64).checked_sub(1).unwrap_or(max_rank);
-        let min_worst_code = code_span + u64::from(component.absent == Some(AbsentRank::Best));
-        // The widest field has no room for a carry, so its additions are steps.
-        let carry = u64::from(has_addition(component) && max_rank < MAX_RANK) << count_bits(min_worst_code);
+        let min_worst_code = code_span + u64::from(register.absent == Some(AbsentRank::Best));
+        let has_addition = has_update(|update| matches!(update, Update::Add { saturates: false, .. }));
+        let carry = u64::from(has_addition) << count_bits(min_worst_code);
         let worst_code = carry.checked_sub(1).unwrap_or(min_worst_code);
-        let absent_code = if component.absent == Some(AbsentRank::Worst) { worst_code + carry + 1 } else { 0 };
-        let (best_code, bit_count) = (worst_code - code_span, count_bits(worst_code | carry | absent_code));
-        Ok(Self {
-            bit_count,
+        let absent_code =
+            register.absent.map(|rank| if rank == AbsentRank::Worst { worst_code + carry + 1 } else { 0 });
+        Self {
+            bit_count: count_bits(worst_code | carry | absent_code.unwrap_or(0)),
             max_rank,
-            best_code,
+            best_code: worst_code - code_span,
             worst_code,
             absent_code,
             carry,
+            has_lower_bound: has_update(|update| matches!(update, Update::AtLeast(_))),
             dictionary,
-            members,
+            members: members.tracked.clone(),
+            tested_members: members.tested.clone(),
             ..Self::default()
-        })
+        }
     }
 
-    pub(super) fn mask(&self) -> u64 {
-        ((1 << self.bit_count) - 1) << self.shift
+    pub(super) fn bits(&self) -> Bits {
+        Bits { word: self.word, mask: ((1 << self.bit_count) - 1) << self.shift }
     }
 
-    /// Returns the field's bits for `measure`: a scalar, a set's cost, a sequence's length or [`ABSENT`].
-    pub(super) fn encode_measure(&self, component: &Component, measure: Value) -> u64 {
-        let index = self.dictionary.partition_point(|&value| value < measure) as u64;
-        let code = match component.kind {
-            _ if measure == ABSENT => self.absent_code,
-            _ if self.dictionary.is_empty() => {
-                self.best_code + component.rank_value(&ComponentValue::Scalar(measure)) - 1
-            }
-            ComponentKind::Number { preference: Preference::Larger, .. } => self.worst_code - index,
-            _ => self.best_code + index,
-        };
-        code << self.shift
+    /// Returns the field's bits for `rank`, which must have a code.
+    pub(super) fn encode_rank(&self, rank: Rank) -> u64 {
+        let index = self.dictionary.partition_point(|&other| other < rank) as u64;
+        (self.best_code + if self.dictionary.is_empty() { rank } else { index }) << self.shift
     }
 
-    /// Returns the first and last number in `first..=last` that have a code.
-    pub(super) fn narrow_range(&self, first: Value, last: Value) -> Option<(Value, Value)> {
+    /// Returns the first and last rank in `first..=last` that have a code.
+    pub(super) fn narrow_range(&self, first: Rank, last: Rank) -> Option<(Rank, Rank)> {
         if self.dictionary.is_empty() {
             return Some((first, last.min(self.max_rank))).filter(|(first, last)| first <= last);
         }
-        let values = &self.dictionary[self.dictionary.partition_point(|&value| value < first)..];
-        let values = &values[..values.partition_point(|&value| value <= last)];
-        Some((*values.first()?, *values.last()?))
+        let ranks = &self.dictionary[self.dictionary.partition_point(|&rank| rank < first)..];
+        let ranks = &ranks[..ranks.partition_point(|&rank| rank <= last)];
+        Some((*ranks.first()?, *ranks.last()?))
     }
 
-    /// Returns the word and bit of `member`, unless it is not tracked.
-    pub(super) fn find_member(&self, member: Value) -> Option<(usize, u64)> {
-        let index = self.first_member_bit + self.members.binary_search(&member).ok()?;
-        Some((index / 64, 1 << (index % 64)))
+    /// Returns the index of `member`, unless no route carries it.
+    pub(super) fn find_member(&self, member: &Member) -> Option<MemberIndex> {
+        self.members.binary_search(member).ok().map(|index| index as MemberIndex)
+    }
+}
+
+/// Returns the sorted ranks of a register that only selects among constants, and otherwise none. Originations with
+/// several ranks also give none: announcements change them often, and a new layout discards a shard's routes.
+pub(super) fn list_selected_ranks(originate: &Specializer, extend: &Specializer) -> Vec<Rank> {
+    let list_ranks = |specializer: &Specializer| -> Option<Vec<Rank>> {
+        let get_rank = |statement: &Statement| match *statement {
+            Statement::Assign { rank, .. } => Some(rank),
+            Statement::Update(Update::AtLeast(rank) | Update::AtMost(rank)) => Some(Some(rank)),
+            Statement::Update(_) => None,
+            _ => Some(None),
+        };
+        Some(specializer.statements().map(get_rank).collect::<Option<Vec<_>>>()?.into_iter().flatten().collect())
+    };
+    match (list_ranks(originate), list_ranks(extend)) {
+        (Some(originated), Some(extended)) if originated.len() <= 1 => {
+            originated.into_iter().chain(extended).sorted_unstable().dedup().collect()
+        }
+        _ => Vec::new(),
     }
 }
 

@@ -1,30 +1,40 @@
 //! The packing of a route into 64-bit words.
 //!
 //! A route is some key words, then some payload words. Comparing the key words in order ranks two routes, tie-break
-//! included: they hold one field for each component, in which a smaller code is better, and in the lowest bits the
-//! slot of the candidate (see `table.rs`). The payload has one bit for each member of a tag set or sequence.
+//! included: they hold one field for each register, in which a smaller code is better, and in the lowest bits the
+//! slot of the candidate (see `table.rs`). The payload holds the sets.
 
-use super::field::{Field, count_bits};
-use super::inspect::has_worsening_bound;
-use super::reachable::{list_selected_values, list_tracked_members};
-use crate::{ModelError, table::FIRST_ARC_SLOT};
-use itertools::Itertools;
-use metaroute_network::{Bindings, Network};
-use metaroute_policy::{Component, ComponentValue, Program, Value, Weight};
+use super::field::{Field, SetEncoding, count_bits, list_selected_ranks};
+use super::functions::{Functions, Specializers};
+use super::members::Members;
+use super::{Bits, SetTable};
+use crate::table::FIRST_ARC_SLOT;
+use itertools::{Itertools, izip};
+use metaroute_network::Network;
+use metaroute_policy::ir::{Register, Statement};
+use metaroute_policy::limits::MAX_COMPONENT_COUNT;
 
-pub(crate) const MAX_WORD_COUNT: usize = 128;
+/// Each field fits a word, and the slot may need another.
+pub(crate) const MAX_KEY_WORD_COUNT: usize = MAX_COMPONENT_COUNT + 1;
 const KEY_BITS: u32 = 62;
 /// The value of each key word when there is no route. It ranks after every route.
 pub(crate) const PROHIBITED_KEY: u64 = 1 << KEY_BITS;
+/// A set that links change is interned if it has more members. Its updates then take a hash lookup for each lane.
+const MAX_BITSET_SIZE: usize = 256;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Layout {
+    pub(crate) registers: Vec<Register>,
     pub(crate) key_word_count: usize,
     pub(crate) word_count: usize,
     /// The slot's bits in the last key word.
     pub(crate) slot_mask: u64,
     pub(crate) key_masks: Vec<KeyMasks>,
     pub(super) fields: Vec<Field>,
+    /// The interned sets that are constants of the policy. The table of each block starts with them.
+    pub(crate) constant_sets: SetTable,
+    /// The ids that may refer to other sets, and so are valid only in one block.
+    pub(crate) dynamic_sets: Vec<Bits>,
 }
 
 /// What an arc's operand does to one key word.
@@ -37,33 +47,37 @@ pub(crate) struct KeyMasks {
 }
 
 impl Layout {
-    pub(crate) fn new(program: &Program, network: &Network, bindings: &Bindings) -> Result<Self, ModelError> {
-        // Dictionaries make the layout depend on attribute values, which events can change, so they must save a word.
-        let layout = Self::pack_fields(program, network, bindings, |_| Vec::new())?;
-        if layout.key_word_count == 1 {
-            return Ok(layout);
-        }
-        let compressed = Self::pack_fields(program, network, bindings, |component| {
-            list_selected_values(component, network, bindings)
-        })?;
-        Ok(if compressed.word_count < layout.word_count { compressed } else { layout })
-    }
-
-    fn pack_fields(
-        program: &Program,
+    pub(crate) fn new(
+        registers: Vec<Register>,
         network: &Network,
-        bindings: &Bindings,
-        build_dictionary: impl Fn(&Component) -> Vec<Value>,
-    ) -> Result<Self, ModelError> {
+        functions: &Functions,
+        specializers: &Specializers,
+    ) -> Self {
+        let members = (0..registers.len()).map(|id| Members::new(id, network, functions, specializers)).collect_vec();
         let routers = 0..network.router_count() as u32;
         let max_degree = routers.map(|router| network.get_incoming_arcs(router).len()).max().unwrap_or(0);
-        let slot_bit_count = count_bits(max_degree as u64 + u64::from(FIRST_ARC_SLOT));
-        let mut fields: Vec<_> = (program.components.iter().enumerate())
-            .map(|(id, component)| {
-                Field::new(component, list_tracked_members(program, id, network, bindings), build_dictionary(component))
-            })
-            .try_collect()?;
+        let build_keys = |is_compressed| {
+            let parts = izip!(&registers, &specializers.originations, &specializers.arcs, &members);
+            let fields = parts.map(|(&register, originate, extend, members)| {
+                let dictionary = if is_compressed { list_selected_ranks(originate, extend) } else { Vec::new() };
+                Field::new(register, extend, members, dictionary)
+            });
+            Self::pack_keys(
+                registers.clone(),
+                fields.collect(),
+                count_bits(max_degree as u64 + u64::from(FIRST_ARC_SLOT)),
+            )
+        };
+        // Dictionaries make the layout depend on attribute values, which events can change, so they must save a word.
+        let mut layout = build_keys(false);
+        if layout.key_word_count > 1 {
+            layout = std::cmp::min_by_key(layout, build_keys(true), |layout| layout.key_word_count);
+        }
+        layout.pack_sets(&members, specializers);
+        layout
+    }
 
+    fn pack_keys(registers: Vec<Register>, mut fields: Vec<Field>, slot_bit_count: u32) -> Self {
         // Fill the key from its least significant end, then number the words from the other.
         let (mut key_word_count, mut used_bit_count) = (1, slot_bit_count);
         for field in fields.iter_mut().rev() {
@@ -74,41 +88,53 @@ impl Layout {
             used_bit_count += field.bit_count;
         }
         let mut key_masks = vec![KeyMasks::default(); key_word_count];
-        let mut total_bit_count = 64 * key_word_count;
-        for (field, component) in fields.iter_mut().zip(&program.components) {
+        for field in &mut fields {
             field.word = key_word_count - field.word;
             let masks = &mut key_masks[field.word];
             masks.carries |= field.carry << field.shift;
-            if masks.raised == 0 && field.carry == 0 && component.absent.is_none() && has_worsening_bound(component) {
-                masks.raised = field.mask();
+            if masks.raised == 0 && field.carry == 0 && field.absent_code.is_none() && field.has_lower_bound {
+                masks.raised = field.bits().mask;
             }
-            field.first_member_bit = total_bit_count;
-            total_bit_count += field.members.len();
         }
-        let word_count = total_bit_count.div_ceil(64);
-        if word_count > MAX_WORD_COUNT {
-            return Err(ModelError::WeightTooWide { word_count });
+        Self {
+            registers,
+            key_word_count,
+            word_count: key_word_count,
+            slot_mask: (1 << slot_bit_count) - 1,
+            key_masks,
+            fields,
+            constant_sets: SetTable::default(),
+            dynamic_sets: Vec::new(),
         }
-        Ok(Self { key_word_count, word_count, slot_mask: (1 << slot_bit_count) - 1, key_masks, fields })
     }
 
-    /// Returns the words of a route with `weight` in `slot`.
-    pub(crate) fn pack_route(&self, program: &Program, weight: &Weight, slot: u32) -> Vec<u64> {
-        let mut words = vec![0; self.word_count];
-        words[self.key_word_count - 1] = slot.into();
-        for ((component, field), value) in program.components.iter().zip(&self.fields).zip(&weight.0) {
-            words[field.word] |= field.encode_measure(component, component.measure_value(value));
-            let set_bit = |&member: &Value| {
-                if let Some((word, bit)) = field.find_member(member) {
-                    words[word] |= bit;
-                }
-            };
-            match value {
-                ComponentValue::Set(members) => members.iter().for_each(set_bit),
-                ComponentValue::Sequence(members) => members.iter().for_each(set_bit),
-                ComponentValue::Absent | ComponentValue::Scalar(_) => {}
+    fn pack_sets(&mut self, members: &[Members], specializers: &Specializers) {
+        let fits_one_word = members.iter().map(|members| members.tracked.len()).sum::<usize>() <= 64;
+        let mut bit_index = 64 * self.key_word_count;
+        for (register, (field, members)) in self.fields.iter_mut().zip(members).enumerate() {
+            let max_bitset_size = if members.is_dynamic { MAX_BITSET_SIZE } else { 8 };
+            if fits_one_word || field.members.len() <= max_bitset_size {
+                field.set = SetEncoding::Bitset(bit_index);
+                bit_index += field.members.len();
+                continue;
             }
+            for statement in
+                specializers.originations[register].statements().chain(specializers.arcs[register].statements())
+            {
+                if let Statement::Assign { members, .. } = statement {
+                    self.constant_sets.intern_set(members.iter().filter_map(|member| field.find_member(member)));
+                }
+            }
+            let id_bit_count =
+                if members.is_dynamic { 32 } else { count_bits(self.constant_sets.len() as u64) as usize };
+            if bit_index % 64 + id_bit_count > 64 {
+                bit_index = bit_index.next_multiple_of(64);
+            }
+            let bits = Bits { word: bit_index / 64, mask: ((1 << id_bit_count) - 1) << (bit_index % 64) };
+            field.set = SetEncoding::Interned(bits);
+            self.dynamic_sets.extend(members.is_dynamic.then_some(bits));
+            bit_index += id_bit_count;
         }
-        words
+        self.word_count = bit_index.div_ceil(64);
     }
 }

@@ -1,13 +1,21 @@
-//! Compilation of a policy's program for one network: the packed layout, and the steps of each arc.
+//! Compilation of a policy for one network: the core IR of each arc and origination, the packed layout, and the steps.
 
 mod extensions;
 mod field;
-mod inspect;
+mod functions;
 mod layout;
 mod lower;
-mod reachable;
+mod members;
+mod predicate;
+mod rule_lists;
+mod set_table;
 mod steps;
+mod update;
 
 pub(crate) use extensions::{ExtensionId, Extensions};
-pub(crate) use layout::{KeyMasks, Layout, MAX_WORD_COUNT, PROHIBITED_KEY};
-pub(crate) use steps::{Bits, Stage, Step, Test};
+pub(crate) use functions::{Function, FunctionId, Functions};
+pub(crate) use layout::{KeyMasks, Layout, MAX_KEY_WORD_COUNT, PROHIBITED_KEY};
+pub(crate) use predicate::{PredicateLowering, PrefixSets};
+pub(crate) use rule_lists::{ActiveRules, EntryAction, RuleLists};
+pub(crate) use set_table::SetTable;
+pub(crate) use steps::{Bits, Stage, Step, Test, TestKind};

@@ -1,7 +1,11 @@
-//! The instructions that remain of a policy's `extend` once a link's attributes are known.
+//! The instructions that the kernel runs on packed routes.
 
-use crate::simd::LaneMask;
+use super::rule_lists::RuleListId;
+use super::set_table::MemberIndex;
+use crate::simd::Word;
+use itertools::Itertools;
 use metaroute_policy::PrefixListId;
+use std::sync::Arc;
 
 /// Which route a test reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -21,29 +25,35 @@ pub(crate) struct Bits {
 
 /// A predicate on each lane.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Test {
-    Lanes(LaneMask),
-    /// [`Test::specialize`] replaces it before a block runs it.
+pub(crate) struct Test {
+    pub(crate) kind: TestKind,
+    pub(crate) is_negated: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum TestKind {
+    Always,
+    /// The index is into the [`super::PrefixSets`] of the lowering that produced the test.
     PrefixIn(PrefixListId),
-    /// Whether `min <= bits <= max` in a key word, or the opposite if `is_negated`.
+    /// Whether `min <= bits <= max` in a key word.
     InRange {
         stage: Stage,
         bits: Bits,
         min: u64,
         max: u64,
-        is_negated: bool,
     },
-    /// Whether some of the bits are set, or none if `is_negated`.
+    /// Whether some of the bits are set.
     HasBit {
         stage: Stage,
         bits: Bits,
-        is_negated: bool,
     },
-    /// Whether some test passes, or none if `is_negated`.
-    Any {
-        tests: Vec<Test>,
-        is_negated: bool,
+    /// Whether the interned set in `bits` has some of `members`, which are sorted.
+    HasMember {
+        stage: Stage,
+        bits: Bits,
+        members: Vec<MemberIndex>,
     },
+    Any(Vec<Test>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -64,7 +74,7 @@ pub(crate) enum Step {
     /// Replaces the bits by `(from, to)` pairs, and prohibits a value that is not listed.
     Map {
         bits: Bits,
-        pairs: Vec<(u64, u64)>,
+        pairs: Arc<[(u64, u64)]>,
     },
     /// Multiplies the distance of the bits from `zero` by `fraction / 2^64`, rounding toward `zero`.
     Multiply {
@@ -72,135 +82,152 @@ pub(crate) enum Step {
         zero: u64,
         fraction: u64,
     },
+    /// Inserts `member` into the interned set in `bits`, or removes it.
+    ChangeSet {
+        bits: Bits,
+        member: MemberIndex,
+        is_member: bool,
+    },
     If {
         test: Test,
         then: Vec<Step>,
         otherwise: Vec<Step>,
     },
+    /// Runs the first rule that matches, or else `otherwise`. Without `otherwise`, runs every rule that matches.
+    Rules {
+        lists: Vec<RuleListId>,
+        otherwise: Option<Vec<Step>>,
+    },
+}
+
+impl Bits {
+    /// Returns the bit with this index among all bits of a route.
+    pub(super) fn from_index(index: usize) -> Self {
+        Self { word: index / 64, mask: 1 << (index % 64) }
+    }
+
+    pub(crate) fn read_lane(self, row: &[Word], lane: usize) -> u64 {
+        (row[self.word].0[lane] & self.mask) >> self.shift()
+    }
+
+    pub(crate) fn write_lane(self, row: &mut [Word], lane: usize, value: u64) {
+        let word = &mut row[self.word].0[lane];
+        *word = *word & !self.mask | value << self.shift();
+    }
+
+    /// The index of the lowest bit in its word.
+    #[inline(always)]
+    pub(crate) fn shift(self) -> u32 {
+        self.mask.trailing_zeros() % 64
+    }
+}
+
+impl From<TestKind> for Test {
+    fn from(kind: TestKind) -> Self {
+        Self { kind, is_negated: false }
+    }
 }
 
 impl Test {
-    pub(crate) const ALWAYS: Self = Self::Lanes(LaneMask::MAX);
-    pub(crate) const NEVER: Self = Self::Lanes(0);
+    pub(crate) const ALWAYS: Self = Self::from_bool(true);
+    pub(crate) const NEVER: Self = Self::from_bool(false);
 
-    pub(crate) fn from_bool(passes: bool) -> Self {
-        if passes { Self::ALWAYS } else { Self::NEVER }
+    pub(crate) const fn from_bool(passes: bool) -> Self {
+        Self { kind: TestKind::Always, is_negated: !passes }
     }
 
     pub(crate) fn negate(self) -> Self {
-        match self {
-            Self::Lanes(lanes) => Self::Lanes(!lanes),
-            Self::HasBit { stage, bits, is_negated } => Self::HasBit { stage, bits, is_negated: !is_negated },
-            Self::InRange { stage, bits, min, max, is_negated } => {
-                Self::InRange { stage, bits, min, max, is_negated: !is_negated }
-            }
-            Self::Any { tests, is_negated: true } => Self::any(tests),
-            Self::Any { tests, is_negated: false } => Self::Any { tests, is_negated: true },
-            test => Self::Any { tests: vec![test], is_negated: true },
-        }
+        Self { is_negated: !self.is_negated, ..self }
     }
 
-    /// The disjunction of `operands`, with constants folded and the bit tests of one word merged.
+    /// The disjunction of `operands`, with constants folded and the membership tests of one word merged.
     pub(crate) fn any(operands: impl IntoIterator<Item = Self>) -> Self {
-        let (mut lanes, mut tests) = (0, Vec::new());
-        let mut bit_tests: Vec<(Stage, Bits)> = Vec::new();
+        let (mut tests, mut membership_tests) = (Vec::new(), Vec::<TestKind>::new());
         for operand in operands {
-            match operand {
-                Self::Lanes(other) if lanes | other == LaneMask::MAX => return Self::ALWAYS,
-                Self::Lanes(other) => lanes |= other,
-                Self::HasBit { stage, bits, is_negated: false } => {
-                    match bit_tests.iter_mut().find(|other| (other.0, other.1.word) == (stage, bits.word)) {
-                        Some((_, other)) => other.mask |= bits.mask,
-                        None => bit_tests.push((stage, bits)),
+            match (operand.kind, operand.is_negated) {
+                (TestKind::Always, false) => return Self::ALWAYS,
+                (TestKind::Always, true) => {}
+                (kind @ (TestKind::HasBit { .. } | TestKind::HasMember { .. }), false) => {
+                    if !membership_tests.iter_mut().any(|other| other.try_merge(&kind)) {
+                        membership_tests.push(kind);
                     }
                 }
-                test => tests.push(test),
+                (kind, is_negated) => tests.push(Self { kind, is_negated }),
             }
         }
-        let bit_tests = bit_tests.into_iter().map(|(stage, bits)| Self::HasBit { stage, bits, is_negated: false });
-        tests.splice(0..0, (lanes != 0).then_some(Self::Lanes(lanes)).into_iter().chain(bit_tests));
-        if tests.len() > 1 { Self::Any { tests, is_negated: false } } else { tests.pop().unwrap_or(Self::NEVER) }
+        tests.splice(0..0, membership_tests.into_iter().map(Self::from));
+        if tests.len() > 1 { TestKind::Any(tests).into() } else { tests.pop().unwrap_or(Self::NEVER) }
     }
 
     pub(crate) fn all(operands: impl IntoIterator<Item = Self>) -> Self {
         Self::any(operands.into_iter().map(Self::negate)).negate()
     }
 
-    fn count_nodes(&self) -> usize {
-        match self {
-            Self::Any { tests, .. } => 1 + tests.iter().map(Self::count_nodes).sum::<usize>(),
-            _ => 1,
+    /// Returns the tests that must pass for this one to pass.
+    pub(super) fn list_required(&self) -> Vec<&TestKind> {
+        match (&self.kind, self.is_negated) {
+            (TestKind::Any(tests), true) => {
+                tests.iter().filter(|test| test.is_negated).map(|test| &test.kind).collect()
+            }
+            (kind, false) => vec![kind],
+            (_, true) => Vec::new(),
         }
     }
 
-    /// Replaces each prefix test by the lanes that pass it.
-    fn specialize(&self, prefix_lanes: &[LaneMask]) -> Self {
-        match self {
-            Self::PrefixIn(list) => Self::Lanes(prefix_lanes[*list]),
-            Self::Any { tests, is_negated } => {
-                let test = Self::any(tests.iter().map(|test| test.specialize(prefix_lanes)));
-                if *is_negated { test.negate() } else { test }
+    /// Returns the result for a prefix that is in exactly the sorted `prefix_lists`, unless it depends on the route.
+    pub(crate) fn decide(&self, prefix_lists: &[PrefixListId]) -> Option<bool> {
+        let passes = match &self.kind {
+            TestKind::Always => true,
+            TestKind::PrefixIn(list) => prefix_lists.binary_search(list).is_ok(),
+            TestKind::Any(tests) => {
+                let combine = |left, right| if left == Some(false) || right == Some(true) { right } else { left };
+                tests.iter().map(|test| test.decide(prefix_lists)).fold(Some(false), combine)?
             }
-            test => test.clone(),
+            _ => return None,
+        };
+        Some(passes != self.is_negated)
+    }
+}
+
+impl TestKind {
+    /// Extends a membership test to the members of `other`, if both read the same word.
+    fn try_merge(&mut self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::HasBit { stage, bits }, Self::HasBit { stage: other_stage, bits: other })
+                if stage == other_stage && bits.word == other.word =>
+            {
+                bits.mask |= other.mask
+            }
+            (
+                Self::HasMember { stage, bits, members },
+                Self::HasMember { stage: other_stage, bits: other, members: others },
+            ) if stage == other_stage && bits == other => {
+                *members = members.iter().merge(others).dedup().copied().collect()
+            }
+            _ => return false,
         }
+        true
     }
 }
 
 impl Step {
+    pub(super) const PROHIBIT: Self = Self::Prohibit(Test::ALWAYS);
+
     /// Returns the steps for `if test then .. else ..`, with a constant test folded.
     pub(crate) fn branch(test: Test, then: Vec<Self>, otherwise: Vec<Self>) -> Vec<Self> {
-        match (test, then.as_slice(), otherwise.as_slice()) {
-            (Test::Lanes(LaneMask::MAX), ..) | (_, [], []) => then,
-            (Test::Lanes(0), ..) => otherwise,
-            (test, [], _) => Self::branch(test.negate(), otherwise, then),
-            (test, [Self::Prohibit(Test::Lanes(LaneMask::MAX))], []) => vec![Self::Prohibit(test)],
-            (test, &[Self::Update { test: Test::Lanes(LaneMask::MAX), cleared, addend }], []) => {
+        match (then.as_slice(), otherwise.as_slice()) {
+            _ if test == Test::ALWAYS || then == otherwise => then,
+            _ if test == Test::NEVER => otherwise,
+            ([], _) => Self::branch(test.negate(), otherwise, then),
+            ([step], _) if *step == Self::PROHIBIT => [Self::Prohibit(test)].into_iter().chain(otherwise).collect(),
+            (&[Self::Update { test: ref inner, cleared, addend }], []) if *inner == Test::ALWAYS => {
                 vec![Self::Update { test, cleared, addend }]
             }
-            (test, ..) => vec![Self::If { test, then, otherwise }],
+            _ => vec![Self::If { test, then, otherwise }],
         }
     }
 
     pub(crate) fn prohibit_if(test: Test) -> Vec<Self> {
-        if test == Test::NEVER { Vec::new() } else { vec![Self::Prohibit(test)] }
-    }
-
-    /// Returns the size of `steps`, in which a step and its outermost test count as one.
-    pub(crate) fn count_nodes(steps: &[Self]) -> usize {
-        let count_step = |step: &Self| match step {
-            Self::Prohibit(test) | Self::Update { test, .. } => test.count_nodes(),
-            Self::If { test, then, otherwise } => {
-                test.count_nodes() + Self::count_nodes(then) + Self::count_nodes(otherwise)
-            }
-            Self::Map { pairs, .. } => pairs.len(),
-            Self::Raise { .. } | Self::Multiply { .. } => 1,
-        };
-        steps.iter().map(count_step).sum()
-    }
-
-    pub(crate) fn masks_operand(&self, word_count: usize) -> bool {
-        match self {
-            Self::Update { cleared, .. } => cleared.word >= word_count,
-            Self::If { then, otherwise, .. } => then.iter().chain(otherwise).any(|step| step.masks_operand(word_count)),
-            _ => false,
-        }
-    }
-
-    /// Specializes `steps` for a block in which `prefix_lanes` are the lanes of each prefix list.
-    pub(crate) fn specialize(steps: &[Self], prefix_lanes: &[LaneMask]) -> Vec<Self> {
-        let specialize_step = |step: &Self| match step {
-            Self::Prohibit(test) => Self::prohibit_if(test.specialize(prefix_lanes)),
-            &Self::Update { ref test, cleared, addend } => {
-                let update = Self::Update { test: Test::ALWAYS, cleared, addend };
-                Self::branch(test.specialize(prefix_lanes), vec![update], Vec::new())
-            }
-            Self::If { test, then, otherwise } => Self::branch(
-                test.specialize(prefix_lanes),
-                Self::specialize(then, prefix_lanes),
-                Self::specialize(otherwise, prefix_lanes),
-            ),
-            step => vec![step.clone()],
-        };
-        steps.iter().flat_map(specialize_step).collect()
+        Self::branch(test, vec![Self::PROHIBIT], Vec::new())
     }
 }

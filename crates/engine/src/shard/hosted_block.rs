@@ -1,8 +1,9 @@
 //! One block of a shard: its tables and advertisements at rest, and its weights while its group is open.
 
 use super::Context;
-use super::message::Update;
+use super::message::{Update, list_set_fields};
 use crate::block::{Block, NO_ROUTES, Unsent};
+use crate::compile::{Layout, SetTable};
 use crate::merge::MergedTables;
 use crate::simd::{LaneMask, Word, iterate_lanes};
 use crate::table::{Findings, sum_prefix_hashes};
@@ -18,6 +19,8 @@ pub(super) struct HostedBlock {
     stable_lanes: LaneMask,
     /// For each row of the border, the routes last sent or received.
     advertised: Vec<Word>,
+    /// The sets of `advertised`. An active block has them instead.
+    sets: SetTable,
     /// The peers that have no copy of `advertised` yet.
     unsynchronized_peers: Vec<usize>,
     active: Option<Box<ActiveBlock>>,
@@ -43,6 +46,7 @@ impl HostedBlock {
             classes,
             stable_lanes: 0,
             advertised: vec![NO_ROUTES; context.border.nodes.len() * context.model.layout.word_count],
+            sets: context.model.layout.constant_sets.clone(),
             unsynchronized_peers: Vec::new(),
             active: None,
             held_lanes: 0,
@@ -54,6 +58,7 @@ impl HostedBlock {
     pub(super) fn inherit_lane(
         &mut self,
         lane: usize,
+        layout: &Layout,
         old: &Self,
         old_lane: usize,
         is_preserved: impl Fn(&Table) -> bool,
@@ -64,6 +69,7 @@ impl HostedBlock {
         for (word, old_word) in self.advertised.iter_mut().zip(&old.advertised) {
             word.0[lane] = old_word.0[old_lane];
         }
+        map_sets(layout, &mut self.advertised, 1 << lane, |set| self.sets.intern_set(old.sets.export_set(set)));
     }
 
     pub(super) fn compute_checksum(&self, context: &Context, peer: usize) -> u64 {
@@ -72,7 +78,11 @@ impl HostedBlock {
         for &row in peer.exports.iter().chain(&peer.imports) {
             let mut hashes =
                 [network.get_origin_hash(context.graph.routers[context.border.nodes[row] as usize]); LANE_COUNT];
-            for word in &self.advertised[get_row_range(context, row)] {
+            let mut routes = self.advertised[get_row_range(context, row)].to_vec();
+            let hash_set =
+                |set| self.sets.list_members(set).fold(1, |hash, member| mix_bits(hash + u64::from(member))) as u32;
+            map_sets(&context.model.layout, &mut routes, LaneMask::MAX, hash_set);
+            for word in routes {
                 hashes.iter_mut().zip(word.0).for_each(|(hash, value)| *hash = mix_bits(*hash ^ value));
             }
             sums.iter_mut().zip(hashes).for_each(|(sum, hash)| *sum = sum.wrapping_add(hash));
@@ -118,6 +128,9 @@ impl HostedBlock {
         let idle_block = context.lock_idle_blocks().pop();
         let mut block = idle_block.unwrap_or_else(|| Block::new(model, graph));
         block.load_classes(model, graph, classes, &self.classes.clone().collect_vec());
+        if !model.layout.dynamic_sets.is_empty() {
+            block.lock_sets().clone_from(&self.sets);
+        }
         for (row, &node) in border.nodes.iter().enumerate().skip(border.recipients.len()) {
             block.get_routes_mut(model, node).copy_from_slice(&self.advertised[get_row_range(context, row)]);
         }
@@ -181,7 +194,7 @@ impl HostedBlock {
                     Unsent { withdrawals: withdrawn, offers: offered },
                 );
                 active.block.record_sent(model, graph, border.nodes[row], sent, routes);
-                Update::encode_weights(routes, offered, &mut weights);
+                Update::encode_weights(routes, offered, (&model.layout, &active.block.lock_sets()), &mut weights);
                 for &(peer, router_index) in &border.recipients[row] {
                     if context.is_connected[peer] && !self.unsynchronized_peers.contains(&peer) {
                         Update { block_index, router_index, withdrawn, offered, weights: &weights }
@@ -197,13 +210,19 @@ impl HostedBlock {
 
     fn synchronize_peers(&mut self, context: &Context, block_index: usize, messages: &mut [Vec<u8>]) {
         let mut weights = Vec::new();
+        let sets = self.active.as_ref().map(|active| active.block.lock_sets());
         for peer in self.unsynchronized_peers.drain(..) {
             for (router_index, &row) in context.border.peers[peer].exports.iter().enumerate() {
                 let routes = &self.advertised[get_row_range(context, row)];
                 let offered =
                     (0..LANE_COUNT).filter(|&lane| routes[0].0[lane] != NO_ROUTES.0[lane]).map(|lane| 1 << lane).sum();
                 if offered != 0 {
-                    Update::encode_weights(routes, offered, &mut weights);
+                    Update::encode_weights(
+                        routes,
+                        offered,
+                        (&context.model.layout, sets.as_deref().unwrap_or(&self.sets)),
+                        &mut weights,
+                    );
                     Update { block_index, router_index, withdrawn: 0, offered, weights: &weights }
                         .encode(&mut messages[peer]);
                 }
@@ -219,7 +238,7 @@ impl HostedBlock {
         let mut block = self.active.take().map_or_else(|| self.restore_block(context), |active| active.block);
         for &(row, ref update) in updates {
             let (node, routes) = (context.border.nodes[row], &mut self.advertised[get_row_range(context, row)]);
-            update.apply(routes);
+            update.apply(routes, &context.model.layout, &mut block.lock_sets());
             block.get_routes_mut(&context.model, node).copy_from_slice(routes);
             block.request_withdrawal(node, update.withdrawn);
             block.request_advertisement(node, update.offered);
@@ -240,6 +259,9 @@ impl HostedBlock {
             self.tables = tables.into_iter().map(|table| Some(Arc::new(table))).collect();
             self.stable_lanes = if is_quiescent { block.used_lanes() } else { 0 };
             change_counts = block.change_counts();
+            self.sets.truncate(context.model.layout.constant_sets.len());
+            let copy_set = |set| self.sets.intern_set(block.lock_sets().export_set(set));
+            map_sets(&context.model.layout, &mut self.advertised, LaneMask::MAX, copy_set);
             context.lock_idle_blocks().extend(is_quiescent.then_some(block));
         }
         for (class, table, merged, change_count) in
@@ -283,6 +305,15 @@ impl HostedBlock {
             findings.compute_totals(context.model.network(), destinations, context.graph.live_count)
         };
         self.classes.clone().zip(findings).map(compute_totals).sum()
+    }
+}
+
+/// Replaces the id of each dynamic set in `lanes` of `rows`, unless the route is prohibited.
+fn map_sets(layout: &Layout, rows: &mut [Word], lanes: LaneMask, mut map: impl FnMut(u32) -> u32) {
+    for (bits, lane) in list_set_fields(layout, lanes) {
+        for row in rows.chunks_mut(layout.word_count).filter(|row| row[0].0[lane] != NO_ROUTES.0[lane]) {
+            bits.write_lane(row, lane, map(bits.read_lane(row, lane) as u32).into());
+        }
     }
 }
 

@@ -113,7 +113,7 @@ impl Shard {
                 let (old_block, old_lane) =
                     (&old.blocks[old_class as usize / LANE_COUNT], old_class as usize % LANE_COUNT);
                 let is_preserved = |table: &_| impact.preserves_table(destinations[0], table);
-                block.inherit_lane(lane, old_block, old_lane, is_preserved);
+                block.inherit_lane(lane, &model.layout, old_block, old_lane, is_preserved);
             }
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! `METAROUTE_SEED_COUNT` and `METAROUTE_FIRST_SEED` select the seeds of the property tests.
 
+mod edits;
 mod regressions;
 mod route_changes;
 mod shard_driver;
@@ -31,8 +32,12 @@ fn converge_simulation(policy: &Arc<Policy>, network: &Network) -> Simulation {
 }
 
 fn apply_network(simulation: &Simulation, network: &Network) -> Simulation {
-    let model = create_model(simulation.model().policy(), network);
-    simulation.apply_network(model, &list_destinations(network), &Progress::default())
+    apply_model(simulation, create_model(simulation.model().policy(), network))
+}
+
+fn apply_model(simulation: &Simulation, model: Arc<Model>) -> Simulation {
+    let destinations = list_destinations(model.network());
+    simulation.apply_model(model, &destinations, &Progress::default())
 }
 
 /// Returns the arcs from `router` to the origin: none if it originates the route or has no route.

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use metaroute_engine::{Model, ModelError, Progress, Selection, Simulation};
+use metaroute_engine::{Selection, Simulation};
 use metaroute_network::{GeneratorOptions, Network, generate_network};
 use metaroute_testing::{compile_policy, create_rng};
 use rand::seq::SliceRandom;
 
 use crate::shard_driver::ShardDriver;
-use crate::{RASMARK, apply_network, assert_stable_state, converge_simulation, create_model};
+use crate::{RASMARK, apply_model, apply_network, assert_stable_state, converge_simulation, create_model};
 
 const COST_THEN_HOPS: &str = "attribute link.cost: 0..9
     policy cheapest = lex(distance(max = 99) { originate 0 extend add link.cost }, distance(max = 99) { originate 0 extend add 1 })";
@@ -91,7 +91,7 @@ fn sum_over_the_maximum_does_not_become_absent() {
 }
 
 #[test]
-fn policy_with_too_many_steps_for_its_network_is_refused() {
+fn large_map_runs_on_links_with_distinct_steps() {
     let values = (0..4096).map(|index| format!("v{index}")).collect_vec();
     let source = format!(
         "attribute link.delay_us: 0..500_000
@@ -100,11 +100,11 @@ fn policy_with_too_many_steps_for_its_network_is_refused() {
         values.join(", "),
         values.iter().tuple_windows().map(|(from, to)| format!("{from} -> {to}")).join(", "),
     );
-    assert!(matches!(compile_for_distinct_delays(&source), Err(ModelError::TooManySteps { .. })));
+    assert_convergence_with_distinct_delays(&source);
 }
 
 #[test]
-fn policy_that_takes_too_long_to_compile_is_refused() {
+fn large_condition_runs_on_links_with_distinct_values() {
     let source = format!(
         "attribute link.delay_us: 0..500_000
         let condition0 = link.delay_us == 500_000
@@ -112,13 +112,14 @@ fn policy_that_takes_too_long_to_compile_is_refused() {
         policy large = filter(distance(max = 9) {{ originate 0  extend add 1 }}) {{ deny condition15 }}",
         (0..15).map(|index| format!("let condition{} = condition{index} or condition{index}", index + 1)).join("\n"),
     );
-    assert!(matches!(compile_for_distinct_delays(&source), Err(ModelError::TooManyEvaluations { .. })));
+    assert_convergence_with_distinct_delays(&source);
 }
 
-fn compile_for_distinct_delays(source: &str) -> Result<Model, ModelError> {
+fn assert_convergence_with_distinct_delays(source: &str) {
     let links = (0..3000).map(|delay| format!("a,d,{delay}")).join("\n");
     let network = Network::from_csv("name\na\nd", &format!("router,neighbor,delay_us\n{links}"), ORIGIN_AT_D).unwrap();
-    Model::new(Arc::new(compile_policy(source)), network)
+    let simulation = converge_simulation(&Arc::new(compile_policy(source)), &network);
+    assert_eq!((simulation.get_selection(0, 0), simulation.totals().violation_count), (Selection::Learned(0), 0));
 }
 
 #[test]
@@ -187,7 +188,7 @@ fn policy_that_prohibits_a_route_withdraws_it() {
     scenario.assert_next_hops("bcdd");
     let source = COST_THEN_HOPS.replace("add link.cost", "if link.cost == 7 then prohibit else add link.cost");
     let model = create_model(&Arc::new(compile_policy(&source)), scenario.simulation.model().network());
-    scenario.simulation = scenario.simulation.apply_policy(model.clone(), &Progress::default());
+    scenario.simulation = apply_model(&scenario.simulation, model.clone());
     scenario.driver.update_shards(model);
     scenario.assert_next_hops("--dd");
 }

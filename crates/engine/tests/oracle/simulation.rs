@@ -11,7 +11,9 @@ use metaroute_testing::{
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use crate::{apply_network, assert_stable_state, converge_simulation, create_model, list_destinations, trace_path};
+use crate::{
+    apply_model, apply_network, assert_stable_state, converge_simulation, create_model, list_destinations, trace_path,
+};
 
 #[test]
 fn convergence_matches_the_oracle() {
@@ -90,7 +92,7 @@ fn reconvergence_under_another_policy_matches_the_oracle() {
     for_each_seed(300, |seed| {
         check_transitions(seed, 4, |case, simulation| {
             change_policy(case);
-            simulation.apply_policy(create_model(&case.policy, &case.network), &Progress::default())
+            apply_model(simulation, create_model(&case.policy, &case.network))
         })
     });
 }

@@ -1,0 +1,216 @@
+//! Repair: the protocol runs from stable tables and the sites whose functions have changed.
+
+use super::interpreter::Interpreter;
+use super::kernel::{Kernel, Variant, dispatch_kernel};
+use super::overlay::Overlay;
+use super::{Block, NO_ROUTES, State};
+use crate::difference::{ArcChange, Difference};
+use crate::graph::{Graph, NodeIndex};
+use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, iterate_lanes};
+use crate::table::PROHIBITED_SLOT;
+use crate::{ClassId, Classes, Model, Table, ViolationKind};
+use metaroute_network::RouterId;
+use std::sync::Arc;
+
+/// The stable table of a class under an earlier model.
+#[derive(Clone)]
+pub(crate) struct OutdatedTable {
+    pub(crate) table: Arc<Table>,
+    /// The candidates that have changed for this class alone, each as a router and a slot.
+    pub(crate) changed_slots: Vec<(RouterId, u32)>,
+}
+
+/// What the audit of a repair found in each lane.
+#[derive(Default)]
+struct Outcome {
+    /// The routers whose slot differs from the table's, with the new slot.
+    patches: [Vec<(RouterId, u32)>; LANE_COUNT],
+    violations: [Vec<(RouterId, ViolationKind)>; LANE_COUNT],
+}
+
+impl Block {
+    /// Repairs and audits the table of each of `class_ids`, on a `graph` that hosts every router. Returns `None` for a
+    /// class that expands more than `budget` edges, each weighted by the class's share of the lanes.
+    pub(crate) fn repair_tables(
+        &mut self,
+        (model, graph): (&Model, &Graph),
+        (classes, class_ids): (&Classes, &[ClassId]),
+        outdated: &[&OutdatedTable],
+        difference: &Difference,
+        budget: u64,
+    ) -> Vec<Option<Arc<Table>>> {
+        self.load_inputs((model, graph), classes, class_ids, |_, _, _| ());
+        let state = &mut self.state;
+        state.routes.resize(graph.routers.len() * model.layout.word_count, NO_ROUTES);
+        state.reset(LaneMask::MAX);
+        let overlay = state.overlay.get_or_insert_with(|| Box::new(Overlay::new(graph.routers.len())));
+        overlay.load_tables(outdated.iter().map(|outdated| outdated.table.clone()).collect(), budget);
+        let (prefix_lanes, changes) = difference.list_block_changes(class_ids);
+        for (lane, outdated) in outdated.iter().enumerate() {
+            for &(router, slot) in &outdated.changed_slots {
+                let is_selected = outdated.table.get_slot(router as usize) == slot;
+                state.withdrawals.insert(graph.get_node(router), LaneMask::from(is_selected) << lane);
+                state.worklist.schedule_node(graph.get_node(router)).reselections |= 1 << lane;
+            }
+        }
+        dispatch_kernel!(self, model, graph, |kernel| {
+            for &(change, lanes) in &changes {
+                kernel.seed_arc(state, (difference, &prefix_lanes), change, lanes);
+            }
+        });
+        self.converge(model, graph, 0);
+        let state = &mut self.state;
+        let outcome = dispatch_kernel!(self, model, graph, |kernel| kernel.audit_repair(state, &changes));
+        let active_lanes = state.overlay.as_ref().map_or(0, |overlay| overlay.active_lanes);
+        let results = itertools::izip!(0.., outdated, outcome.patches, outcome.violations);
+        let build_table = |(lane, outdated, patch, violations): (u32, &&OutdatedTable, Vec<_>, Vec<_>)| {
+            (active_lanes >> lane & 1 == 1).then(|| match patch.is_empty() && violations.is_empty() {
+                true => outdated.table.clone(),
+                false => Arc::new(outdated.table.apply_patch(patch, violations)),
+            })
+        };
+        results.map(build_table).collect()
+    }
+}
+
+impl<S: Simd, V: Variant> Kernel<'_, S, V> {
+    /// Withdraws the routes whose extension over the arc may have changed, and lets its receiver select again where the
+    /// arc now offers a better one.
+    #[inline(always)]
+    fn seed_arc(
+        self,
+        state: &mut State,
+        (difference, prefix_lanes): (&Difference, &[LaneMask]),
+        change: &ArcChange,
+        lanes: LaneMask,
+    ) {
+        let State { overlay: Some(overlay), routes, scratch, .. } = state else { return };
+        let node = self.graph.get_node(change.receiver);
+        self.make_resident(overlay, (routes, scratch), node, lanes);
+        let mut selected = lanes & self.find_slot_lanes(self.get_row(routes, node), change.slot);
+        if let Some(index) = self.graph.find_incoming_edge(node, change.slot, self.slot_mask) {
+            let sender = self.graph.incoming.edges[index].node;
+            self.make_resident(overlay, (routes, scratch), sender, lanes);
+            let source = self.get_row(routes, sender);
+            let (routed, guard) = (self.find_routed_lanes(source), difference.get_guard(change));
+            let interpreter = Interpreter { prefix_lanes, ..self.create_interpreter(source) };
+            selected &= !routed | interpreter.run_test(guard, source, selected & routed);
+            let [better, _] = self.check_edge(routes, scratch, (node, index), lanes);
+            if better != 0 {
+                state.worklist.schedule_node(node).reselections |= better;
+            }
+        }
+        state.withdrawals.insert(node, selected);
+    }
+
+    /// Checks each changed arc, and all candidates and offers of each router that has acted or whose route differs from
+    /// the restored one. It reads nothing that the protocol kept but the routes.
+    #[inline(always)]
+    fn audit_repair(self, state: &mut State, changes: &[(&ArcChange, LaneMask)]) -> Outcome {
+        let mut outcome = Outcome::default();
+        let State { overlay: Some(overlay), routes, scratch, .. } = state else { return outcome };
+        for row in 0..overlay.nodes.len() {
+            let node = overlay.nodes[row];
+            let (status, mut unchanged) = (overlay.statuses[node as usize], LaneMask::MAX);
+            let (old, new) = (self.get_row(&overlay.old_routes, row as u32), self.get_row(routes, node));
+            for (old, new) in old.iter().zip(new) {
+                unchanged &= self.simd.compare_equal(old, new);
+            }
+            let lanes = overlay.active_lanes & (status.expanded | status.resident & !unchanged);
+            if lanes == 0 {
+                continue;
+            }
+            let old_slots = self.simd.mask_and_add(&old[self.last_key_index()], self.slot_mask, 0);
+            let slots = self.simd.mask_and_add(&new[self.last_key_index()], self.slot_mask, 0);
+            for lane in iterate_lanes(lanes & !self.simd.compare_equal(&old_slots, &slots)) {
+                outcome.patches[lane].push((self.graph.routers[node as usize], slots.0[lane] as u32));
+            }
+            if lanes & !status.expanded != 0 {
+                self.expand_node(overlay, (routes, scratch), node, lanes);
+            }
+            outcome.record_faults(self.graph, node, self.check_candidates(routes, scratch, node, lanes));
+            for edge in &self.graph.outgoing.edges[self.graph.outgoing.get_range(node)] {
+                let lanes = lanes & !overlay.statuses[edge.node as usize].expanded;
+                self.check_slot(&mut outcome, (routes, scratch), (edge.node, edge.get_slot(self.slot_mask)), lanes);
+            }
+        }
+        for &(change, lanes) in changes {
+            let candidate = (self.graph.get_node(change.receiver), change.slot);
+            self.check_slot(&mut outcome, (routes, scratch), candidate, lanes & overlay.active_lanes);
+        }
+        outcome
+    }
+
+    /// Returns those of `lanes` in which a candidate is better than the route of `node`, and those in which none equals it.
+    #[inline(always)]
+    fn check_candidates(
+        self,
+        routes: &[Word],
+        scratch: &mut [Word],
+        node: NodeIndex,
+        lanes: LaneMask,
+    ) -> [LaneMask; 2] {
+        let row = self.get_row(routes, node);
+        let [mut better, mut matched] = match self.offer_originations(node, lanes) {
+            Some(offer) => self.check_offer(row, &offer, 0, &mut Word([0; LANE_COUNT])),
+            None => [0; 2],
+        };
+        for index in self.graph.incoming.get_range(node) {
+            let results = self.check_edge(routes, scratch, (node, index), lanes);
+            (better, matched) = (better | results[0], matched | results[1]);
+        }
+        [better, lanes & !matched & (self.find_routed_lanes(row) | !self.find_slot_lanes(row, PROHIBITED_SLOT))]
+    }
+
+    /// Checks the one candidate of `node` that has `slot`.
+    #[inline(always)]
+    fn check_slot(
+        self,
+        outcome: &mut Outcome,
+        (routes, scratch): (&[Word], &mut [Word]),
+        (node, slot): (NodeIndex, u32),
+        lanes: LaneMask,
+    ) {
+        if lanes != 0 {
+            let [better, matched] = match self.graph.find_incoming_edge(node, slot, self.slot_mask) {
+                Some(index) => self.check_edge(routes, scratch, (node, index), lanes),
+                None => [0; 2],
+            };
+            let selected = lanes & self.find_slot_lanes(self.get_row(routes, node), slot);
+            outcome.record_faults(self.graph, node, [better, selected & !matched]);
+        }
+    }
+
+    /// Returns those of `lanes` in which incoming edge `index` of `node` offers a better route than it has, and those in
+    /// which it has exactly that offer and ranks after the sender.
+    #[inline(never)]
+    fn check_edge(
+        self,
+        routes: &[Word],
+        scratch: &mut [Word],
+        (node, index): (NodeIndex, usize),
+        lanes: LaneMask,
+    ) -> [LaneMask; 2] {
+        self.simd.vectorize(
+            #[inline(always)]
+            || {
+                let (source, row) =
+                    (self.get_row(routes, self.graph.incoming.edges[index].node), self.get_row(routes, node));
+                let offer =
+                    self.extend(&self.graph.incoming, index, source, lanes & self.find_routed_lanes(source), scratch);
+                let [better, equal] = self.check_offer(row, &offer, 0, &mut Word([0; LANE_COUNT]));
+                [better, equal & self.compare_ranks(source, row)]
+            },
+        )
+    }
+}
+
+impl Outcome {
+    #[inline(always)]
+    fn record_faults(&mut self, graph: &Graph, node: NodeIndex, [not_best, wrong]: [LaneMask; 2]) {
+        for lane in iterate_lanes(not_best | wrong) {
+            let kind = if wrong >> lane & 1 == 1 { ViolationKind::WrongExtension } else { ViolationKind::NotBest };
+            self.violations[lane].push((graph.routers[node as usize], kind));
+        }
+    }
+}

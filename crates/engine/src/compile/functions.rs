@@ -1,0 +1,98 @@
+//! The core IR of each arc and origination.
+
+use crate::IndexSet;
+use itertools::Itertools;
+use metaroute_network::{ArcContext, ArcId, Bindings, Network, OriginContext, Origination};
+use metaroute_policy::ir::{Part, Shared, Specializer, Statement, StatementId, Translator};
+use metaroute_policy::{Context, Program};
+use smallvec::SmallVec;
+
+/// The statement of each register. That of an arc ends with the statement of the `deny` rules.
+pub(crate) type Function = Shared<Vec<Shared<Statement>>>;
+/// An index into [`FunctionTable::functions`].
+pub(crate) type FunctionId = u32;
+
+/// The functions of some *sites*, which are arcs or originations.
+pub(crate) struct FunctionTable {
+    pub(crate) functions: Vec<Function>,
+    /// The function of each site.
+    pub(crate) ids: Vec<FunctionId>,
+}
+
+pub(crate) struct Functions {
+    pub(crate) arcs: FunctionTable,
+    pub(crate) originations: FunctionTable,
+    /// The sites of `originations`.
+    pub(super) origination_sites: IndexSet<Origination>,
+    /// The number of rules in the policy.
+    pub(crate) rule_count: usize,
+}
+
+/// What built the [`Functions`], in the order of a function's statements.
+pub(crate) struct Specializers<'a> {
+    pub(super) arcs: Vec<Specializer<'a>>,
+    pub(super) originations: Vec<Specializer<'a>>,
+}
+
+impl Functions {
+    pub(crate) fn new<'a>(
+        program: &Program,
+        translator: &'a Translator<'a>,
+        network: &Network,
+        bindings: &Bindings,
+    ) -> (Self, Specializers<'a>) {
+        let (registers, prefix) = (0..program.components.len(), Default::default());
+        let create_specializer = |part| Specializer::new(translator, part);
+        let mut specializers = Specializers {
+            arcs: registers.clone().map(Part::Extend).chain([Part::Denials]).map(create_specializer).collect(),
+            originations: registers.map(Part::Originate).map(create_specializer).collect(),
+        };
+        let contexts =
+            (0..network.arc_count() as ArcId).map(|arc| ArcContext { program, network, bindings, arc, prefix });
+        let arcs = FunctionTable::new(&mut specializers.arcs, contexts);
+        let origination_sites = list_originations(network);
+        let contexts =
+            origination_sites.iter().map(|&origination| OriginContext { program, bindings, origination, prefix });
+        let originations = FunctionTable::new(&mut specializers.originations, contexts);
+        let rule_count = specializers.arcs.iter().chain(&specializers.originations).map(Specializer::rule_count).sum();
+        (Self { arcs, originations, origination_sites, rule_count }, specializers)
+    }
+
+    /// Returns the index into `originations.functions` for an origination of some destination.
+    pub(crate) fn get_origination_id(&self, origination: &Origination) -> FunctionId {
+        self.originations.ids[self.origination_sites.get_index_of(origination).expect("the origination is in use")]
+    }
+}
+
+impl FunctionTable {
+    fn new(specializers: &mut [Specializer], contexts: impl Iterator<Item = impl Context>) -> Self {
+        let mut tuples = IndexSet::<SmallVec<[StatementId; 8]>>::default();
+        let mut tuple = vec![0; specializers.len()];
+        let specialize_site = |context| {
+            let read = |operand| Context::get_value(&context, operand);
+            tuple.iter_mut().zip(&mut *specializers).for_each(|(id, specializer)| *id = specializer.specialize(&read));
+            tuples.get_index_of(tuple.as_slice()).unwrap_or_else(|| tuples.insert_full(tuple.as_slice().into()).0)
+                as FunctionId
+        };
+        let ids = contexts.map(specialize_site).collect();
+        let build_function = |tuple: SmallVec<_>| {
+            let statements =
+                tuple.into_iter().zip(&*specializers).map(|(id, specializer)| specializer.get_statement(id));
+            Shared::new(statements.cloned().collect_vec())
+        };
+        Self { functions: tuples.into_iter().map(build_function).collect(), ids }
+    }
+}
+
+/// Returns the distinct originations of all destinations.
+fn list_originations(network: &Network) -> IndexSet<Origination> {
+    let mut is_listed = vec![false; network.origin_set_count()];
+    let is_first =
+        |&destination: &_| !std::mem::replace(&mut is_listed[network.get_origin_set(destination) as usize], true);
+    network
+        .list_destinations()
+        .filter(is_first)
+        .flat_map(|destination| network.get_originations(destination))
+        .copied()
+        .collect()
+}

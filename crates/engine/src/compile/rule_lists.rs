@@ -1,0 +1,125 @@
+//! Long lists of rules, of which a block runs only those that its prefixes and routes can match.
+
+use super::{Step, Test, TestKind};
+use crate::IndexSet;
+use itertools::Itertools;
+use metaroute_policy::PrefixListId;
+
+pub(crate) type RuleListId = u32;
+pub(super) type TestId = u32;
+
+/// The number of rules, or of smaller runs of rules, behind one entry that skips them.
+const SKIP_FAN_OUT: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct RuleLists {
+    lists: Vec<List>,
+    tests: IndexSet<Test>,
+    actions: Vec<Vec<Step>>,
+    /// For each prefix list, the entries that match only its prefixes, each with its rule list.
+    dependents: Vec<Vec<(RuleListId, u32)>>,
+}
+
+struct List {
+    entries: Vec<(TestId, EntryAction<u32>)>,
+    /// The indexes of the entries that need no prefix list.
+    unconditional: Vec<u32>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum EntryAction<T> {
+    /// Runs these steps in the lanes that pass the entry's test.
+    Run(T),
+    /// Continues at this index if no lane passes the test.
+    SkipTo(u32),
+}
+
+/// For each rule list, the indexes of the entries that a block runs. It is empty if those are the unconditional ones.
+#[derive(Default)]
+pub(crate) struct ActiveRules(Vec<Vec<u32>>);
+
+impl RuleLists {
+    pub(super) fn insert_test(&mut self, test: Test) -> TestId {
+        self.tests.insert_full(test).0 as TestId
+    }
+
+    pub(super) fn insert_action(&mut self, steps: Vec<Step>) -> u32 {
+        self.actions.push(steps);
+        self.actions.len() as u32 - 1
+    }
+
+    /// Each rule is a test and an action.
+    pub(super) fn insert_list(&mut self, rules: &[(TestId, u32)]) -> RuleListId {
+        let (id, mut entries, mut unconditional) = (self.lists.len() as RuleListId, Vec::new(), Vec::new());
+        let rules = rules.iter().map(|&(test, action)| (test, action, self.find_required_member(test))).collect_vec();
+        for run in rules.chunk_by(|left, right| left.2.is_some() && right.2.is_some()) {
+            self.append_entries(&mut entries, run);
+        }
+        for (index, &(test, _)) in (0..).zip(&entries) {
+            match self.find_required_list(test) {
+                Some(prefix_list) => {
+                    self.dependents.resize(self.dependents.len().max(prefix_list + 1), Vec::new());
+                    self.dependents[prefix_list].push((id, index));
+                }
+                None => unconditional.push(index),
+            }
+        }
+        self.lists.push(List { entries, unconditional });
+        id
+    }
+
+    /// Appends one rule, or several that each require a member. Those form a search tree over their members.
+    fn append_entries(&mut self, entries: &mut Vec<(TestId, EntryAction<u32>)>, rules: &[(TestId, u32, Option<Test>)]) {
+        if let &[(test, action, _)] = rules {
+            return entries.push((test, EntryAction::Run(action)));
+        }
+        let index = entries.len();
+        entries.push((
+            self.insert_test(Test::any(rules.iter().filter_map(|rule| rule.2.clone()))),
+            EntryAction::SkipTo(0),
+        ));
+        rules.chunks(rules.len().div_ceil(SKIP_FAN_OUT)).for_each(|run| self.append_entries(entries, run));
+        entries[index].1 = EntryAction::SkipTo(entries.len() as u32);
+    }
+
+    fn find_required_list(&self, test: TestId) -> Option<PrefixListId> {
+        let get_list = |kind: &TestKind| if let TestKind::PrefixIn(list) = kind { Some(*list) } else { None };
+        self.tests[test as usize].list_required().into_iter().find_map(get_list)
+    }
+
+    fn find_required_member(&self, test: TestId) -> Option<Test> {
+        let is_membership = |kind: &&TestKind| matches!(kind, TestKind::HasBit { .. } | TestKind::HasMember { .. });
+        self.tests[test as usize].list_required().into_iter().find(is_membership).cloned().map(Test::from)
+    }
+
+    /// Activates the rules for a block whose prefixes are in `prefix_lists`, which must be distinct, and in no other list.
+    pub(crate) fn activate_rules(&self, active: &mut ActiveRules, prefix_lists: &[PrefixListId]) {
+        active.0.resize(self.lists.len(), Vec::new());
+        active.0.iter_mut().for_each(Vec::clear);
+        for &(list, index) in prefix_lists.iter().filter_map(|&prefix_list| self.dependents.get(prefix_list)).flatten()
+        {
+            active.0[list as usize].push(index);
+        }
+        for (indexes, list) in active.0.iter_mut().zip(&self.lists).filter(|(indexes, _)| !indexes.is_empty()) {
+            indexes.extend(&list.unconditional);
+            indexes.sort();
+        }
+    }
+
+    /// Returns the ascending indexes of the entries of `list` that are active.
+    #[inline(always)]
+    pub(crate) fn get_active_indexes<'a>(&'a self, list: RuleListId, active: &'a ActiveRules) -> &'a [u32] {
+        let indexes = &active.0[list as usize];
+        if indexes.is_empty() { &self.lists[list as usize].unconditional } else { indexes }
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_entry(&self, list: RuleListId, index: u32) -> (&Test, EntryAction<&[Step]>) {
+        let (test, action) = self.lists[list as usize].entries[index as usize];
+        let action = match action {
+            EntryAction::Run(action) => EntryAction::Run(self.actions[action as usize].as_slice()),
+            EntryAction::SkipTo(index) => EntryAction::SkipTo(index),
+        };
+        (&self.tests[test as usize], action)
+    }
+}

@@ -1,0 +1,124 @@
+//! Derives the stable state of a model from that of another, at a cost that follows their difference.
+
+use crate::block::OutdatedTable;
+use crate::difference::Difference;
+use crate::graph::Graph;
+use crate::merge::MergedTables;
+use crate::parallel_run::{ClassResult, ParallelRun};
+use crate::table::{ORIGINATED_SLOT, PROHIBITED_SLOT};
+use crate::translation::Translation;
+use crate::{ClassId, Classes, Model, Progress, Simulation};
+use itertools::Itertools;
+use metaroute_network::DestinationId;
+use rayon::prelude::*;
+use std::sync::Arc;
+
+/// A rollout starts from empty tables if it changes more than one arc in this many for all routes.
+const MAX_CHANGED_FRACTION: usize = 8;
+/// The budget of each attempt to repair a class in a rollout is the number of arcs divided by this. The classes that
+/// exceed it are packed into full blocks for the next attempt, and finally start from empty tables.
+const BUDGET_DIVISORS: [u64; 2] = [64, 8];
+const MIN_BUDGET: u64 = 256;
+
+impl Simulation {
+    /// Returns the stable state of `model`, which may have another policy, other events and another inventory. It shares
+    /// the tables that stay the same.
+    ///
+    /// After events alone, the routes change as the protocol runs. Otherwise the change is a *rollout*, in which each
+    /// route switches once to its final selection.
+    pub fn apply_model(&self, model: Arc<Model>, destinations: &[DestinationId], progress: &Progress) -> Self {
+        let old_model = self.model();
+        let translation = Translation::new(old_model.network(), model.network());
+        let has_same_policy =
+            Arc::ptr_eq(old_model.policy(), model.policy()) || old_model.policy().sources == model.policy().sources;
+        let is_rollout = !has_same_policy || !translation.is_identity();
+        let graph = match translation.is_identity() && old_model.layout.registers == model.layout.registers {
+            true => Arc::new(Graph::with_schedule(&model, &self.graph)),
+            false => model.full_graph().clone(),
+        };
+        let find_old_class = |destination| self.get_class(translation.find_old_destination(destination)?);
+        let classes = Classes::derive(&model, &graph, destinations, old_model, self.classes(), find_old_class);
+        let representatives = classes.iter().map(|destinations| destinations[0]).collect_vec();
+        let arc_count = model.network().arc_count();
+        let difference = Difference::new(old_model, &model, &translation, &representatives).filter(|difference| {
+            !is_rollout
+                || difference.count_unconditional_changes() <= arc_count / MAX_CHANGED_FRACTION + MAX_CHANGED_FRACTION
+        });
+
+        let old_tables: Vec<_> =
+            self.tables.par_iter().map(|table| translation.translate_table(table, &graph.format)).collect();
+        let find_old_table = |destination| Some(&old_tables[find_old_class(destination)? as usize]);
+        let run = ParallelRun::new(&model, &graph, &classes, progress);
+        let mut results = vec![None; classes.len()];
+        if let Some(difference) = &difference {
+            let budgets = BUDGET_DIVISORS.map(|divisor| MIN_BUDGET.max(arc_count as u64 / divisor));
+            let tables = representatives.iter().map(|&destination| find_old_table(destination));
+            repair_classes(&run, difference, tables, if is_rollout { &budgets } else { &[u64::MAX] }, &mut results);
+        }
+        let remaining = results.iter().positions(Option::is_none).map(|class| class as ClassId).collect_vec();
+        let mut computed = run.compute_tables(&remaining).into_iter();
+        drop(run);
+
+        let results = results.into_iter().flat_map(|result| result.or_else(|| computed.next())).collect_vec();
+        let count_changes = |(class, (table, change_count)): (usize, ClassResult)| {
+            let destinations = classes.get_destinations(class as ClassId);
+            let change_count = match find_old_table(destinations[0]) {
+                Some(old) if is_rollout => old.count_switches(&table),
+                None if is_rollout => table.routed_count(),
+                _ => change_count,
+            };
+            let merged = MergedTables::new(destinations, |destination| Some(&find_old_table(destination)?.table));
+            let change_count = merged.count_route_changes(destinations.len(), change_count, &table);
+            (table, change_count)
+        };
+        let results = results.into_par_iter().enumerate().map(count_changes).collect();
+        Self::from_results(model.clone(), graph, classes, results)
+    }
+}
+
+/// Sets the result of each class that is unaffected, or whose old table can be repaired within one of `budgets`.
+fn repair_classes<'a>(
+    run: &ParallelRun,
+    difference: &Difference,
+    old_tables: impl Iterator<Item = Option<&'a OutdatedTable>>,
+    budgets: &[u64],
+    results: &mut [Option<ClassResult>],
+) {
+    let mut outdated = vec![None; results.len()];
+    for (class, old) in (0..).zip(old_tables) {
+        let Some(mut old) = old.filter(|old| old.table.findings.violations.is_empty()).cloned() else { continue };
+        old.changed_slots.extend(difference.get_changed_origins(class).iter().map(|&router| (router, ORIGINATED_SLOT)));
+        if old.changed_slots.is_empty() && !difference.has_changed_arc(class, Some(&old.table)) {
+            results[class as usize] = Some((old.table, 0));
+        } else {
+            outdated[class as usize] = Some(old);
+        }
+    }
+    let mut pending = outdated.iter().positions(Option::is_some).map(|class| class as ClassId).collect_vec();
+    for &budget in budgets {
+        for (&class, result) in pending.iter().zip(run.repair_tables(&pending, &outdated, difference, budget)) {
+            results[class as usize] = result;
+        }
+        pending.retain(|&class| results[class as usize].is_none());
+    }
+}
+
+impl OutdatedTable {
+    /// Returns the number of routers whose selection differs in `new`, including those whose link has been removed.
+    fn count_switches(&self, new: &crate::Table) -> u64 {
+        let is_lost = |&&(router, _): &&(u32, u32)| new.get_slot(router as usize) == PROHIBITED_SLOT;
+        self.table.count_differences(new) + self.changed_slots.iter().filter(is_lost).count() as u64
+    }
+}
+
+impl Simulation {
+    /// The same as [`Self::apply_model`].
+    pub fn apply_network(&self, model: Arc<Model>, destinations: &[DestinationId], progress: &Progress) -> Self {
+        self.apply_model(model, destinations, progress)
+    }
+
+    /// The same as [`Self::apply_model`], for the current destinations.
+    pub fn apply_policy(&self, model: Arc<Model>, progress: &Progress) -> Self {
+        self.apply_model(model, &self.classes().iter().flatten().copied().sorted_unstable().collect_vec(), progress)
+    }
+}

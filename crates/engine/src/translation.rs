@@ -1,0 +1,103 @@
+//! The correspondence between the routers and arcs of two inventories.
+
+use crate::block::OutdatedTable;
+use crate::table::{FIRST_ARC_SLOT, PROHIBITED_SLOT, TableFormat};
+use crate::{Selection, Table};
+use itertools::Itertools;
+use metaroute_network::{ArcId, DestinationId, Network, RouterId};
+use std::{ops::Range, sync::Arc};
+
+/// Matches routers by name, destinations by prefix, and arcs by their ends and their order among parallel links.
+pub(crate) struct Translation<'a> {
+    old: &'a Network,
+    new: &'a Network,
+    /// `None` if both networks have the same topology.
+    maps: Option<Maps>,
+}
+
+struct Maps {
+    /// The new router for each old one.
+    routers: Vec<Option<RouterId>>,
+    /// The old arc for each new one.
+    arcs: Vec<Option<ArcId>>,
+    /// The new slot of each old arc, or [`PROHIBITED_SLOT`] if it has been removed.
+    slots: Vec<u32>,
+    /// Consecutive old routers, with the new id of the first.
+    runs: Vec<(Range<usize>, usize)>,
+    /// The old routers that have been removed, have other slots, or have more than one byte in a table.
+    irregular_routers: Vec<RouterId>,
+}
+
+impl<'a> Translation<'a> {
+    pub(crate) fn new(old: &'a Network, new: &'a Network) -> Self {
+        Self { old, new, maps: (!old.has_same_topology(new)).then(|| Maps::new(old, new)) }
+    }
+
+    pub(crate) fn is_identity(&self) -> bool {
+        self.maps.is_none()
+    }
+
+    pub(crate) fn find_new_router(&self, old_router: RouterId) -> Option<RouterId> {
+        self.maps.as_ref().map_or(Some(old_router), |maps| maps.routers[old_router as usize])
+    }
+
+    pub(crate) fn find_old_arc(&self, arc: ArcId) -> Option<ArcId> {
+        self.maps.as_ref().map_or(Some(arc), |maps| maps.arcs[arc as usize])
+    }
+
+    #[inline]
+    pub(crate) fn find_old_destination(&self, destination: DestinationId) -> Option<DestinationId> {
+        let (old, new) = (self.old.prefixes(), self.new.prefixes());
+        let is_same = std::ptr::eq(old, new) || old.get(destination as usize) == Some(&new[destination as usize]);
+        if is_same { Some(destination) } else { self.old.find_destination(&new[destination as usize]) }
+    }
+
+    /// Returns `table` in `format`, which is that of the new network. A route over a removed link becomes prohibited.
+    pub(crate) fn translate_table(&self, table: &Arc<Table>, format: &Arc<TableFormat>) -> OutdatedTable {
+        let Some(maps) = &self.maps else { return OutdatedTable { table: table.clone(), changed_slots: Vec::new() } };
+        let (mut findings, mut patch, mut changed_slots) = (table.findings.clone(), Vec::new(), Vec::new());
+        for &old_router in &maps.irregular_routers {
+            let (router, old_slot) = (maps.routers[old_router as usize], table.get_slot(old_router as usize));
+            let slot = match Selection::from_slot(self.old, old_router, old_slot) {
+                Selection::Learned(arc) => maps.slots[arc as usize],
+                _ => router.map_or(PROHIBITED_SLOT, |_| old_slot),
+            };
+            if slot == PROHIBITED_SLOT && old_slot != PROHIBITED_SLOT {
+                findings.replace_slot(self.old, old_router, [old_slot, slot]);
+                changed_slots.extend(router.map(|router| (router, slot)));
+            }
+            patch.extend(router.map(|router| (router, slot)));
+        }
+        OutdatedTable { table: Arc::new(table.move_routers(format, &maps.runs, patch, findings)), changed_slots }
+    }
+}
+
+impl Maps {
+    fn new(old: &Network, new: &Network) -> Self {
+        let old_routers = 0..old.router_count() as RouterId;
+        let routers = old_routers.clone().map(|router| new.find_router(old.get_router_name(router))).collect_vec();
+        let (mut arcs, mut slots) = (vec![None; new.arc_count()], vec![PROHIBITED_SLOT; old.arc_count()]);
+        for (old_router, router) in old_routers.clone().zip(&routers) {
+            let new_arcs = (FIRST_ARC_SLOT..).zip(router.map_or(&[][..], |router| new.get_incoming_arcs(router)));
+            let get_sender = |&arc| Some((arc, routers[old.get_sender(arc) as usize]?));
+            let old_arcs = old.get_incoming_arcs(old_router).iter().filter_map(get_sender);
+            let pairs = old_arcs.merge_join_by(new_arcs, |(_, sender), (_, arc)| sender.cmp(&new.get_sender(**arc)));
+            for ((old_arc, _), (slot, &arc)) in pairs.filter_map(|pair| pair.both()) {
+                (arcs[arc as usize], slots[old_arc as usize]) = (Some(old_arc), slot);
+            }
+        }
+        let is_regular = |router: RouterId| {
+            let mut old_slots = (FIRST_ARC_SLOT..).zip(old.get_incoming_arcs(router));
+            routers[router as usize].is_some()
+                && old_slots.all(|(slot, &arc)| slots[arc as usize] == slot && slot <= 0xff)
+        };
+        let single_runs = routers.iter().enumerate().filter_map(|(old, &new)| Some((old..old + 1, new? as usize)));
+        let runs =
+            single_runs.coalesce(|left, right| match (left.0.end, left.1 + left.0.len()) == (right.0.start, right.1) {
+                true => Ok((left.0.start..right.0.end, left.1)),
+                false => Err((left, right)),
+            });
+        let irregular_routers = old_routers.filter(|&router| !is_regular(router)).collect();
+        Self { runs: runs.collect(), irregular_routers, routers, arcs, slots }
+    }
+}

@@ -1,0 +1,106 @@
+//! Long sequences of edits, inventory changes and events, each applied to the result of the one before.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use metaroute_engine::{Simulation, Totals};
+use metaroute_network::{GeneratorOptions, Network, generate_network};
+use metaroute_testing::{EditSequence, compile_policy, for_each_seed};
+
+use crate::shard_driver::ShardDriver;
+use crate::{RASMARK, apply_model, assert_stable_state, converge_simulation, create_model};
+
+#[test]
+fn each_edit_matches_the_oracle_and_a_run_from_empty_tables() {
+    for_each_seed(64, |seed| {
+        let mut sequence = EditSequence::new(seed);
+        let mut simulation = converge_simulation(&sequence.policy, &sequence.network);
+        for _ in 0..if sequence.policy.program.denials.len() > 50 { 6 } else { 25 } {
+            sequence.apply_random_change();
+            simulation = apply_model(&simulation, create_model(&sequence.policy, &sequence.network));
+            assert_stable_state(&simulation);
+            let expected = converge_simulation(&sequence.policy, &sequence.network);
+            let get_state = |simulation: &Simulation| Totals { route_change_count: 0, ..simulation.totals().clone() };
+            assert_eq!(get_state(&simulation), get_state(&expected));
+            for destination in sequence.network.list_destinations() {
+                let [actual, expected] =
+                    [&simulation, &expected].map(|simulation| simulation.find_table(destination).unwrap());
+                assert_eq!(actual.slot_words(), expected.slot_words());
+            }
+        }
+    });
+}
+
+#[test]
+fn shards_run_policies_with_many_rules_and_communities() {
+    for_each_seed(36, |seed| {
+        let mut sequence = EditSequence::new(seed);
+        let owners = (0..sequence.network.router_count() as u32).map(|router| router % 3).collect();
+        let mut driver = ShardDriver::new(create_model(&sequence.policy, &sequence.network), owners, 3);
+        for _ in 0..3 {
+            driver.assert_convergence(&mut sequence.rng);
+            sequence.apply_event();
+            driver.update_shards(create_model(&sequence.policy, &sequence.network));
+        }
+    });
+}
+
+fn apply_denial(simulation: &Simulation, condition: &str) -> Simulation {
+    let source =
+        RASMARK.replace("policy rasmark = ", "policy rasmark = filter(") + &format!(") {{ deny {condition} }}");
+    apply_model(simulation, create_model(&Arc::new(compile_policy(&source)), simulation.model().network()))
+}
+
+fn converge_small_carrier() -> Simulation {
+    let options = GeneratorOptions { destination_count: 200, ..GeneratorOptions::SMALL };
+    converge_simulation(&Arc::new(compile_policy(RASMARK)), &generate_network(options).unwrap().files.parse().unwrap())
+}
+
+#[test]
+fn edit_for_one_prefix_shares_all_other_tables() {
+    let before = converge_small_carrier();
+    let network = before.model().network();
+    let after = apply_denial(&before, &format!("prefix in [{} exact]", network.get_prefix(7)));
+    let is_new = |&destination: &u32| {
+        !Arc::ptr_eq(before.find_table(destination).unwrap(), after.find_table(destination).unwrap())
+    };
+    assert_eq!(network.list_destinations().filter(is_new).collect_vec(), [7]);
+}
+
+#[test]
+fn rollout_counts_each_route_that_it_removes() {
+    let before = converge_small_carrier();
+    let after = apply_denial(&before, "true");
+    let origination_count: usize = before
+        .model()
+        .network()
+        .list_destinations()
+        .map(|id| before.model().network().get_originations(id).len())
+        .sum();
+    let lost_count = before.totals().routed_count - after.totals().routed_count;
+    assert_eq!(after.totals().routed_count, origination_count as u64);
+    // An origin that preferred another origin's route switches to its own.
+    assert!((lost_count..=lost_count + origination_count as u64).contains(&after.totals().route_change_count));
+}
+
+/// A ring with chords, in which `routers_per_system` routers share each AS number.
+#[test]
+fn paths_of_thousands_of_autonomous_systems_match_the_oracle() {
+    const ROUTER_COUNT: usize = 9000;
+    for (routers_per_system, action) in [(1, "neighbor"), (2, "neighbor"), (1, "router"), (3, "router")] {
+        let get_asn = |router: usize| 1 + router / (2 * routers_per_system) * 2 + router % 2;
+        let routers = (0..ROUTER_COUNT).map(|router| format!("n{router},{}", get_asn(router))).join("\n");
+        let list_links =
+            |router| [1, 2, 6 * router + 3].map(|step| format!("n{router},n{}", (router + step) % ROUTER_COUNT));
+        let links = (0..ROUTER_COUNT).flat_map(list_links).join("\n");
+        let files = [format!("name,asn\n{routers}"), format!("router,neighbor\n{links}")];
+        let network =
+            Network::from_csv(&files[0], &files[1], "prefix,router\n10.0.0.0/8,n0\n11.0.0.0/8,n4001").unwrap();
+        let source = format!(
+            "attribute router.asn: 1..65535
+            let path = simple_sequence(router.asn, max_length = 63) {{ originate []  extend prepend {action}.asn }}
+            policy shortest = filter(path) {{ deny route.path has 3 and router.asn > 100 }}"
+        );
+        assert_stable_state(&converge_simulation(&Arc::new(compile_policy(&source)), &network));
+    }
+}
