@@ -29,3 +29,28 @@
 |---|---|
 | `rasmark.mr`, 360 routers, 1,053 links, 2,000 prefixes | all 699,090 routes agree, also after a link failure; all 698,070 after withdrawals |
 | 160 random policies, 8 routers | 126 exported and agreed in all three stages; 33 were refused for numbers over 32 bits, and 1 for its rank |
+
+## Equal routes, different packets
+
+**Problem.** The test compared routes only, on BIRD 2 only, and missed three faults.
+
+1. Originations were not in the kernel, so an origin sent packets to its own prefix back along its default route.
+   Exporting them at BIRD's default metric of 32 would outrank a connected IPv6 route (metric 256) and drop real traffic.
+   A metric for each route (`krt_metric`) was rejected by reading BIRD 2.0.12: it replaces an IPv4 route in place, so a
+   change between an own and a learned route would leave the old one in the kernel. All routes now have metric 2048. The
+   cost is that a DHCP default route outranks a learned one.
+2. On a shared subnet, eBGP keeps a third-party next hop. `next hop self` fixes that.
+3. BIRD 3 has two filter stacks of 128 entries, where BIRD 2 has 4,096. The filter kept two variables for each component
+   and passed two argument lists. BIRD 3 has `filter stacks`, but BIRD 2 does not parse it, and an option that selects the
+   version can be set wrongly. Functions now read the weight from the communities, so a filter has one variable for each
+   component. Each `else if` also took a frame of the execution stack. Chains are now flat, with a flag, and the export
+   refuses nesting that would still overflow.
+
+**Tracing packets.** `traceroute` needs a route back to the source, which a policy may deny. The test instead opens a
+packet socket in each namespace and orders the captures by TTL.
+
+**A stall on BIRD 3.** A chain of 5,000 branches timed out after 126 s, and the tests beside it took over 60 s instead of
+2 s. The first guesses were the filter stack and BGP's error wait. With the log in a file, the same case took 1 s. BIRD 3
+warns about each function without a return type, which BIRD 2.0 does not parse, and each prefix list was a function.
+Without a syslog daemon, BIRD writes those warnings to the console. Prefix lists are now constants, which leaves three
+warnings.

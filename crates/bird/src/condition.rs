@@ -1,6 +1,7 @@
 //! Conditions as BIRD expressions, partially evaluated for one link.
 
 use crate::filter::FilterWriter;
+use crate::prefix_sets::render_prefix_tests;
 use itertools::Itertools;
 use metaroute_policy::{ABSENT, Comparison, ComponentId, ComponentKind, Condition, Value};
 
@@ -24,7 +25,10 @@ impl FilterWriter<'_> {
                 Residual::Constant(comparison.evaluate(self.read_operand(left), self.read_operand(right)))
             }
             Condition::In(operand, values) => Residual::Constant(values.contains(&self.read_operand(operand))),
-            Condition::PrefixIn(list) => Residual::Expression(format!("is_in_list{list}()")),
+            Condition::PrefixIn(list) => {
+                let tests = render_prefix_tests(*list, &self.context.program.prefix_lists[*list]);
+                combine_residuals(tests.map(Residual::Expression), "||", false)
+            }
             Condition::RouteCompare(id, comparison, operand) => {
                 self.reduce_comparison(*id, *comparison, self.read_operand(operand))
             }

@@ -8,14 +8,12 @@ use crate::rank::RankLayout;
 use crate::{Export, ExportError, sanitize_identifier};
 use itertools::Itertools;
 use metaroute_network::hash_text;
-use metaroute_policy::limits::MAX_COMPONENT_COUNT;
 use metaroute_policy::{
     Component, ComponentId, ComponentKind, ComponentValue, Diagnostic, Domain, MemberDomain, Program, Value,
 };
 
 /// The measure of an absent weight.
 pub(crate) const ABSENT_MEASURE: u64 = u32::MAX as u64;
-const _: () = assert!(2 * MAX_COMPONENT_COUNT < 255, "a filter has two variables for each component, of BIRD's 255");
 /// At 12 bytes each, these leave room for the AS path in an extended message of 65,535 bytes.
 const MAX_COMMUNITY_COUNT: u64 = 4_000;
 
@@ -61,9 +59,19 @@ impl Encoding {
         format!("old{}", self.names[id])
     }
 
-    /// Returns the variable that holds a component's measure in the extended route.
-    pub(crate) fn get_new_variable(&self, id: ComponentId) -> String {
-        format!("new{}", self.names[id])
+    /// Returns the constant that holds the field of a component's measure.
+    pub(crate) fn get_field_constant(&self, id: ComponentId) -> String {
+        format!("FIELD{}", self.names[id])
+    }
+
+    /// Returns the statement that loads a component's measure from the route into the variable `measure`.
+    pub(crate) fn render_read(&self, id: ComponentId) -> String {
+        format!("measure = read_field({});", self.get_field_constant(id))
+    }
+
+    /// Returns the statement that stores `measure` in the route.
+    pub(crate) fn render_write(&self, id: ComponentId, measure: impl std::fmt::Display) -> String {
+        format!("write_field({}, {measure});", self.get_field_constant(id))
     }
 }
 

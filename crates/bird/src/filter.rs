@@ -1,7 +1,7 @@
 //! The import filter of a session: `extend`, partially evaluated for one direction of a link.
 
 use crate::condition::Residual;
-use crate::encoding::{encode_measure, get_measure_field, get_member_field};
+use crate::encoding::{encode_measure, get_member_field};
 use crate::{Export, render_block};
 use itertools::Itertools;
 use metaroute_network::{ArcContext, ArcId};
@@ -30,29 +30,34 @@ impl<'a> FilterWriter<'a> {
 
     pub(crate) fn render_filter(&self, name: &str) -> String {
         let (program, encoding) = (self.context.program, &self.export.encoding);
-        let ids = 0..program.components.len();
-        let mut declarations = "lclist old_communities;".to_owned();
+        let mut declarations = "lclist old_communities; int measure; bool is_matched;".to_owned();
         let mut statements =
             vec!["if read_field(0) != POLICY_VERSION then reject;\nold_communities = bgp_large_community;".to_owned()];
-        for id in ids.clone() {
-            let (old, new) = (encoding.get_old_variable(id), encoding.get_new_variable(id));
-            declarations += &format!("\nint {old}; int {new};");
-            statements.push(format!("{old} = read_field({}); {new} = {old};", get_measure_field(id)));
+        for id in 0..program.components.len() {
+            let old = encoding.get_old_variable(id);
+            declarations += &format!("\nint {old};");
+            statements.push(format!("{old} = read_field({});", encoding.get_field_constant(id)));
         }
         statements.extend(program.denials.iter().filter_map(|denial| match self.reduce_condition(&denial.condition) {
             Residual::Constant(is_denied) => is_denied.then(|| REJECT.to_owned()),
             Residual::Expression(expression) => Some(format!("if {expression} then reject;")),
         }));
-        statements.extend(ids.clone().flat_map(|id| self.render_action(id, &program.components[id].extend)));
-        let measures = ids.map(|id| encoding.get_new_variable(id)).join(", ");
-        statements.push(format!("store_weight({measures},\n  compare_with_own({measures}));\naccept;"));
+        for (id, component) in program.components.iter().enumerate() {
+            let updates = self.render_action(id, &component.extend);
+            if !updates.is_empty() {
+                statements.push(format!("measure = {};", encoding.get_old_variable(id)));
+                statements.extend(updates);
+                statements.push(encoding.render_write(id, "measure"));
+            }
+        }
+        statements.push("store_rank(compare_with_own());\naccept;".to_owned());
         format!("filter {name}\n{declarations}\n{}", render_block(statements))
     }
 
     fn render_action(&self, id: ComponentId, action: &Action) -> Vec<String> {
         match action {
             Action::If { branches, otherwise } => {
-                let (mut chain, mut last) = (String::new(), &**otherwise);
+                let (mut remaining, mut last) = (Vec::new(), &**otherwise);
                 for (condition, action) in branches {
                     match self.reduce_condition(condition) {
                         Residual::Constant(false) => {}
@@ -61,13 +66,11 @@ impl<'a> FilterWriter<'a> {
                             break;
                         }
                         Residual::Expression(expression) => {
-                            chain +=
-                                &format!("if {expression} then {} else ", render_block(self.render_action(id, action)));
+                            remaining.push((expression, self.render_action(id, action)))
                         }
                     }
                 }
-                let last = self.render_action(id, last);
-                if chain.is_empty() { last } else { vec![chain + &render_block(last)] }
+                render_branches(remaining, self.render_action(id, last))
             }
             Action::Match { operand, arms, default } => {
                 let arm = arms.iter().find(|(value, _)| *value == self.read_operand(operand)).map(|(_, arm)| arm);
@@ -79,7 +82,7 @@ impl<'a> FilterWriter<'a> {
     }
 
     fn render_operation(&self, id: ComponentId, operation: &Operation) -> Vec<String> {
-        let (component, new) = (&self.context.program.components[id], self.export.encoding.get_new_variable(id));
+        let component = &self.context.program.components[id];
         let read = |operand| self.read_operand(operand);
         let value = match (operation, &component.kind) {
             (Operation::Keep, _) => return Vec::new(),
@@ -91,9 +94,11 @@ impl<'a> FilterWriter<'a> {
             }
             (Operation::SetMembers(members), _) => ComponentValue::Sequence(members.iter().map(read).collect()),
             _ if component.absent.is_none() => return vec![self.render_update(id, operation)],
-            _ => return vec![format!("if {new} != ABSENT then {}", render_block([self.render_update(id, operation)]))],
+            _ => {
+                return vec![format!("if measure != ABSENT then {}", render_block([self.render_update(id, operation)]))];
+            }
         };
-        let mut statements = vec![format!("{new} = {};", encode_measure(component, &value))];
+        let mut statements = vec![format!("measure = {};", encode_measure(component, &value))];
         if let ComponentKind::Tags { .. } | ComponentKind::Sequence { .. } = component.kind {
             statements.push(format!("bgp_large_community.delete([(MARK, {}, *)]);", get_member_field(id)));
             statements.extend(self.export.render_members(id, &value));
@@ -103,42 +108,43 @@ impl<'a> FilterWriter<'a> {
 
     /// Renders an operation that depends on the weight, which is present.
     fn render_update(&self, id: ComponentId, operation: &Operation) -> String {
-        let (component, new) = (&self.context.program.components[id], self.export.encoding.get_new_variable(id));
+        let component = &self.context.program.components[id];
         let read = |operand| self.read_operand(operand);
         let render_member = |operand| self.export.render_member(id, read(operand));
         match (operation, &component.kind) {
             (Operation::Map(pairs), _) => {
                 let encode = |value| encode_measure(component, &ComponentValue::Scalar(value));
-                let arms = pairs.iter().map(|&(from, to)| format!("{}: {new} = {}; ", encode(from), encode(to)));
-                format!("case {new} {{ {}else: reject; }}", arms.format(""))
+                let arms = pairs.iter().map(|&(from, to)| format!("{}: measure = {}; ", encode(from), encode(to)));
+                format!("case measure {{ {}else: reject; }}", arms.format(""))
             }
             (Operation::Add { operand, saturates }, &ComponentKind::Number { max, .. }) => {
-                render_addition(&new, read(operand), max, *saturates)
+                render_addition(read(operand), max, *saturates)
             }
             (Operation::Minimum(operand), &ComponentKind::Number { max, .. }) => {
-                format!("if {new} > {limit} then {new} = {limit};", limit = read(operand).min(max))
+                format!("if measure > {limit} then measure = {limit};", limit = read(operand).min(max))
             }
             (Operation::Maximum(operand), _) => {
-                format!("if {new} < {limit} then {new} = {limit};", limit = read(operand))
+                format!("if measure < {limit} then measure = {limit};", limit = read(operand))
             }
             (Operation::Multiply { operand, scale }, _) => {
-                format!("{new} = multiply_ratio({new}, {}, {scale});", read(operand))
+                format!("measure = multiply_ratio(measure, {}, {scale});", read(operand))
             }
             (Operation::Insert(operand), kind) => {
                 let (member, cost) = (render_member(operand), kind.get_member_cost(read(operand)));
-                let body = render_block([format!("bgp_large_community.add({member});\n{new} = {new} + {cost};")]);
+                let body = render_block([format!("bgp_large_community.add({member});\nmeasure = measure + {cost};")]);
                 format!("if {member} !~ bgp_large_community then {body}")
             }
             (Operation::Remove(operand), kind) => {
                 let (member, cost) = (render_member(operand), kind.get_member_cost(read(operand)));
-                let body = render_block([format!("bgp_large_community.delete({member});\n{new} = {new} - {cost};")]);
+                let body =
+                    render_block([format!("bgp_large_community.delete({member});\nmeasure = measure - {cost};")]);
                 format!("if {member} ~ bgp_large_community then {body}")
             }
             (Operation::Prepend { count, .. }, _) if read(count) == 0 => String::new(),
             (Operation::Prepend { operand, count }, &ComponentKind::Sequence { max_length, is_simple, .. }) => {
                 let member = render_member(operand);
                 let guard = is_simple.then(|| format!("if {member} ~ bgp_large_community then reject;\n"));
-                let addition = render_addition(&new, read(count), max_length, false);
+                let addition = render_addition(read(count), max_length, false);
                 format!("{}{addition}\nbgp_large_community.add({member});", guard.unwrap_or_default())
             }
             (_, kind) => unreachable!("the type checker rejects {operation:?} on {kind:?}"),
@@ -146,11 +152,30 @@ impl<'a> FilterWriter<'a> {
     }
 }
 
+/// Runs the statements of the first branch whose expression holds. Each `else if` would take a frame of BIRD's stack.
+/// A branch sets `is_matched` last, so nested chains share the variable.
+fn render_branches(branches: Vec<(String, Vec<String>)>, otherwise: Vec<String>) -> Vec<String> {
+    let branches = match branches.into_iter().at_most_one() {
+        Ok(None) => return otherwise,
+        Ok(Some((expression, body))) => {
+            return vec![format!("if {expression} then {} else {}", render_block(body), render_block(otherwise))];
+        }
+        Err(branches) => branches,
+    };
+    let mut statements = vec!["is_matched = false;".to_owned()];
+    for (expression, mut body) in branches {
+        body.push("is_matched = true;".to_owned());
+        statements.push(format!("if !is_matched && ({expression}) then {}", render_block(body)));
+    }
+    statements.push(format!("if !is_matched then {}", render_block(otherwise)));
+    statements
+}
+
 /// Tests before it adds, because BIRD's arithmetic wraps silently.
-fn render_addition(variable: &str, amount: u64, max: u64, saturates: bool) -> String {
-    let on_overflow = if saturates { format!("{variable} = {max};") } else { REJECT.to_owned() };
+fn render_addition(amount: u64, max: u64, saturates: bool) -> String {
+    let on_overflow = if saturates { format!("measure = {max};") } else { REJECT.to_owned() };
     match max.checked_sub(amount) {
-        Some(limit) => format!("if {variable} > {limit} then {on_overflow} else {variable} = {variable} + {amount};"),
+        Some(limit) => format!("if measure > {limit} then {on_overflow} else measure = measure + {amount};"),
         None => on_overflow,
     }
 }

@@ -1,4 +1,4 @@
-//! Export of a policy as BIRD 2 configurations.
+//! Export of a policy as configurations for BIRD 2 and 3.
 //!
 //! Each router is its own AS, with one eBGP session for each link. Large communities carry the weight. The import
 //! filter of a session is the policy's `extend`, partially evaluated for that link, and it stores the rank of the
@@ -9,8 +9,10 @@ mod condition;
 mod encoding;
 mod filter;
 mod library;
+mod prefix_sets;
 mod rank;
 mod router;
+mod stack;
 
 use encoding::Encoding;
 use metaroute_network::{Bindings, Network, NetworkError, RouterId};
@@ -51,9 +53,11 @@ impl<'a> Export<'a> {
     /// Checks that BIRD can run `policy` on `network` exactly.
     pub fn new(policy: &'a Policy, network: &'a Network) -> Result<Self, ExportError> {
         let bindings = network.bind(&policy.program)?;
-        let encoding = Encoding::new(&policy.program, bindings.symbols().len() as u64).map_err(|diagnostic| {
-            ExportError::Inexpressible(Diagnostics { items: vec![*diagnostic], sources: policy.sources.clone() })
-        })?;
+        let encoding = stack::check_nesting(&policy.program)
+            .and_then(|()| Encoding::new(&policy.program, bindings.symbols().len() as u64))
+            .map_err(|diagnostic| {
+                ExportError::Inexpressible(Diagnostics { items: vec![*diagnostic], sources: policy.sources.clone() })
+            })?;
         encoding::check_symbol_codes(bindings.symbols())?;
         addresses::check_prefixes(network)?;
         let own_routes = router::list_own_routes(&policy.program, network, &bindings);

@@ -1,20 +1,26 @@
 //! `policy.inc`: the definitions that are the same on every router.
 
 use crate::encoding::{ABSENT_MEASURE, encode_text, get_measure_field};
+use crate::prefix_sets::render_prefix_sets;
 use crate::{Export, render_block};
 use itertools::Itertools;
-use metaroute_policy::{PrefixList, PrefixListId, PrefixRange};
 
 /// The first private 4-byte AS number (RFC 6996). It marks the communities, and the routers take the next ones.
 pub(crate) const MARK_ASN: u32 = 4_200_000_000;
 
-const READ_FIELD: &str = "\
+const FIELD_FUNCTIONS: &str = "\
 function read_field(int field)
 {
   for lc item in bgp_large_community do {
     if item.asn = MARK && item.data1 = field then return item.data2;
   }
   return ABSENT;
+}
+
+function write_field(int field; int measure)
+{
+  bgp_large_community.delete((MARK, field, read_field(field)));
+  bgp_large_community.add((MARK, field, measure));
 }";
 
 impl Export<'_> {
@@ -29,36 +35,24 @@ impl Export<'_> {
             name = self.policy.name,
             version = encode_text(&hash) >> 1,
         );
-        let lists = self.policy.program.prefix_lists.iter().enumerate().map(render_prefix_list);
-        let sections = [header, READ_FIELD.to_owned(), self.render_store_weight(), render_multiplication()];
+        let lists = self.policy.program.prefix_lists.iter().enumerate().flat_map(render_prefix_sets);
+        let fields = (0..self.policy.program.components.len())
+            .map(|id| format!("define {} = {};", self.encoding.get_field_constant(id), get_measure_field(id)))
+            .join("\n");
+        let sections = [header, fields, FIELD_FUNCTIONS.to_owned(), self.render_store_rank(), render_multiplication()];
         sections.into_iter().chain(lists).join("\n\n") + "\n"
     }
 
-    /// Returns the parameter declarations for the measures of a weight.
-    pub(crate) fn render_weight_parameters(&self) -> String {
-        (0..self.policy.program.components.len())
-            .map(|id| format!("int {}", self.encoding.get_new_variable(id)))
-            .join("; ")
-    }
-
-    fn render_store_weight(&self) -> String {
-        let components = &self.policy.program.components;
-        let measures = (0..components.len()).map(|id| (get_measure_field(id), self.encoding.get_new_variable(id)));
-        let stores = std::iter::once((0, "POLICY_VERSION".to_owned())).chain(measures).map(|(field, value)| {
-            format!(
-                "bgp_large_community.delete([(MARK, {field}, *)]); bgp_large_community.add((MARK, {field}, {value}));"
-            )
-        });
-        let keys = self.encoding.layout.render_keys(components, &self.encoding);
+    fn render_store_rank(&self) -> String {
+        let keys = self.encoding.layout.render_keys(&self.policy.program.components, &self.encoding);
         let attributes = "preference = 65535 - 3 * major_key - own_order;\n\
                           bgp_local_pref = 4294967295 - middle_key;\n\
                           bgp_med = minor_key;";
         format!(
-            "# Stores a weight in the communities, and its rank in the attributes that BIRD compares.\n\
+            "# Stores the rank of the route's weight in the attributes that BIRD compares.\n\
              # own_order is 1 for the router's own origination, 0 for a route that beats it, and otherwise 2.\n\
-             function store_weight({}; int own_order)\nint major_key; int middle_key; int minor_key;\n{}",
-            self.render_weight_parameters(),
-            render_block(stores.chain(keys).chain([attributes.to_owned()]))
+             function store_rank(int own_order)\nint measure; int major_key; int middle_key; int minor_key;\n{}",
+            render_block(keys.into_iter().chain([attributes.to_owned()]))
         )
     }
 }
@@ -80,18 +74,4 @@ fn render_multiplication() -> String {
          int whole; int fraction; int quotient; int remainder; int digit; int carry;\n{}",
         render_block(std::iter::once(start.to_owned()).chain(steps).chain(["return quotient;".to_owned()]))
     )
-}
-
-/// A BIRD prefix set holds one address family.
-fn render_prefix_list((id, list): (PrefixListId, &PrefixList)) -> String {
-    let families =
-        list.ranges().chunk_by(|first, second| first.prefix.addr().is_ipv4() == second.prefix.addr().is_ipv4());
-    let tests = families.map(|ranges| {
-        let family = if ranges[0].prefix.addr().is_ipv4() { "NET_IP4" } else { "NET_IP6" };
-        let patterns = ranges
-            .iter()
-            .map(|PrefixRange { prefix, min_length, max_length }| format!("{prefix}{{{min_length},{max_length}}}"));
-        format!("if net.type = {family} then return net ~ [\n  {}\n];", patterns.format(",\n  "))
-    });
-    format!("# {:?}\nfunction is_in_list{id}()\n{}", list.name, render_block(tests.chain(["return false;".to_owned()])))
 }

@@ -40,29 +40,29 @@ impl RankLayout {
         }
     }
 
-    /// Returns statements that consume the `new` variables and compute the three keys. Smaller keys are better.
+    /// Returns statements that compute the three keys from the route's weight. Smaller keys are better.
     pub(crate) fn render_keys(&self, components: &[Component], encoding: &Encoding) -> Vec<String> {
         let mut statements = Vec::from(KEY_VARIABLES.map(|key| format!("{key} = 0;")));
         for (id, (component, max)) in components.iter().zip(&self.max_measures).enumerate() {
-            let variable = encoding.get_new_variable(id);
             let rank = match component.kind {
-                ComponentKind::Number { preference: Preference::Larger, .. } => format!("{max} - {variable}"),
-                _ => variable.clone(),
+                ComponentKind::Number { preference: Preference::Larger, .. } => format!("{max} - measure"),
+                _ => "measure".to_owned(),
             };
-            let if_absent = format!("if {variable} = ABSENT then {variable}");
+            let if_absent = "if measure = ABSENT then measure";
+            statements.push(encoding.render_read(id));
             statements.extend(match component.absent {
-                Some(AbsentRank::Best) => Some(format!("{if_absent} = 0; else {variable} = {rank} + 1;")),
-                Some(AbsentRank::Worst) => Some(format!("{if_absent} = {max} + 1; else {variable} = {rank};")),
-                None => (rank != variable).then(|| format!("{variable} = {rank};")),
+                Some(AbsentRank::Best) => Some(format!("{if_absent} = 0; else measure = {rank} + 1;")),
+                Some(AbsentRank::Worst) => Some(format!("{if_absent} = {max} + 1; else measure = {rank};")),
+                None => (rank != "measure").then(|| format!("measure = {rank};")),
             });
-        }
-        for &Digit { component, key_index, radix, divisor } in &self.digits {
-            let (key, rank) = (KEY_VARIABLES[key_index], encoding.get_new_variable(component));
-            if divisor == 1 {
-                statements.push(format!("{key} = {key} * {radix} + {rank};"));
-            } else {
-                statements.push(format!("{key} = {key} * {radix} + {rank} / {divisor};"));
-                statements.push(format!("{rank} = {rank} - {rank} / {divisor} * {divisor};"));
+            for &Digit { key_index, radix, divisor, .. } in self.digits.iter().filter(|digit| digit.component == id) {
+                let key = KEY_VARIABLES[key_index];
+                if divisor == 1 {
+                    statements.push(format!("{key} = {key} * {radix} + measure;"));
+                } else {
+                    statements.push(format!("{key} = {key} * {radix} + measure / {divisor};"));
+                    statements.push(format!("measure = measure - measure / {divisor} * {divisor};"));
+                }
             }
         }
         statements

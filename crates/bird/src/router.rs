@@ -10,6 +10,11 @@ use metaroute_network::{ArcId, Bindings, Network, OriginContext, RouterId};
 use metaroute_policy::{AbsentRank, Component, ComponentKind, ComponentValue, Preference, Program, Weight};
 use std::{collections::BTreeMap, net::Ipv4Addr};
 
+/// Originations go into the kernel, or their packets would follow a covering route. A connected or static route of the
+/// same prefix must outrank them, and Linux gives those a metric of up to 1024. All routes share the metric, because
+/// BIRD 2 leaves the old route behind when it replaces one by a route of another metric.
+const KERNEL_METRIC: u32 = 2048;
+
 /// The prefixes that a router originates, by IP version and weight.
 pub(crate) type OwnRoutes = BTreeMap<(u8, Weight), Vec<IpNet>>;
 
@@ -35,8 +40,8 @@ impl Export<'_> {
              router id {id};\n\
              include \"{LIBRARY_FILE}\";\n\n\
              protocol device {{ scan time 5; }}\n\
-             protocol kernel {{ ipv4 {{ export where source = RTS_BGP; }}; }}\n\
-             protocol kernel {{ ipv6 {{ export where source = RTS_BGP; }}; }}",
+             protocol kernel {{ metric {KERNEL_METRIC}; ipv4 {{ export all; }}; }}\n\
+             protocol kernel {{ metric {KERNEL_METRIC}; ipv6 {{ export all; }}; }}",
             name = self.network.get_router_name(router),
             id = Ipv4Addr::from_bits(router + 1),
         );
@@ -51,10 +56,13 @@ impl Export<'_> {
     }
 
     fn render_origination(&self, index: usize, version: u8, weight: &Weight, prefixes: &[IpNet]) -> String {
-        let values = self.policy.program.components.iter().zip(&weight.0);
-        let measures = values.map(|(component, value)| encode_measure(component, value)).join(", ");
-        let members = weight.0.iter().enumerate().flat_map(|(id, value)| self.render_members(id, value));
-        let filter = render_block(members.chain([format!("store_weight({measures}, 1);\naccept;")]));
+        let values = self.policy.program.components.iter().zip(&weight.0).enumerate();
+        let stores = values.flat_map(|(id, (component, value))| {
+            let store = self.encoding.render_write(id, encode_measure(component, value));
+            std::iter::once(store).chain(self.render_members(id, value))
+        });
+        let filter =
+            render_block(stores.chain(["write_field(0, POLICY_VERSION);\nstore_rank(1);\naccept;".to_owned()]));
         let channel = format!("ipv{version} {};", render_block([format!("import filter {filter};")]));
         let routes = prefixes.iter().map(|prefix| format!("route {prefix} unreachable;"));
         format!("protocol static own{index} {}", render_block(std::iter::once(channel).chain(routes)))
@@ -65,15 +73,14 @@ impl Export<'_> {
         let groups = own_routes.iter().map(|((version, weight), prefixes)| {
             let values = self.policy.program.components.iter().zip(&weight.0).enumerate();
             let comparisons = values.map(|(id, (component, own))| {
-                render_component_comparison(component, &self.encoding.get_new_variable(id), own)
+                format!("{}\n{}", self.encoding.render_read(id), render_component_comparison(component, own))
             });
             let set = prefixes.iter().join(",\n  ");
             format!("if net.type = NET_IP{version} && net ~ [\n  {set}\n] then {}", render_block(comparisons))
         });
         format!(
             "# Returns 0 if the weight beats this router's own origination of the prefix, and otherwise 2.\n\
-             function compare_with_own({})\n{}",
-            self.render_weight_parameters(),
+             function compare_with_own()\nint measure;\n{}",
             render_block(groups.chain(["return 2;".to_owned()]))
         )
     }
@@ -88,7 +95,9 @@ impl Export<'_> {
             render_end(arc),
             render_end(arc ^ 1)
         );
-        let channels = [4, 6].map(|version| format!("ipv{version} {{ import filter extend_{name}; export all; }};"));
+        // Between neighbors on one subnet, BGP would otherwise keep the next hop, and packets would skip this router.
+        let channels = [4, 6]
+            .map(|version| format!("ipv{version} {{ import filter extend_{name}; export all; next hop self; }};"));
         format!(
             "# Neighbor {:?}.\n{}\n\nprotocol bgp {name} {}",
             self.network.get_router_name(sender),
@@ -98,18 +107,18 @@ impl Export<'_> {
     }
 }
 
-/// Returns a statement of `compare_with_own` that returns unless `variable` ties with `own`.
-fn render_component_comparison(component: &Component, variable: &str, own: &ComponentValue) -> String {
-    let measure = encode_measure(component, own);
+/// Returns a statement of `compare_with_own` that returns unless `measure` ties with `own`.
+fn render_component_comparison(component: &Component, own: &ComponentValue) -> String {
+    let own_measure = encode_measure(component, own);
     // As a measure, ABSENT is the largest number.
     let is_better = match (own, component.absent, &component.kind) {
         (ComponentValue::Absent, absent, _) => (absent == Some(AbsentRank::Worst)).to_string(),
         (_, Some(AbsentRank::Worst), ComponentKind::Number { preference: Preference::Larger, .. }) => {
-            format!("{variable} > {measure} && {variable} != ABSENT")
+            format!("measure > {own_measure} && measure != ABSENT")
         }
-        (_, _, ComponentKind::Number { preference: Preference::Larger, .. }) => format!("{variable} > {measure}"),
-        (_, Some(AbsentRank::Best), _) => format!("{variable} < {measure} || {variable} = ABSENT"),
-        _ => format!("{variable} < {measure}"),
+        (_, _, ComponentKind::Number { preference: Preference::Larger, .. }) => format!("measure > {own_measure}"),
+        (_, Some(AbsentRank::Best), _) => format!("measure < {own_measure} || measure = ABSENT"),
+        _ => format!("measure < {own_measure}"),
     };
-    format!("if {variable} != {measure} then {{ if {is_better} then return 0; return 2; }}")
+    format!("if measure != {own_measure} then {{ if {is_better} then return 0; return 2; }}")
 }

@@ -1,10 +1,16 @@
-//! Runs one policy and network on BIRD and on the simulator, and compares every route.
+//! Runs one policy and network on BIRD and on the simulator, and compares every route and the paths of packets.
 
 use crate::common::{run_json, write_file};
-use crate::daemons::{Daemon, Routes, start_daemons};
+use crate::daemons::{Daemon, Routes, can_run_bird, start_daemons};
+use crate::packets::{RouterSockets, trace_packet};
+use crate::wiring::Wiring;
+use ipnet::IpNet;
+use itertools::Itertools;
+use metaroute_analysis::{Executor, ExplainQuery, Job, JobReport, NetworkState, Slice, Task};
 use metaroute_engine::{Model, Progress, Selection, Simulation};
 use metaroute_network::{ArcId, DestinationId, Event, Network, RouterId};
 use metaroute_policy::{Policy, Sources};
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,9 +18,30 @@ use tempfile::TempDir;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const TIMEOUT_PER_ROUTER: Duration = Duration::from_secs(2);
+/// Beyond this number of packets in a reading, the addresses are sampled.
+const MAX_PACKET_COUNT: usize = 1200;
+
+/// Starts a network from the texts of `routers.csv` and `links.csv` and the rows of `destinations.csv`, and compares
+/// its initial state. Returns `None` if BIRD cannot run.
+pub(crate) fn start_comparison(
+    policy: &str,
+    [routers, links]: [&str; 2],
+    destinations: &str,
+    wiring: Wiring,
+) -> Option<Comparison> {
+    let directory = can_run_bird().then(|| TempDir::new().unwrap())?;
+    write_file(&directory, "routers.csv", routers);
+    write_file(&directory, "links.csv", links);
+    write_file(&directory, "destinations.csv", format!("prefix,router\n{destinations}"));
+    let comparison = Comparison::start(&write_file(&directory, "policy.mr", policy), directory.path(), wiring);
+    comparison.assert_agreement("initial state");
+    Some(comparison)
+}
 
 pub(crate) struct Comparison {
     daemons: Vec<Daemon>,
+    sockets: Vec<RouterSockets>,
+    wiring: Wiring,
     policy: Arc<Policy>,
     policy_path: PathBuf,
     network: Network,
@@ -23,7 +50,7 @@ pub(crate) struct Comparison {
 }
 
 impl Comparison {
-    pub(crate) fn start(policy_path: &Path, network_directory: &Path) -> Self {
+    pub(crate) fn start(policy_path: &Path, network_directory: &Path, wiring: Wiring) -> Self {
         let directory = TempDir::new().unwrap();
         for name in ["routers.csv", "links.csv", "destinations.csv"] {
             std::fs::copy(network_directory.join(name), directory.path().join(name)).unwrap();
@@ -31,8 +58,13 @@ impl Comparison {
         let policy = Arc::new(metaroute_policy::compile(&Sources::load(policy_path).unwrap()).unwrap());
         let network = Network::load(&directory).unwrap();
         export_configurations(policy_path, directory.path());
-        let daemons = start_daemons(&network, directory.path());
-        Self { daemons, policy, policy_path: policy_path.to_owned(), network, directory }
+        let daemons = start_daemons(&network, directory.path(), wiring);
+        let sockets = daemons.iter().map(RouterSockets::open).collect();
+        Self { daemons, sockets, wiring, policy, policy_path: policy_path.to_owned(), network, directory }
+    }
+
+    pub(crate) fn get_daemon(&self, router: &str) -> &Daemon {
+        &self.daemons[self.network.find_router(router).unwrap() as usize]
     }
 
     /// Takes down the links between the ends of the link that carries the most routes.
@@ -70,32 +102,74 @@ impl Comparison {
         }
     }
 
-    /// Waits until BIRD's tables, and the kernel's, equal the simulator's in two consecutive readings.
+    /// Waits until BIRD's tables and the kernel's equal the simulator's, and packets take the paths of `explain`.
     pub(crate) fn assert_agreement(&self, stage: &str) {
-        let (expected, start) = (self.simulate_routes(), Instant::now());
-        let label = format!("{}, {stage}", self.policy.name);
-        while let Some(difference) = self.find_difference(&expected).or_else(|| self.find_difference(&expected)) {
-            assert!(
-                start.elapsed() < TIMEOUT + TIMEOUT_PER_ROUTER * self.daemons.len() as u32,
-                "{label}: {difference}"
-            );
-            std::thread::sleep(Duration::from_millis(500));
-        }
+        let (routes, paths, start) = (self.simulate_routes(), self.explain_packets(), Instant::now());
+        self.wait_for_agreement(stage, || self.find_route_difference(&routes));
+        self.wait_for_agreement(stage, || {
+            paths.iter().find_map(|(address, path)| self.find_path_difference(*address, path))
+        });
         println!(
-            "{label}: all {} routes agree after {:.1?}",
-            expected.iter().map(Routes::len).sum::<usize>(),
+            "{}, {stage}: all {} routes and {} packet paths agree after {:.1?}",
+            self.policy.name,
+            routes.iter().map(Routes::len).sum::<usize>(),
+            paths.len(),
             start.elapsed()
         );
     }
 
-    fn find_difference(&self, expected: &[Routes]) -> Option<String> {
+    /// Asserts the routers that a packet to `address` visits, from the first of `expected`.
+    pub(crate) fn assert_packet_path(&self, address: &str, expected: &[&str]) {
+        let expected = expected.iter().map(|&name| name.to_owned()).collect_vec();
+        self.wait_for_agreement("packet path", || self.find_path_difference(address.parse().unwrap(), &expected));
+    }
+
+    /// Waits for two consecutive readings without a difference.
+    fn wait_for_agreement(&self, stage: &str, find_difference: impl Fn() -> Option<String>) {
+        let deadline = Instant::now() + TIMEOUT + TIMEOUT_PER_ROUTER * self.daemons.len() as u32;
+        while let Some(difference) = find_difference().or_else(&find_difference) {
+            assert!(Instant::now() < deadline, "{}, {stage}: {difference}", self.policy.name);
+            std::thread::sleep(Duration::from_millis(500));
+        }
+    }
+
+    fn find_route_difference(&self, expected: &[Routes]) -> Option<String> {
         (0..).zip(&self.daemons).zip(expected).find_map(|((router, daemon), expected)| {
-            let mut learned = expected.clone();
-            learned.retain(|_, link| link.is_some());
+            // On a shared subnet, the interface of a kernel route does not identify its link.
+            let kernel_routes = (self.wiring == Wiring::PointToPoint).then(|| daemon.read_kernel_routes());
             let difference = describe_difference("BIRD", &daemon.read_routes(), expected)
-                .or_else(|| describe_difference("the kernel", &daemon.read_kernel_routes(), &learned))?;
+                .or_else(|| describe_difference("the kernel", &kernel_routes?, expected))?;
             Some(format!("router {}: {difference}", self.network.get_router_name(router)))
         })
+    }
+
+    fn find_path_difference(&self, address: IpAddr, expected: &[String]) -> Option<String> {
+        let indexes = trace_packet(&self.sockets, self.network.find_router(&expected[0]).unwrap() as usize, address);
+        let actual = indexes.into_iter().map(|index| self.network.get_router_name(index as RouterId)).collect_vec();
+        (actual != expected).then(|| format!("a packet to {address} visited {actual:?}, expected {expected:?}"))
+    }
+
+    /// Returns the `forwarding_path` from every router to the first and last address of the destinations.
+    fn explain_packets(&self) -> Vec<(IpAddr, Vec<String>)> {
+        let list_addresses = |prefix: &IpNet| match prefix.prefix_len() {
+            0 => ["203.0.113.1", "3fff::1"].map(|address| address.parse().unwrap()),
+            _ => [prefix.network(), prefix.broadcast()],
+        };
+        let (prefixes, router_count) = (self.network.prefixes(), self.network.router_count());
+        let sample = prefixes.iter().step_by((2 * prefixes.len() * router_count).div_ceil(MAX_PACKET_COUNT));
+        let (executor, policy) = (Executor::new(), Arc::new(self.policy.sources.clone()));
+        let state = NetworkState { epoch: 0, network: self.network.clone() };
+        let explain_packet = |(address, router): (IpAddr, RouterId)| {
+            let router = self.network.get_router_name(router).to_owned();
+            let task = Task::Explain(ExplainQuery { router, destination: address.to_string() });
+            let job = Job { policy: policy.clone(), task };
+            let output = executor.run_slice(&state, &job, Slice { index: 0, count: 1 }, &Progress::default());
+            let JobReport::Explain(explanation) = output.unwrap().finish(&job, &self.network).unwrap() else {
+                unreachable!("a report has the kind of its job")
+            };
+            (address, explanation.forwarding_path)
+        };
+        sample.flat_map(list_addresses).cartesian_product(0..router_count as RouterId).map(explain_packet).collect()
     }
 
     fn simulate_routes(&self) -> Vec<Routes> {

@@ -1,12 +1,14 @@
-//! One BIRD daemon for each router, each in its own network namespace, joined by one veth pair for each link.
+//! One BIRD daemon for each router, each in its own network namespace.
 //!
 //! The namespaces have no name and no interface to the host, and vanish with their daemons.
 
+use crate::wiring::Wiring;
 use ipnet::IpNet;
-use metaroute_network::{ArcId, LinkId, Network, RouterId};
+use metaroute_network::{LinkId, Network, RouterId};
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, Ipv6Addr};
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -15,9 +17,17 @@ use std::time::{Duration, Instant};
 /// For each routed prefix, the link of the best route, or `None` for the router's own origination.
 pub(crate) type Routes = BTreeMap<IpNet, Option<LinkId>>;
 
+/// Routers forward packets, whether or not they have a route back to the source.
+const KERNEL_SETTINGS: [(&str, &str); 4] = [
+    ("ipv4/ip_forward", "1"),
+    ("ipv6/conf/all/forwarding", "1"),
+    ("ipv4/conf/all/rp_filter", "0"),
+    ("ipv4/conf/default/rp_filter", "0"),
+];
+
 /// Returns false, with a message that the test runner does not capture, if BIRD cannot run in a namespace.
 pub(crate) fn can_run_bird() -> bool {
-    let script = "bird --version && ip link add type veth && nsenter --version && setpriv --version";
+    let script = "bird --version && ip link add type veth && setpriv --version";
     let probe = Command::new("unshare").args(["--net", "sh", "-c", script]).output();
     let is_available = probe.is_ok_and(|output| output.status.success());
     if !is_available {
@@ -41,25 +51,10 @@ impl Drop for Daemon {
 }
 
 /// Starts the daemons from the exported files in `directory`, and connects them.
-pub(crate) fn start_daemons(network: &Network, directory: &Path) -> Vec<Daemon> {
+pub(crate) fn start_daemons(network: &Network, directory: &Path, wiring: Wiring) -> Vec<Daemon> {
     let names = (0..network.router_count() as RouterId).map(|router| network.get_router_name(router));
     let mut daemons: Vec<_> = names.map(|name| Daemon::create_namespace(directory, name)).collect();
-    // Without ARP, and with one MAC address, thousands of links stay within the kernel's neighbor table.
-    let describe_end = |arc: ArcId| {
-        let pid = daemons[network.get_receiver(arc) as usize].process.id();
-        format!("name link{} netns {pid} address 02:00:00:00:00:01 arp off", arc / 2)
-    };
-    let links = (0..network.arc_count() as ArcId).step_by(2);
-    daemons[0]
-        .run_ip(links.map(|arc| format!("link add {} type veth peer {}", describe_end(arc), describe_end(arc + 1))));
-    for (router, daemon) in (0..).zip(&daemons) {
-        daemon.run_ip(network.get_incoming_arcs(router).iter().flat_map(|&arc| {
-            let ipv4 = Ipv4Addr::from_bits(Ipv4Addr::new(100, 64, 0, 0).to_bits() + arc);
-            let ipv6 = Ipv6Addr::from_bits(0xfd << 120 | u128::from(arc));
-            [format!("address add {ipv4}/31"), format!("address add {ipv6}/127 nodad"), "link set up".to_owned()]
-                .map(|command| format!("{command} dev link{}", arc / 2))
-        }));
-    }
+    wiring.connect_routers(network, &daemons);
     // A session that comes up while its interface is still gaining addresses can stay without IPv6 routes.
     daemons.iter_mut().for_each(Daemon::start_bird);
     daemons
@@ -71,19 +66,40 @@ impl Daemon {
         let socket = directory.join(format!("{name}.ctl"));
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL", "unshare", "--net", "sh", "-c"]);
-        command.arg(r#"echo && read line && exec bird -f -s "$0" -c "$1""#);
-        command.arg(&socket).arg(directory.join(format!("{name}.conf")));
+        // With -d, BIRD logs to stderr instead of the host's syslog or console.
+        command.arg(r#"echo && read line && exec bird -d -s "$0" -c "$1" 2>"$2""#);
+        command.arg(&socket).arg(directory.join(format!("{name}.conf"))).arg(socket.with_extension("log"));
         let mut daemon =
             Self { process: command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap(), socket };
         daemon.process.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let write_setting = |(name, value)| std::fs::write(format!("/proc/sys/net/{name}"), value).unwrap();
+        daemon.run_in_namespace(|| KERNEL_SETTINGS.map(write_setting));
         daemon
+    }
+
+    pub(crate) fn get_process_id(&self) -> u32 {
+        self.process.id()
+    }
+
+    /// Calls `function` on a thread in the daemon's network namespace.
+    pub(crate) fn run_in_namespace<T: Send>(&self, function: impl FnOnce() -> T + Send) -> T {
+        let namespace = std::fs::File::open(format!("/proc/{}/ns/net", self.process.id())).unwrap();
+        let enter_and_call = || {
+            move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network)).unwrap();
+            function()
+        };
+        std::thread::scope(|scope| scope.spawn(enter_and_call).join().unwrap())
     }
 
     fn start_bird(&mut self) {
         self.process.stdin.take().unwrap().write_all(b"\n").unwrap();
         let deadline = Instant::now() + Duration::from_secs(60);
         while UnixStream::connect(&self.socket).is_err() {
-            assert!(self.process.try_wait().unwrap().is_none() && Instant::now() < deadline, "BIRD did not start");
+            assert!(
+                self.process.try_wait().unwrap().is_none() && Instant::now() < deadline,
+                "BIRD did not start: {:?}",
+                std::fs::read_to_string(self.socket.with_extension("log"))
+            );
             std::thread::sleep(Duration::from_millis(2));
         }
     }
@@ -92,8 +108,7 @@ impl Daemon {
     pub(crate) fn run_ip(&self, commands: impl IntoIterator<Item = String>) -> String {
         let batch = self.socket.with_extension("batch");
         std::fs::write(&batch, commands.into_iter().map(|command| command + "\n").collect::<String>()).unwrap();
-        let target = format!("--target={}", self.process.id());
-        run_tool(Command::new("nsenter").args([&target, "--net", "ip", "-batch"]).arg(batch))
+        self.run_in_namespace(|| run_tool(Command::new("ip").arg("-batch").arg(batch)))
     }
 
     pub(crate) fn run_birdc(&self, command: &str) -> String {
@@ -105,10 +120,18 @@ impl Daemon {
         self.run_birdc("show route primary").lines().filter_map(parse_route).collect()
     }
 
-    /// Returns the routes that BIRD installed in the kernel, which exclude its own originations.
+    /// Returns the routes that BIRD installed in the kernel.
     pub(crate) fn read_kernel_routes(&self) -> Routes {
-        let parse_route = |line: &str| Some((line.split(' ').next()?.parse().ok()?, parse_link(line, "dev link")));
-        self.run_ip(["route show table all protocol bird".to_owned()]).lines().filter_map(parse_route).collect()
+        let read_table = |(family, default_prefix)| {
+            run_tool(Command::new("ip").args([family, "route", "show", "protocol", "bird"]))
+                .replace("default", default_prefix)
+        };
+        let parse_route = |line: &str| {
+            let prefix = line.trim_start_matches("unreachable ").split(' ').next()?.parse().ok()?;
+            Some((prefix, parse_link(line, "dev link")))
+        };
+        let tables = self.run_in_namespace(|| [("-4", "0.0.0.0/0"), ("-6", "::/0")].map(read_table));
+        tables.concat().lines().filter_map(parse_route).collect()
     }
 }
 

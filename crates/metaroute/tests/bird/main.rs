@@ -4,7 +4,11 @@
 mod common;
 mod comparison;
 mod daemons;
+mod forwarding;
+mod limits;
+mod packets;
 mod refusals;
+mod wiring;
 
 use common::{get_policy, get_repository_path, run_command, write_file};
 use comparison::Comparison;
@@ -15,6 +19,10 @@ use metaroute_testing::{
 };
 use std::path::Path;
 use tempfile::TempDir;
+use wiring::Wiring;
+
+/// Prefixes that cover those of a random network, so that a packet's match can change on its way.
+const COVERING_PREFIXES: [&str; 5] = ["0.0.0.0/0", "10.0.0.0/8", "10.128.0.0/9", "::/0", "2001:db8::/32"];
 
 /// Compares all stages, and returns true, unless the export refuses the policy as inexpressible.
 fn compare_if_exported(policy: &Path, network: &Path) -> bool {
@@ -24,7 +32,7 @@ fn compare_if_exported(policy: &Path, network: &Path) -> bool {
         println!("{}", output.stderr);
         return false;
     }
-    let mut comparison = Comparison::start(policy, network);
+    let mut comparison = Comparison::start(policy, network, Wiring::PointToPoint);
     comparison.assert_agreement("initial state");
     comparison.fail_busiest_link();
     comparison.assert_agreement("link failure");
@@ -77,7 +85,10 @@ fn bird_agrees_on_random_policies() {
         );
         let schema = Schema::from_program(&compile_policy(&source).program);
         let directory = TempDir::new().unwrap();
-        let files = metaroute_testing::generate_network(&mut create_rng(seed), &schema, shape);
+        let mut files = metaroute_testing::generate_network(&mut create_rng(seed), &schema, shape);
+        let originations = files.destinations.lines().skip(1).map(|row| row.split_once(',').unwrap().1);
+        let rows = COVERING_PREFIXES.iter().zip(originations).map(|(prefix, cells)| format!("{prefix},{cells}\n"));
+        files.destinations += &rows.collect::<String>();
         metaroute_network::write_files(directory.path(), files.list_files()).unwrap();
         exported_count +=
             usize::from(compare_if_exported(&write_file(&directory, "random.mr", source), directory.path()));

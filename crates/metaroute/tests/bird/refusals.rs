@@ -2,6 +2,7 @@
 
 use crate::common::{CommandOutput, get_policy, run_command, write_file};
 use crate::daemons::can_run_bird;
+use crate::limits::generate_nested_policy;
 use std::{fs, path::Path, process::Command};
 use tempfile::TempDir;
 
@@ -64,6 +65,7 @@ fn names_the_inexpressible_component() {
         &["`third`", "policy.mr:3:", "95.7 bits"],
     );
     assert_refusal("policy.mr", &(define("large", 1 << 32) + "policy p = large"), 1, &["`large`", "32-bit"]);
+    assert_refusal("policy.mr", &generate_nested_policy(111), 1, &["111 levels"]);
 }
 
 #[test]
@@ -82,7 +84,6 @@ fn bird_parses_policies_at_the_limits() {
     let hops = HOPS.trim_start_matches("policy hops = ");
     let values = (0..20_000).map(|value| (2 * value).to_string()).collect::<Vec<_>>().join(", ");
     for policy in [
-        format!("policy widest = lex({})", ["distance(max = 1) { originate 0 extend add 1 }"; 64].join(", ")),
         format!(
             "policy names = lex(tags(router.name, rank = count) {{ originate {{}} extend insert router.name }}, {hops})"
         ),

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// Write a BIRD 2 configuration for each router
+    /// Write a BIRD configuration for each router
     Bird(BirdArguments),
 }
 
