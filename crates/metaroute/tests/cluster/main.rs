@@ -15,3 +15,4 @@ mod rollouts;
 mod teamwork;
 mod tokens;
 mod verdicts;
+mod workflow;
