@@ -183,6 +183,38 @@ fn unsaved_edit_to_a_library_rejects_the_policy_that_imports_it() {
 }
 
 #[test]
+fn git_document_does_not_replace_the_file_of_the_same_path() {
+    let build_git_document =
+        |file: &Document, text| Document { url: format!("git:{}?ref=HEAD", file.url.path()).parse().unwrap(), text };
+    let (mut editor, mut policy) = (Editor::start(), Document::load(&get_policy("rasmark")));
+    assert_eq!(editor.open_document(&build_git_document(&policy, policy.text.clone())), json!([]));
+    policy.text = policy.text.replace("add 1", "add 0");
+    assert_eq!(editor.open_document(&policy)[0]["range"]["start"], policy.find_position("add 0"));
+
+    let library = load_library();
+    editor.open_document(&build_git_document(&library, library.text.replace("sum(1,", "sum(0,")));
+    assert_eq!(editor.open_document(&Document::load(&get_policy("drain-region"))), json!([]));
+}
+
+#[test]
+fn unsafe_policy_is_reported_after_a_range_edit_and_after_reopening() {
+    let (mut editor, mut policy) = (Editor::start(), Document::load(&get_policy("rasmark")));
+    editor.open_document(&policy);
+    let range = json!({ "start": policy.find_position("add 1 }"), "end": policy.find_position(" 1 }") });
+    let document = json!({ "uri": policy.url, "version": 2 });
+    let params = json!({ "textDocument": document, "contentChanges": [{ "range": range, "text": "set" }] });
+    editor.send_notification("textDocument/didChange", params);
+    policy.text = policy.text.replace("add 1 }", "set 1 }");
+    let diagnostics = editor.wait_for_diagnostics(&policy);
+    assert_eq!(diagnostics[0]["range"]["start"], policy.find_position("set 1"));
+
+    editor.send_notification("textDocument/didClose", json!({ "textDocument": document }));
+    // The list is empty if the server handled `didClose` before `didOpen` arrived.
+    let reopened = Some(editor.open_document(&policy)).filter(|items| *items != json!([]));
+    assert_eq!(reopened.unwrap_or_else(|| editor.wait_for_diagnostics(&policy)), diagnostics);
+}
+
+#[test]
 fn invalid_messages_do_not_stop_the_server() {
     let mut editor = Editor::start();
     editor.send_notification("textDocument/didOpen", json!({}));

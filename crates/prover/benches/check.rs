@@ -1,4 +1,5 @@
-//! Times the verdict and the whole check on the examples and on large policies: `cargo bench -p metaroute-prover`.
+//! Times compilation, the verdict and the whole check: `cargo bench -p metaroute-prover [-- /PATH/POLICY.mr...]`.
+//! Without a path, it times the examples and generated policies.
 
 use std::fs;
 use std::hint::black_box;
@@ -62,17 +63,21 @@ fn build_large_policies(rule_count: u32) -> [(&'static str, Sources); 6] {
 
 fn print_timings(name: &str, sources: &Sources) {
     let measure = |run: &dyn Fn() -> bool| -> Duration {
-        (0..3).map(|_| (Instant::now(), black_box(run())).0.elapsed()).sorted().nth(1).unwrap()
+        (0..9).map(|_| (Instant::now(), black_box(run())).0.elapsed()).sorted().nth(4).unwrap()
     };
-    let verdict_time = measure(&|| is_accepted(&compile(sources).unwrap()));
-    let check_time = measure(&|| check(&compile(sources).unwrap()).accepted);
-    let verdicts =
-        check(&compile(sources).unwrap()).properties.list_verdicts().iter().map(|(_, verdict)| verdict).join(" ");
-    println!("{name:32} {verdict_time:>10.1?} {check_time:>10.1?}  {verdicts}");
+    let policy = compile(sources).unwrap();
+    let compile_time = measure(&|| compile(sources).is_ok());
+    let (verdict_time, check_time) = (measure(&|| is_accepted(&policy)), measure(&|| check(&policy).accepted));
+    let verdicts = check(&policy).properties.list_verdicts().iter().map(|(_, verdict)| verdict).join(" ");
+    println!("{name:32} {compile_time:>10.1?} {verdict_time:>10.1?} {check_time:>10.1?}  {verdicts}");
 }
 
 fn main() {
-    println!("{:32} {:>10} {:>10}  properties", "policy", "verdict", "check");
+    println!("{:32} {:>10} {:>10} {:>10}  properties", "policy", "compile", "verdict", "check");
+    let paths = std::env::args().filter(|argument| argument.ends_with(".mr")).collect_vec();
+    if !paths.is_empty() {
+        return paths.iter().for_each(|path| print_timings(path, &Sources::load(path.as_ref()).unwrap()));
+    }
     for directory in ["accepted", "rejected"] {
         for path in fs::read_dir(format!("{EXAMPLES}/{directory}")).unwrap().map(|entry| entry.unwrap().path()).sorted()
         {

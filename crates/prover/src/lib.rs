@@ -1,7 +1,8 @@
 //! Derives a policy's algebraic properties, and explains why a policy is rejected.
 //!
-//! Each property of each sub-expression is a satisfiability question: is there a weight and a link that
-//! violate it? A violation counts only after it has been replayed on the reference evaluator.
+//! A property of a sub-expression holds if it follows from the operations that it uses, whichever of its rules run.
+//! Otherwise it is a satisfiability question: is there a weight and a link that violate it? A violation counts only
+//! after it has been replayed on the reference evaluator.
 //!
 //! ```
 //! use metaroute_policy::{Sources, compile};
@@ -14,8 +15,10 @@
 //! # Ok::<(), metaroute_policy::Diagnostics>(())
 //! ```
 
+mod budget;
 mod cancellation;
 mod circuit;
+mod composition;
 mod encode;
 mod prefix_classes;
 mod proof;
@@ -25,6 +28,8 @@ mod repair;
 mod report;
 mod sampling;
 mod search;
+mod slice;
+mod summary;
 mod violation;
 
 pub use cancellation::{Cancellation, Cancelled};

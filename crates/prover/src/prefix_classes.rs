@@ -16,11 +16,14 @@ pub(crate) struct PrefixClass {
     pub prefix: IpNet,
 }
 
-/// Lists every class that has a prefix.
+/// Lists every class that has a prefix. Passes the cost of each lookup to `charge_work`, and stops if that fails.
 ///
 /// Membership changes only at a length where a range starts or has just ended. At one such length, it changes only
 /// at an address where a range that covers the length starts or has just ended. So those prefixes meet every class.
-pub(crate) fn list_prefix_classes(lists: &[PrefixList]) -> Vec<PrefixClass> {
+pub(crate) fn list_prefix_classes(
+    lists: &[PrefixList],
+    mut charge_work: impl FnMut(u64) -> Option<()>,
+) -> Option<Vec<PrefixClass>> {
     let index = PrefixIndex::new(lists);
     let mut classes = BTreeMap::from([(index.find_lists(&DEFAULT_PREFIX), DEFAULT_PREFIX)]);
     for first_address in [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
@@ -34,11 +37,13 @@ pub(crate) fn list_prefix_classes(lists: &[PrefixList]) -> Vec<PrefixClass> {
             let addresses =
                 covering.flat_map(|range| [range.prefix.addr(), get_next_address(range.prefix)]).chain([first_address]);
             for prefix in addresses.filter_map(|address| Some(IpNet::new(address, length).ok()?.trunc())) {
-                classes.entry(index.find_lists(&prefix)).or_insert(prefix);
+                let members = index.find_lists(&prefix);
+                charge_work(1 + members.len() as u64)?;
+                classes.entry(members).or_insert(prefix);
             }
         }
     }
-    classes.into_iter().map(|(lists, prefix)| PrefixClass { lists, prefix }).collect()
+    Some(classes.into_iter().map(|(lists, prefix)| PrefixClass { lists, prefix }).collect())
 }
 
 /// The address after `block`, or its last one if there is none.

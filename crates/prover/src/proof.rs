@@ -2,8 +2,9 @@
 
 use metaroute_policy::{Algebra, Policy};
 
+use crate::budget::{Budget, WORK_LIMIT};
 use crate::encode::Layout;
-use crate::search::{Budget, Search, WORK_LIMIT};
+use crate::search::Search;
 use crate::{Cancellation, Cancelled, Properties, Verdict, Violation};
 
 /// What is known about one property.
@@ -45,25 +46,26 @@ pub fn prove(policy: &Policy) -> Proof {
 pub fn prove_cancellable(policy: &Policy, cancellation: &Cancellation) -> Result<Proof, Cancelled> {
     let layout = Layout::new(policy, cancellation);
     let verdict = decide_verdict(&layout, policy);
-    cancellation.validate_result(prove_algebra(&layout, &policy.algebra, Some(verdict), &mut Budget(WORK_LIMIT)))
+    prove_algebra(&layout, &policy.algebra, Some(verdict), &mut Budget(WORK_LIMIT))
 }
 
 fn decide_verdict(layout: &Layout, policy: &Policy) -> [Finding; 2] {
-    Search::new(layout, &policy.algebra).decide_monotonicity(&mut Budget(WORK_LIMIT), true)
+    Search::new(layout, &policy.algebra, true).decide_monotonicity(&mut Budget(WORK_LIMIT))
 }
 
-fn prove_algebra(layout: &Layout, algebra: &Algebra, verdict: Option<[Finding; 2]>, budget: &mut Budget) -> Proof {
-    if layout.cancellation.is_cancelled() {
-        budget.0 = 0;
-    }
-    let search = Search::new(layout, algebra);
-    let [monotonic, strictly_monotonic] = verdict
-        .or_else(|| budget.spend_share(|share| search.decide_monotonicity(share, false)))
-        .unwrap_or([Finding::Unknown, Finding::Unknown]);
-    let isotonic = budget.spend_share(|share| search.decide_isotonicity(share)).unwrap_or(Finding::Unknown);
+fn prove_algebra(
+    layout: &Layout,
+    algebra: &Algebra,
+    verdict: Option<[Finding; 2]>,
+    budget: &mut Budget,
+) -> Result<Proof, Cancelled> {
+    let search = Search::new(layout, algebra, verdict.is_some());
+    let findings = verdict.unwrap_or_else(|| budget.spend_share(|share| search.decide_monotonicity(share)));
+    let [monotonic, strictly_monotonic] = layout.cancellation.validate_result(findings)?;
+    let isotonic = layout.cancellation.validate_result(budget.spend_share(|share| search.decide_isotonicity(share)))?;
     drop(search);
-    let children = algebra.children.iter().map(|child| prove_algebra(layout, child, None, budget)).collect();
-    Proof { monotonic, strictly_monotonic, isotonic, children }
+    let children = algebra.children.iter().map(|child| prove_algebra(layout, child, None, budget));
+    Ok(Proof { monotonic, strictly_monotonic, isotonic, children: children.collect::<Result<_, _>>()? })
 }
 
 impl Finding {

@@ -79,10 +79,12 @@ impl Rejection {
         };
         let message =
             format!("`{}` is not strictly monotonic: a route can {effect} when it crosses a link", policy.name);
-        let mut diagnostic =
-            Diagnostic::error(culprit.span, message).with_label(label).with_note(describe_witness(&witness));
         let repair = find_repair(policy, culprit, improved, cancellation);
-        diagnostic.help = repair.as_ref().map(|repair| format!("the policy is accepted if you {}", repair.description));
+        let help = repair.as_ref().map(|repair| format!("the policy is accepted if you {}", repair.description));
+        let diagnostic = Diagnostic::error(culprit.span, message)
+            .with_label(label)
+            .with_note(describe_witness(&witness))
+            .with_optional_help(help);
         Self { diagnostic, witness: Some(witness), repair }
     }
 }
@@ -124,7 +126,8 @@ fn name_symbols(program: &Program, violation: &Violation) -> Vec<String> {
             _ => {}
         }
     }
-    let names = (1..).map(|number| format!("x{number}")).filter(|name| !program.symbols.contains(name));
+    let named: BTreeSet<_> = program.symbols.iter().collect();
+    let names = (1..).map(|number| format!("x{number}")).filter(|name| !named.contains(name));
     let mut symbols = program.symbols.clone();
     for (&value, name) in values.range(program.symbols.len() as Value..ABSENT).zip(names) {
         symbols.resize(value as usize, String::new());

@@ -39,6 +39,9 @@ impl CheckReport {
     /// The derivation as a tree, then the diagnostics, then the verdict.
     pub fn render(&self, use_color: bool) -> String {
         let conclusion = match (self.accepted, self.properties.isotonic) {
+            (false, _) if self.properties.strictly_monotonic == Verdict::Unknown => {
+                "is not proved safe, because the proof exceeded its budget"
+            }
             (false, _) => "may oscillate, loop or settle in more than one state",
             (true, Verdict::Holds) => "is strictly monotonic, so every network settles in one state",
             (true, _) => {

@@ -1,8 +1,16 @@
 //! Suggests a small edit to a rejected policy. An edit is offered only if the result compiles and is accepted.
+//!
+//! No edit permits a path that the policy prohibits. Each one either only prohibits more, or changes the weight of a
+//! component that has no influence on which routes are prohibited.
 
-use metaroute_policy::{AlgebraKind, ComponentId, Policy, Span, compile};
+use itertools::Itertools;
+use metaroute_policy::{
+    Action, AlgebraKind, ComponentId, ComponentKind, ComponentValue, Condition, Operand, Operation, Policy, Program,
+    Span, compile,
+};
 
 use crate::rejection::Culprit;
+use crate::summary::reads_components;
 use crate::{Cancellation, Repair, is_accepted_cancellable};
 
 const HOP_COUNT: &str = "distance(max = 255) { originate 0  extend add 1 }";
@@ -30,13 +38,9 @@ pub(crate) fn find_repair(
         ],
         Some(id) if id != culprit.component => vec![count_borders(policy, culprit)],
         Some(_) => vec![
-            replace_keyword(policy, culprit, "absent", ["best", "worst"]),
-            replace_keyword(policy, culprit, "absent", ["worst", "best"]),
-            Some(Edit {
-                span: culprit.span,
-                replacement: "keep".to_owned(),
-                description: "replace this action with `keep`".to_owned(),
-            }),
+            reverse_absent_rank(policy, culprit),
+            replace_with_keep(&policy.program, culprit),
+            prohibit_improvements(&policy.program, culprit),
         ],
     };
     let Edit { span, replacement, description } =
@@ -49,6 +53,79 @@ fn is_accepted_after(policy: &Policy, edit: &Edit, cancellation: &Cancellation) 
     let text = sources.files.values_mut().nth(edit.span.file as usize).expect("the span is in one of the files");
     text.replace_range(edit.span.range(), &edit.replacement);
     compile(&sources).is_ok_and(|repaired| is_accepted_cancellable(&repaired, cancellation) == Ok(true))
+}
+
+/// `action` and all the actions within it.
+fn list_actions(action: &Action) -> impl Iterator<Item = &Action> {
+    let mut pending = vec![action];
+    std::iter::from_fn(move || pending.pop().inspect(|&action| pending.extend(action.list_children())))
+}
+
+/// The operation at `span` in the `extend` of component `id`.
+fn find_operation(program: &Program, id: ComponentId, span: Span) -> Option<&Operation> {
+    list_actions(&program.components[id].extend).find_map(|action| match action {
+        Action::Apply(operation, own_span) if *own_span == span => Some(operation),
+        _ => None,
+    })
+}
+
+/// Whether the weight of component `id` can decide that a route is prohibited, on this link or a later one.
+fn can_filter_routes(program: &Program, id: ComponentId) -> bool {
+    let is_read = |condition: &Condition| reads_components(condition, &(id..id + 1));
+    let depends_on_weight = |owner: ComponentId, action: &Action| match action {
+        Action::If { branches, .. } => branches.iter().any(|(condition, _)| is_read(condition)),
+        Action::Apply(Operation::Map(_) | Operation::Add { saturates: false, .. } | Operation::Prepend { .. }, _) => {
+            owner == id
+        }
+        _ => false,
+    };
+    program.denials.iter().any(|denial| is_read(&denial.condition))
+        || (program.components.iter().enumerate())
+            .any(|(owner, component)| list_actions(&component.extend).any(|action| depends_on_weight(owner, action)))
+}
+
+fn replace_with_keep(program: &Program, Culprit { span, .. }: Culprit) -> Option<Edit> {
+    // An action in a `let` can belong to several components.
+    let mut owners = (0..program.components.len()).filter(|&id| find_operation(program, id, span).is_some());
+    let description = "replace this action with `keep`".to_owned();
+    owners.all(|id| !can_filter_routes(program, id)).then(|| Edit { span, replacement: "keep".to_owned(), description })
+}
+
+/// Removes the pairs that improve from a `map`, or from the `map` that equals a `set` of the best ranked value.
+fn prohibit_improvements(program: &Program, Culprit { component: id, span }: Culprit) -> Option<Edit> {
+    let (component, operation) = (&program.components[id], find_operation(program, id, span)?);
+    let pairs = match (operation, &component.kind) {
+        (Operation::Map(pairs), _) => pairs.clone(),
+        (&Operation::Set(Operand::Constant(best)), ComponentKind::Ranked(values)) if best == values[0] => {
+            vec![(best, best)]
+        }
+        _ => return None,
+    };
+    // In a definition with parameters, the same text is another operation in each call.
+    let mut actions = program.components.iter().flat_map(|component| list_actions(&component.extend));
+    if actions.any(|action| matches!(action, Action::Apply(other, own_span) if *own_span == span && other != operation))
+    {
+        return None;
+    }
+    let rank = |value| component.rank_value(&ComponentValue::Scalar(value));
+    let retained = pairs.into_iter().filter(|&(from, to)| rank(from) <= rank(to));
+    let rows = retained
+        .map(|(from, to)| format!("{} -> {}", program.symbols[from as usize], program.symbols[to as usize]))
+        .join(", ");
+    let replacement = format!("map {{ {rows} }}");
+    let description = format!("prohibit the routes that this action improves: `{replacement}`");
+    (!rows.is_empty()).then_some(Edit { span, replacement, description })
+}
+
+/// The rank of `absent` also determines the weight that `scoped` and `union` reset to.
+fn reverse_absent_rank(policy: &Policy, culprit: Culprit) -> Option<Edit> {
+    let changes = [["best", "worst"], ["worst", "best"]];
+    let edit = changes.into_iter().find_map(|change| replace_keyword(policy, culprit, "absent", change))?;
+    let nodes = policy.algebra.list_nodes();
+    let has_reset =
+        nodes.iter().any(|node| matches!(node.kind, AlgebraKind::Scoped { .. } | AlgebraKind::Union { .. }));
+    let mut edited = nodes.iter().filter(|node| node.children.is_empty() && node.span.contains(edit.span));
+    (!has_reset || edited.all(|node| !can_filter_routes(&policy.program, node.components.start))).then_some(edit)
 }
 
 /// Changes `parameter = old` to `parameter = new` in the declaration of the culprit's component.

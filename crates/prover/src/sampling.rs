@@ -1,4 +1,4 @@
-//! Looks for a violation of isotonicity among a few boundary values, on the reference evaluator.
+//! Looks for a violation among a few boundary values, on the reference evaluator.
 //!
 //! Most products are not isotonic, and small sets or extreme numbers show it. The solver can miss such a violation
 //! within its budget, because it compares the costs of two sets of hundreds of tags bit by bit.
@@ -19,29 +19,36 @@ use crate::encode::{Layout, list_link_operands, list_symbol_sources};
 use crate::prefix_classes::DEFAULT_PREFIX;
 use crate::violation::Property;
 
-/// The number of links, each with two weights, that are tried for each component. Each tag that the policy names adds one.
+/// The number of links that are tried for each component. A sub-expression with ranked tags gets the maximum.
 const TRIALS_PER_COMPONENT: usize = 24;
 const MAX_TRIAL_COUNT: usize = 256;
 
-/// `program` is the policy reduced to the sub-expression that has `components`. The result is deterministic.
-pub(crate) fn sample_isotonicity(
+/// `reduced` is the policy reduced to the sub-expression that has `components`. The result is deterministic.
+pub(crate) fn sample_violation(
     layout: &Layout,
-    program: &Program,
+    reduced: &Program,
     components: Range<ComponentId>,
+    property: Property,
 ) -> Option<Violation> {
     let mut sampler = Sampler { layout, rng: ChaCha8Rng::seed_from_u64(0), attributes: BTreeMap::new() };
-    let probe_count: usize = layout.probes[components.clone()].iter().map(Vec::len).sum();
-    (0..MAX_TRIAL_COUNT.min(TRIALS_PER_COMPONENT * components.len() + probe_count)).find_map(|_| {
+    let count_trials = |id: ComponentId| match &reduced.components[id].kind {
+        ComponentKind::Tags { costs, default_cost, .. } if *default_cost > 0 || !costs.is_empty() => MAX_TRIAL_COUNT,
+        _ => TRIALS_PER_COMPONENT,
+    };
+    let trial_count = MAX_TRIAL_COUNT.min(components.clone().map(count_trials).sum());
+    (0..trial_count).take_while(|_| !layout.cancellation.is_cancelled()).find_map(|_| {
         let mut candidate = sampler.sample_candidate(components.clone());
         // A route that has crossed this link already has the tags that the link inserts.
         if sampler.rng.random_bool(0.25) && layout.is_active(components.start, &candidate.weights[1]) {
-            let extension = program.extend(&candidate.weights[1], &candidate.to_context(program));
+            let extension = reduced.extend(&candidate.weights[1], &candidate.to_context(layout.program));
             candidate.weights[1] = extension.ok()?;
         }
-        if program.compare(&candidate.weights[0], &candidate.weights[1]).is_gt() {
+        if property != Property::Isotonic {
+            candidate.weights.remove(0);
+        } else if reduced.compare(&candidate.weights[0], &candidate.weights[1]).is_gt() {
             candidate.weights.reverse();
         }
-        candidate.is_confirmed(program, Property::Isotonic).then_some(candidate)
+        candidate.is_confirmed(layout.program, reduced, property).then_some(candidate)
     })
 }
 

@@ -1,163 +1,226 @@
-//! Searches for a violation of one property of one sub-expression, within a budget.
+//! Decides one property of one sub-expression: by composition, by sampling, or with the solver.
 
-use metaroute_policy::{Action, Algebra, Operation, Program};
+use std::borrow::Cow;
+use std::cell::OnceCell;
 
-use crate::Finding;
-use crate::circuit::{Bit, Circuit};
-use crate::encode::{Encoder, Extension, Layout};
-use crate::sampling::sample_isotonicity;
+use metaroute_policy::{Action, Algebra, Component, Operation, Program};
+
+use crate::budget::Budget;
+use crate::circuit::Bit;
+use crate::composition::{derive_effect, is_isotonic_by_composition};
+use crate::encode::{Encoder, Layout};
+use crate::sampling::sample_violation;
+use crate::slice::{Selection, Slice};
+use crate::summary::Effect;
 use crate::violation::Property;
+use crate::{Finding, Violation};
 
-/// The work allowed for the verdict, and again for the rest of the derivation, in unit propagations.
-pub(crate) const WORK_LIMIT: u64 = 50_000_000;
-/// The work charged for building a gate.
-const GATE_CONSTRUCTION_WORK: u64 = 5;
-/// The number of folded gates that cost as much as one propagation.
-const REQUESTS_PER_WORK_UNIT: u64 = 4;
-/// The number of conflicts within which an easy query is answered.
-const QUICK_CONFLICT_COUNT: u64 = 100;
-/// The number of conflicts between two checks of the budget.
-const MAX_CONFLICT_COUNT: u64 = 2000;
-/// The number of preferences that are dropped, one at a time, before simplification gives up.
-const MAX_RELAXATION_COUNT: usize = 200;
+/// The number of rules of each list in the slices that are tried before the whole sub-expression.
+const RULE_LIMITS: [usize; 2] = [8, 128];
+/// How often a slice is extended by the rules that refute its candidate.
+const MAX_REFINEMENT_COUNT: usize = 16;
 
-/// The work that remains.
-pub(crate) struct Budget(pub u64);
-
-impl Budget {
-    /// Runs `search` with a part of the budget, so that one hard question leaves work for the others.
-    pub(crate) fn spend_share<T>(&mut self, search: impl FnOnce(&mut Self) -> T) -> Option<T> {
-        let mut share = Self(self.0.min(WORK_LIMIT / 16));
-        self.0 -= share.0;
-        let result = (share.0 > 0).then(|| search(&mut share));
-        self.0 += share.0;
-        result
-    }
-
-    /// Runs the solver for at most `conflict_count` conflicts, or fewer if the budget could run out first.
-    fn run_solver(&mut self, circuit: &mut Circuit, assumptions: &[Bit], conflict_count: u64) -> Option<bool> {
-        let initial_count = circuit.propagation_count();
-        let result = circuit.solve(assumptions, conflict_count.min(self.0.div_ceil(circuit.gate_count())));
-        // The minimum guarantees progress toward the limit.
-        self.0 = self.0.saturating_sub((circuit.propagation_count() - initial_count).max(circuit.gate_count()));
-        result
-    }
-
-    fn solve_goal(&mut self, encoder: &mut Encoder, goal: Bit) -> Option<bool> {
-        // A solution that is hard to find among all values is often easy to find among small ones.
-        let mut result = self
-            .run_solver(&mut encoder.circuit, &[goal], QUICK_CONFLICT_COUNT)
-            .or_else(|| self.simplify_solution(encoder, goal).then_some(true));
-        while result.is_none() && self.0 > 0 && !encoder.circuit.is_aborted() {
-            result = self.run_solver(&mut encoder.circuit, &[goal], MAX_CONFLICT_COUNT);
-        }
-        result
-    }
-
-    /// Solves `goal` with as many preferences as are compatible. Returns whether there is a solution to read.
-    fn simplify_solution(&mut self, Encoder { circuit, preferences, .. }: &mut Encoder, goal: Bit) -> bool {
-        let mut assumptions = [&[goal], preferences.as_slice()].concat();
-        for _ in 0..MAX_RELAXATION_COUNT {
-            match self.run_solver(circuit, &assumptions, QUICK_CONFLICT_COUNT) {
-                Some(false) => {}
-                result => return result.is_some(),
-            }
-            let Some(index) = (1..assumptions.len()).find(|&index| circuit.is_in_conflict(assumptions[index])) else {
-                break;
-            };
-            assumptions.remove(index);
-        }
-        false
-    }
+/// The result of the solver on one slice.
+enum Answer {
+    Decided(Finding),
+    /// A violation of the slice that the whole sub-expression does not have.
+    Spurious(Violation),
+    Undecided,
 }
 
 pub(crate) struct Search<'a> {
     layout: &'a Layout<'a>,
     algebra: &'a Algebra,
-    /// The policy reduced to `algebra`: every other component is kept, and no other denial applies.
-    program: Program,
+    /// Whether `algebra` is the whole policy, whose witness is displayed.
+    is_root: bool,
+    reduced: OnceCell<Cow<'a, Program>>,
 }
 
 impl<'a> Search<'a> {
-    pub(crate) fn new(layout: &'a Layout<'a>, algebra: &'a Algebra) -> Self {
-        let (own_components, denials) = algebra.flatten();
-        let mut program = Program { denials, ..layout.program.clone() };
-        program
-            .components
-            .iter_mut()
-            .for_each(|component| component.extend = Action::Apply(Operation::Keep, algebra.span));
-        program.components.splice(algebra.components.clone(), own_components);
-        Self { layout, algebra, program }
+    pub(crate) fn new(layout: &'a Layout<'a>, algebra: &'a Algebra, is_root: bool) -> Self {
+        Self { layout, algebra, is_root, reduced: OnceCell::new() }
     }
 
-    /// Returns the findings for monotonicity and for strict monotonicity. With `is_displayed`, a violation has
-    /// the smallest values that can be found quickly.
-    pub(crate) fn decide_monotonicity(&self, budget: &mut Budget, is_displayed: bool) -> [Finding; 2] {
-        let (mut encoder, [route]) = self.encode_routes(budget);
-        let (is_better, is_worse) =
-            (encoder.is_better(&route.after, &route.before), encoder.is_better(&route.before, &route.after));
-        let mut decide = |property, is_violated| {
-            let goal = encoder.circuit.and(is_violated, !route.is_prohibited);
-            self.find_violation(&mut encoder, property, goal, budget, is_displayed)
+    /// The components and denials of the policy reduced to `algebra`: every other component is kept, and no other
+    /// denial applies.
+    fn get_reduced(&self) -> &Program {
+        self.reduced.get_or_init(|| {
+            if self.is_root {
+                return Cow::Borrowed(self.layout.program);
+            }
+            let keep = || Action::Apply(Operation::Keep, self.algebra.span);
+            let remove_actions = |component: &Component| Component {
+                name: String::new(),
+                kind: component.kind.clone(),
+                originate: keep(),
+                extend: keep(),
+                ..*component
+            };
+            let mut components: Vec<_> = self.layout.program.components.iter().map(remove_actions).collect();
+            let (own_components, denials) = self.algebra.flatten();
+            components.splice(self.algebra.components.clone(), own_components);
+            Cow::Owned(Program { components, denials, ..Program::default() })
+        })
+    }
+
+    /// Returns the findings for monotonicity and for strict monotonicity.
+    pub(crate) fn decide_monotonicity(&self, budget: &mut Budget) -> [Finding; 2] {
+        let monotonic = match derive_effect(self.layout.program, self.algebra) {
+            Effect::Worsens => return [Finding::Holds, Finding::Holds],
+            Effect::NeverImproves => Finding::Holds,
+            Effect::MayImprove => self.find_violation(Property::Monotonic, budget),
         };
-        match decide(Property::Monotonic, is_better) {
-            improvement @ Finding::Fails(_) => [improvement.clone(), improvement],
-            monotonic => match decide(Property::StrictlyMonotonic, !is_worse) {
-                Finding::Holds => [Finding::Holds, Finding::Holds],
-                strictly_monotonic => [monotonic, strictly_monotonic],
-            },
+        if let Finding::Fails(_) = monotonic {
+            return [monotonic.clone(), monotonic];
+        }
+        match self.find_violation(Property::StrictlyMonotonic, budget) {
+            Finding::Holds => [Finding::Holds, Finding::Holds],
+            strictly_monotonic => [monotonic, strictly_monotonic],
         }
     }
 
     pub(crate) fn decide_isotonicity(&self, budget: &mut Budget) -> Finding {
-        if let Some(violation) = sample_isotonicity(self.layout, &self.program, self.algebra.components.clone()) {
-            return Finding::Fails(violation);
+        if is_isotonic_by_composition(self.layout.program, self.algebra, self.get_reduced()) {
+            return Finding::Holds;
         }
-        let (mut encoder, [first, second]) = self.encode_routes(budget);
-        let (was_second_better, is_second_better) =
-            (encoder.is_better(&second.before, &first.before), encoder.is_better(&second.after, &first.after));
-        let first_loses = encoder.circuit.or(first.is_prohibited, is_second_better);
-        let goal = encoder.circuit.all([!was_second_better, !second.is_prohibited, first_loses]);
-        self.find_violation(&mut encoder, Property::Isotonic, goal, budget, false)
+        self.find_violation(Property::Isotonic, budget)
     }
 
-    fn encode_routes<const COUNT: usize>(&self, budget: &mut Budget) -> (Encoder<'a>, [Extension; COUNT]) {
-        let mut encoder = Encoder::new(self.layout, self.algebra.components.clone());
-        let components = &self.program.components[self.algebra.components.clone()];
-        let extensions =
-            std::array::from_fn(|route| encoder.encode_extension(route, components, &self.program.denials));
-        let construction_work = encoder.circuit.gate_count() * GATE_CONSTRUCTION_WORK;
-        budget.0 =
-            budget.0.saturating_sub(construction_work.max(encoder.circuit.request_count / REQUESTS_PER_WORK_UNIT));
-        (encoder, extensions)
+    /// Sampling is faster, but the solver finds the smallest values, so it runs first for a displayed witness.
+    fn find_violation(&self, property: Property, budget: &mut Budget) -> Finding {
+        let sample = || {
+            sample_violation(self.layout, self.get_reduced(), self.algebra.components.clone(), property)
+                .map(Finding::Fails)
+        };
+        let finding = if self.is_displayed(property) {
+            self.solve_property(property, budget).or_else(sample)
+        } else {
+            sample().or_else(|| self.solve_property(property, budget))
+        };
+        finding.unwrap_or(Finding::Unknown)
     }
 
-    fn find_violation(
+    fn is_displayed(&self, property: Property) -> bool {
+        self.is_root && property != Property::Isotonic
+    }
+
+    fn solve_property(&self, property: Property, budget: &mut Budget) -> Option<Finding> {
+        let solve_slices = |rule_limit| budget.spend_share(|share| self.solve_slices(property, rule_limit, share));
+        RULE_LIMITS.into_iter().find_map(solve_slices).or_else(|| self.solve_whole(property, budget))
+    }
+
+    fn build_slice(&self, selection: &Selection) -> Slice<'_> {
+        selection.build_slice(self.layout.program, self.get_reduced(), &self.algebra.components)
+    }
+
+    fn solve_whole(&self, property: Property, budget: &mut Budget) -> Option<Finding> {
+        match self.solve_slice(&self.build_slice(&Selection::new(property, usize::MAX)), property, budget) {
+            Answer::Decided(finding) => Some(finding),
+            _ => None,
+        }
+    }
+
+    /// Tries growing slices, as long as they omit a rule.
+    fn solve_slices(&self, property: Property, rule_limit: usize, budget: &mut Budget) -> Option<Finding> {
+        let mut selection = Selection::new(property, rule_limit);
+        for _ in 0..=MAX_REFINEMENT_COUNT {
+            let slice = Some(self.build_slice(&selection)).filter(|slice| slice.omitted_count > 0)?;
+            let candidate = match self.solve_slice(&slice, property, budget) {
+                Answer::Decided(finding) => return Some(finding),
+                Answer::Spurious(candidate) => candidate,
+                Answer::Undecided => break,
+            };
+            if !selection.include_executed_rules(
+                self.get_reduced(),
+                &candidate.weights[0],
+                &candidate.to_context(self.layout.program),
+            ) {
+                break;
+            }
+        }
+        None
+    }
+
+    fn solve_slice(&self, slice: &Slice, property: Property, budget: &mut Budget) -> Answer {
+        let layout = self.layout.with_probes(slice, self.algebra.components.start);
+        let circuit = budget.create_circuit(layout.cancellation);
+        let mut encoder = Encoder::new(&layout, self.algebra.components.clone(), circuit);
+        let is_violated = encoder.encode_violation(slice, property);
+        budget.charge_construction(&encoder.circuit);
+        let goal = encoder.circuit.and(is_violated, !encoder.runs_omitted_rule);
+        match self.find_confirmed_solution(&mut encoder, property, goal, budget) {
+            // An omitted `deny` cannot violate monotonicity, but it can violate isotonicity.
+            Answer::Decided(Finding::Holds)
+                if slice.omitted_count > 0
+                    && (property == Property::Isotonic
+                        || budget.solve_goal(&mut encoder, is_violated) != Some(false)) =>
+            {
+                Answer::Undecided
+            }
+            answer => answer,
+        }
+    }
+
+    fn find_confirmed_solution(
         &self,
         encoder: &mut Encoder,
         property: Property,
         goal: Bit,
         budget: &mut Budget,
-        is_displayed: bool,
-    ) -> Finding {
-        let confirm = |encoder: &Encoder| {
-            encoder.decode_solution().filter(|violation| violation.is_confirmed(&self.program, property))
-        };
+    ) -> Answer {
+        let is_confirmed =
+            |candidate: &Violation| candidate.is_confirmed(self.layout.program, self.get_reduced(), property);
         loop {
             match budget.solve_goal(encoder, goal) {
                 Some(true) => {}
-                Some(false) => return Finding::Holds,
-                None => return Finding::Unknown,
+                Some(false) => return Answer::Decided(Finding::Holds),
+                None => return Answer::Undecided,
             }
-            let mut violation = confirm(encoder);
-            if (is_displayed || violation.is_none()) && budget.simplify_solution(encoder, goal) {
-                violation = confirm(encoder).or(violation);
+            let mut candidate = encoder.decode_solution();
+            let mut violation = candidate.clone().filter(is_confirmed);
+            if (self.is_displayed(property) || violation.is_none()) && budget.simplify_solution(encoder, goal) {
+                candidate = encoder.decode_solution();
+                violation = candidate.clone().filter(is_confirmed).or(violation);
             }
             match violation {
-                Some(violation) => return Finding::Fails(violation),
+                Some(violation) => return Answer::Decided(Finding::Fails(violation)),
                 None if encoder.refine_abstraction() => {}
-                None => return Finding::Unknown,
+                None => return candidate.map_or(Answer::Undecided, Answer::Spurious),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use metaroute_testing::{Safety, Scale, compile_policy, for_each_seed, generate_policy};
+
+    use super::*;
+    use crate::budget::WORK_LIMIT;
+    use crate::{Cancellation, Verdict};
+
+    /// Random policies are too small to be sliced with [`RULE_LIMITS`], and few of them need the solver.
+    #[test]
+    fn composition_and_slices_agree_with_the_whole_circuit() {
+        let mut sliced_verdicts = Vec::new();
+        for_each_seed(3000, |seed| {
+            let safety = if seed % 2 == 0 { Safety::Arbitrary } else { Safety::UsuallyAccepted };
+            let source = generate_policy(seed, Scale::Small, safety);
+            let (policy, cancellation) = (compile_policy(&source), Cancellation::default());
+            let (layout, budget) = (Layout::new(&policy, &cancellation), &mut Budget(WORK_LIMIT));
+            let search = Search::new(&layout, &policy.algebra, true);
+            let findings = search.decide_monotonicity(budget).into_iter().chain([search.decide_isotonicity(budget)]);
+            for (finding, property) in
+                findings.zip([Property::Monotonic, Property::StrictlyMonotonic, Property::Isotonic])
+            {
+                let expected = search.solve_whole(property, budget).unwrap().to_verdict();
+                assert_eq!(finding.to_verdict(), expected, "{property:?} of:\n{source}");
+                for sliced in (0..2).filter_map(|rule_limit| search.solve_slices(property, rule_limit, budget)) {
+                    assert_eq!(sliced.to_verdict(), expected, "{property:?} of a slice of:\n{source}");
+                    sliced_verdicts.push(expected);
+                }
+            }
+        });
+        assert!(sliced_verdicts.contains(&Verdict::Holds) && sliced_verdicts.contains(&Verdict::Fails));
     }
 }

@@ -18,7 +18,7 @@ pub(crate) enum Property {
 pub struct Violation {
     /// The weight before extension. Isotonicity has two, of which the first ranks no worse.
     pub weights: Vec<Weight>,
-    /// Every attribute that the extension can read. A symbol past [`Program::symbols`] is one that the policy
+    /// At least every attribute that the extension can read. A symbol past [`Program::symbols`] is one that the policy
     /// does not name.
     pub attributes: BTreeMap<Operand, Value>,
     pub prefix: IpNet,
@@ -42,19 +42,19 @@ impl Violation {
         ViolationContext(self, program)
     }
 
-    /// Whether the reference evaluator agrees that this violates `property` of `program`.
-    pub(crate) fn is_confirmed(&self, program: &Program, property: Property) -> bool {
-        let extend = |weight| program.extend(weight, &self.to_context(program));
+    /// Whether the reference evaluator agrees that this violates `property` of `reduced`, a part of `program`.
+    pub(crate) fn is_confirmed(&self, program: &Program, reduced: &Program, property: Property) -> bool {
+        let extend = |weight| reduced.extend(weight, &self.to_context(program));
         let compare_extension =
-            |weight| extend(weight).map_or(Ordering::Greater, |after| program.compare(&after, weight));
+            |weight| extend(weight).map_or(Ordering::Greater, |after| reduced.compare(&after, weight));
         let first = &self.weights[0];
         match property {
             Property::Monotonic => compare_extension(first).is_lt(),
             Property::StrictlyMonotonic => compare_extension(first).is_le(),
             Property::Isotonic => {
                 let is_reversed =
-                    |second| extend(first).ok().is_none_or(|first| program.compare(&second, &first).is_lt());
-                program.compare(first, &self.weights[1]).is_le() && extend(&self.weights[1]).is_ok_and(is_reversed)
+                    |second| extend(first).ok().is_none_or(|first| reduced.compare(&second, &first).is_lt());
+                reduced.compare(first, &self.weights[1]).is_le() && extend(&self.weights[1]).is_ok_and(is_reversed)
             }
         }
     }

@@ -11,7 +11,7 @@ pub(crate) use word::Word;
 pub(crate) type Bit = Lit;
 
 /// The size at which a circuit stops growing and every query on it becomes inconclusive.
-const MAX_GATE_COUNT: u32 = 2_000_000;
+const MAX_GATE_COUNT: u64 = 2_000_000;
 /// The same for requests to build a gate. Most fold to nothing, but their number can be quadratic in the policy.
 const MAX_REQUEST_COUNT: u64 = 100_000_000;
 
@@ -35,12 +35,14 @@ pub(crate) struct Circuit {
     gates: HashMap<[Bit; 3], Bit>,
     clause_buffer: Vec<Bit>,
     pub request_count: u64,
+    max_gate_count: u64,
+    max_request_count: u64,
     pub true_bit: Bit,
     pub false_bit: Bit,
 }
 
 impl Circuit {
-    pub(crate) fn new(cancellation: &Cancellation) -> Self {
+    pub(crate) fn new(max_gate_count: u64, max_request_count: u64, cancellation: &Cancellation) -> Self {
         let mut solver = Solver::new(SolverOpts::default(), ConflictLimit(0, cancellation.clone()));
         let true_bit = Lit::new(solver.new_var_default(), true);
         solver.add_clause_reuse(&mut vec![true_bit]);
@@ -49,6 +51,8 @@ impl Circuit {
             gates: HashMap::default(),
             clause_buffer: Vec::new(),
             request_count: 0,
+            max_gate_count: max_gate_count.min(MAX_GATE_COUNT),
+            max_request_count: max_request_count.min(MAX_REQUEST_COUNT),
             true_bit,
             false_bit: !true_bit,
         }
@@ -64,8 +68,8 @@ impl Circuit {
 
     /// Whether the circuit has stopped growing, because of its size or a cancellation.
     pub(crate) fn is_aborted(&self) -> bool {
-        self.solver.num_vars() >= MAX_GATE_COUNT
-            || self.request_count >= MAX_REQUEST_COUNT
+        self.gate_count() >= self.max_gate_count
+            || self.request_count >= self.max_request_count
             || self.solver.cb().1.is_cancelled()
     }
 

@@ -1,9 +1,11 @@
 //! Branches and sequences of actions.
 
-use metaroute_policy::{Action, Comparison, ComponentId, ComponentKind, Operand, Operation};
+use metaroute_policy::{Comparison, ComponentId, ComponentKind, Operand, Operation};
 
 use super::{Encoder, SymbolicValue};
 use crate::circuit::Bit;
+use crate::slice::{SlicedAction, Test};
+use crate::summary::Effect;
 
 /// The result of an action. `value` is arbitrary if it is prohibited.
 pub(super) struct Outcome {
@@ -15,19 +17,27 @@ pub(super) struct Outcome {
 }
 
 /// If `action` only ever adds to a number, whether it saturates.
-fn find_addition_mode(action: &Action) -> Option<bool> {
+fn find_addition_mode(action: &SlicedAction) -> Option<bool> {
     let combine = |saturates, action| Some(find_addition_mode(action)? || saturates);
     match action {
-        Action::Apply(Operation::Add { saturates, .. }, _) => Some(*saturates),
-        Action::Apply(Operation::Keep | Operation::Prohibit, _) => Some(false),
-        Action::Apply(..) => None,
-        _ => action.list_children().try_fold(false, combine),
+        SlicedAction::FirstMatch(rules, otherwise) => {
+            rules.iter().map(|(_, action)| action).chain([&**otherwise]).try_fold(false, combine)
+        }
+        SlicedAction::Steps(steps) => steps.iter().try_fold(false, combine),
+        SlicedAction::Apply(Operation::Add { saturates, .. }) => Some(*saturates),
+        SlicedAction::Apply(Operation::Keep | Operation::Prohibit) => Some(false),
+        SlicedAction::Apply(_) | SlicedAction::Omitted(_) => None,
     }
 }
 
 impl Encoder<'_> {
     /// Encodes the `extend` action of component `id`.
-    pub(super) fn encode_component(&mut self, action: &Action, id: ComponentId, value: &SymbolicValue) -> Outcome {
+    pub(super) fn encode_component(
+        &mut self,
+        action: &SlicedAction,
+        id: ComponentId,
+        value: &SymbolicValue,
+    ) -> Outcome {
         let outcome = self.encode_action(action, id, value);
         for (actual, selected) in self.compare_measures(&outcome.value, value).into_iter().zip(outcome.changes) {
             self.circuit.require_equal(actual, selected);
@@ -39,9 +49,9 @@ impl Encoder<'_> {
         [self.circuit.is_less(&after.measure, &before.measure), self.circuit.is_less(&before.measure, &after.measure)]
     }
 
-    fn encode_action(&mut self, action: &Action, id: ComponentId, value: &SymbolicValue) -> Outcome {
+    fn encode_action(&mut self, action: &SlicedAction, id: ComponentId, value: &SymbolicValue) -> Outcome {
         let is_number = matches!(self.layout.program.components[id].kind, ComponentKind::Number { .. });
-        let can_share_adder = is_number && !value.measure.is_empty() && !matches!(action, Action::Apply(..));
+        let can_share_adder = is_number && !value.measure.is_empty() && !matches!(action, SlicedAction::Apply(_));
         let Some(saturates) = can_share_adder.then(|| find_addition_mode(action)).flatten() else {
             return self.encode_branches(action, id, value);
         };
@@ -53,29 +63,25 @@ impl Encoder<'_> {
         Outcome { is_prohibited: self.circuit.or(addend.is_prohibited, outcome.is_prohibited), ..outcome }
     }
 
-    fn encode_branches(&mut self, action: &Action, id: ComponentId, value: &SymbolicValue) -> Outcome {
+    fn encode_branches(&mut self, action: &SlicedAction, id: ComponentId, value: &SymbolicValue) -> Outcome {
         let false_bit = self.circuit.false_bit;
         let unchanged = Outcome { value: value.clone(), is_prohibited: false_bit, changes: [false_bit; 2] };
         match action {
             _ if self.circuit.is_aborted() => unchanged,
-            Action::If { branches, otherwise } => {
+            SlicedAction::FirstMatch(rules, otherwise) => {
                 let otherwise = self.encode_action(otherwise, id, value);
-                branches.iter().rfold(otherwise, |otherwise, (condition, then)| {
-                    let (condition, then) = (self.encode_condition(condition), self.encode_action(then, id, value));
-                    self.select_outcome(condition, &then, &otherwise)
+                rules.iter().rfold(otherwise, |otherwise, (test, then)| {
+                    if self.circuit.is_aborted() {
+                        return otherwise;
+                    }
+                    let (holds, then) = (self.encode_test(*test), self.encode_action(then, id, value));
+                    self.select_outcome(holds, &then, &otherwise)
                 })
             }
-            Action::Match { operand, arms, default } => {
-                let default = default.as_ref().map_or(unchanged, |default| self.encode_action(default, id, value));
-                arms.iter().fold(default, |otherwise, (pattern, arm)| {
-                    let is_match = self.compare_operands(*operand, Comparison::Equal, Operand::Constant(*pattern));
-                    let then = self.encode_action(arm, id, value);
-                    self.select_outcome(is_match, &then, &otherwise)
-                })
-            }
-            Action::Steps(steps) => self.encode_steps(steps, id, unchanged),
-            Action::Apply(Operation::Prohibit, _) => Outcome { is_prohibited: self.circuit.true_bit, ..unchanged },
-            Action::Apply(operation, _) => {
+            SlicedAction::Steps(steps) => self.encode_steps(steps, id, unchanged),
+            SlicedAction::Omitted(effect) => self.encode_omitted_action(*effect, id, value),
+            SlicedAction::Apply(Operation::Prohibit) => Outcome { is_prohibited: self.circuit.true_bit, ..unchanged },
+            SlicedAction::Apply(operation) => {
                 let mut result = unchanged.value;
                 let fails = self.apply_operation(operation, id, &mut result);
                 self.build_outcome(value, result, fails)
@@ -83,14 +89,45 @@ impl Encoder<'_> {
         }
     }
 
+    fn encode_test(&mut self, test: Test) -> Bit {
+        match test {
+            Test::Condition(condition) => self.encode_condition(condition),
+            Test::Equal(operand, value) => self.compare_operands(operand, Comparison::Equal, Operand::Constant(value)),
+            Test::Omitted => {
+                let holds = self.circuit.create_bit();
+                self.runs_omitted_rule = self.circuit.or(self.runs_omitted_rule, holds);
+                holds
+            }
+        }
+    }
+
+    /// An unconstrained weight, which is prohibited unless `effect` allows it.
+    fn encode_omitted_action(&mut self, effect: Effect, id: ComponentId, before: &SymbolicValue) -> Outcome {
+        // The input is wide enough for every weight of the component.
+        let mut after = self.encode_input(id).clone();
+        let is_absent = self.layout.program.components[id].absent.map(|_| &mut after.is_absent);
+        for bit in after.measure.iter_mut().chain(&mut after.members).chain(is_absent) {
+            *bit = self.circuit.create_bit();
+        }
+        let is_prohibited = match effect {
+            Effect::Worsens => !self.is_component_better(id, before, &after),
+            Effect::NeverImproves => self.is_component_better(id, &after, before),
+            Effect::MayImprove => self.circuit.false_bit,
+        };
+        Outcome { changes: self.compare_measures(&after, before), value: after, is_prohibited }
+    }
+
     fn build_outcome(&mut self, before: &SymbolicValue, after: SymbolicValue, fails_if_present: Bit) -> Outcome {
         let is_prohibited = self.circuit.and(fails_if_present, !before.is_absent);
         Outcome { changes: self.compare_measures(&after, before), value: after, is_prohibited }
     }
 
-    fn encode_steps(&mut self, steps: &[Action], id: ComponentId, unchanged: Outcome) -> Outcome {
+    fn encode_steps(&mut self, steps: &[SlicedAction], id: ComponentId, unchanged: Outcome) -> Outcome {
         let before = unchanged.value.clone();
         let total = steps.iter().fold(unchanged, |previous, step| {
+            if self.circuit.is_aborted() {
+                return previous;
+            }
             let next = self.encode_action(step, id, &previous.value);
             let changes = [0, 1].map(|direction| self.circuit.or(previous.changes[direction], next.changes[direction]));
             Outcome { is_prohibited: self.circuit.or(previous.is_prohibited, next.is_prohibited), changes, ..next }

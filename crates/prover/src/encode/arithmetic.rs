@@ -2,14 +2,14 @@
 
 use metaroute_policy::ComponentId;
 
-use super::{Encoder, RouteIndex};
+use super::Encoder;
 use crate::circuit::{Bit, Word};
 
 /// The number of applications on the other route that one application is related to.
 const MAX_RELATED_COUNT: usize = 4;
 
 /// A function that never reverses the order of two weights, given its other operand.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Function {
     Sum,
     Product,
@@ -17,12 +17,12 @@ pub(super) enum Function {
     Maximum,
 }
 
+/// The applications on the first route, by component, function and operand.
+pub(super) type Applications = foldhash::HashMap<(ComponentId, Function, Word), Vec<Application>>;
+
 /// `output = function(input, operand)`.
 pub(super) struct Application {
-    route: RouteIndex,
-    function: Function,
     input: Word,
-    operand: Word,
     output: Word,
 }
 
@@ -106,17 +106,13 @@ impl Encoder<'_> {
         operand: &[Bit],
         output: Word,
     ) -> Word {
-        let own = Application {
-            route: self.route,
-            function,
-            input: input.to_vec(),
-            operand: operand.to_vec(),
-            output: output.clone(),
-        };
-        let applications = self.applications.entry(id).or_default();
-        let is_related =
-            |other: &&Application| other.route != own.route && other.function == function && other.operand == operand;
-        for other in applications.iter().filter(is_related).take(MAX_RELATED_COUNT) {
+        let own = Application { input: input.to_vec(), output: output.clone() };
+        let applications = self.applications.entry((id, function, operand.to_vec())).or_default();
+        if self.route == 0 {
+            applications.push(own);
+            return output;
+        }
+        for other in applications.iter().take(MAX_RELATED_COUNT) {
             for (left, right) in [(&own, other), (other, &own)] {
                 let is_input_less = self.circuit.is_less(&left.input, &right.input);
                 let is_output_less = self.circuit.is_less(&left.output, &right.output);
@@ -126,7 +122,6 @@ impl Encoder<'_> {
                 }
             }
         }
-        applications.push(own);
         output
     }
 }

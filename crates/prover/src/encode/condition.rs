@@ -1,11 +1,10 @@
 //! Attributes, prefixes and conditions.
 
-use std::collections::BTreeMap;
-
 use metaroute_policy::{ABSENT, Comparison, Condition, Domain, Operand};
 
 use super::{Encoder, SymbolicValue};
 use crate::circuit::Bit;
+use crate::prefix_classes::{PrefixClass, list_prefix_classes};
 
 impl Encoder<'_> {
     pub(super) fn encode_operand(&mut self, operand: Operand) -> SymbolicValue {
@@ -127,21 +126,21 @@ impl Encoder<'_> {
         if self.prefix_lists.is_empty() || !self.prefix_choices.is_empty() {
             return false;
         }
-        let mut classes = BTreeMap::new();
-        for class in self.layout.get_prefix_classes() {
-            let lists: Vec<_> =
-                class.lists.iter().copied().filter(|list| self.prefix_lists.contains_key(list)).collect();
-            classes.entry(lists).or_insert(class.prefix);
-        }
+        let lists: Vec<_> = self.prefix_lists.keys().map(|&id| self.layout.program.prefix_lists[id].clone()).collect();
+        let charge_work = |work| {
+            self.circuit.request_count += work;
+            (!self.circuit.is_aborted()).then_some(())
+        };
+        let Some(classes) = list_prefix_classes(&lists, charge_work) else { return false };
         let class_index = self.circuit.create_word(classes.len() as u64 - 1);
-        let mut selectors_by_list = vec![Vec::new(); self.layout.program.prefix_lists.len()];
-        for (index, (lists, prefix)) in (0..).zip(classes) {
+        let mut selectors_by_list = vec![Vec::new(); lists.len()];
+        for (index, PrefixClass { lists, prefix }) in (0..).zip(classes) {
             let is_selected = self.circuit.has_value(&class_index, index);
             lists.iter().for_each(|&list| selectors_by_list[list].push(is_selected));
             self.prefix_choices.push((is_selected, prefix));
         }
-        for (&list, &is_member) in &self.prefix_lists {
-            let is_any_selected = self.circuit.any(selectors_by_list[list].iter().copied());
+        for (&is_member, selectors) in self.prefix_lists.values().zip(selectors_by_list) {
+            let is_any_selected = self.circuit.any(selectors);
             self.circuit.require_equal(is_member, is_any_selected);
         }
         true

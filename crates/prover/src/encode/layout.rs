@@ -1,6 +1,5 @@
 //! What every encoding of one policy shares.
 
-use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use metaroute_policy::{
@@ -10,19 +9,19 @@ use metaroute_policy::{
 
 use super::members::list_symbol_sources;
 use crate::Cancellation;
-use crate::prefix_classes::{PrefixClass, list_prefix_classes};
+use crate::slice::{Slice, SlicedAction, Test};
 
+#[derive(Clone)]
 pub(crate) struct Layout<'a> {
     pub program: &'a Program,
     pub cancellation: &'a Cancellation,
-    /// For each component, sorted: the operands whose membership the policy can observe or change.
+    /// For each component, sorted: the operands whose membership the encoded rules can observe or change.
     /// All other members of a set are interchangeable, so only their number matters.
     pub probes: Vec<Vec<Operand>>,
-    /// The operands that an action or origination adds to a component.
+    /// The quoted symbols that an action or origination adds to a component.
     pub insertions: BTreeSet<(ComponentId, Operand)>,
     /// For each component: the selector of each enclosing union, and its value that makes the component active.
     pub activations: Vec<Vec<(ComponentId, Value)>>,
-    prefix_classes: OnceCell<Vec<PrefixClass>>,
 }
 
 impl<'a> Layout<'a> {
@@ -34,12 +33,18 @@ impl<'a> Layout<'a> {
             probes: vec![Vec::new(); program.components.len()],
             insertions: BTreeSet::new(),
             activations: vec![Vec::new(); program.components.len()],
-            prefix_classes: OnceCell::new(),
         };
         // The tree is visited, not the program: lowering drops actions that a sub-expression on its own still has.
         policy.algebra.list_nodes().into_iter().for_each(|node| layout.visit_node(node));
+        layout
+    }
+
+    /// The layout for encoding `slice`, whose first component is `first_id`.
+    pub(crate) fn with_probes(&self, slice: &Slice, first_id: ComponentId) -> Self {
+        let mut layout = self.clone();
+        slice.denials.iter().for_each(|condition| layout.visit_condition(condition));
+        (first_id..).zip(&slice.actions).for_each(|(id, action)| layout.visit_action(action, id));
         for probes in &mut layout.probes {
-            probes.retain(|probe| !matches!(probe, Operand::Origin(_)));
             probes.sort_unstable();
             probes.dedup();
         }
@@ -55,23 +60,14 @@ impl<'a> Layout<'a> {
         self.activations[id].iter().all(|&(selector, arm)| weight.0[selector] == ComponentValue::Scalar(arm))
     }
 
-    pub(super) fn get_prefix_classes(&self) -> &[PrefixClass] {
-        self.prefix_classes.get_or_init(|| list_prefix_classes(&self.program.prefix_lists))
-    }
-
     fn visit_node(&mut self, node: &Algebra) {
         let first = node.components.start;
         match &node.kind {
             AlgebraKind::Base { component, .. } | AlgebraKind::Optional { component, .. } => {
                 self.visit_component(component, first)
             }
-            AlgebraKind::Lex => {}
-            AlgebraKind::Scoped { condition } => self.visit_condition(condition),
-            AlgebraKind::Filter { denials } => {
-                denials.iter().for_each(|denial| self.visit_condition(&denial.condition))
-            }
+            AlgebraKind::Lex | AlgebraKind::Scoped { .. } | AlgebraKind::Filter { .. } => {}
             AlgebraKind::Union { selector } => {
-                self.visit_component(selector, first);
                 let ComponentKind::Ranked(arms) = &selector.kind else { unreachable!("a selector is ranked") };
                 for (&arm, child) in arms.iter().zip(&node.children) {
                     child.components.clone().for_each(|id| self.activations[id].push((first, arm)));
@@ -80,31 +76,40 @@ impl<'a> Layout<'a> {
         }
     }
 
+    /// Adds the probes that determine which costs and lengths a weight can have.
     fn visit_component(&mut self, component: &Component, id: ComponentId) {
-        self.visit_action(&component.originate, id);
-        self.visit_action(&component.extend, id);
+        let sources = list_symbol_sources(self.program, &component.kind);
+        if !sources.is_empty() {
+            let mut symbols = Vec::new();
+            collect_insertions(&component.originate, &mut symbols);
+            collect_insertions(&component.extend, &mut symbols);
+            self.insertions.extend(symbols.iter().map(|&symbol| (id, symbol)));
+            if !matches!(component.kind, ComponentKind::Tags { default_cost: 0, .. }) {
+                self.probes[id] = symbols;
+            }
+        }
         if let ComponentKind::Tags { costs, .. } = &component.kind {
             self.probes[id].extend(costs.iter().map(|&(member, _)| Operand::Constant(member)));
         }
-        self.probes[id].extend(list_symbol_sources(self.program, &component.kind));
+        self.probes[id].extend(sources);
     }
 
-    fn visit_action(&mut self, action: &Action, id: ComponentId) {
-        action.list_children().for_each(|child| self.visit_action(child, id));
+    fn visit_action(&mut self, action: &SlicedAction, id: ComponentId) {
         match action {
-            Action::If { branches, .. } => branches.iter().for_each(|(condition, _)| self.visit_condition(condition)),
-            Action::Apply(Operation::SetMembers(operands), _) => self.add_insertions(id, operands),
-            Action::Apply(Operation::Insert(operand) | Operation::Prepend { operand, .. }, _) => {
-                self.add_insertions(id, &[*operand])
+            SlicedAction::FirstMatch(rules, otherwise) => {
+                for (test, action) in rules {
+                    if let Test::Condition(condition) = test {
+                        self.visit_condition(condition);
+                    }
+                    self.visit_action(action, id);
+                }
+                self.visit_action(otherwise, id);
             }
-            Action::Apply(Operation::Remove(operand), _) => self.probes[id].push(*operand),
-            _ => {}
+            SlicedAction::Steps(steps) => steps.iter().for_each(|step| self.visit_action(step, id)),
+            SlicedAction::Apply(Operation::Remove(operand)) => self.probes[id].push(*operand),
+            SlicedAction::Apply(operation) => self.probes[id].extend(get_inserted_operands(operation)),
+            SlicedAction::Omitted(_) => {}
         }
-    }
-
-    fn add_insertions(&mut self, id: ComponentId, operands: &[Operand]) {
-        self.probes[id].extend(operands);
-        self.insertions.extend(operands.iter().map(|&operand| (id, operand)));
     }
 
     fn visit_condition(&mut self, condition: &Condition) {
@@ -117,4 +122,20 @@ impl<'a> Layout<'a> {
             _ => {}
         }
     }
+}
+
+fn get_inserted_operands(operation: &Operation) -> &[Operand] {
+    match operation {
+        Operation::SetMembers(operands) => operands,
+        Operation::Insert(operand) | Operation::Prepend { operand, .. } => std::slice::from_ref(operand),
+        _ => &[],
+    }
+}
+
+/// Appends the constants that `action` can add to a set or sequence.
+fn collect_insertions(action: &Action, constants: &mut Vec<Operand>) {
+    if let Action::Apply(operation, _) = action {
+        constants.extend(get_inserted_operands(operation).iter().filter(|operand| operand.get_attribute().is_none()));
+    }
+    action.list_children().for_each(|child| collect_insertions(child, constants));
 }

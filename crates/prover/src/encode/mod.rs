@@ -16,10 +16,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ipnet::IpNet;
-use metaroute_policy::{Component, ComponentId, Denial, Operand, PrefixListId};
+use metaroute_policy::{ComponentId, Operand, PrefixListId};
 
 use crate::circuit::{Bit, Circuit, Word};
-use arithmetic::{Application, Product};
+use crate::slice::Slice;
+use crate::violation::Property;
+use arithmetic::{Applications, Product};
 pub(crate) use layout::Layout;
 pub(crate) use members::{list_link_operands, list_symbol_sources};
 use weight::Input;
@@ -38,16 +40,18 @@ pub(crate) struct SymbolicValue {
 type RouteIndex = usize;
 
 /// The extension of one route, restricted to the components of a sub-expression.
-pub(crate) struct Extension {
-    pub before: Vec<SymbolicValue>,
-    pub after: Vec<SymbolicValue>,
-    pub is_prohibited: Bit,
+struct Extension {
+    before: Vec<SymbolicValue>,
+    after: Vec<SymbolicValue>,
+    is_prohibited: Bit,
 }
 
 pub(crate) struct Encoder<'a> {
     pub circuit: Circuit,
     /// Conditions that make a solution easier to read, or small enough to build. Earlier ones are dropped first.
     pub preferences: Vec<Bit>,
+    /// Whether the test of any rule that the slice omits holds.
+    pub runs_omitted_rule: Bit,
     layout: &'a Layout<'a>,
     /// The components of the sub-expression. Any other that it reads is shared by both routes, like the link.
     components: Range<ComponentId>,
@@ -59,15 +63,15 @@ pub(crate) struct Encoder<'a> {
     prefix_lists: BTreeMap<PrefixListId, Bit>,
     /// After refinement: the candidate prefixes, each with the condition that selects it.
     prefix_choices: Vec<(Bit, IpNet)>,
-    /// The order-preserving operations on each component, of both routes.
-    applications: BTreeMap<ComponentId, Vec<Application>>,
+    applications: Applications,
     abstract_products: Vec<Product>,
 }
 
 impl<'a> Encoder<'a> {
-    pub(crate) fn new(layout: &'a Layout<'a>, components: Range<ComponentId>) -> Self {
+    pub(crate) fn new(layout: &'a Layout<'a>, components: Range<ComponentId>, circuit: Circuit) -> Self {
         Self {
-            circuit: Circuit::new(layout.cancellation),
+            runs_omitted_rule: circuit.false_bit,
+            circuit,
             preferences: Vec::new(),
             layout,
             components,
@@ -76,24 +80,41 @@ impl<'a> Encoder<'a> {
             inputs: BTreeMap::new(),
             prefix_lists: BTreeMap::new(),
             prefix_choices: Vec::new(),
-            applications: BTreeMap::new(),
+            applications: Applications::default(),
             abstract_products: Vec::new(),
         }
     }
 
-    /// Encodes the extension of `route` by the flattened sub-expression.
-    pub(crate) fn encode_extension(
-        &mut self,
-        route: RouteIndex,
-        components: &[Component],
-        denials: &[Denial],
-    ) -> Extension {
+    /// The bit that is true if the inputs violate `property`.
+    pub(crate) fn encode_violation(&mut self, slice: &Slice, property: Property) -> Bit {
+        let first = self.encode_extension(0, slice);
+        if slice.omitted_count > 0 {
+            // The replay also runs the omitted rules, which may read any attribute.
+            let program = self.layout.program;
+            for operand in (0..program.attributes.len()).flat_map(|id| list_link_operands(program, id)) {
+                self.encode_operand(operand);
+            }
+        }
+        let requirements = match property {
+            Property::Monotonic => vec![self.is_better(&first.after, &first.before), !first.is_prohibited],
+            Property::StrictlyMonotonic => vec![!self.is_better(&first.before, &first.after), !first.is_prohibited],
+            Property::Isotonic => {
+                let second = self.encode_extension(1, slice);
+                let was_second_better = self.is_better(&second.before, &first.before);
+                let is_second_better = self.is_better(&second.after, &first.after);
+                vec![!was_second_better, !second.is_prohibited, self.circuit.or(first.is_prohibited, is_second_better)]
+            }
+        };
+        self.circuit.all(requirements)
+    }
+
+    fn encode_extension(&mut self, route: RouteIndex, slice: &Slice) -> Extension {
         self.route = route;
         let before: Vec<_> = self.components.clone().map(|id| self.encode_input(id).clone()).collect();
-        let mut prohibitions: Vec<_> = denials.iter().map(|denial| self.encode_condition(&denial.condition)).collect();
+        let mut prohibitions: Vec<_> = slice.denials.iter().map(|condition| self.encode_condition(condition)).collect();
         let mut after = Vec::new();
-        for ((id, component), value) in self.components.clone().zip(components).zip(&before) {
-            let outcome = self.encode_component(&component.extend, id, value);
+        for ((id, action), value) in self.components.clone().zip(&slice.actions).zip(&before) {
+            let outcome = self.encode_component(action, id, value);
             prohibitions.push(outcome.is_prohibited);
             after.push(outcome.value);
         }

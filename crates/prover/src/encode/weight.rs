@@ -92,7 +92,7 @@ impl Encoder<'_> {
         )
     }
 
-    fn is_component_better(&mut self, id: ComponentId, left: &SymbolicValue, right: &SymbolicValue) -> Bit {
+    pub(super) fn is_component_better(&mut self, id: ComponentId, left: &SymbolicValue, right: &SymbolicValue) -> Bit {
         let (component, circuit) = (&self.layout.program.components[id], &mut self.circuit);
         let if_present = match &component.kind {
             ComponentKind::Ranked(values) => {

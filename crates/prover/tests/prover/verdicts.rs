@@ -1,6 +1,7 @@
 //! Verdicts on either side of a boundary that only an exact prover finds, and their explanations.
 
-use metaroute_prover::{CheckReport, Verdict, check};
+use metaroute_policy::Policy;
+use metaroute_prover::{Cancellation, Cancelled, CheckReport, Verdict, check, check_cancellable};
 use metaroute_testing::compile_policy;
 
 const HOPS: &str = "distance(max = 255) { originate 0 extend add 1 }";
@@ -87,24 +88,32 @@ fn isotonicity_is_refuted_with_hundreds_of_tags() {
     assert_eq!([report.properties.isotonic, report.derivation.children[0].properties.isotonic], [Verdict::Fails; 2]);
 }
 
-#[test]
-fn repair_is_offered_only_if_it_works() {
-    let reset = "distance(max = 9) { originate 0 extend set 0 }";
-    assert_eq!(check_source(&format!("policy p = lex({reset}, {HOPS})")).repair.unwrap().replacement, "keep");
-    assert_eq!(check_source(&format!("policy p = lex({reset}, {reset}, {HOPS})")).repair, None);
-}
-
 /// The policy is safe, but only by the pigeonhole principle, which a SAT solver cannot prove quickly.
-#[test]
-fn proof_over_budget_rejects_and_says_so() {
+fn compile_pigeonhole_policy() -> Policy {
     let attributes: String = (0..17).map(|index| format!("attribute link.x{index}: 0..15\n")).collect();
     let pairs =
         (0..17).flat_map(|first| (0..first).map(move |second| format!("deny link.x{first} == link.x{second}\n")));
     let rules: String = pairs.collect();
-    let policy = compile_policy(&format!(
+    compile_policy(&format!(
         "{attributes} policy p = filter(distance(max = 1) {{ originate 0 extend keep }}) {{ {rules} }}"
-    ));
-    let report = check(&policy);
+    ))
+}
+
+#[test]
+fn cancelled_proof_has_no_verdict() {
+    let (policy, cancellation) = (compile_pigeonhole_policy(), Cancellation::default());
+    std::thread::scope(|scope| {
+        let proof = scope.spawn(|| check_cancellable(&policy, &cancellation));
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        cancellation.cancel();
+        assert_eq!(proof.join().unwrap(), Err(Cancelled));
+    });
+}
+
+#[test]
+fn proof_over_budget_rejects_and_says_so() {
+    let report = check(&compile_pigeonhole_policy());
+    assert!(report.render(false).ends_with("`p` is not proved safe, because the proof exceeded its budget."));
     assert_eq!(
         (report.accepted, report.properties.strictly_monotonic, report.witness),
         (false, Verdict::Unknown, None)
