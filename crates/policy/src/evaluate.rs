@@ -62,7 +62,7 @@ impl Program {
     ) -> Result<(ComponentValue, Span), Prohibition> {
         let component = &self.components[id];
         let mut value = weight.0[id].clone();
-        let span = self.run_action(&component.extend, component, &mut value, weight, context)?;
+        let (span, _) = self.run_action(&component.extend, component, &mut value, weight, context)?;
         Ok((value, span))
     }
 
@@ -91,6 +91,7 @@ impl Program {
         }
     }
 
+    /// Returns the span of the operation that ran, and whether any operation but `keep` did.
     fn run_action(
         &self,
         action: &Action,
@@ -98,7 +99,7 @@ impl Program {
         value: &mut ComponentValue,
         route: &Weight,
         context: &(impl Context + ?Sized),
-    ) -> Result<Span, Prohibition> {
+    ) -> Result<(Span, bool), Prohibition> {
         let mut run = |action: &Action| self.run_action(action, component, value, route, context);
         match action {
             Action::If { branches, otherwise } => {
@@ -112,15 +113,20 @@ impl Program {
             }
             Action::Steps(steps) => {
                 let (mut last, mut last_improving) = (component.span, None);
+                // Ranking a set takes linear time, and most steps of a long list keep the weight.
+                let (mut rank, mut is_modified) = (component.rank_value(value), false);
                 for step in steps {
-                    let rank = component.rank_value(value);
-                    last = self.run_action(step, component, value, route, context)?;
-                    last_improving = (component.rank_value(value) < rank).then_some(last).or(last_improving);
+                    let (span, modifies) = self.run_action(step, component, value, route, context)?;
+                    if modifies {
+                        let previous_rank = std::mem::replace(&mut rank, component.rank_value(value));
+                        last_improving = (rank < previous_rank).then_some(span).or(last_improving);
+                    }
+                    (last, is_modified) = (span, is_modified || modifies);
                 }
-                Ok(last_improving.unwrap_or(last))
+                Ok((last_improving.unwrap_or(last), is_modified))
             }
             Action::Apply(operation, span) => apply_operation(operation, &component.kind, value, context)
-                .map(|()| *span)
+                .map(|()| (*span, *operation != Operation::Keep))
                 .ok_or(Prohibition { span: *span }),
         }
     }

@@ -11,6 +11,9 @@ use itertools::Itertools;
 use metaroute_policy::{Sources, compile};
 use metaroute_prover::{check, is_accepted};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/policies");
 const PREFIXES_PER_RULE: u32 = 100;
 

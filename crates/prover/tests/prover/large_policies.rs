@@ -91,8 +91,8 @@ fn prepending_in_a_scope() {
 #[test]
 fn guarded_preferences() {
     assert_decided(
-        "let preference = local_preference(max = 60_000) { originate 100 extend RULES keep } policy p = lex(preference, hops)",
-        "if neighbor.asn == @ and route.preference > @ then set @ else",
+        "let preference = local_preference(max = 600_000) { originate 100 extend RULES keep } policy p = lex(preference, hops)",
+        "if neighbor.asn == @ and route.preference > 1@ then set @ else",
         "if neighbor.asn == 70_000 and route.preference > 5 then set 55_000 else",
         "set 55_000",
     );
