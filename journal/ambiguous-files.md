@@ -26,6 +26,10 @@ undeclared rejects the same file for any policy that ignores `metric`. The first
 numbers and how long a row is. One form is still read as two cells: the row omits its trailing cell, and the next column has
 an ordinary name and otherwise only numbers or nothing. A correct file can have exactly those bytes.
 
+**Cost.** `benchmark_network` loaded the default generated network 15 times on one thread of a busy machine, alternating the
+two versions. CPU time before and after was 1,660 and 1,568 ms, 1,579 and 1,576 ms, and 954 and 868 ms. The median wall time
+of a load was 104 and 115 ms, 111 and 116 ms, and 63 and 74 ms. The two measures disagree, so a cost of about 10% is possible.
+
 ## Import
 
 Real files corrected several guesses.
