@@ -1,0 +1,46 @@
+# Several old disks, and backups
+
+## Problem
+
+The [restart gate](restart-gate.md) assumed one old disk. Scripts with more showed two faults.
+
+- Two controllers from a copy passed the gate on the workers' word and overwrote the intact third. A write that all three
+  controllers had was never stored on the workers, so the workers knew no better.
+- Three controllers from a copy reported version 1 while the workers forwarded version 2, and would reuse its number.
+
+## Options for the first fault
+
+1. After a start, wait for both other controllers. Not built: one lost machine and a power cut would stop the cluster.
+2. Always wait for half of the workers. Not built: with most workers dead, nobody could evict them.
+3. Wait for the workers for one heartbeat interval, then let all three controllers store the position instead. A controller
+   follows no leader that lacks that position. This is the design.
+
+It puts a worker's disk write into every confirmation, that of a `verify` too.
+
+## Options for the second
+
+No gate can prevent it, because controllers must be able to start without workers. So the leader compares each node's
+position with its own history, and stops serving if it lacks one. Comparing positions by order is not enough, since the new
+history soon has a higher term. Each snapshot therefore keeps the last position of recent terms, and a cold start skips a
+random number of terms, so that two histories share none.
+
+The first plan was to stop for any missing position. That would turn a case that heals today into an outage: an entry that
+was committed but never confirmed may be lost with a single old disk. Such an entry is tolerated if most workers have not
+seen it and none forwards by it. Exiting the process was rejected too, because systemd restarts it and nobody reads the error.
+
+Two gaps remain. Until a node that knows better connects, old controllers serve their old state. A write that was confirmed
+while most workers were down is lost unnoticed if all three controllers get old disks.
+
+## Backups
+
+A backup is a copy of the controller's tables from one read transaction. A format of its own would need its own migrations,
+and could not rescue the database of a surviving controller.
+
+A restore must outrank a history that it has never seen, including an earlier restore of the same file. A fixed jump fails
+the second time, so the term, index and epoch become the time in nanoseconds. People read version numbers, so those do not
+jump: the leader reserves the highest one that a worker reports, before it sends that worker anything.
+
+## Tokens
+
+A lease would have left a follower wrong for up to two seconds. Instead, each check of a named token asks the leader for a
+read position, and concurrent checks share a round. Workers must answer with no quorum, so they relay the newest list.
