@@ -4,12 +4,13 @@
 //! when the client disconnects, so work that must finish belongs in a task of its own. Clients repeat a request after
 //! any connection error, `Unavailable` or `Busy`, so every operation must be idempotent.
 
-use crate::{ApiResult, types::*};
+use crate::ApiResult;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
 use metaroute_analysis::{Explanation, SweepReport};
 use metaroute_network::{EventScript, Network};
+use metaroute_protocol::types::*;
 use tokio::sync::watch;
 
 /// Chunks of a CSV file. An error aborts the response.

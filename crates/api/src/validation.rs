@@ -48,15 +48,21 @@ fn validate_overrides(overrides: &Overrides, is_rollback: bool) -> ApiResult<()>
     Ok(())
 }
 
-impl VerifyRequest {
+/// A request body with checks beyond those of its deserialization.
+pub trait Validate {
+    /// Fails with `BadInput`.
+    fn validate(&self) -> ApiResult<()>;
+}
+
+impl Validate for VerifyRequest {
     /// Refuses overrides that a rollout of the same change could not have.
-    pub fn validate(&self) -> ApiResult<()> {
+    fn validate(&self) -> ApiResult<()> {
         validate_overrides(&self.overrides, false)
     }
 }
 
-impl RolloutRequest {
-    pub(crate) fn validate(&self) -> ApiResult<()> {
+impl Validate for RolloutRequest {
+    fn validate(&self) -> ApiResult<()> {
         let source_count = usize::from(self.policy.is_some()) + usize::from(self.rollback_version.is_some());
         require!(source_count < 2, "policy and rollback_version exclude each other");
         require!(source_count == 1 || self.network.is_some(), "a rollout needs policy, rollback_version or network");
@@ -67,15 +73,15 @@ impl RolloutRequest {
     }
 }
 
-impl WorkerRequest {
-    pub(crate) fn validate(&self) -> ApiResult<()> {
+impl Validate for WorkerRequest {
+    fn validate(&self) -> ApiResult<()> {
         require!(self.id.role == Role::Worker, "{} is not a worker", self.id);
         Ok(())
     }
 }
 
-impl TokenRequest {
-    pub(crate) fn validate(&self) -> ApiResult<()> {
+impl Validate for TokenRequest {
+    fn validate(&self) -> ApiResult<()> {
         let is_hash =
             self.sha256.len() == 64 && self.sha256.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
         require!(is_hash, "sha256 must be 64 lower-case hex digits");

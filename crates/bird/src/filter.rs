@@ -95,7 +95,10 @@ impl<'a> FilterWriter<'a> {
             (Operation::SetMembers(members), _) => ComponentValue::Sequence(members.iter().map(read).collect()),
             _ if component.absent.is_none() => return vec![self.render_update(id, operation)],
             _ => {
-                return vec![format!("if measure != ABSENT then {}", render_block([self.render_update(id, operation)]))];
+                return vec![format!(
+                    "if measure != ABSENT then {}",
+                    render_block([self.render_update(id, operation)])
+                )];
             }
         };
         let mut statements = vec![format!("measure = {};", encode_measure(component, &value))];

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use metaroute_api::{ErrorKind, Right, TokenRequest};
+use metaroute_api::ErrorKind;
 use metaroute_controller::leader::{AdminAction, Request, Write};
 use metaroute_controller::state::{Change, Command};
+use metaroute_protocol::{Right, TokenRequest};
 use rand::Rng;
 
 use crate::controllers::Cluster;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metaroute_engine::Progress;
+use metaroute_protocol::*;
 use metaroute_testing::{TestRng, create_rng};
 use metaroute_worker::*;
 use rand::Rng;

@@ -7,11 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use metaroute_api::{ApiResult, Timestamp};
+use metaroute_api::ApiResult;
 use metaroute_controller::leader::{Environment, Input, Leader, LeaderOptions, Output, Request, RequestId, Response};
 use metaroute_controller::state::{Change, Command, State};
+use metaroute_protocol::{
+    Bytes, Configuration, ControllerId, ControllerMessage, LogPosition, Timestamp, WorkerId, WorkerMessage,
+};
 use metaroute_transport::{ClusterConfig, NodeConfig, NodeId};
-use metaroute_worker::{Bytes, Configuration, ControllerId, ControllerMessage, LogPosition, WorkerId, WorkerMessage};
 use rand::Rng;
 
 use crate::admin_writes::AdminHistory;

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use metaroute_analysis::PhaseReport;
-use metaroute_api::{InjectRequest, Overrides, RolloutRequest, Verdict, VerdictState};
 use metaroute_controller::leader::{Request, Response, RunningState, Submission, Write};
 use metaroute_controller::state::State;
 use metaroute_network::{Event, Network};
 use metaroute_policy::Policy;
+use metaroute_protocol::{
+    Blob, BlobId, Configuration, InjectRequest, Overrides, Query, RolloutRequest, Verdict, VerdictState, WorkerId,
+};
 use metaroute_testing::Oracle;
-use metaroute_worker::{Blob, BlobId, Configuration, Query, WorkerId};
 
 use crate::cluster::ControlModel;
 use crate::controllers::{Cluster, Controllers};

@@ -5,10 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use metaroute_analysis::Lookup;
-use metaroute_api::{ConvergenceCause, ConvergenceSample, NodeState, Status};
+use metaroute_api::to_audit_report;
 use metaroute_controller::leader::{Request, Response, RunningState};
+use metaroute_protocol::{Configuration, ConvergenceCause, ConvergenceSample, NodeState, Query, Status};
 use metaroute_testing::Oracle;
-use metaroute_worker::{Configuration, Query, to_audit_report};
 use rand::Rng;
 
 use crate::cluster::ControlModel;

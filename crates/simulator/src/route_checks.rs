@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use metaroute_network::{Event, Network};
 use metaroute_policy::{Policy, compile};
+use metaroute_protocol::*;
 use metaroute_testing::Oracle;
-use metaroute_worker::*;
 
 use crate::cluster::{Cluster, ControlModel};
 

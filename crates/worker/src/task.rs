@@ -5,8 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use metaroute_analysis::{AnalysisError, Executor, Job, NetworkState, Slice};
 use metaroute_engine::Progress;
-
-use crate::{
+use metaroute_protocol::{
     Blob, BlobStore, Configuration, JobError, JobPriority, JobRequest, NetworkCache, NetworkReference, Placement,
     WorkerId, encode_value,
 };

@@ -4,10 +4,11 @@ mod discovery;
 mod response;
 mod session;
 
-use crate::{ApiError, ApiResult, http, types::*};
+use crate::{ApiError, ApiResult, http};
 use bytes::Bytes;
 use metaroute_analysis::{Explanation, SweepReport};
 use metaroute_network::EventScript;
+use metaroute_protocol::types::*;
 use metaroute_transport::{ClusterConfig, NodeId};
 use reqwest::Method;
 use serde::{Serialize, de::DeserializeOwned};

@@ -2,7 +2,7 @@
 
 use super::body::{Input, Operation, QueryInput, create_csv_response};
 use super::request_context::WriteQuery;
-use crate::{ApiResult, Caller, ControlPlane, RegionGraph, SourceReport, run_computation, types::*};
+use crate::{ApiResult, Caller, ControlPlane, RegionGraph, SourceReport, run_computation, validation::Validate};
 use axum::{
     Extension, Json,
     body::Body,
@@ -13,6 +13,7 @@ use axum::{
 use metaroute_analysis::{Explanation, SweepReport};
 use metaroute_network::EventScript;
 use metaroute_policy::Sources;
+use metaroute_protocol::types::*;
 use std::sync::Arc;
 use tokio_util::io::ReaderStream;
 

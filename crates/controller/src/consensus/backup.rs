@@ -9,9 +9,8 @@ use super::{
     types::{Vote, to_position},
 };
 use anyhow::{Context, ensure};
-use metaroute_api::Timestamp;
+use metaroute_protocol::{LogPosition, Timestamp};
 use metaroute_transport::catch_database_panic;
-use metaroute_worker::LogPosition;
 use openraft::{RaftLogReader, RaftSnapshotBuilder, storage::RaftLogStorage};
 use redb::{Key, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use std::{fs::File, path::Path};

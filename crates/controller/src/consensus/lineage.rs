@@ -1,7 +1,7 @@
 //! Which log positions belong to this history, even after their entries were compacted.
 
 use super::types::Record;
-use metaroute_worker::{LogPosition, encode_value};
+use metaroute_protocol::{LogPosition, encode_value};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 

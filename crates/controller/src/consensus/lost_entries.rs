@@ -3,8 +3,8 @@
 use super::{Consensus, ReplicatedState, types::to_position};
 use anyhow::ensure;
 use metaroute_api::{ApiError, ApiResult};
+use metaroute_protocol::{LogPosition, WorkerId};
 use metaroute_transport::NodeId;
-use metaroute_worker::{LogPosition, WorkerId};
 use std::time::Duration;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);

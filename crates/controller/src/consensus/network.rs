@@ -5,8 +5,8 @@ use super::{
     snapshot::{Snapshot, SnapshotData},
     types::{RaftTypes, Record, SnapshotMeta, Vote, to_position},
 };
+use metaroute_protocol::{Bytes, LogPosition};
 use metaroute_transport::{ClusterConfig, Connection, Endpoint, NodeId, encode_message};
-use metaroute_worker::{Bytes, LogPosition};
 use openraft::{
     EmptyNode, RaftNetworkFactory, RaftNetworkV2,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},

@@ -9,7 +9,7 @@ use super::{
 };
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use metaroute_api::{NodeState, NodeStatus};
+use metaroute_protocol::{NodeState, NodeStatus};
 use metaroute_transport::{Connection, NodeId, Role, encode_message};
 use openraft::raft::StreamAppendResult;
 use std::time::{Duration, Instant};

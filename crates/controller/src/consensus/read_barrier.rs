@@ -2,8 +2,8 @@
 
 use super::{Consensus, ReplicatedState, network::PeerClient};
 use anyhow::{Context, bail};
+use metaroute_protocol::LogPosition;
 use metaroute_transport::NodeId;
-use metaroute_worker::LogPosition;
 use std::time::{Duration, Instant};
 
 const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(20);

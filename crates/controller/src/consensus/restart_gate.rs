@@ -3,7 +3,7 @@
 //! Raft assumes that a node never forgets a vote or an entry, but a disk may be empty or restored from a backup, and
 //! the controller cannot tell. So after every start it first collects an upper bound on what it may have forgotten.
 
-use metaroute_worker::{ControllerId, LogPosition, STATUS_INTERVAL, WorkerId};
+use metaroute_protocol::{ControllerId, LogPosition, STATUS_INTERVAL, WorkerId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
 

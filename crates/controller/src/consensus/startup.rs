@@ -4,8 +4,8 @@ use super::{
     Consensus, POLL_INTERVAL, ReplicatedState, compaction::MAX_LOG_ENTRY_COUNT, restart_gate::LogBound, types::Vote,
 };
 use futures_util::FutureExt;
+use metaroute_protocol::LogPosition;
 use metaroute_transport::Settings;
-use metaroute_worker::LogPosition;
 use openraft::{EmptyNode, Raft, storage::RaftLogStorage};
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Instant};
 

@@ -11,8 +11,8 @@ use super::{
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use itertools::{EitherOrBoth, Itertools};
+use metaroute_protocol::LogPosition;
 use metaroute_transport::{decode_message, encode_message};
-use metaroute_worker::LogPosition;
 use openraft::{
     EntryPayload, RaftSnapshotBuilder, StoredMembership,
     alias::StoredMembershipOf,

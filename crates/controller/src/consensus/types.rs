@@ -1,7 +1,7 @@
 //! The types that parameterize Raft.
 
 use bytes::Bytes;
-use metaroute_worker::LogPosition;
+use metaroute_protocol::LogPosition;
 use openraft::{EmptyNode, alias::LogIdOf, impls::leader_id_std::LeaderId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{fmt, sync::Arc};

@@ -3,7 +3,7 @@
 use super::{Consensus, POLL_INTERVAL, ReplicatedState, database::write_value, types::to_position};
 use futures_util::future::try_join_all;
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_worker::{LogPosition, WorkerId};
+use metaroute_protocol::{LogPosition, WorkerId};
 use openraft::async_runtime::WatchReceiver;
 
 pub(super) const WITNESSED_KEY: &str = "witnessed_position";

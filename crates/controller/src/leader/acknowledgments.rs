@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use metaroute_api::NodeState;
+use metaroute_protocol::{Configuration, NodeState, TableStatus, Totals, WorkerId, WorkerStatus, merge_tables};
 use metaroute_transport::NodeId;
-use metaroute_worker::{Configuration, TableStatus, Totals, WorkerId, WorkerStatus, merge_tables};
 
 /// The most workers that one message names.
 const MAX_NAMED_COUNT: usize = 5;

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use metaroute_analysis::PhaseReport;
-use metaroute_api::{ConvergenceCause, ConvergenceSample};
-use metaroute_worker::{Configuration, Connectivity, Incarnation, Totals, WorkerId, merge_tables};
+use metaroute_protocol::{
+    Configuration, Connectivity, ConvergenceCause, ConvergenceSample, Incarnation, Totals, WorkerId, merge_tables,
+};
 
 use super::Leader;
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use metaroute_api::NodeState;
-use metaroute_worker::{
-    Blob, BlobId, BlobStore, ChunkRequest, Configuration, ControllerMessage, Directive, STATUS_INTERVAL, WorkerId,
+use metaroute_protocol::{
+    Blob, BlobId, BlobStore, ChunkRequest, Configuration, ControllerMessage, Directive, NodeState, STATUS_INTERVAL,
+    WorkerId,
 };
 
 use super::{Leader, Output};

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use metaroute_analysis::PhaseReport;
-use metaroute_api::{ApiError, ApiResult, InjectReport, InjectRequest};
+use metaroute_api::{ApiError, ApiResult};
+use metaroute_protocol::{Blob, InjectReport, InjectRequest};
 use metaroute_transport::NodeId;
-use metaroute_worker::Blob;
 
 use super::event_validation::{check_model, compile_policies, has_attributes};
 use super::writes::Step;

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use metaroute_analysis::{Assertions, Job, JobOutput, JobReport, Overrides, Slice, Task, validate_new_assertions};
-use metaroute_api::{ApiError, ApiResult, Verdict};
+use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::{EventScript, Network};
 use metaroute_policy::Sources;
-use metaroute_worker::{Blob, BlobStore, NetworkCache, NetworkReference, Placement, Topology, WorkerId};
+use metaroute_protocol::{Blob, BlobStore, NetworkCache, NetworkReference, Placement, Topology, Verdict, WorkerId};
 
 use crate::state::State;
 

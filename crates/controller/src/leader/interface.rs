@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metaroute_analysis::JobOutput;
-use metaroute_api::{
-    ApiResult, ConvergenceSample, InjectReport, InjectRequest, ProgressUpdate, Status, Timestamp, TokenRequest,
-    Verdict, WorkerRequest,
+use metaroute_api::ApiResult;
+use metaroute_protocol::{
+    Bytes, ControllerMessage, ConvergenceSample, InjectReport, InjectRequest, LogPosition, ProgressUpdate, Query,
+    ReadError, Status, Timestamp, TokenRequest, Verdict, WorkerId, WorkerMessage, WorkerRequest,
 };
 use metaroute_transport::ClusterConfig;
-use metaroute_worker::{Bytes, ControllerMessage, LogPosition, Query, ReadError, WorkerId, WorkerMessage};
 
 use super::{Intent, JobPlan, RunningState, Submission};
 use crate::state::{Command, State};

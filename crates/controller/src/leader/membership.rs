@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use metaroute_api::{ApiError, ApiResult, NodeState, WorkerAction, WorkerRequest};
+use metaroute_api::{ApiError, ApiResult};
+use metaroute_protocol::{Blob, NodeState, WorkerAction, WorkerId, WorkerRequest};
 use metaroute_transport::{NodeId, Role};
-use metaroute_worker::{Blob, WorkerId};
 
 use super::Leader;
 use super::intent::compute_placement;

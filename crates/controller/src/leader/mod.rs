@@ -26,7 +26,7 @@ use std::time::Duration;
 pub use intent::{Intent, JobPlan};
 pub use interface::*;
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_worker::{
+use metaroute_protocol::{
     Incarnation, LogPosition, NetworkCache, SILENCE_TIMEOUT, WorkerId, WorkerMessage, WorkerStatus,
 };
 pub use reads::RunningState;

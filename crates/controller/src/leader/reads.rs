@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_api::{ApiError, ApiResult, NodeState, Outage};
+use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::Event;
-use metaroute_worker::{
-    Blob, ComponentReport, ControllerMessage, LocalReport, Query, ReadError, ReadId, ReadRequest, WorkerId,
+use metaroute_protocol::{
+    Blob, ComponentReport, ControllerMessage, LocalReport, NodeState, Outage, Query, ReadError, ReadId, ReadRequest,
+    WorkerId,
 };
 
 use super::{Intent, Leader, Output, Response};

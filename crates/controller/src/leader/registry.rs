@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use metaroute_api::NodeState;
-use metaroute_worker::{Incarnation, TableStatus, WorkerId, WorkerStatus};
+use metaroute_protocol::{Incarnation, NodeState, TableStatus, WorkerId, WorkerStatus};
 
 use crate::state::{Change, State};
 

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metaroute_analysis::{JobOutput, PhaseReport};
-use metaroute_api::{ApiError, ApiResult, Verdict, VerdictState, VersionRecord};
+use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::EventScript;
 use metaroute_policy::Sources;
-use metaroute_worker::{Blob, BlobStore, Configuration};
+use metaroute_protocol::{Blob, BlobStore, Configuration, Verdict, VerdictState, VersionRecord};
 
 use super::acknowledgments::{WaitReason, check_health, collect_acknowledgments};
 use super::scheduler::Owner;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use metaroute_analysis::{JobOutput, Slice, Task};
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_worker::{
+use metaroute_protocol::{
     Bytes, Chunk, ChunkRequest, ControllerMessage, JobError, JobId, JobPriority, JobRequest, STATUS_INTERVAL, WorkerId,
     encode_value,
 };

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use metaroute_api::{NodeState, NodeStatus, ProgressUpdate, RolloutStatus, Status};
+use metaroute_protocol::{NodeState, NodeStatus, ProgressUpdate, RolloutStatus, Status, Totals};
 use metaroute_transport::NodeId;
-use metaroute_worker::Totals;
 
 use super::acknowledgments::WorkerView;
 use super::scheduler::Owner;

@@ -1,8 +1,8 @@
 //! A client's side of a rollout: its submission, and the wait for its verdict.
 
-use metaroute_api::{ApiError, ApiResult, RolloutRequest, Verdict, VerdictState, VersionRecord, check_policy};
+use metaroute_api::{ApiError, ApiResult, check_policy};
 use metaroute_policy::Sources;
-use metaroute_worker::{Blob, BlobId};
+use metaroute_protocol::{Blob, BlobId, RolloutRequest, Verdict, VerdictState, VersionRecord};
 
 use super::writes::Step;
 use super::{Leader, Response};

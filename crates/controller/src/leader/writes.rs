@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use metaroute_api::{ApiError, ApiResult, Identity, TokenRequest};
-use metaroute_worker::{Blob, BlobId, encode_value};
+use metaroute_api::{ApiError, ApiResult};
+use metaroute_protocol::{Blob, BlobId, Identity, TokenRequest, encode_value};
 
 use super::{AdminAction, Leader, RequestId, Response, Write};
 use crate::state::{Change, Fingerprint, format_injection_key, format_rollout_key};

@@ -5,9 +5,9 @@ use crate::{
     consensus::{DATABASE_FILE_NAME, restart_history, verify_backup},
     state::State,
 };
-use metaroute_api::{ApiError, ApiResult, Timestamp, run_computation};
+use metaroute_api::{ApiError, ApiResult, run_computation};
+use metaroute_protocol::{LogPosition, Timestamp};
 use metaroute_transport::DataDirectory;
-use metaroute_worker::LogPosition;
 use std::{
     fs::{self, File},
     io::{self, Seek},

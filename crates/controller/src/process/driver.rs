@@ -5,8 +5,8 @@ use crate::{
     consensus::Applied,
     leader::{Environment, Input, Leader, LeaderOptions, Output, Request, RequestId, Response},
 };
-use metaroute_api::{ApiResult, Caller, Leadership, Timestamp};
-use metaroute_worker::{Bytes, ControllerMessage, WorkerMessage};
+use metaroute_api::{ApiResult, Caller};
+use metaroute_protocol::{Bytes, ControllerMessage, Leadership, Timestamp, WorkerMessage};
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 use tokio::{
     sync::{mpsc, oneshot},

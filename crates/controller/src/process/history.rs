@@ -2,7 +2,8 @@
 
 use super::Controller;
 use crate::state::{decode_json, decompress_verdict, format_dry_run_key, format_rollout_key, format_version_key};
-use metaroute_api::{ApiError, ApiResult, History, HistoryQuery, Verdict, VersionRecord};
+use metaroute_api::{ApiError, ApiResult};
+use metaroute_protocol::{History, HistoryQuery, Verdict, VersionRecord};
 
 /// Bounds the memory of one request for the history.
 const MAX_HISTORY_BYTES: usize = 64 << 20;

@@ -4,9 +4,9 @@ use super::{Controller, service::expect_variant};
 use crate::leader::{Intent, JobPlan, Request, Response};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use metaroute_analysis::{DIFF_CSV_HEADER, DiffRows, JobOutput, JobReport, Task};
-use metaroute_api::{ApiError, ApiResult, Caller, CsvStream, DiffRequest, check_policy, run_computation};
+use metaroute_api::{ApiError, ApiResult, Caller, CsvStream, check_policy, run_computation};
 use metaroute_policy::Sources;
-use metaroute_worker::Bytes;
+use metaroute_protocol::{Bytes, DiffRequest};
 use std::sync::Arc;
 
 /// The slices of a full diff that are computed ahead of the client.

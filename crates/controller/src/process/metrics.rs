@@ -2,7 +2,8 @@
 
 use super::Controller;
 use crate::leader::{Request, Response};
-use metaroute_api::{Caller, NodeState};
+use metaroute_api::Caller;
+use metaroute_protocol::NodeState;
 use metaroute_transport::prometheus::{register_int_gauge, register_int_gauge_vec};
 use std::time::Duration;
 

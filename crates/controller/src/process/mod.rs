@@ -18,8 +18,8 @@ use crate::{
     consensus::{Consensus, Record, ReplicatedState},
     state::{Command, State},
 };
+use metaroute_protocol::LogPosition;
 use metaroute_transport::{ClusterConfig, DataDirectory, Endpoint, NodeId, Role, wait_for_termination};
-use metaroute_worker::LogPosition;
 use std::{
     path::{Path, PathBuf},
     sync::Arc,

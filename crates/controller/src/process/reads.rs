@@ -3,9 +3,9 @@
 use super::{Controller, service::expect_variant};
 use crate::leader::{Request, Response, RunningState};
 use metaroute_analysis::{AssertionResult, ExplainQuery, Explanation, JobReport, Task};
-use metaroute_api::{ApiError, ApiResult, Caller, Timeout, run_computation};
+use metaroute_api::{ApiError, ApiResult, Caller, run_computation};
 use metaroute_network::EventScript;
-use metaroute_worker::{Query, ReadError};
+use metaroute_protocol::{Query, ReadError, Timeout};
 
 impl Controller {
     pub(super) async fn read_network(

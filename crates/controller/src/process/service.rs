@@ -9,7 +9,7 @@ use itertools::Itertools;
 use metaroute_analysis::{Explanation, JobReport, SweepReport, Task, parse_lookups};
 use metaroute_api::*;
 use metaroute_network::{EventScript, Network};
-use metaroute_worker::{Query, to_audit_report};
+use metaroute_protocol::Query;
 use std::{sync::Arc, time::Duration};
 
 /// Unwraps the variant of a response that the request's kind determines.
@@ -81,7 +81,7 @@ impl NetworkReader for Service {
 
     async fn read_routes(&self, RoutesRequest { prefixes, timeout }: RoutesRequest) -> ApiResult<RoutesResponse> {
         let lookups = run_computation(move || Ok(parse_lookups("prefixes", &prefixes)?)).await?;
-        self.0.read_network(Query::Routes(lookups.clone()), timeout).await??.local.format_routes(lookups).await
+        format_routes(self.0.read_network(Query::Routes(lookups.clone()), timeout).await??.local, lookups).await
     }
 }
 

@@ -3,12 +3,9 @@
 use super::Controller;
 use crate::leader::Intent;
 use crate::state::{Change, Command, compress_verdict};
-use metaroute_api::{
-    ApiError, ApiResult, Caller, Verdict, VerdictState, VerifyRequest, check_policy, check_stored_policy,
-    generate_request_id, run_computation,
-};
+use metaroute_api::{ApiError, ApiResult, Caller, Validate, check_policy, check_stored_policy, run_computation};
 use metaroute_network::StepKind;
-use metaroute_worker::Blob;
+use metaroute_protocol::{Blob, Verdict, VerdictState, VerifyRequest, generate_request_id};
 
 impl Controller {
     /// Returns the verdict of a dry run once it is durable.

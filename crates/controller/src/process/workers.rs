@@ -5,8 +5,8 @@ use crate::{
     leader::Input,
     state::{Change, Command},
 };
+use metaroute_protocol::{ControllerMessage, STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus};
 use metaroute_transport::{Connection, FrameReceiver, FrameSender, NodeId, fence_stopped_node};
-use metaroute_worker::{ControllerMessage, STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus};
 use std::{collections::BTreeMap, io, time::Instant};
 use tokio::sync::{mpsc, watch};
 

@@ -3,8 +3,8 @@
 use std::io::{BufReader, Write};
 
 use flate2::{Compression, bufread::ZlibDecoder, write::ZlibEncoder};
-use metaroute_api::{ApiError, ApiResult, Verdict};
-use metaroute_worker::Bytes;
+use metaroute_api::{ApiError, ApiResult};
+use metaroute_protocol::{Bytes, Verdict};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// The archive key of a committed version, whose value is a `VersionRecord` in JSON.

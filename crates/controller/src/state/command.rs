@@ -1,7 +1,6 @@
 //! The entries of the log, and how each changes the state.
 
-use metaroute_api::Identity;
-use metaroute_worker::{Blob, BlobId, Bytes, Configuration, LogPosition, Manifest, WorkerId};
+use metaroute_protocol::{Blob, BlobId, Bytes, Configuration, Identity, LogPosition, Manifest, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::{Rollout, State, format_dry_run_key, format_injection_key, format_rollout_key, format_version_key};

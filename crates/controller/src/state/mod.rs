@@ -8,8 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use archive::*;
 pub use command::{Change, Command, Fingerprint};
-use metaroute_api::Identity;
-use metaroute_worker::{BlobStore, Configuration, LogPosition, Manifest, WorkerId};
+use metaroute_protocol::{BlobStore, Configuration, Identity, LogPosition, Manifest, WorkerId};
 pub use rollout::Rollout;
 use serde::{Deserialize, Serialize};
 

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use metaroute_api::{Checkout, Overrides};
-use metaroute_worker::{BlobId, Bytes};
+use metaroute_protocol::{BlobId, Bytes, Checkout, Overrides};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 
@@ -106,7 +105,7 @@ impl<'de> Visitor<'de> for RolloutVisitor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use metaroute_worker::Blob;
+    use metaroute_protocol::Blob;
 
     #[test]
     fn a_rollout_of_format_2_is_read_and_survives_format_3() {

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use metaroute_api::NodeState;
 use metaroute_controller::leader::Input;
 use metaroute_controller::state::Command;
-use metaroute_worker::{WorkerId, WorkerMessage, WorkerStatus};
+use metaroute_protocol::{NodeState, WorkerId, WorkerMessage, WorkerStatus};
 
 use crate::bug::Bug;
 use crate::cluster::Cluster;

@@ -1,7 +1,7 @@
 //! Planted bugs. Each alters what passes into the production code, which then acts as if it had that bug.
 
 use metaroute_controller::state::{Change, Command, State};
-use metaroute_worker::WorkerId;
+use metaroute_protocol::WorkerId;
 
 use crate::cluster::Cluster;
 use crate::fixture::WORKER_IDS;

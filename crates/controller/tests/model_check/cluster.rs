@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_api::{ApiResult, Status, Timestamp, VerdictState};
+use metaroute_api::ApiResult;
 use metaroute_controller::leader::{Environment, Input, Leader, LeaderOptions, Output, Request, RequestId, Response};
 use metaroute_controller::state::{Command, State};
-use metaroute_worker::{
-    Blob, BlobId, BlobStore, Bytes, ChunkRequest, Configuration, ControllerMessage, JobRequest, LogPosition, WorkerId,
-    WorkerMessage,
+use metaroute_protocol::{
+    Blob, BlobId, BlobStore, Bytes, ChunkRequest, Configuration, ControllerMessage, JobRequest, LogPosition, Status,
+    Timestamp, VerdictState, WorkerId, WorkerMessage,
 };
 
 use crate::fixture::{Client, WORKER_IDS, compute_digest, create_config};

@@ -7,7 +7,7 @@ use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use metaroute_controller::state::State;
-use metaroute_worker::encode_value;
+use metaroute_protocol::encode_value;
 
 use crate::cluster::Cluster;
 use crate::worker::Process;

@@ -5,14 +5,15 @@ use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use metaroute_analysis::{Executor, Job, JobReport, NetworkState, Progress, Slice};
-use metaroute_api::{InjectRequest, RolloutRequest, Timeout, WorkerAction, WorkerRequest};
 use metaroute_controller::leader::{AdminAction, Submission, Write};
 use metaroute_network::NetworkFiles;
 use metaroute_policy::Sources;
-use metaroute_transport::{ClusterConfig, NodeId};
-use metaroute_worker::{
-    BlobStore, Bytes, Configuration, JobRequest, NetworkCache, TaskKind, TaskRunner, WorkerId, WorkerTask, encode_value,
+use metaroute_protocol::{
+    BlobStore, Bytes, Configuration, InjectRequest, JobRequest, NetworkCache, RolloutRequest, Timeout, WorkerAction,
+    WorkerId, WorkerRequest, encode_value,
 };
+use metaroute_transport::{ClusterConfig, NodeId};
+use metaroute_worker::{TaskKind, TaskRunner, WorkerTask};
 use serde_json::json;
 
 pub(crate) const WORKER_IDS: [WorkerId; 3] = [1, 2, 3];

@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use metaroute_api::{Verdict, VerdictState, VersionRecord};
 use metaroute_controller::state::{Change, Command, State, format_injection_key};
-use metaroute_worker::{BlobId, Configuration};
+use metaroute_protocol::{BlobId, Configuration, Verdict, VerdictState, VersionRecord};
 
 use crate::cluster::Cluster;
 use crate::worker::{Report, Summary, Table};

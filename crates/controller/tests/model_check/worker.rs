@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use metaroute_worker::{Convergence, Incarnation, LogPosition, TableStatus, Totals, ViewId, WorkerId, WorkerStatus};
+use metaroute_protocol::{Convergence, Incarnation, LogPosition, TableStatus, Totals, ViewId, WorkerId, WorkerStatus};
 
 use crate::fixture::WORKER_IDS;
 

@@ -1,10 +1,9 @@
 //! Random requests under random faults. `METAROUTE_SEED_COUNT` sets the number of runs.
 
-use metaroute_api::{WorkerAction, WorkerRequest};
 use metaroute_controller::leader::AdminAction;
+use metaroute_protocol::{WorkerAction, WorkerId, WorkerRequest};
 use metaroute_testing::{RandomCase, compile_policy, for_each_seed};
 use metaroute_transport::NodeId;
-use metaroute_worker::WorkerId;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 

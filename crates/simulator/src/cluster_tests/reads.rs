@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use metaroute_api::{AuditReport, ConvergenceCause, Status, VerdictState};
+use metaroute_api::to_audit_report;
 use metaroute_controller::leader::{Request, Response};
 use metaroute_network::Event;
+use metaroute_protocol::{AuditReport, ConvergenceCause, Query, Status, VerdictState};
 use metaroute_transport::NodeId;
-use metaroute_worker::{Query, to_audit_report};
 
 use crate::cluster::ControlModel;
 use crate::controllers::{Cluster, Controllers};

@@ -4,11 +4,10 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use metaroute_api::{NodeState, Verdict, VerdictState};
 use metaroute_controller::leader::{Request, Response};
 use metaroute_network::{Event, Network};
+use metaroute_protocol::{NodeState, Verdict, VerdictState, encode_value};
 use metaroute_testing::compile_policy;
-use metaroute_worker::encode_value;
 
 use crate::cluster::ControlModel;
 use crate::controllers::{Cluster, Controllers};

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use metaroute_analysis::{ExplainQuery, Job, Task};
-use metaroute_worker::{
-    ControllerMessage, Input, JobError, JobId, JobPriority, JobRequest, WorkerMessage, encode_value,
-};
+use metaroute_protocol::{ControllerMessage, JobError, JobId, JobPriority, JobRequest, WorkerMessage, encode_value};
+use metaroute_worker::Input;
 
 use super::*;
 

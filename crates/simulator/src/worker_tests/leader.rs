@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use metaroute_network::{Event, Network};
 use metaroute_policy::Policy;
-use metaroute_worker::*;
+use metaroute_protocol::*;
 
 use crate::cluster::ControlModel;
 use crate::fixtures::{create_network, load_policy};

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use metaroute_analysis::{Lookup, RouteStatus};
 use metaroute_network::Event;
+use metaroute_protocol::*;
 use metaroute_worker::*;
 
 use super::*;

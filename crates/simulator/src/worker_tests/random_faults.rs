@@ -1,7 +1,7 @@
 //! Random policies, networks and faults. `METAROUTE_SEED_COUNT` sets the number of runs.
 
+use metaroute_protocol::{ControllerMessage, Query, ReadRequest, WorkerId, WorkerMessage};
 use metaroute_testing::{RandomCase, for_each_seed};
-use metaroute_worker::{ControllerMessage, Query, ReadRequest, WorkerId, WorkerMessage};
 use rand::Rng;
 
 use super::*;

@@ -1,5 +1,6 @@
 //! When a worker may host routes after a restart, a pause or a disk fault.
 
+use metaroute_protocol::*;
 use metaroute_worker::*;
 
 use super::*;

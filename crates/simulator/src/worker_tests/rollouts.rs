@@ -1,6 +1,6 @@
 //! Prepare, abort and activation, and changes of the inventory and the placement.
 
-use metaroute_worker::*;
+use metaroute_protocol::*;
 
 use super::*;
 

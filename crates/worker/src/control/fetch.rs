@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-
-use crate::{Blob, BlobId, Chunk, ChunkRequest, ControllerId, WorkerId};
+use metaroute_protocol::{Blob, BlobId, Chunk, ChunkRequest, ControllerId, WorkerId};
 
 /// The first timeout of a chunk request. It doubles with each retry, up to `MAX_BACKOFF_EXPONENT` times.
 const RETRY_TIMEOUT: Duration = Duration::from_millis(500);

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-
-use crate::{
-    ControllerId, ControllerMessage, Envelope, JobError, LocalReport, ReadError, ReadId, ReadRequest, RoutingInput,
-    RoutingOutput, Snapshot, TaskId, WorkerId, WorkerMessage, WorkerTask,
+use metaroute_protocol::{
+    ControllerId, ControllerMessage, JobError, LocalReport, ReadError, ReadId, ReadRequest, WorkerId, WorkerMessage,
 };
+
+use crate::{Envelope, RoutingInput, RoutingOutput, Snapshot, TaskId, WorkerTask};
 
 /// The constants of one worker process.
 #[derive(Clone, Debug)]

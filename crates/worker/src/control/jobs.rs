@@ -2,9 +2,9 @@
 //!
 //! One read runs beside one verdict or sweep slice, so that a read never waits for a long computation.
 
-use crate::{
-    BlobId, BlobStore, Configuration, ControllerId, JobId, JobPriority, JobRequest, NetworkReference, TaskKind,
-    WorkerTask,
+use crate::{TaskKind, WorkerTask};
+use metaroute_protocol::{
+    BlobId, BlobStore, Configuration, ControllerId, JobId, JobPriority, JobRequest, NetworkReference,
 };
 
 /// The most jobs of one priority that are queued or running. A burst of sweeps cannot displace a verdict.

@@ -21,10 +21,10 @@ pub use replica::{DurableState, Snapshot};
 pub use session::Envelope;
 
 use self::{fetch::Fetcher, jobs::JobQueue, peers::Peers, reads::PendingRead, replica::Replica, session::Payload};
-use crate::{
-    BlobId, ChunkRequest, ControllerId, ControllerMessage, Directive, JobError, JobId, LogPosition, RoutingInput,
-    RoutingOutput, RoutingStatus, SILENCE_TIMEOUT, STATUS_INTERVAL, TableSet, TaskKind, WorkerId, WorkerMessage,
-    WorkerStatus, WorkerTask,
+use crate::{RoutingInput, RoutingOutput, RoutingStatus, TableSet, TaskKind, WorkerTask};
+use metaroute_protocol::{
+    BlobId, ChunkRequest, ControllerId, ControllerMessage, Directive, JobError, JobId, LogPosition, SILENCE_TIMEOUT,
+    STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus,
 };
 
 /// The sender of the newest directive.

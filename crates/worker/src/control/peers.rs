@@ -5,9 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::session::{Disposition, Heartbeat, Payload, Session, Token};
-use crate::{
-    BlobId, Envelope, LogPosition, Manifest, Output, PeerState, RoutingInput, TableMessage, WorkerId, WorkerOptions,
-};
+use crate::{Envelope, Output, PeerState, RoutingInput, TableMessage, WorkerOptions};
+use metaroute_protocol::{BlobId, LogPosition, Manifest, WorkerId};
 
 #[derive(Debug)]
 struct Peer {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use crate::{ControllerId, LocalReport, Output, ReadError, ReadId, ReadRequest, RoutingInput, Worker, WorkerMessage};
+use crate::{Output, RoutingInput, Worker};
+use metaroute_protocol::{ControllerId, LocalReport, ReadError, ReadId, ReadRequest, WorkerMessage};
 
 /// The most reads that wait on one worker.
 const MAX_READ_COUNT: usize = 128;

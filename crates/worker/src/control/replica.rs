@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use metaroute_protocol::{Blob, BlobId, BlobStore, Configuration, LogPosition, Manifest, Placement, WorkerId};
 use serde::{Deserialize, Serialize};
-
-use crate::{Blob, BlobId, BlobStore, Configuration, LogPosition, Manifest, Placement, WorkerId};
 
 /// The delay before a failed write is retried.
 const RETRY_DELAY: Duration = Duration::from_secs(1);

@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
+use metaroute_protocol::{Blob, BlobId, Chunk, ChunkRequest, LogPosition, Manifest};
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, BlobId, Chunk, ChunkRequest, LogPosition, Manifest, PeerState, TableMessage};
+use crate::{PeerState, TableMessage};
 
 /// A message that is unacknowledged for this many failure timeouts ends the session, which bounds the send queue.
 const MAX_LAG_FACTOR: u32 = 8;

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use super::fetch::Source;
 use super::session::Payload;
-use crate::{BlobId, Chunk, ChunkRequest, ControllerId, LogPosition, Output, Worker, WorkerId, WorkerMessage};
+use crate::{Output, Worker};
+use metaroute_protocol::{BlobId, Chunk, ChunkRequest, ControllerId, LogPosition, WorkerId, WorkerMessage};
 
 /// A longer blob is requested from a peer first, so that the leader sends it to few workers.
 const MAX_DIRECT_LENGTH: u64 = 256 << 10;

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use metaroute_engine::Progress;
+use metaroute_protocol::{JobError, NetworkCache};
 use metaroute_transport::{ClusterConfig, Role};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::mpsc;
 
 use super::metrics::METRICS;
-use crate::{Input, JobError, NetworkCache, Routing, RoutingInput, TaskId, TaskRunner, WorkerOptions, WorkerTask};
+use crate::{Input, Routing, RoutingInput, TaskId, TaskRunner, WorkerOptions, WorkerTask};
 
 /// Workers on one machine together get this many threads for each core in a pool, because their loads are uneven.
 const THREADS_PER_CORE: usize = 2;

@@ -6,13 +6,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use metaroute_protocol::{ControllerId, WorkerId, WorkerMessage};
 use metaroute_transport::{ClusterConfig, Connection, Endpoint, Listener, NodeId, Role, encode_message};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::metrics::METRICS;
-use crate::{ControllerId, Envelope, Input, WorkerId, WorkerMessage};
+use crate::{Envelope, Input};
 
 /// Further messages to a controller that does not read are dropped, which the protocol tolerates.
 const CONTROLLER_QUEUE_LENGTH: usize = 512;

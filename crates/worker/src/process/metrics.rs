@@ -2,11 +2,10 @@
 
 use std::sync::LazyLock;
 
+use metaroute_protocol::WorkerStatus;
 use metaroute_transport::prometheus::{
     self, Histogram, IntCounter, IntGauge, register_histogram, register_int_counter, register_int_gauge,
 };
-
-use crate::WorkerStatus;
 
 pub(super) static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics::register().expect("metric names are unique"));
 

@@ -17,7 +17,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use self::reader::{ReadReply, Reader};
 use self::{compute::Compute, connections::Connections, metrics::METRICS, storage::Storage};
-use crate::{Input, NetworkCache, Output, ReadId, ReadRequest, Snapshot, Worker, WorkerOptions, WorkerStatus};
+use crate::{Input, Output, Snapshot, Worker, WorkerOptions};
+use metaroute_protocol::{NetworkCache, ReadId, ReadRequest, WorkerStatus};
 
 /// Sockets and compute threads wait while this many inputs are pending.
 const INPUT_QUEUE_LENGTH: usize = 256;

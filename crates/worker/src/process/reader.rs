@@ -6,17 +6,16 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use metaroute_analysis::parse_lookups;
-use metaroute_api::{
-    ApiError, ApiResult, AuditReport, AuditRequest, Identity, NetworkReader, NodeState, NodeStatus, RoutesRequest,
-    RoutesResponse, Status, async_trait,
-};
+use metaroute_api::{ApiError, ApiResult, NetworkReader, async_trait, format_routes, to_audit_report};
 use metaroute_policy::compile;
+use metaroute_protocol::{
+    AuditReport, AuditRequest, Identity, LocalReport, NetworkCache, NodeState, NodeStatus, Placement, Query, ReadError,
+    ReadRequest, RoutesRequest, RoutesResponse, Status, WorkerStatus,
+};
 use metaroute_transport::{ClusterConfig, NodeId};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::{
-    LocalReport, NetworkCache, Placement, Query, ReadError, ReadRequest, Snapshot, WorkerStatus, to_audit_report,
-};
+use crate::Snapshot;
 
 /// How long `status` waits for the members of a component that was converged a moment ago.
 const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -117,6 +116,6 @@ impl NetworkReader for Reader {
         let task = tokio::task::spawn_blocking(move || parse_lookups("prefixes", &request.prefixes));
         let lookups = task.await.map_err(ApiError::internal)?.map_err(ApiError::bad_input)?;
         let report = self.read_component(Query::Routes(lookups.clone()), request.timeout.to_duration()).await?;
-        report.format_routes(lookups).await
+        format_routes(report, lookups).await
     }
 }

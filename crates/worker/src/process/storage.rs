@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use metaroute_protocol::{Blob, encode_value};
 use metaroute_transport::catch_database_panic;
 use redb::{Database, ReadableDatabase, TableDefinition};
 
-use crate::{Blob, DurableState, Snapshot, encode_value};
+use crate::{DurableState, Snapshot};
 
 const FILE_NAME: &str = "worker.redb";
 const FORMAT_VERSION: u32 = 1;

@@ -2,9 +2,8 @@
 
 use bytes::Bytes;
 use metaroute_engine::Activity;
+use metaroute_protocol::{BlobId, ComponentReport, Query, ViewId, WorkerId};
 use serde::{Deserialize, Serialize};
-
-use crate::{BlobId, ComponentReport, Query, ViewId, WorkerId};
 
 /// A message about the table of one version. It applies only in the view, and hence the epoch, that it names.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -18,7 +18,9 @@ pub use message::TableMessage;
 pub use peer_sessions::PeerState;
 
 use self::{message::Body, peer_sessions::PeerSessions, table::VersionTable};
-use crate::{BlobStore, Configuration, LocalReport, NetworkCache, ReadError, ReadRequest, TableStatus, WorkerId};
+use metaroute_protocol::{
+    BlobStore, Configuration, LocalReport, NetworkCache, ReadError, ReadRequest, TableStatus, WorkerId,
+};
 
 /// The stored configurations to run, with their blobs.
 #[derive(Clone, Debug, Default)]

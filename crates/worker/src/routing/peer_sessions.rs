@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::message::{Body, Header, Join};
-use crate::{RoutingOutput, TableMessage, ViewId, WorkerId};
+use crate::{RoutingOutput, TableMessage};
+use metaroute_protocol::{ViewId, WorkerId};
 
 /// Whether routes are exchanged with a peer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

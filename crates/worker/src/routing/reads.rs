@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use super::message::{Body, ReadKey, ReadMessage};
 use super::peer_sessions::PeerSessions;
 use super::view::View;
-use crate::{ComponentReport, Query, WorkerId};
+use metaroute_protocol::{ComponentReport, Query, WorkerId};
 
 /// The most reads of one worker in progress. It includes those that timed out while the view was converging.
 const MAX_STARTED_COUNT: usize = 32;

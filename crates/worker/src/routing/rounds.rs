@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 
 use metaroute_engine::{Activity, Shard};
+use metaroute_protocol::WorkerId;
 
 use super::message::{Body, RoundMessage};
 use super::peer_sessions::PeerSessions;
 use super::view::View;
-use crate::WorkerId;
 
 /// The current round of one group. Messages for a group may arrive before this worker has opened it.
 #[derive(Default)]

@@ -8,17 +8,17 @@ use anyhow::anyhow;
 use metaroute_analysis::Lookup;
 use metaroute_engine::{Model, Shard, Totals};
 use metaroute_network::Network;
+use metaroute_protocol::{
+    Blob, BlobStore, ComponentReport, Configuration, Convergence, LocalReport, NetworkCache, Placement, Query,
+    ReadError, ReadRequest, TableStatus, WorkerId, find_destinations,
+};
 
 use super::message::Body;
 use super::peer_sessions::PeerSessions;
 use super::reads::ComponentReads;
 use super::rounds::Rounds;
 use super::view::{TableIdentity, View};
-use crate::report::find_destinations;
-use crate::{
-    Blob, BlobStore, ComponentReport, Configuration, Convergence, LocalReport, NetworkCache, Placement, Query,
-    ReadError, ReadRequest, RoutingOutput, TableMessage, TableStatus, WorkerId,
-};
+use crate::{RoutingOutput, TableMessage};
 
 /// Everything that is discarded when a view ends.
 struct ViewState {

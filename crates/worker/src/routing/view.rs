@@ -6,7 +6,8 @@
 
 use super::message::{Body, Header, Join};
 use super::peer_sessions::PeerSessions;
-use crate::{BlobId, PeerState, ViewId, WorkerId};
+use crate::PeerState;
+use metaroute_protocol::{BlobId, ViewId, WorkerId};
 
 /// The constants of a table that views depend on.
 #[derive(Debug)]

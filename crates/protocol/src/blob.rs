@@ -21,7 +21,7 @@ pub struct BlobId {
 }
 
 impl BlobId {
-    pub(crate) fn get_hash(self) -> u128 {
+    pub fn get_hash(self) -> u128 {
         u128::from_be_bytes(self.hash)
     }
 }

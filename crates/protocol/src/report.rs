@@ -10,7 +10,7 @@ pub use metaroute_engine::Totals;
 use metaroute_network::{DestinationId, Network, RouterId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Connectivity, Placement, WorkerId};
+use crate::{Connectivity, Outage, Placement, WorkerId};
 
 /// The most (prefix, router) pairs in one [`Query::Routes`].
 pub const MAX_ROUTE_COUNT: usize = 4_000_000;
@@ -77,7 +77,8 @@ pub enum Query {
 }
 
 impl Query {
-    pub(crate) fn check_size(&self, network: &Network) -> Result<(), ReadError> {
+    /// Fails if the query covers more than [`MAX_ROUTE_COUNT`] pairs.
+    pub fn check_size(&self, network: &Network) -> Result<(), ReadError> {
         let Self::Routes(lookups) = self else { return Ok(()) };
         let route_count = find_destinations(network, lookups).len().max(lookups.len()) * network.router_count();
         if route_count > MAX_ROUTE_COUNT { Err(ReadError::TooLarge { route_count }) } else { Ok(()) }
@@ -85,7 +86,7 @@ impl Query {
 }
 
 /// Returns the distinct destinations that `lookups` match, in ascending order.
-pub(crate) fn find_destinations(network: &Network, lookups: &[Lookup]) -> Vec<DestinationId> {
+pub fn find_destinations(network: &Network, lookups: &[Lookup]) -> Vec<DestinationId> {
     let destinations: BTreeSet<_> = lookups.iter().flat_map(|lookup| lookup.find_destinations(network)).collect();
     destinations.into_iter().collect()
 }
@@ -151,6 +152,11 @@ pub struct LocalReport {
 }
 
 impl LocalReport {
+    /// Lists what the intended network has up and the report lacks.
+    pub fn describe_outage(&self) -> Outage {
+        self.report.connectivity.describe_outage(&self.network, &self.placement)
+    }
+
     /// Fails if the report covers no worker.
     pub fn require_members(&self) -> Result<(), ReadError> {
         if self.report.connectivity.members.is_empty() { Err(ReadError::NoWorkers) } else { Ok(()) }

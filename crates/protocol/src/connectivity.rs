@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use metaroute_api::Outage;
 use metaroute_network::Network;
 use metaroute_transport::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Placement, WorkerId};
+use crate::{Outage, Placement, WorkerId};
 
 /// The workers of a state of the running network, and the sessions that it lacks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

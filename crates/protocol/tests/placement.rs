@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use metaroute_network::{GeneratorOptions, generate_network};
-use metaroute_worker::{Placement, Topology, WorkerId};
+use metaroute_protocol::{Placement, Topology, WorkerId};
 
 fn create_topology() -> Topology {
     let options = GeneratorOptions { destination_count: 10, ..GeneratorOptions::default() };

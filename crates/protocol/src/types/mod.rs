@@ -6,6 +6,7 @@ mod queries;
 mod status;
 mod tokens;
 
+pub use jiff::Timestamp;
 pub use {changes::*, history::*, queries::*, status::*, tokens::*};
 
 use serde::{Deserialize, Serialize};

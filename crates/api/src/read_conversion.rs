@@ -1,10 +1,9 @@
 //! Converts the results of reads to the types of the HTTP API.
 
+use crate::{ApiError, ApiResult};
 use metaroute_analysis::{Lookup, PhaseReport, write_routes_csv};
-use metaroute_api::{ApiError, ApiResult, AuditReport, Outage, RoutesResponse};
+use metaroute_protocol::{AuditReport, Blob, ComponentReport, LocalReport, ReadError, RoutesResponse};
 use metaroute_transport::NodeId;
-
-use crate::{Blob, ComponentReport, LocalReport, ReadError};
 
 impl From<ReadError> for ApiError {
     fn from(error: ReadError) -> Self {
@@ -38,22 +37,15 @@ pub fn to_audit_report(result: Result<LocalReport, ReadError>, has_quorum: bool)
     })
 }
 
-impl LocalReport {
-    /// Lists what the intended network has up and the report lacks.
-    pub fn describe_outage(&self) -> Outage {
-        self.report.connectivity.describe_outage(&self.network, &self.placement)
-    }
-
-    /// Formats the routes CSV for the `lookups` of the query, on a blocking thread.
-    pub async fn format_routes(self, lookups: Vec<Lookup>) -> ApiResult<RoutesResponse> {
-        self.require_members()?;
-        let ComponentReport { version, epoch, connectivity, .. } = &self.report;
-        let state_id = format!("{:?}", Blob::encode(&(version, epoch, connectivity)).id());
-        let task = tokio::task::spawn_blocking(move || {
-            let mut csv = Vec::new();
-            write_routes_csv(self.report.list_routes(&self.network, &lookups), &mut csv)
-                .map(|()| RoutesResponse { csv: csv.into(), state_id })
-        });
-        task.await.map_err(ApiError::internal)?.map_err(ApiError::internal)
-    }
+/// Formats the routes CSV for the `lookups` of the query, on a blocking thread.
+pub async fn format_routes(local: LocalReport, lookups: Vec<Lookup>) -> ApiResult<RoutesResponse> {
+    local.require_members()?;
+    let ComponentReport { version, epoch, connectivity, .. } = &local.report;
+    let state_id = format!("{:?}", Blob::encode(&(version, epoch, connectivity)).id());
+    let task = tokio::task::spawn_blocking(move || {
+        let mut csv = Vec::new();
+        write_routes_csv(local.report.list_routes(&local.network, &lookups), &mut csv)
+            .map(|()| RoutesResponse { csv: csv.into(), state_id })
+    });
+    task.await.map_err(ApiError::internal)?.map_err(ApiError::internal)
 }
