@@ -29,6 +29,8 @@ pub fn to_audit_report(result: Result<LocalReport, ReadError>, has_quorum: bool)
     let (outage, members) = (local.describe_outage(), &local.report.connectivity.members);
     Ok(AuditReport {
         phase: PhaseReport { converged: !members.is_empty(), ..local.report.to_phase_report(&local.network) },
+        epoch: local.report.epoch,
+        events: local.network.list_events_in_force().iter().map(ToString::to_string).collect(),
         has_quorum,
         workers: members.iter().copied().map(NodeId::worker).collect(),
         is_complete: outage.is_empty(),
@@ -41,7 +43,7 @@ pub fn to_audit_report(result: Result<LocalReport, ReadError>, has_quorum: bool)
 pub async fn format_routes(local: LocalReport, lookups: Vec<Lookup>) -> ApiResult<RoutesResponse> {
     local.require_members()?;
     let ComponentReport { version, epoch, connectivity, .. } = &local.report;
-    let state_id = format!("{:?}", Blob::encode(&(version, epoch, connectivity)).id());
+    let state_id = format!("{version}-{epoch}-{:016x}", Blob::encode(connectivity).id().get_hash() as u64);
     let task = tokio::task::spawn_blocking(move || {
         let mut csv = Vec::new();
         write_routes_csv(local.report.list_routes(&local.network, &lookups), &mut csv)

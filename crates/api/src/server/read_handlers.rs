@@ -27,7 +27,7 @@ pub(super) async fn audit_network(reader: Reader, query: QueryInput<AuditRequest
 /// The routes of every live router for some prefixes
 #[utoipa::path(post, path = "/v1/routes", request_body = RoutesRequest,
     responses((status = OK, body = String, content_type = "text/csv",
-        headers(("Metaroute-State-Id" = String, description = "Equal for reads of the same stable state")))))]
+        headers(("Metaroute-State-Id" = String, description = "VERSION-EPOCH-HASH; equal for reads of the same stable state")))))]
 pub(super) async fn read_routes(reader: Reader, Input(request): Input<RoutesRequest>) -> ApiResult<Response> {
     let routes = reader.read_routes(request).await?;
     Ok(([(STATE_ID_HEADER, routes.state_id)], create_csv_response(routes.csv.into())).into_response())

@@ -15,7 +15,7 @@ const MAX_SAMPLE_COUNT: usize = 300;
 /// The convergence of the running network, as the workers' statuses show it.
 #[derive(Clone, Default)]
 pub(super) struct Monitor {
-    /// `Some` while every serving worker is quiescent in the committed configuration.
+    /// `Some` while every serving worker is quiescent in the published configuration.
     pub(super) totals: Option<Totals>,
     pub(super) samples: VecDeque<ConvergenceSample>,
     /// Of the last quiescent state, or else of the state that this leader started from.
@@ -63,11 +63,11 @@ impl Leader {
         let tables: Option<BTreeMap<_, _>> = serving.into_iter().map(|(id, table)| Some((id, table?))).collect();
         self.monitor.totals = tables
             .filter(|tables| !tables.is_empty())
-            .and_then(|tables| merge_tables(&tables, version, self.state.epoch));
+            .and_then(|tables| merge_tables(&tables, version, self.published.state.epoch));
         if self.monitor.configuration.as_ref().is_none_or(|previous| previous.version != version) {
             self.monitor.disturbance_time = self.get_prepare_time().or(self.monitor.disturbance_time);
         }
-        match self.monitor.totals.clone().zip(self.state.get_active().cloned()) {
+        match self.monitor.totals.clone().zip(self.published.state.get_active().cloned()) {
             Some((totals, active)) if self.has_all_worker_statuses() => self.record_quiescence(&totals, active),
             _ => _ = self.monitor.disturbance_time.get_or_insert(self.now),
         }
@@ -122,9 +122,12 @@ impl Leader {
         connectivity
     }
 
-    /// Describes the running network, if it is quiescent.
-    pub(super) fn get_converged_phase(&self) -> Option<PhaseReport> {
-        let (intent, seconds) = (self.intent.as_ref()?, self.monitor.convergence_time.as_secs_f64());
+    /// Describes the running network, if it is quiescent at `min_epoch` or later.
+    pub(super) fn get_converged_phase(&self, min_epoch: u64) -> Option<PhaseReport> {
+        let (intent, seconds) = (
+            self.published.intent.as_ref().filter(|intent| intent.epoch >= min_epoch)?,
+            self.monitor.convergence_time.as_secs_f64(),
+        );
         Some(PhaseReport::from_totals(self.monitor.totals.as_ref()?, intent.version, seconds, &intent.network))
     }
 }

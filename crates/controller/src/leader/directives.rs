@@ -70,17 +70,18 @@ impl Leader {
     fn create_directive(&self) -> (Directive, BlobStore) {
         let preparing = self.state.rollouts.first().filter(|rollout| rollout.record.is_none());
         let proposal = preparing.and_then(|rollout| self.attempts.get(&rollout.request_id)?.proposal.as_ref());
-        let tokens = Blob::encode(&self.state.tokens);
+        let (published, tokens) = (&self.published.state, Blob::encode(&self.state.tokens));
         let directive = Directive {
             term: self.options.term,
-            manifest: self.state.manifest.clone(),
+            manifest: published.manifest.clone(),
             proposal: proposal.map(|(configuration, _)| configuration.clone()),
             deployed_version: self.state.deployed_version,
             tokens: Some(tokens.id()),
             ..Directive::default()
         };
-        let get_blob = |id: BlobId| self.state.blobs.get(id).or_else(|| proposal?.1.get(id));
-        let ids = self.state.get_active().into_iter().chain(&directive.proposal).flat_map(Configuration::list_blobs);
+        let get_blob =
+            |id: BlobId| published.blobs.get(id).or_else(|| self.state.blobs.get(id)).or_else(|| proposal?.1.get(id));
+        let ids = published.get_active().into_iter().chain(&directive.proposal).flat_map(Configuration::list_blobs);
         let blobs = ids.filter_map(get_blob).chain([tokens]).collect();
         (directive, blobs)
     }

@@ -57,7 +57,7 @@ impl Leader {
     }
 
     fn report_injection(&self, waits: bool, epoch: u64, has_expired: bool) -> Step {
-        let phase = self.get_converged_phase();
+        let phase = self.get_converged_phase(epoch);
         if !has_expired && (!self.has_all_worker_statuses() || (waits && phase.is_none())) {
             return Step::Wait;
         }
@@ -69,6 +69,7 @@ impl Leader {
         let pending = running.filter(|(id, _)| !can_apply(*id));
         let unconverged = PhaseReport { version: self.state.get_committed_version(), ..PhaseReport::default() };
         Step::Respond(Response::Injection(InjectReport {
+            epoch,
             phase: waits.then(|| phase.unwrap_or(unconverged)),
             pending_workers: pending.map(|(&id, _)| NodeId::worker(id)).collect(),
         }))

@@ -64,12 +64,12 @@ impl Leader {
         }
     }
 
-    /// Waits until the worker is up, so that its routers are never down, and has stored the newest manifest, because
+    /// Waits until the worker is up, so that its routers are never down, and has stored the newest version, because
     /// earlier rollouts did not wait for it.
     fn plan_addition(&self, node: NodeId, address: &str, api_address: &str, has_expired: bool) -> ApiResult<Step> {
         let id = node.number;
         let stored = self.registry.get_status(id).and_then(|status| status.stored);
-        let is_lagging = stored < self.state.manifest.as_ref().map(|manifest| manifest.position);
+        let is_lagging = stored < self.published.state.manifest.as_ref().map(|manifest| manifest.position);
         let state = self.registry.get_node_state(self.now, &self.state, id);
         match if is_lagging { state.max(NodeState::Recovering) } else { state } {
             NodeState::Up => {}

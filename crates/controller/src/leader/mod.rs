@@ -11,6 +11,7 @@ mod injection;
 mod intent;
 mod interface;
 mod membership;
+mod publication;
 mod reads;
 mod registry;
 mod rollout;
@@ -35,8 +36,8 @@ pub use submission::Submission;
 
 use self::scheduler::{Owner, Scheduler};
 use self::{
-    convergence::Monitor, directives::Directives, reads::PendingRead, registry::Registry, rollout::Attempt,
-    writes::PendingWrite,
+    convergence::Monitor, directives::Directives, publication::Publication, reads::PendingRead, registry::Registry,
+    rollout::Attempt, writes::PendingWrite,
 };
 use crate::state::{Change, Command, State, decode_json};
 
@@ -64,6 +65,7 @@ pub struct Leader {
     state: Arc<State>,
     /// `None` before the first commit.
     intent: Option<Arc<Intent>>,
+    published: Publication,
     networks: Arc<NetworkCache>,
     is_proposing: bool,
     /// What waits for the next confirmation, and what for the outstanding one.
@@ -92,6 +94,7 @@ impl Leader {
             position,
             state: Arc::default(),
             intent: None,
+            published: Publication::default(),
             networks: Arc::default(),
             is_proposing: false,
             unconfirmed: Vec::new(),
@@ -149,6 +152,7 @@ impl Leader {
         self.advance_rollouts();
         self.advance_writes();
         self.advance_reads();
+        self.publish_events();
         self.answer_status_requests();
         self.send_directives();
         self.dispatch_slices();
@@ -171,7 +175,7 @@ impl Leader {
         (self.state, self.is_proposing) = (state, false);
         let is_waiting = |&id: &WorkerId| self.registry.get_status(id).is_some_and(|status| !status.has_quorum);
         self.directives.recipients.extend(self.registry.list_ids().filter(is_waiting));
-        self.observe_convergence();
+        self.publish_state(false);
     }
 
     fn handle_confirmation(&mut self) {
@@ -205,7 +209,9 @@ impl Leader {
                 }
                 self.scheduler.submit_job(Owner::Request(id), author, *plan);
             }
-            Request::Read { query, timeout } => _ = self.reads.insert(id, PendingRead::new(query, self.now + timeout)),
+            Request::Read { query, timeout } => {
+                _ = self.reads.insert(id, PendingRead::new(query, self.state.epoch, self.now + timeout))
+            }
             Request::Write(write) => self.writes.push(PendingWrite::new(id, write, self.now)),
         }
         Ok(None)

@@ -48,7 +48,11 @@ impl RunningState {
 #[derive(Clone)]
 pub(super) struct PendingRead {
     query: Query,
+    /// The newest epoch when the read started.
+    pub(super) min_epoch: u64,
     deadline: Duration,
+    /// The intents from `min_epoch` on that were published while the read waited.
+    intents: Vec<Arc<Intent>>,
     /// The components that have answered.
     report: Option<ComponentReport>,
     /// The outstanding request, and when to repeat it.
@@ -57,8 +61,8 @@ pub(super) struct PendingRead {
 }
 
 impl PendingRead {
-    pub(super) fn new(query: Query, deadline: Duration) -> Self {
-        Self { query, deadline, report: None, request: None, error: None }
+    pub(super) fn new(query: Query, min_epoch: u64, deadline: Duration) -> Self {
+        Self { query, min_epoch, deadline, intents: Vec::new(), report: None, request: None, error: None }
     }
 }
 
@@ -98,7 +102,7 @@ impl Leader {
     }
 
     fn advance_read(&mut self, read: &mut PendingRead) -> ApiResult<Option<Result<RunningState, ReadError>>> {
-        let intent = self.get_intent()?;
+        let intent = self.published.intent.clone().map_or_else(|| self.get_intent(), Ok)?;
         let (version, epoch) = (intent.version, intent.epoch);
         let serving = self.registry.list_serving(self.now, &self.state);
         let is_any_recovering = || self.list_workers().iter().any(|worker| worker.state == NodeState::Recovering);
@@ -108,6 +112,12 @@ impl Leader {
         }
         if read.error.is_some() || self.now >= read.deadline {
             return Ok(Some(Err(read.error.take().unwrap_or(ReadError::NotConverged { version }))));
+        }
+        if epoch < read.min_epoch {
+            return Ok(None);
+        }
+        if read.intents.last().is_none_or(|last| !Arc::ptr_eq(last, &intent)) {
+            read.intents.push(intent);
         }
         if let Some((worker, _, retry_time)) = read.request {
             if serving.contains_key(&worker) && self.now < retry_time {
@@ -119,14 +129,22 @@ impl Leader {
             // The workers follow a later leader, so a new request would get the same answer.
             return Ok(None);
         }
-        read.report.take_if(|report| (report.version, report.epoch) != (version, epoch));
         let is_covered =
             |worker: &WorkerId| read.report.as_ref().is_some_and(|report| report.connectivity.members.contains(worker));
-        let Some(&worker) = serving.keys().find(|worker| !is_covered(worker)) else {
-            let is_complete = self.has_all_worker_statuses() || self.state.workers.keys().all(is_covered);
-            let report = read.report.take_if(|_| is_complete);
-            return Ok(report.map(|report| Ok(RunningState::new(report, intent))));
-        };
+        let uncovered = serving.keys().find(|worker| !is_covered(worker));
+        if uncovered.is_none() && !self.has_all_worker_statuses() && !self.state.workers.keys().all(is_covered) {
+            return Ok(None);
+        }
+        // A report of all workers stands even if they have moved on. One of some cannot be completed then.
+        let stale =
+            read.report.take_if(|report| uncovered.is_none() || (report.version, report.epoch) != (version, epoch));
+        if let Some(report) = stale.filter(|_| uncovered.is_none())
+            && let Some(intent) =
+                read.intents.iter().rfind(|intent| (intent.version, intent.epoch) == (report.version, report.epoch))
+        {
+            return Ok(Some(Ok(RunningState::new(report, intent.clone()))));
+        }
+        let Some(&worker) = uncovered.or(serving.keys().next()) else { return Ok(None) };
         self.last_read_id += 1;
         let timeout = (read.deadline - self.now).min(self.registry.silence_timeout * RETRY_FACTOR);
         read.request = Some((worker, self.last_read_id, self.now + timeout));

@@ -241,7 +241,7 @@ impl Leader {
     }
 
     fn plan_deployment(&self, rollout: &Rollout, record: &[u8]) -> Result<Vec<Change>, Interruption> {
-        let active = self.state.get_active().expect("a committed rollout has written the manifest");
+        let active = self.published.state.get_active().expect("a committed rollout has written the manifest");
         let totals = collect_acknowledgments(&self.list_workers(), active, |status| status.active.as_ref())?;
         let mut record: VersionRecord = decode_json(record)?;
         record.verdict.state = VerdictState::Deployed;

@@ -53,7 +53,7 @@ impl Leader {
         let connectivity = self.get_connectivity();
         let outage =
             self.intent.as_ref().map(|intent| connectivity.describe_outage(&intent.network, &intent.placement));
-        let (outage, is_quiescent) = (outage.unwrap_or_default(), self.monitor.totals.is_some());
+        let (outage, is_quiescent) = (outage.unwrap_or_default(), self.get_converged_phase(self.state.epoch).is_some());
         let totals = self.monitor.totals.clone().or_else(|| connectivity.members.is_empty().then(Totals::default));
         Status {
             deployed_version: self.state.deployed_version,

@@ -97,6 +97,8 @@ impl Default for InjectRequest {
 /// The answer to an [`InjectRequest`], whose events are durable.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct InjectReport {
+    /// A read with this epoch or a higher one includes the events.
+    pub epoch: u64,
     /// The running network after the events, if the request had `wait`.
     pub phase: Option<PhaseReport>,
     /// The workers that cannot apply the events yet.

@@ -20,6 +20,10 @@ pub struct AuditRequest {
 pub struct AuditReport {
     #[serde(flatten)]
     pub phase: PhaseReport,
+    /// The audited state has every injection whose report has this epoch or a lower one.
+    pub epoch: u64,
+    /// The injected events in force in the audited state.
+    pub events: Vec<String>,
     /// Whether the answering node is in contact with a quorum of controllers.
     pub has_quorum: bool,
     /// The workers whose routers are counted.
@@ -46,7 +50,7 @@ pub struct RoutesRequest {
 #[derive(Clone, Debug)]
 pub struct RoutesResponse {
     pub csv: bytes::Bytes,
-    /// Responses with equal IDs were read from the same stable state.
+    /// `VERSION-EPOCH-HASH`. Responses with equal IDs were read from the same stable state.
     pub state_id: String,
 }
 

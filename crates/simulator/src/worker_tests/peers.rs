@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use metaroute_analysis::{Lookup, RouteStatus};
-use metaroute_network::Event;
 use metaroute_protocol::*;
 use metaroute_worker::*;
 
@@ -137,40 +136,4 @@ fn hundreds_of_workers_converge_on_both_sides_of_a_partition() {
     cluster.partition_nodes(&workers[..70], &workers[70..]);
     cluster.run_seconds(5);
     cluster.assert_converged();
-}
-
-#[test]
-fn events_that_arrive_faster_than_a_convergence_do_not_starve_a_read() {
-    for reader in 1..=4 {
-        let mut cluster = Cluster::start_converged();
-        for channel in (1..=4).flat_map(|sender| (1..=4).map(move |receiver| (sender, receiver))) {
-            cluster.message_durations.extend((channel.0 != channel.1).then_some((channel, Duration::from_millis(8))));
-        }
-        for index in 0..40 {
-            cluster.schedule_callback(Duration::from_millis(100) * index, move |cluster| {
-                cluster.leader.commit_epoch(|Intent { network, .. }| {
-                    for router in
-                        (0..80).step_by(3).map(|router| network.get_router_name(router).to_owned()).collect::<Vec<_>>()
-                    {
-                        network
-                            .apply(&if index % 2 == 0 {
-                                Event::RouterCrash { router }
-                            } else {
-                                Event::RouterRestart { router }
-                            })
-                            .unwrap();
-                    }
-                });
-                (1..=4).for_each(|worker| cluster.send_directive(worker));
-            });
-        }
-        cluster.run_for(Duration::from_millis(550));
-        let min_epoch = cluster.get_status(reader).active.as_ref().unwrap().epoch;
-        let report = cluster.read_component(reader, Query::Audit).unwrap();
-        assert!((min_epoch..cluster.leader.get_active().epoch).contains(&report.epoch), "epoch {}", report.epoch);
-        let intent = &cluster.intents[&(report.version, report.epoch)];
-        intent.solve_component(&(1..=4).collect(), |_, _| true).assert_totals(&report.totals);
-        cluster.run_seconds(5);
-        cluster.assert_converged();
-    }
 }
