@@ -10,6 +10,7 @@ mod fixture;
 mod lifecycle;
 mod operations;
 mod outages;
+mod overload;
 mod retries;
 mod rollouts;
 mod teamwork;
