@@ -15,7 +15,10 @@ The [restart gate](restart-gate.md) assumed one old disk. Scripts with more show
 3. Wait for the workers for one heartbeat interval, then let all three controllers store the position instead. A controller
    follows no leader that lacks that position. This is the design.
 
-It puts a worker's disk write into every confirmation, that of a `verify` too.
+It puts a worker's disk write into every confirmation, that of a `verify` too. With 8 workers on 8 idle cores, the median
+wall time of 100 token writes rose from 2.7, 3.2 and 2.9 ms to 4.2, 4.8 and 4.1 ms in three alternating runs. On a machine
+that builds had overloaded (load average 55 on 8 cores), it was 12 to 34 ms before and 73 to 227 ms after, though the latter
+was a debug build.
 
 ## Options for the second
 
