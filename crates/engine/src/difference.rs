@@ -15,6 +15,8 @@ use smallvec::SmallVec;
 /// An index into [`Difference::guards`].
 type GuardId = usize;
 const UNCONDITIONAL: GuardId = 0;
+/// A rollout starts from empty tables if it changes more than one arc in this many for all routes.
+const MAX_CHANGED_FRACTION: usize = 8;
 
 /// An arc of the new network whose extension may differ from the old one for the routes that pass its *guard*.
 pub(crate) struct ArcChange {
@@ -88,9 +90,9 @@ impl Difference {
         Some(Self { guards, arc_changes, prefix_list_count: prefix_sets.0.len(), signatures, classes })
     }
 
-    /// The number of arcs that may have changed for every route.
-    pub(crate) fn count_unconditional_changes(&self) -> usize {
-        self.arc_changes[UNCONDITIONAL].len()
+    /// Whether so few of `arc_count` arcs have changed that a rollout should repair its tables.
+    pub(crate) fn is_small(&self, arc_count: usize) -> bool {
+        self.arc_changes[UNCONDITIONAL].len() <= arc_count / MAX_CHANGED_FRACTION + MAX_CHANGED_FRACTION
     }
 
     pub(crate) fn get_changed_origins(&self, class: ClassId) -> &[RouterId] {

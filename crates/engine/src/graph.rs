@@ -56,8 +56,9 @@ impl Graph {
         Self::build(model, other.groups.iter().map(|group| other.routers[group.clone()].to_vec()).collect(), |_| true)
     }
 
-    pub(crate) fn new_partial(model: &Model, is_hosted: impl Fn(RouterId) -> bool) -> Self {
-        let (network, full_graph) = (model.network(), model.full_graph());
+    /// Builds the graph that hosts some routers, with the schedule of `full_graph`.
+    pub(crate) fn new_partial(model: &Model, full_graph: &Self, is_hosted: impl Fn(RouterId) -> bool) -> Self {
+        let network = model.network();
         let has_node = |&router: &RouterId| {
             is_hosted(router) || network.get_incoming_arcs(router).iter().any(|&arc| is_hosted(network.get_sender(arc)))
         };
@@ -124,7 +125,7 @@ impl Graph {
         let classes = Classes::new_unordered(model, &samples);
         let mut block = Block::new(model, self);
         block.load_classes(model, self, &classes, &classes.list_ids());
-        block.converge(model, self, 0);
+        block.converge(model, self);
         let mut trees = vec![vec![None; self.routers.len()]; classes.len()];
         for (node, &router) in (0..).zip(&self.routers) {
             for (lane, tree) in trees.iter_mut().enumerate() {

@@ -2,9 +2,9 @@
 
 use crate::compile::{ExtensionId, Extensions, Functions, Layout};
 use crate::graph::Graph;
-use metaroute_network::{ArcId, Bindings, Network, NetworkError, RouterId};
+use metaroute_network::{ArcId, Bindings, Network, NetworkError};
 use metaroute_policy::ir::Translator;
-use metaroute_policy::{Attribute, Policy, PrefixIndex, Scope};
+use metaroute_policy::{Policy, PrefixIndex};
 use std::sync::{Arc, OnceLock};
 
 /// The packed weight layout and the extension of each arc. The policy must be strictly monotonic.
@@ -43,22 +43,6 @@ impl Model {
 
     pub fn bindings(&self) -> &Bindings {
         &self.bindings
-    }
-
-    /// Whether `other` has the same policy, and a network that differs only in what events can change.
-    pub(crate) fn can_continue_in(&self, other: &Self) -> bool {
-        let has_same_values = |attribute: &Attribute| {
-            let mut routers = 0..self.network.router_count() as RouterId;
-            routers.all(|router| {
-                self.network.get_router_attribute(router, &attribute.name)
-                    == other.network.get_router_attribute(router, &attribute.name)
-            })
-        };
-        let attributes = self.policy.program.attributes.iter();
-        (Arc::ptr_eq(&self.policy, &other.policy) || self.policy.program == other.policy.program)
-            && self.network.has_same_topology(&other.network)
-            && self.network.prefixes().iter().zip(other.network.prefixes()).all(|(own, other)| own == other)
-            && attributes.filter(|attribute| attribute.scope == Scope::Router).all(has_same_values)
     }
 
     pub(crate) fn get_extension(&self, arc: ArcId) -> ExtensionId {

@@ -74,7 +74,7 @@ impl Simulation {
             block.load_classes(model, &graph, self.classes(), class_ids);
             let tables = class_ids.iter().map(|&class| Some(self.get_table(class).clone())).collect_vec();
             block.restore_tables(model, &graph, &tables);
-            block.converge(model, &graph, 0);
+            block.converge(model, &graph);
             block.take_snapshot();
             for (index, failure) in failures.iter().enumerate() {
                 for arc in failure.list_arcs(network) {
@@ -84,7 +84,7 @@ impl Simulation {
                     }
                 }
                 failure.routers.iter().for_each(|&router| block.crash_node(graph.get_node(router)));
-                block.converge(model, &graph, 0);
+                block.converge(model, &graph);
                 if block.has_changes() {
                     visit(index, &FailureOutcome { simulation: self, block: &block });
                     block.revert_changes(model);

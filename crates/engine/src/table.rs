@@ -39,7 +39,7 @@ impl Selection {
 pub(crate) struct TableFormat {
     network: Network,
     /// The hosted routers, in ascending order.
-    routers: Vec<RouterId>,
+    pub(crate) routers: Vec<RouterId>,
     /// An index into `routers` and a shift within the slot: first every low byte, then the higher bytes of hubs.
     pub(crate) bytes: Vec<(u32, u32)>,
 }
@@ -181,12 +181,15 @@ impl Table {
     /// Returns the selection of `router`, which is prohibited if this table does not host it.
     #[inline]
     pub fn get_selection(&self, router: RouterId) -> Selection {
+        Selection::from_slot(&self.format.network, router, self.find_slot(router))
+    }
+
+    #[inline]
+    pub(crate) fn find_slot(&self, router: RouterId) -> u32 {
         let TableFormat { network, routers, .. } = &*self.format;
         let router_index =
             if routers.len() == network.router_count() { Ok(router as usize) } else { routers.binary_search(&router) };
-        router_index.map_or(Selection::Prohibited, |router_index| {
-            Selection::from_slot(network, router, self.get_slot(router_index))
-        })
+        router_index.map_or(PROHIBITED_SLOT, |router_index| self.get_slot(router_index))
     }
 
     /// Returns the slot of each hosted router modulo 256, eight to a word in little-endian order; other bytes follow.

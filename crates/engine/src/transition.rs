@@ -13,8 +13,6 @@ use metaroute_network::DestinationId;
 use rayon::prelude::*;
 use std::sync::Arc;
 
-/// A rollout starts from empty tables if it changes more than one arc in this many for all routes.
-const MAX_CHANGED_FRACTION: usize = 8;
 /// The budget of each attempt to repair a class in a rollout is the number of arcs divided by this. The classes that
 /// exceed it are packed into full blocks for the next attempt, and finally start from empty tables.
 const BUDGET_DIVISORS: [u64; 2] = [64, 8];
@@ -40,10 +38,8 @@ impl Simulation {
         let classes = Classes::derive(&model, &graph, destinations, old_model, self.classes(), find_old_class);
         let representatives = classes.iter().map(|destinations| destinations[0]).collect_vec();
         let arc_count = model.network().arc_count();
-        let difference = Difference::new(old_model, &model, &translation, &representatives).filter(|difference| {
-            !is_rollout
-                || difference.count_unconditional_changes() <= arc_count / MAX_CHANGED_FRACTION + MAX_CHANGED_FRACTION
-        });
+        let difference = Difference::new(old_model, &model, &translation, &representatives)
+            .filter(|difference| !is_rollout || difference.is_small(arc_count));
 
         let old_tables: Vec<_> =
             self.tables.par_iter().map(|table| translation.translate_table(table, &graph.format)).collect();

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metaroute_analysis::{Lookup, PhaseReport, RouteRow};
-use metaroute_engine::Selection;
 pub use metaroute_engine::Totals;
+use metaroute_engine::{Selection, ShardAudit};
 use metaroute_network::{DestinationId, Network, RouterId};
 use serde::{Deserialize, Serialize};
 
@@ -45,24 +45,17 @@ pub struct Convergence {
     pub totals: Totals,
 }
 
-/// Adds the totals of another worker's routers. All workers have the same classes.
-fn add_router_totals(sum: &mut Totals, part: Totals) {
-    let class_count = sum.class_count.max(part.class_count);
-    *sum += part;
-    sum.class_count = class_count;
-}
-
 /// Sums `tables`, if all have converged at `version` and `epoch`, and every connected peer is listed in the same view.
 pub fn merge_tables(tables: &BTreeMap<WorkerId, &TableStatus>, version: u64, epoch: u64) -> Option<Totals> {
-    let mut totals = Totals::default();
+    let mut audit = ShardAudit::default();
     for table in tables.values() {
         let convergence = table.convergence.as_ref().filter(|_| (table.version, table.epoch) == (version, epoch))?;
         for peer in &convergence.peers {
             tables.get(peer)?.convergence.as_ref().filter(|other| other.view == convergence.view)?;
         }
-        add_router_totals(&mut totals, convergence.totals.clone());
+        audit.merge(&ShardAudit { totals: convergence.totals.clone(), ..ShardAudit::default() });
     }
-    Some(totals)
+    Some(audit.totals)
 }
 
 /// What to read from the active tables of a connected component.
@@ -101,7 +94,7 @@ pub struct ReadRequest {
     pub timeout: Duration,
 }
 
-/// A consistent snapshot: the stable state of one view, which every member held after the read started.
+/// A consistent snapshot: the stable state of one view, which the answering worker was in after the read started.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ComponentReport {
     pub version: u64,
@@ -111,7 +104,7 @@ pub struct ComponentReport {
     pub has_quorum: bool,
     /// The longest time on any member from the last disturbance to quiescence.
     pub convergence_time: Duration,
-    pub totals: Totals,
+    pub audit: ShardAudit,
     /// For [`Query::Routes`]: each live router's selection for each matching destination, in ascending order.
     pub selections: BTreeMap<RouterId, Vec<Selection>>,
 }
@@ -121,13 +114,24 @@ impl ComponentReport {
     pub fn merge(&mut self, other: Self) {
         self.connectivity.merge(other.connectivity);
         self.convergence_time = self.convergence_time.max(other.convergence_time);
-        add_router_totals(&mut self.totals, other.totals);
+        self.audit.merge(&other.audit);
         self.selections.extend(other.selections);
     }
 
     /// Converts the totals. `network` must be that of `self.epoch`.
     pub fn to_phase_report(&self, network: &Network) -> PhaseReport {
-        PhaseReport::from_totals(&self.totals, self.version, self.convergence_time.as_secs_f64(), network)
+        let mut phase = PhaseReport::from_totals(
+            &self.audit.to_totals(),
+            self.version,
+            self.convergence_time.as_secs_f64(),
+            network,
+        );
+        phase.violations.extend(self.audit.imbalances.keys().take(10).map(|[sender, receiver]| {
+            format!(
+                "the routes that worker-{receiver} has received differ from those that worker-{sender} has selected"
+            )
+        }));
+        phase
     }
 
     /// Assembles the paths for the `lookups` of the query from the next hops. `network` must be that of `self.epoch`.

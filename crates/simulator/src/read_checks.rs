@@ -76,7 +76,7 @@ impl Cluster {
         let intent = &self.intents[&(report.version, report.epoch)];
         intent.assert_report(report, query);
         let network = if audit.is_complete { &intent.network } else { &state.to_intent().unwrap().network };
-        Oracle::solve(&intent.policy.program, network).assert_totals(&report.totals);
+        Oracle::solve(&intent.policy.program, network).assert_totals(&report.audit.to_totals());
     }
 }
 

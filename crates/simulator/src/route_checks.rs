@@ -32,7 +32,7 @@ impl Intent {
         let (connectivity, network) = (&report.connectivity, &self.network);
         let oracle =
             self.solve_component(&connectivity.members, |worker, peer| connectivity.is_connected(worker, peer));
-        oracle.assert_totals(&report.totals);
+        oracle.assert_totals(&report.audit.to_totals());
         let Query::Routes(lookups) = query else { return };
         let is_hosted = |router| connectivity.members.contains(&self.placement.owners[router as usize]);
         let is_live = |&router: &u32| network.is_router_live(router) && is_hosted(router);
@@ -111,9 +111,11 @@ impl<L: ControlModel> Cluster<L> {
             let report = result.unwrap();
             assert_eq!(
                 (report.version, report.epoch, &report.connectivity.members),
-                (active.version, active.epoch, &members)
+                (active.version, active.epoch, &members),
+                "{:?}",
+                members.iter().map(|&member| self.get_status(member)).collect::<Vec<_>>()
             );
-            intent.solve_component(&members, is_connected).assert_totals(&report.totals);
+            intent.solve_component(&members, is_connected).assert_totals(&report.audit.to_totals());
             intent.assert_report(&report, &Query::Audit);
         }
         self.assert_past_convergences();

@@ -107,7 +107,8 @@ impl Leader {
         let serving = self.registry.list_serving(self.now, &self.state);
         let is_any_recovering = || self.list_workers().iter().any(|worker| worker.state == NodeState::Recovering);
         if serving.is_empty() && self.has_all_worker_statuses() && (self.now >= read.deadline || !is_any_recovering()) {
-            let report = ComponentReport { version, epoch, ..ComponentReport::default() };
+            let intent = self.get_intent()?;
+            let report = ComponentReport { version, epoch: intent.epoch, ..ComponentReport::default() };
             return Ok(Some(Ok(RunningState::new(report, intent))));
         }
         if read.error.is_some() || self.now >= read.deadline {

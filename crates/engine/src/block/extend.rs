@@ -113,7 +113,8 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     #[inline(always)]
     fn create_offer(self, words: &'a [Word], operand_masks: &'a [Word], lanes: LaneMask) -> Offer<'a> {
         let mut first_keys = NO_OFFERS;
-        self.simd.copy_lanes(&mut first_keys, lanes, &self.load_weight_word(words, 0));
+        let weight_mask = if self.last_key_index() == 0 { !self.slot_mask } else { u64::MAX };
+        self.simd.copy_lanes(&mut first_keys, lanes, &self.simd.mask_and_add(&words[0], weight_mask, 0));
         Offer {
             first_keys,
             words: &words[..self.word_count()],

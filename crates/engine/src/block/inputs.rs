@@ -40,11 +40,6 @@ impl Inputs {
 }
 
 impl Block {
-    /// The table that the ids in `Layout::dynamic_sets` of this block's routes refer to.
-    pub(crate) fn lock_sets(&self) -> MutexGuard<'_, SetTable> {
-        self.inputs.lock_sets()
-    }
-
     /// Loads the inputs of `class_ids`. Calls `on_origin` with the node and the lane of each origination.
     pub(super) fn load_inputs(
         &mut self,

@@ -21,7 +21,8 @@ mod tests;
 mod undo;
 mod worklist;
 
-pub(crate) use export::Unsent;
+pub(crate) use export::ranks_before;
+pub(crate) use overlay::SlotTable;
 pub(crate) use repair::OutdatedTable;
 
 use crate::compile::PROHIBITED_KEY;
@@ -56,8 +57,6 @@ struct State {
     offered_lanes: Vec<[LaneMask; 2]>,
     /// The routes that are yet to be withdrawn.
     withdrawals: NodeLanes,
-    /// The reselections that wait because a withdrawal may still be in transit on another shard.
-    held_reselections: NodeLanes,
     /// The routes that may have changed since `load_classes` or `revert_changes`.
     changes: NodeLanes,
     change_counts: Word,
@@ -86,7 +85,6 @@ impl Block {
             deferred_advertisements: NodeLanes::new(node_count),
             offered_lanes: vec![[0; 2]; node_count],
             withdrawals: NodeLanes::new(node_count),
-            held_reselections: NodeLanes::new(node_count),
             changes: NodeLanes::new(node_count),
             change_counts: Word([0; LANE_COUNT]),
             overlay: None,
@@ -142,8 +140,9 @@ impl Block {
         self.state.withdrawals.insert(node, lanes);
     }
 
-    pub(crate) fn has_held_reselections(&self) -> bool {
-        !self.state.held_reselections.is_empty()
+    /// Returns and forgets some routes whose weight or path may have changed.
+    pub(crate) fn pop_change(&mut self) -> Option<(NodeIndex, LaneMask)> {
+        self.state.changes.pop()
     }
 
     /// The number of selections that have changed in each lane since `load_classes`.

@@ -3,17 +3,29 @@
 //! A route is *restored* once its weight has been recomputed along its path in the table, and *resident* once that has
 //! been copied to the block's routes. Before a router acts it is *expanded*: it and all its neighbors become resident.
 
-use super::kernel::{Kernel, Variant};
-use super::{NO_ROUTES, State};
-use crate::Table;
-use crate::graph::NodeIndex;
+use super::kernel::{Kernel, Variant, dispatch_kernel};
+use super::{Block, NO_ROUTES, State};
+use crate::graph::{Graph, NodeIndex};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, iterate_lanes};
 use crate::table::ORIGINATED_SLOT;
+use crate::{ClassId, Classes, Model, Table};
+use metaroute_network::RouterId;
 use std::sync::Arc;
+
+/// The selections of one class. It has every router on the path of each route that it has.
+pub(crate) trait SlotTable: Send + Sync {
+    fn find_slot(&self, router: RouterId) -> u32;
+}
+
+impl SlotTable for Table {
+    fn find_slot(&self, router: RouterId) -> u32 {
+        self.get_slot(router as usize)
+    }
+}
 
 pub(super) struct Overlay {
     /// The table of each lane.
-    pub(super) tables: Vec<Arc<Table>>,
+    tables: Vec<Arc<dyn SlotTable>>,
     pub(super) statuses: Vec<NodeStatus>,
     /// The node of each row of `old_routes`.
     pub(super) nodes: Vec<NodeIndex>,
@@ -45,7 +57,7 @@ struct Frame {
 }
 
 impl Overlay {
-    pub(super) fn new(node_count: usize) -> Self {
+    fn new(node_count: usize) -> Self {
         Self {
             tables: Vec::new(),
             statuses: vec![NodeStatus::default(); node_count],
@@ -58,11 +70,37 @@ impl Overlay {
         }
     }
 
-    pub(super) fn load_tables(&mut self, tables: Vec<Arc<Table>>, budget: u64) {
+    fn load_tables(&mut self, tables: Vec<Arc<dyn SlotTable>>, budget: u64) {
         self.nodes.drain(..).for_each(|node| self.statuses[node as usize] = NodeStatus::default());
         self.old_routes.clear();
         self.active_lanes = LaneMask::MAX >> (LANE_COUNT - tables.len());
         (self.tables, self.costs, self.budget) = (tables, Word([0; LANE_COUNT]), budget.min(i64::MAX as u64));
+    }
+}
+
+impl Block {
+    /// Starts on the `tables` of `class_ids` with no route resident, on a `graph` that hosts every router.
+    pub(crate) fn load_overlay(
+        &mut self,
+        (model, graph): (&Model, &Graph),
+        (classes, class_ids): (&Classes, &[ClassId]),
+        tables: Vec<Arc<dyn SlotTable>>,
+        budget: u64,
+    ) {
+        self.load_inputs((model, graph), classes, class_ids, |_, _, _| ());
+        let state = &mut self.state;
+        state.routes.resize(graph.routers.len() * model.layout.word_count, NO_ROUTES);
+        state.reset(LaneMask::MAX);
+        state.overlay.get_or_insert_with(|| Box::new(Overlay::new(graph.routers.len()))).load_tables(tables, budget);
+    }
+
+    /// Makes `lanes` of `node` resident, and returns those that are routed.
+    pub(crate) fn restore_node(&mut self, model: &Model, graph: &Graph, node: NodeIndex, lanes: LaneMask) -> LaneMask {
+        let State { overlay: Some(overlay), routes, scratch, .. } = &mut self.state else { return 0 };
+        dispatch_kernel!(self, model, graph, |kernel| {
+            kernel.make_resident(overlay, (routes, scratch), node, lanes);
+            lanes & kernel.find_routed_lanes(kernel.get_row(routes, node))
+        })
     }
 }
 
@@ -158,7 +196,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         status.restored |= lanes;
         let (row, router) = (self.get_row_mut(&mut overlay.old_routes, status.row), self.graph.routers[node as usize]);
         for lane in iterate_lanes(lanes) {
-            row[self.last_key_index()].0[lane] |= u64::from(overlay.tables[lane].get_slot(router as usize));
+            row[self.last_key_index()].0[lane] |= u64::from(overlay.tables[lane].find_slot(router));
         }
         while lanes != 0 {
             let slot = (row[self.last_key_index()].0[lanes.trailing_zeros() as usize] & self.slot_mask) as u32;

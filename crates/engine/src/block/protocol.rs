@@ -9,25 +9,29 @@ use crate::graph::{Graph, NodeIndex};
 use crate::simd::{LaneMask, Simd};
 
 impl Block {
-    /// Runs the protocol until no hosted router has anything to send. In `held_lanes`, a router that loses its route
-    /// does not select again until a later call.
-    pub(crate) fn converge(&mut self, model: &Model, graph: &Graph, held_lanes: LaneMask) {
+    /// Runs the protocol until no hosted router has anything to send.
+    pub(crate) fn converge(&mut self, model: &Model, graph: &Graph) {
         let state = &mut self.state;
         state.worklist.rewind(graph, &state.origin_groups);
-        while let Some((node, lanes)) = state.held_reselections.pop() {
-            state.worklist.schedule_node(node).reselections |= lanes;
+        dispatch_kernel!(self, model, graph, |kernel| kernel.converge(state));
+    }
+
+    /// Withdraws these routes now, with every route whose path contains them. The next `converge` replaces them.
+    pub(crate) fn withdraw_routes(&mut self, model: &Model, graph: &Graph, node: NodeIndex, lanes: LaneMask) {
+        if lanes != 0 {
+            self.request_withdrawal(node, lanes);
+            dispatch_kernel!(self, model, graph, |kernel| kernel.spread_withdrawals(&mut self.state));
         }
-        dispatch_kernel!(self, model, graph, |kernel| kernel.converge(state, held_lanes));
     }
 }
 
 impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     #[inline(always)]
-    fn converge(self, state: &mut State, held_lanes: LaneMask) {
+    fn converge(self, state: &mut State) {
         self.spread_withdrawals(state);
         loop {
             let (node, lanes, reach) = if let Some((node, tasks)) = state.worklist.pop_from_group(self.graph) {
-                let lanes = self.select_routes(state, node, tasks, held_lanes);
+                let lanes = self.select_routes(state, node, tasks);
                 state.changes.insert(node, lanes);
                 if !self.graph.outgoing.get_part(node, Reach::Deferred).is_empty() {
                     state.deferred_advertisements.insert(node, lanes);
@@ -48,7 +52,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
 
     /// Runs the withdrawals and reselections of `tasks`, and returns the lanes to advertise.
     #[inline(always)]
-    fn select_routes(self, state: &mut State, node: NodeIndex, mut tasks: Tasks, held_lanes: LaneMask) -> LaneMask {
+    fn select_routes(self, state: &mut State, node: NodeIndex, mut tasks: Tasks) -> LaneMask {
         let active = self.prepare_node(state, node, tasks.worsened | tasks.reselections | tasks.advertisements);
         (tasks.worsened, tasks.reselections) = (tasks.worsened & active, tasks.reselections & active);
         if tasks.worsened != 0 {
@@ -57,9 +61,8 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
             tasks.advertisements &= !tasks.worsened;
             tasks.reselections |= tasks.worsened;
         }
-        state.held_reselections.insert(node, tasks.reselections & held_lanes);
-        if tasks.reselections & !held_lanes != 0 {
-            let changed = self.reselect(state, node, tasks.reselections & !held_lanes);
+        if tasks.reselections != 0 {
+            let changed = self.reselect(state, node, tasks.reselections);
             self.record_change(state, node, changed);
             tasks.advertisements |= changed;
         }

@@ -2,8 +2,7 @@
 
 use super::interpreter::Interpreter;
 use super::kernel::{Kernel, Variant, dispatch_kernel};
-use super::overlay::Overlay;
-use super::{Block, NO_ROUTES, State};
+use super::{Block, State};
 use crate::difference::{ArcChange, Difference};
 use crate::graph::{Graph, NodeIndex};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, iterate_lanes};
@@ -39,12 +38,9 @@ impl Block {
         difference: &Difference,
         budget: u64,
     ) -> Vec<Option<Arc<Table>>> {
-        self.load_inputs((model, graph), classes, class_ids, |_, _, _| ());
+        let tables = outdated.iter().map(|outdated| outdated.table.clone() as _).collect();
+        self.load_overlay((model, graph), (classes, class_ids), tables, budget);
         let state = &mut self.state;
-        state.routes.resize(graph.routers.len() * model.layout.word_count, NO_ROUTES);
-        state.reset(LaneMask::MAX);
-        let overlay = state.overlay.get_or_insert_with(|| Box::new(Overlay::new(graph.routers.len())));
-        overlay.load_tables(outdated.iter().map(|outdated| outdated.table.clone()).collect(), budget);
         let (prefix_lanes, changes) = difference.list_block_changes(class_ids);
         for (lane, outdated) in outdated.iter().enumerate() {
             for &(router, slot) in &outdated.changed_slots {
@@ -53,12 +49,15 @@ impl Block {
                 state.worklist.schedule_node(graph.get_node(router)).reselections |= 1 << lane;
             }
         }
-        dispatch_kernel!(self, model, graph, |kernel| {
-            for &(change, lanes) in &changes {
-                kernel.seed_arc(state, (difference, &prefix_lanes), change, lanes);
+        for &(change, lanes) in &changes {
+            let node = graph.get_node(change.receiver);
+            let [selected, better] = self.assess_change((model, graph), (difference, &prefix_lanes), change, lanes);
+            self.request_withdrawal(node, selected);
+            if better != 0 {
+                self.state.worklist.schedule_node(node).reselections |= better;
             }
-        });
-        self.converge(model, graph, 0);
+        }
+        self.converge(model, graph);
         let state = &mut self.state;
         let outcome = dispatch_kernel!(self, model, graph, |kernel| kernel.audit_repair(state, &changes));
         let active_lanes = state.overlay.as_ref().map_or(0, |overlay| overlay.active_lanes);
@@ -71,20 +70,30 @@ impl Block {
         };
         results.map(build_table).collect()
     }
+
+    /// Returns those of `lanes` in which the arc is selected and its extension may have changed, and those in which it now
+    /// offers a better route. The protocol must not have run since `load_overlay`.
+    pub(crate) fn assess_change(
+        &mut self,
+        (model, graph): (&Model, &Graph),
+        guards: (&Difference, &[LaneMask]),
+        change: &ArcChange,
+        lanes: LaneMask,
+    ) -> [LaneMask; 2] {
+        dispatch_kernel!(self, model, graph, |kernel| kernel.assess_change(&mut self.state, guards, change, lanes))
+    }
 }
 
 impl<S: Simd, V: Variant> Kernel<'_, S, V> {
-    /// Withdraws the routes whose extension over the arc may have changed, and lets its receiver select again where the
-    /// arc now offers a better one.
     #[inline(always)]
-    fn seed_arc(
+    fn assess_change(
         self,
         state: &mut State,
         (difference, prefix_lanes): (&Difference, &[LaneMask]),
         change: &ArcChange,
         lanes: LaneMask,
-    ) {
-        let State { overlay: Some(overlay), routes, scratch, .. } = state else { return };
+    ) -> [LaneMask; 2] {
+        let State { overlay: Some(overlay), routes, scratch, .. } = state else { return [0; 2] };
         let node = self.graph.get_node(change.receiver);
         self.make_resident(overlay, (routes, scratch), node, lanes);
         let mut selected = lanes & self.find_slot_lanes(self.get_row(routes, node), change.slot);
@@ -96,11 +105,9 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
             let interpreter = Interpreter { prefix_lanes, ..self.create_interpreter(source) };
             selected &= !routed | interpreter.run_test(guard, source, selected & routed);
             let [better, _] = self.check_edge(routes, scratch, (node, index), lanes);
-            if better != 0 {
-                state.worklist.schedule_node(node).reselections |= better;
-            }
+            return [selected, better];
         }
-        state.withdrawals.insert(node, selected);
+        [selected, 0]
     }
 
     /// Checks each changed arc, and all candidates and offers of each router that has acted or whose route differs from

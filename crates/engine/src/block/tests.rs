@@ -35,7 +35,7 @@ fn load_first_block(model: &Model) -> Block {
 
 fn converge_first_block(model: &Model, instruction_set: InstructionSet) -> Block {
     let mut block = Block { instruction_set, ..load_first_block(model) };
-    block.converge(model, model.full_graph(), 0);
+    block.converge(model, model.full_graph());
     block
 }
 

@@ -1,85 +1,101 @@
-//! The encoding of updates between shards. A message is a sequence of updates, in little-endian integers.
+//! The encoding of messages between shards. Fixed-width integers are little-endian.
+//!
+//! A message is a sequence of *sections*: the index of a block in its group, a length, and updates. An update is an
+//! [`UpdateHeader`], then an *advertisement* for each offered lane: a weight and a path.
 
 use super::WorkerIndex;
-use crate::compile::{Bits, Layout, PROHIBITED_KEY, SetTable};
-use crate::simd::{LaneMask, Word, iterate_lanes};
+use crate::ClassId;
+use crate::simd::LaneMask;
 use bytes::{Buf, BufMut};
+use metaroute_network::RouterId;
 
-/// Why a shard refuses the messages of a round.
-#[derive(Debug, thiserror::Error)]
+/// Why a shard refuses a message.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UpdateError {
     #[error("worker {0} is not a connected peer")]
     NotConnected(WorkerIndex),
     #[error("the updates from worker {0} are malformed")]
     Malformed(WorkerIndex),
+    #[error("worker {0} advertised a path that does not lead to an origin of its destination")]
+    InvalidPath(WorkerIndex),
 }
 
-/// New routes of one router in one block: four 32-bit fields, then each word of each offered lane, then the size and
-/// the members of each of their dynamic sets.
+/// The changed routes of one router in one block.
 #[derive(Clone, Copy)]
-pub(super) struct Update<'a> {
-    /// The index of the block in its group.
-    pub(super) block_index: usize,
-    /// The index of the router in the sender's exports to the receiver.
-    pub(super) router_index: usize,
+pub(super) struct UpdateHeader {
+    pub(super) router: RouterId,
     pub(super) withdrawn: LaneMask,
     pub(super) offered: LaneMask,
-    pub(super) weights: &'a [u8],
 }
 
-impl<'a> Update<'a> {
-    /// Replaces the contents of `weights` by the encoding of `lanes` of `row`.
-    pub(super) fn encode_weights(
-        row: &[Word],
-        lanes: LaneMask,
-        (layout, sets): (&Layout, &SetTable),
-        weights: &mut Vec<u8>,
-    ) {
-        weights.clear();
-        for word in row {
-            iterate_lanes(lanes).for_each(|lane| weights.extend_from_slice(&word.0[lane].to_le_bytes()));
-        }
-        for (bits, lane) in list_set_fields(layout, lanes) {
-            let members = sets.export_set(bits.read_lane(row, lane) as u32);
-            [members.len() as u32].iter().chain(&members).for_each(|&value| weights.put_u32_le(value));
-        }
+impl UpdateHeader {
+    pub(super) fn encode(self, bytes: &mut Vec<u8>) {
+        write_varint(bytes, self.router);
+        write_varint(bytes, self.withdrawn);
+        bytes.put_u32_le(self.offered);
     }
 
-    pub(super) fn encode(&self, message: &mut Vec<u8>) {
-        for field in [self.block_index as u32, self.router_index as u32, self.withdrawn, self.offered] {
-            message.put_u32_le(field);
-        }
-        message.put_slice(self.weights);
-    }
-
-    /// Removes one update from the start of `message`.
-    pub(super) fn decode(message: &mut &'a [u8], layout: &Layout) -> Option<Self> {
-        let mut read_field = || message.try_get_u32_le().ok();
-        let (block_index, router_index) = (read_field()? as usize, read_field()? as usize);
-        let (withdrawn, offered) = (read_field()?, read_field()?);
-        let mut size = offered.count_ones() as usize * layout.word_count * size_of::<u64>();
-        for _ in list_set_fields(layout, offered) {
-            size += (1 + message.get(size..)?.try_get_u32_le().ok()? as usize) * size_of::<u32>();
-        }
-        let weights = message.split_off(..size)?;
-        Some(Self { block_index, router_index, withdrawn, offered, weights })
-    }
-
-    /// Writes the update into the receiver's copy of the router's routes.
-    pub(super) fn apply(&self, row: &mut [Word], layout: &Layout, sets: &mut SetTable) {
-        let mut weights = self.weights;
-        for word in &mut *row {
-            iterate_lanes(self.withdrawn).for_each(|lane| word.0[lane] = PROHIBITED_KEY);
-            iterate_lanes(self.offered).for_each(|lane| word.0[lane] = weights.get_u64_le());
-        }
-        for (bits, lane) in list_set_fields(layout, self.offered) {
-            let members = (0..weights.get_u32_le()).map(|_| weights.get_u32_le());
-            bits.write_lane(row, lane, sets.intern_set(members).into());
-        }
+    pub(super) fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self {
+            router: read_varint(bytes)?,
+            withdrawn: read_varint(bytes)?,
+            offered: bytes.try_get_u32_le().ok()?,
+        })
     }
 }
 
-/// Returns the field of each dynamic set with each of `lanes`.
-pub(super) fn list_set_fields(layout: &Layout, lanes: LaneMask) -> impl Iterator<Item = (Bits, usize)> {
-    layout.dynamic_sets.iter().flat_map(move |&bits| iterate_lanes(lanes).map(move |lane| (bits, lane)))
+pub(super) fn write_section(message: &mut Vec<u8>, block_index: usize, updates: &[u8]) {
+    if !updates.is_empty() {
+        write_varint(message, block_index as u32);
+        write_varint(message, updates.len() as u32);
+        message.extend_from_slice(updates);
+    }
+}
+
+pub(super) fn read_section<'a>(message: &mut &'a [u8]) -> Option<(usize, &'a [u8])> {
+    let (block_index, length) = (read_varint(message)?, read_varint(message)?);
+    Some((block_index as usize, message.split_off(..length as usize)?))
+}
+
+/// Appends `value` in LEB128.
+#[inline]
+pub(super) fn write_varint(bytes: &mut Vec<u8>, mut value: u32) {
+    while value >= 0x80 {
+        bytes.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    bytes.push(value as u8);
+}
+
+#[inline]
+pub(super) fn read_varint(bytes: &mut &[u8]) -> Option<u32> {
+    let (mut value, mut shift) = (0, 0);
+    loop {
+        let byte = *bytes.split_off_first()?;
+        value |= u32::from(byte & 0x7f).checked_shl(shift)?;
+        if byte < 0x80 {
+            return Some(value);
+        }
+        shift += 7;
+    }
+}
+
+/// Returns the term of one advertisement in a checksum, and clears `advertisement`. Unlike a library's fast hasher, it is
+/// the same on every platform.
+#[inline]
+pub(super) fn hash_advertisement(router: RouterId, class: ClassId, advertisement: &mut Vec<u8>) -> u64 {
+    advertisement.extend_from_slice(&[0; 7]);
+    let words = advertisement.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
+    let hash = words.fold(mix_bits(u64::from(router) << 32 | u64::from(class)), |hash, word| mix_bits(hash ^ word));
+    advertisement.clear();
+    hash
+}
+
+/// One step of SplitMix64.
+#[inline]
+fn mix_bits(value: u64) -> u64 {
+    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ value >> 31
 }

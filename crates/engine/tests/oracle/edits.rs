@@ -40,7 +40,7 @@ fn shards_run_policies_with_many_rules_and_communities() {
         for _ in 0..3 {
             driver.assert_convergence(&mut sequence.rng);
             sequence.apply_event();
-            driver.update_shards(create_model(&sequence.policy, &sequence.network));
+            driver.model = create_model(&sequence.policy, &sequence.network);
         }
     });
 }

@@ -33,7 +33,7 @@ impl Scenario {
         let mut network = self.simulation.model().network().clone();
         network.apply(&event.parse().unwrap()).unwrap();
         self.simulation = apply_network(&self.simulation, &network);
-        self.driver.update_shards(self.simulation.model().clone());
+        self.driver.model = self.simulation.model().clone();
     }
 
     /// `expected` has the next hop of each router, or `-` where the prefix is prohibited.
@@ -153,19 +153,19 @@ fn no_route_over_parallel_links_survives_a_restart_of_the_neighbor() {
     for event in ["router-crash b", "withdraw 10.0.0.0/8", "router-restart b"] {
         scenario.apply_event(event);
     }
-    scenario.driver.restart_worker(1);
+    scenario.driver.shards[1] = None;
     scenario.assert_next_hops("----");
 }
 
 #[test]
 fn fast_flap_leaves_no_orphan() {
-    for max_step_count in 0..40 {
+    for seed in 0..10 {
         let mut scenario =
             Scenario::new(COST_THEN_HOPS, "router,neighbor,cost\na,b,1\nb,c,1\nc,a,5\nc,d,1", ORIGIN_AT_D);
         scenario.assert_next_hops("bcdd");
         for event in ["link-down c d", "link-up c d", "link-down c d"] {
             scenario.apply_event(event);
-            scenario.driver.run_view(&mut create_rng(0), 0, max_step_count);
+            scenario.driver.converge_shards(&mut create_rng(seed));
         }
         scenario.assert_next_hops("---d");
     }
@@ -175,8 +175,8 @@ fn fast_flap_leaves_no_orphan() {
 fn neighbors_that_restart_together_or_never_return_do_not_block_convergence() {
     let mut scenario = Scenario::new(COST_THEN_HOPS, "router,neighbor,cost\na,b,1\nb,c,1\nc,d,1\nd,a,9", ORIGIN_AT_D);
     scenario.assert_next_hops("bcdd");
-    scenario.driver.restart_worker(1);
-    scenario.driver.restart_worker(2);
+    scenario.driver.shards[1] = None;
+    scenario.driver.shards[2] = None;
     scenario.assert_next_hops("bcdd");
     scenario.driver.cuts.extend([[2, 1], [2, 3]]);
     assert_eq!(scenario.driver.assert_convergence(&mut create_rng(0)).routed_count, 3);
@@ -189,7 +189,7 @@ fn policy_that_prohibits_a_route_withdraws_it() {
     let source = COST_THEN_HOPS.replace("add link.cost", "if link.cost == 7 then prohibit else add link.cost");
     let model = create_model(&Arc::new(compile_policy(&source)), scenario.simulation.model().network());
     scenario.simulation = apply_model(&scenario.simulation, model.clone());
-    scenario.driver.update_shards(model);
+    scenario.driver.model = model;
     scenario.assert_next_hops("--dd");
 }
 

@@ -69,7 +69,7 @@ fn measure_changes_per_route(events: &[Event], mut network: Network, placements:
         let owners = (0..network.router_count()).map(|router| (router / run_length) as u32 % worker_count).collect();
         let (mut driver, rng) = (ShardDriver::new(before.model().clone(), owners, worker_count), &mut create_rng(0));
         driver.converge_shards(rng);
-        driver.update_shards(after.model().clone());
+        driver.model = after.model().clone();
         let totals = driver.converge_shards(rng);
         assert_eq!((totals.digest, totals.violation_count), (after.totals().digest, 0));
         totals.route_change_count

@@ -44,7 +44,7 @@ fn crash_during_rollouts(router_count: u32, links: &str, max_hop_count: u32) {
             let report = cluster.read_component(1, metaroute_protocol::Query::Audit).unwrap();
             assert_eq!(report.connectivity.members.len(), router_count as usize);
             metaroute_testing::Oracle::solve(&[&old, &new][report.version as usize - 1].program, &network)
-                .assert_totals(&report.totals);
+                .assert_totals(&report.audit.to_totals());
             cluster.cuts.clear();
             cluster.elect_leader();
             cluster.wait_for_clients();

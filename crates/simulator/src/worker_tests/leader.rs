@@ -44,6 +44,7 @@ impl Leader {
 
     pub(crate) fn commit_proposal(&mut self) {
         let proposal = self.directive.proposal.take().unwrap();
+        self.directive.deployed_version = proposal.version;
         self.commit_configuration(proposal);
     }
 

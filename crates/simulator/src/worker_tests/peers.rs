@@ -58,12 +58,12 @@ fn neighbors_that_restart_together_do_not_wait_for_each_other() {
 #[test]
 fn a_fast_flap_leaves_no_orphan_and_changes_no_route() {
     let mut cluster = Cluster::start_converged();
-    let expected = cluster.read_component(1, Query::Audit).unwrap().totals;
+    let expected = cluster.read_component(1, Query::Audit).unwrap().audit.totals;
     for delay in 0..40 {
         cluster.send_input(1, Input::PeerDisconnected(cluster.find_neighbor(1)));
         cluster.run_for(Duration::from_micros(delay * 300));
     }
-    assert_eq!(cluster.read_component(1, Query::Audit).unwrap().totals, expected);
+    assert_eq!(cluster.read_component(1, Query::Audit).unwrap().audit.totals, expected);
     for delay in 0..40 {
         cluster.send_input(1, Input::PeerUnreachable(cluster.find_neighbor(1)));
         cluster.run_for(Duration::from_micros(delay * 300));
@@ -89,7 +89,7 @@ fn a_one_way_cut_takes_the_links_down_on_both_ends() {
 #[test]
 fn convergence_is_not_reported_while_updates_are_queued() {
     let mut cluster = Cluster::start_converged();
-    let routed_count = cluster.read_component(1, Query::Totals).unwrap().totals.routed_count;
+    let routed_count = cluster.read_component(1, Query::Totals).unwrap().audit.totals.routed_count;
     cluster.message_durations.insert((1, cluster.find_neighbor(1)), Duration::from_millis(200));
     cluster.withdraw_prefix(0);
     cluster.run_seconds(1);
@@ -97,7 +97,7 @@ fn convergence_is_not_reported_while_updates_are_queued() {
     cluster.run_seconds(60);
     cluster.message_durations.clear();
     cluster.assert_converged();
-    let totals = cluster.read_component(1, Query::Totals).unwrap().totals;
+    let totals = cluster.read_component(1, Query::Totals).unwrap().audit.totals;
     assert_eq!(totals.route_change_count, routed_count - totals.routed_count, "each lost route changes once");
 }
 

@@ -49,7 +49,7 @@ impl Reader {
         let mut nodes = BTreeMap::from([(self.id.number, node)]);
         let mut status = Status { has_quorum: local.has_quorum, ..Status::default() };
         if let Some(component) = &component {
-            let (totals, outage) = (&component.report.totals, component.describe_outage());
+            let (totals, outage) = (&component.report.audit.totals, component.describe_outage());
             (status.routed_count, status.prohibited_count) = (Some(totals.routed_count), Some(totals.prohibited_count));
             (status.is_quiescent, status.converged, status.outage) = (true, outage.is_empty(), outage);
         }

@@ -1,7 +1,7 @@
 //! Messages between the tables of neighboring workers.
 
 use bytes::Bytes;
-use metaroute_engine::Activity;
+use metaroute_engine::Workload;
 use metaroute_protocol::{BlobId, ComponentReport, Query, ViewId, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ pub struct TableMessage {
     pub(super) body: Body,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Header {
     pub(super) version: u64,
     pub(super) epoch: u64,
@@ -24,10 +24,16 @@ pub(super) enum Body {
     Join(Join),
     /// The sender has dropped its table of this version.
     Leave,
-    Round {
+    /// To the parent: how the sender's subtree can converge. `None` is from empty tables.
+    Proposal(Option<Increment>),
+    /// To the children: how the component converges.
+    Decision(Option<Increment>),
+    Group {
         group: usize,
-        message: RoundMessage,
+        message: GroupMessage,
     },
+    /// The last message of a convergence: the checksum of the routes that the sender has selected and advertised.
+    Checksum(u64),
     Read {
         key: ReadKey,
         message: ReadMessage,
@@ -41,17 +47,34 @@ pub(super) struct Join {
     /// The sender's parent in the spanning tree, and its distance from the root.
     pub(super) parent: Option<WorkerId>,
     pub(super) depth: u32,
-    /// Of the advertisements between the sender and the receiver.
-    pub(super) checksum: u64,
+}
+
+/// Identifies a stable state of a component.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct StateId {
+    /// The last view that started from empty tables. Later ones had the same members and sessions.
+    pub(super) first_view: ViewId,
+    pub(super) configuration_hash: BlobId,
+}
+
+/// A convergence that continues from a stable state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Increment {
+    pub(super) base: StateId,
+    pub(super) workload: Workload,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum RoundMessage {
-    /// To the parent: the merged activity of the sender's subtree.
-    SubtreeActivity(Activity),
-    /// To the children: the merged activity of the component.
-    GlobalActivity(Activity),
-    Updates(Bytes),
+pub(super) enum GroupMessage {
+    /// Acknowledges earlier updates of the receiver. `updates` needs an acknowledgment itself unless it is empty.
+    Updates {
+        acknowledged_count: u32,
+        updates: Bytes,
+    },
+    /// To the children: the group is quiescent.
+    Close,
+    SubtreeActivity(bool),
+    GlobalActivity(bool),
 }
 
 /// The worker that started a read, and its number there.
@@ -60,5 +83,6 @@ pub(super) type ReadKey = (WorkerId, u64);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum ReadMessage {
     Request(Query),
-    Response(Box<ComponentReport>),
+    /// `None` if some member no longer has the stable state of the view.
+    Response(Option<Box<ComponentReport>>),
 }

@@ -3,10 +3,12 @@
 //! It does no I/O and has no timer. Inputs are only buffered, and each poll computes, so a driver that handles all
 //! pending inputs before it polls never computes for a view that has already ended.
 
+mod convergence;
+mod groups;
+mod lockstep;
 mod message;
 mod peer_sessions;
 mod reads;
-mod rounds;
 mod table;
 mod view;
 
@@ -17,7 +19,7 @@ use std::time::Duration;
 pub use message::TableMessage;
 pub use peer_sessions::PeerState;
 
-use self::{message::Body, peer_sessions::PeerSessions, table::VersionTable};
+use self::{message::Body, peer_sessions::PeerSessions, reads::Reads, table::VersionTable};
 use metaroute_protocol::{
     BlobStore, Configuration, LocalReport, NetworkCache, ReadError, ReadRequest, TableStatus, WorkerId,
 };
@@ -67,7 +69,7 @@ pub struct Routing {
     active: Option<VersionTable>,
     prepared: Option<VersionTable>,
     error: Option<String>,
-    reads: BTreeMap<u64, ReadRequest>,
+    reads: Reads,
     change_count: u64,
     status: RoutingStatus,
 }
@@ -82,7 +84,7 @@ impl Routing {
             active: None,
             prepared: None,
             error: None,
-            reads: BTreeMap::new(),
+            reads: Reads::default(),
             change_count: 0,
             status: RoutingStatus::default(),
         }
@@ -99,19 +101,21 @@ impl Routing {
             RoutingInput::PeerState(peer, state) => {
                 self.change_count += 1;
                 self.sessions.set_state(peer, state);
+                self.reads.handle_peer_change(peer);
                 tables.for_each(|table| table.handle_peer_change(peer));
             }
             RoutingInput::Message(peer, message) => match message.body {
                 Body::Join(join) => self.sessions.insert_join(peer, message.header, join),
                 Body::Leave => self.sessions.remove_join(peer, message.header.version),
+                Body::Read { key, message: body } => self.reads.handle_message(peer, (key, message.header), body),
                 _ => {
                     if let Some(table) = tables.find(|table| table.version() == message.header.version) {
                         table.handle_message(peer, message);
                     }
                 }
             },
-            RoutingInput::Read(number, request) => drop(self.reads.insert(number, request)),
-            RoutingInput::CancelRead(number) => drop(self.reads.remove(&number)),
+            RoutingInput::Read(number, request) => drop(self.reads.requests.insert(number, (request, None))),
+            RoutingInput::CancelRead(number) => drop(self.reads.requests.remove(&number)),
         }
     }
 
@@ -122,41 +126,27 @@ impl Routing {
 
     /// Computes one step, and returns false if there is nothing to do. Poll all outputs after each step.
     pub fn run_step(&mut self, now: Duration) -> bool {
-        let is_update_due = self.pending_tables.is_some() && self.get_deferred_epoch().is_none();
-        let Self { active, sessions, reads, .. } = self;
-        let has_progress = !is_update_due
-            && active.as_mut().is_some_and(|table| table.run_active_step(now, reads, sessions))
-            || self.run_background_step(now);
+        // Reads go first, so that a state is read before the next events end its view.
+        let has_progress = self.reads.run_step(self.active.as_ref(), self.prepared.as_ref(), &mut self.sessions)
+            || self.pending_tables.take().map(|table_set| self.configure_tables(*table_set)).is_some()
+            || self.advance_tables(now);
         self.update_status();
         has_progress || !self.sessions.outputs.is_empty()
     }
 
-    /// Returns the pending epoch, if it only adds events. It then waits for the rounds and reads of the current view,
-    /// so that events cannot prevent convergence by arriving faster than it.
-    fn get_deferred_epoch(&self) -> Option<u64> {
-        let next = self.pending_tables.as_ref()?.active.as_ref()?;
-        self.active.as_ref()?.can_defer(next).then_some(next.epoch)
-    }
-
-    /// Applies the pending tables or advances the prepared one, unless the active table has priority.
-    fn run_background_step(&mut self, now: Duration) -> bool {
-        let (active, sessions) = (self.active.as_ref(), &self.sessions);
-        let awaits_rounds = active.is_some_and(|table| table.awaits_rounds(sessions));
-        if self.get_deferred_epoch().is_some()
-            && (awaits_rounds || active.is_some_and(|table| table.awaits_reads(sessions)))
-        {
-            return false;
-        }
-        if let Some(table_set) = self.pending_tables.take() {
-            self.configure_tables(*table_set);
+    /// The prepared table continues from the active one, so it waits until that has converged.
+    fn advance_tables(&mut self, now: Duration) -> bool {
+        let Self { active, prepared, sessions, .. } = self;
+        if active.as_mut().is_some_and(|table| table.run_step(now, None, sessions)) {
             return true;
         }
-        !awaits_rounds && self.prepared.as_mut().is_some_and(|table| table.run_step(now, &mut self.sessions))
+        let base = active.as_ref().and_then(VersionTable::get_current_state).map(Arc::as_ref);
+        base.is_some() == active.is_some() && prepared.as_mut().is_some_and(|table| table.run_step(now, base, sessions))
     }
 
     /// Tables are matched by version, so an activation only moves the prepared table.
     fn configure_tables(&mut self, TableSet { active, prepared, blobs }: TableSet) {
-        let mut tables = BTreeMap::new();
+        let (mut tables, stable) = (BTreeMap::new(), self.active.as_ref().and_then(|table| table.stable.clone()));
         for table in self.active.take().into_iter().chain(self.prepared.take()) {
             if active.iter().chain(&prepared).any(|configuration| configuration.version == table.version()) {
                 tables.insert(table.version(), table);
@@ -181,17 +171,16 @@ impl Routing {
             }
             result.ok()
         });
+        if let Some(table) = self.active.as_mut().filter(|table| table.stable.is_none()) {
+            table.stable = stable;
+        }
     }
 
     fn update_status(&mut self) {
-        let [mut active, mut prepared] =
+        let [active, prepared] =
             [&self.active, &self.prepared].map(|table| table.as_ref().map(|table| table.get_status(&self.sessions)));
-        if let Some(pending) = &self.pending_tables {
-            let to_status = |&Configuration { version, epoch, .. }| TableStatus { version, epoch, convergence: None };
-            (active, prepared) = (pending.active.as_ref().map(to_status), pending.prepared.as_ref().map(to_status));
-        }
         let status = RoutingStatus { change_count: self.change_count, active, prepared, error: self.error.clone() };
-        if status != self.status {
+        if status != self.status && self.pending_tables.is_none() {
             self.status = status.clone();
             self.sessions.outputs.push_back(RoutingOutput::Status(Box::new(status)));
         }

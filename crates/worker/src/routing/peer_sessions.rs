@@ -45,6 +45,10 @@ impl PeerSessions {
         self.sessions.get(&peer).map_or(PeerState::Connecting, |peer_session| peer_session.state)
     }
 
+    pub(super) fn is_up(&self, peer: WorkerId) -> bool {
+        matches!(self.get_state(peer), PeerState::Up { .. })
+    }
+
     /// Sets the state and discards the joins of the previous session.
     pub(super) fn set_state(&mut self, peer: WorkerId, state: PeerState) {
         self.sessions.insert(peer, PeerSession { state, joins: BTreeMap::new() });

@@ -1,102 +1,180 @@
 //! Reads across a component: the request spreads along the spanning tree from any member, and reports merge back.
 //!
-//! Each member answers once it has converged, and only while it is still in the view. A view has one stable state and
-//! no worker returns to a view, so the reports are parts of one state that every member held after the read started.
+//! A read names the view that its first worker has converged in. Each member answers from the stable state of that view,
+//! even if it has begun the next, so the reports are parts of one state. If a member no longer has that state, the read
+//! starts again in a later view.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use super::message::{Body, ReadKey, ReadMessage};
+use metaroute_engine::ShardAudit;
+use metaroute_protocol::{ComponentReport, LocalReport, Query, ReadError, ReadRequest, WorkerId, find_destinations};
+
+use super::convergence::StableState;
+use super::message::{Body, Header, ReadKey, ReadMessage};
 use super::peer_sessions::PeerSessions;
-use super::view::View;
-use metaroute_protocol::{ComponentReport, Query, WorkerId};
+use super::table::VersionTable;
+use crate::RoutingOutput;
 
-/// The most reads of one worker in progress. It includes those that timed out while the view was converging.
+/// The most reads of one worker in progress.
 const MAX_STARTED_COUNT: usize = 32;
 
 struct ComponentRead {
     /// `None` on the worker that started the read.
     requester: Option<WorkerId>,
     query: Query,
-    /// The peers that have yet to respond, once the request is forwarded.
-    pending_peers: Option<Vec<WorkerId>>,
+    /// Set once this worker has converged in the view, and has forwarded the request to `pending_peers`.
+    state: Option<Arc<StableState>>,
+    pending_peers: Vec<WorkerId>,
     local_report: Option<ComponentReport>,
     responses: Vec<ComponentReport>,
+    has_failed: bool,
 }
 
-/// The reads in progress in one view.
 #[derive(Default)]
-pub(super) struct ComponentReads(BTreeMap<ReadKey, ComponentRead>);
+pub(super) struct Reads {
+    /// The reads of this worker's clients by number, each with the view in which it last started.
+    pub(super) requests: BTreeMap<u64, (ReadRequest, Option<Header>)>,
+    in_progress: BTreeMap<(ReadKey, Header), ComponentRead>,
+}
 
-impl ComponentReads {
-    /// Returns true unless the read `key` is in progress, or its worker has started too many.
-    pub(super) fn can_start(&self, key: ReadKey) -> bool {
-        !self.0.contains_key(&key) && self.0.range((key.0, 0)..=(key.0, u64::MAX)).count() < MAX_STARTED_COUNT
+impl Reads {
+    fn insert_read(&mut self, key: (ReadKey, Header), requester: Option<WorkerId>, query: Query) {
+        let (state, pending_peers, local_report, responses, has_failed) = Default::default();
+        self.in_progress
+            .insert(key, ComponentRead { requester, query, state, pending_peers, local_report, responses, has_failed });
     }
 
-    pub(super) fn start_read(&mut self, key: ReadKey, requester: Option<WorkerId>, query: Query) {
-        self.0.insert(
-            key,
-            ComponentRead { requester, query, pending_peers: None, local_report: None, responses: Vec::new() },
-        );
-    }
-
-    /// Returns true if some read needs no response from a peer that has left `view`.
-    pub(super) fn can_finish_any(&self, view: &View, sessions: &PeerSessions) -> bool {
-        let is_in_view = |&peer: &WorkerId| view.get_join(peer, sessions).is_some();
-        self.0.values().any(|read| read.pending_peers.iter().flatten().all(is_in_view))
-    }
-
-    pub(super) fn handle_message(&mut self, peer: WorkerId, key: ReadKey, message: ReadMessage) {
-        match message {
-            ReadMessage::Request(query) => self.start_read(key, Some(peer), query),
-            ReadMessage::Response(report) => {
-                if let Some(ComponentRead { pending_peers: Some(pending_peers), responses, .. }) = self.0.get_mut(&key)
-                {
-                    pending_peers.retain(|&other| other != peer);
-                    responses.push(*report);
-                }
+    pub(super) fn handle_message(&mut self, peer: WorkerId, key: (ReadKey, Header), message: ReadMessage) {
+        match (message, self.in_progress.get_mut(&key)) {
+            (ReadMessage::Request(query), _) => self.insert_read(key, Some(peer), query),
+            (ReadMessage::Response(report), Some(read)) => {
+                read.pending_peers.retain(|&other| other != peer);
+                read.has_failed |= report.is_none();
+                read.responses.extend(report.map(|report| *report));
             }
+            (ReadMessage::Response(_), None) => {}
         }
     }
 
-    pub(super) fn forward_requests(&mut self, view: &View, sessions: &mut PeerSessions) {
-        for (&key, read) in self.0.iter_mut().filter(|(_, read)| read.pending_peers.is_none()) {
-            let edges = view.get_children().iter().chain(&view.parent).filter(|&&peer| Some(peer) != read.requester);
-            read.pending_peers = Some(edges.clone().copied().collect());
-            for &peer in edges {
-                let message = ReadMessage::Request(read.query.clone());
-                sessions.send_message(peer, view.header, Body::Read { key, message });
+    pub(super) fn handle_peer_change(&mut self, peer: WorkerId) {
+        self.in_progress.retain(|_, read| read.requester != Some(peer));
+        self.in_progress.values_mut().for_each(|read| read.has_failed |= read.pending_peers.contains(&peer));
+    }
+
+    /// Takes one step, and returns false if none is possible.
+    pub(super) fn run_step(
+        &mut self,
+        active: Option<&VersionTable>,
+        prepared: Option<&VersionTable>,
+        sessions: &mut PeerSessions,
+    ) -> bool {
+        if let Some(state) = active.and_then(VersionTable::get_current_state) {
+            self.start_reads(state, sessions);
+        }
+        for (&(key, header), read) in self.in_progress.iter_mut().filter(|(_, read)| read.state.is_none()) {
+            read.state = active.and_then(|table| table.stable.clone()).filter(|state| state.view.header == header);
+            let Some(StableState { view, .. }) = read.state.as_deref() else {
+                read.has_failed = !active.into_iter().chain(prepared).any(|table| table.is_in_view(header));
+                continue;
+            };
+            read.pending_peers
+                .extend(view.get_children().iter().chain(&view.parent).filter(|&&peer| Some(peer) != read.requester));
+            for &peer in &read.pending_peers {
+                read.has_failed |= !sessions.is_up(peer);
+                sessions.send_message(
+                    peer,
+                    header,
+                    Body::Read { key, message: ReadMessage::Request(read.query.clone()) },
+                );
             }
+        }
+        self.finish_reads(sessions);
+        !sessions.outputs.is_empty() || self.answer_query(sessions.local)
+    }
+
+    fn start_reads(&mut self, state: &StableState, sessions: &mut PeerSessions) {
+        let (header, local) = (state.view.header, sessions.local);
+        for (number, (request, mut last_header)) in std::mem::take(&mut self.requests) {
+            if last_header != Some(header)
+                && header.version >= request.min_version
+                && header.epoch >= request.min_epoch
+                && self.in_progress.values().filter(|read| read.requester.is_none()).count() < MAX_STARTED_COUNT
+            {
+                let membership = state.placement.members.get(&local).ok_or(ReadError::NotMember(local));
+                if let Err(error) =
+                    membership.and_then(|_| request.query.check_size(state.shard.setup().model.network()))
+                {
+                    sessions.outputs.push_back(RoutingOutput::Read(number, Err(error)));
+                    continue;
+                }
+                self.insert_read(((local, number), header), None, request.query.clone());
+                last_header = Some(header);
+            }
+            self.requests.insert(number, (request, last_header));
         }
     }
 
     /// Answers one query from the local table, for every read that waits for it. Returns false if none does.
-    pub(super) fn answer_query(&mut self, read_table: impl FnOnce(&Query) -> ComponentReport) -> bool {
-        let mut waiting = self.0.values_mut().filter(|read| read.local_report.is_none());
-        let Some(first) = waiting.next() else { return false };
-        let report = read_table(&first.query);
-        waiting.filter(|other| other.query == first.query).for_each(|other| other.local_report = Some(report.clone()));
-        first.local_report = Some(report);
+    fn answer_query(&mut self, local: WorkerId) -> bool {
+        let mut waiting =
+            self.in_progress.iter_mut().filter(|(_, read)| read.state.is_some() && read.local_report.is_none());
+        let Some(((_, header), ComponentRead { query, state: Some(state), local_report, .. })) = waiting.next() else {
+            return false;
+        };
+        let report = local_report.insert(read_state(state, query, local));
+        for (_, other) in waiting.filter(|(key, other)| key.1 == *header && other.query == *query) {
+            other.local_report = Some(report.clone());
+        }
         true
     }
 
-    /// Responds to the requester of each complete read, and returns those that this worker started.
-    pub(super) fn finish_reads(&mut self, view: &View, sessions: &mut PeerSessions) -> Vec<(u64, ComponentReport)> {
-        let complete = self.0.extract_if(.., |_, read| {
-            read.local_report.is_some() && read.pending_peers.as_ref().is_some_and(Vec::is_empty)
-        });
-        let mut results = Vec::new();
-        for (key, read) in complete {
-            let mut report = read.local_report.unwrap_or_default();
-            read.responses.into_iter().for_each(|response| report.merge(response));
-            match read.requester {
-                None => results.push((key.1, report)),
-                Some(peer) => {
-                    let message = ReadMessage::Response(Box::new(report));
-                    sessions.send_message(peer, view.header, Body::Read { key, message });
-                }
+    fn finish_reads(&mut self, sessions: &mut PeerSessions) {
+        let is_finished =
+            |read: &ComponentRead| read.has_failed || read.local_report.is_some() && read.pending_peers.is_empty();
+        for ((key, header), read) in self.in_progress.extract_if(.., |_, read| is_finished(read)) {
+            let report = read.local_report.filter(|_| !read.has_failed).map(|mut report| {
+                read.responses.into_iter().for_each(|response| report.merge(response));
+                report
+            });
+            if let Some(peer) = read.requester {
+                sessions.send_message(
+                    peer,
+                    header,
+                    Body::Read { key, message: ReadMessage::Response(report.map(Box::new)) },
+                );
+            } else if let Some((report, state)) = report.zip(read.state) {
+                self.requests.remove(&key.1);
+                let (network, placement) = (state.shard.setup().model.network().clone(), state.placement.clone());
+                sessions
+                    .outputs
+                    .push_back(RoutingOutput::Read(key.1, Ok(Box::new(LocalReport { report, network, placement }))));
             }
         }
-        results
     }
+}
+
+fn read_state(
+    StableState { view, placement, shard, totals, convergence_time, .. }: &StableState,
+    query: &Query,
+    local: WorkerId,
+) -> ComponentReport {
+    let Header { version, epoch, .. } = view.header;
+    let mut audit = match query {
+        Query::Audit => shard.run_audit(),
+        _ => ShardAudit { totals: totals.clone(), ..ShardAudit::default() },
+    };
+    audit.totals.route_change_count = totals.route_change_count;
+    let mut report =
+        ComponentReport { version, epoch, audit, convergence_time: *convergence_time, ..ComponentReport::default() };
+    report.connectivity.add_member(local, &view.missing_peers);
+    if let Query::Routes(lookups) = query {
+        let network = shard.setup().model.network();
+        let destinations = find_destinations(network, lookups);
+        for router in placement.list_routers(local).filter(|&router| network.is_router_live(router)) {
+            let selections = destinations.iter().map(|&destination| shard.get_selection(router, destination));
+            report.selections.insert(router, selections.collect());
+        }
+    }
+    report
 }

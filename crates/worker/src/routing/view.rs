@@ -19,13 +19,13 @@ pub(super) struct TableIdentity {
 }
 
 /// One worker's position in a view.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct View {
     pub(super) header: Header,
     pub(super) parent: Option<WorkerId>,
     depth: u32,
     /// `None` until every peer has joined.
-    pub(super) children: Option<Vec<WorkerId>>,
+    children: Option<Vec<WorkerId>>,
     pub(super) peers: Vec<WorkerId>,
     pub(super) missing_peers: Vec<WorkerId>,
 }
@@ -64,15 +64,9 @@ impl View {
         Some(Self { header, parent, depth, children: None, peers, missing_peers })
     }
 
-    pub(super) fn send_joins(
-        &self,
-        table: &TableIdentity,
-        sessions: &mut PeerSessions,
-        compute_checksum: impl Fn(WorkerId) -> u64,
-    ) {
+    pub(super) fn send_joins(&self, table: &TableIdentity, sessions: &mut PeerSessions) {
         for &peer in &self.peers {
-            let (configuration_hash, checksum) = (table.configuration_hash, compute_checksum(peer));
-            let join = Join { configuration_hash, parent: self.parent, depth: self.depth, checksum };
+            let join = Join { configuration_hash: table.configuration_hash, parent: self.parent, depth: self.depth };
             sessions.send_message(peer, self.header, Body::Join(join));
         }
     }
@@ -82,8 +76,15 @@ impl View {
         self.peers.iter().map(|&peer| Some((peer, self.get_join(peer, sessions)?))).collect()
     }
 
+    /// Fixes the spanning tree and returns true, if every peer has joined.
+    pub(super) fn collect_children(&mut self, sessions: &PeerSessions) -> bool {
+        let to_child = |(peer, join): (_, Join)| (join.parent == Some(sessions.local)).then_some(peer);
+        self.children = self.collect_joins(sessions).map(|joins| joins.into_iter().filter_map(to_child).collect());
+        self.children.is_some()
+    }
+
     /// Returns the join of `peer`, if it is in this view.
-    pub(super) fn get_join(&self, peer: WorkerId, sessions: &PeerSessions) -> Option<Join> {
+    fn get_join(&self, peer: WorkerId, sessions: &PeerSessions) -> Option<Join> {
         let (view, join) = sessions.get_join(peer, self.header.version)?;
         (view == self.header.view).then_some(join)
     }

@@ -1,0 +1,90 @@
+//! The checks of advertisements, against messages that are lost, altered or stale.
+
+use super::message::{UpdateHeader, read_section, write_section};
+use super::{ShardAudit, ShardRun, ShardSetup, UpdateError};
+use crate::{Model, Selection};
+use metaroute_network::Network;
+use metaroute_testing::compile_policy;
+use std::sync::Arc;
+
+/// Shard 0 hosts the origin `a`, shard 1 hosts `b`, and shard 2 hosts `c` and `d`, which form a triangle with `b`.
+fn start_runs() -> [ShardRun; 3] {
+    let source = "attribute link.cost: 1..9\npolicy cost = distance(max = 99) { originate 0  extend add link.cost }";
+    let links = "router,neighbor,cost\na,b,1\nb,c,1\nc,d,1\nb,d,9";
+    let network = Network::from_csv("name\na\nb\nc\nd", links, "prefix,router\n10.0.0.0/8,a").unwrap();
+    let model = Arc::new(Model::new(Arc::new(compile_policy(source)), network).unwrap());
+    [(0, vec![1]), (1, vec![0, 2]), (2, vec![1])].map(|(local, peers)| {
+        ShardRun::new(ShardSetup { model: model.clone(), owners: [0, 1, 2, 2].into(), local, peers })
+    })
+}
+
+/// Returns the advertisement of `b` to shard 2.
+fn advertise_origin(runs: &mut [ShardRun; 3]) -> Vec<u8> {
+    let (_, message) = runs[0].run_group(0, &[] as &[(_, Vec<u8>)]).unwrap().remove(0);
+    runs[1].run_group(0, &[(0, message)]).unwrap().remove(0).1
+}
+
+/// Delivers `message` to shard 2, and its answer. Returns the imbalances of the closing audits and of new audits.
+fn list_imbalances(mut runs: [ShardRun; 3], message: Vec<u8>) -> [Vec<[u32; 2]>; 2] {
+    for (_, answer) in runs[2].run_group(0, &[(1, message)]).unwrap() {
+        assert_eq!(runs[1].run_group(0, &[(2, answer)]), Ok(Vec::new()));
+    }
+    let mut audits = <[ShardAudit; 2]>::default();
+    for mut run in runs {
+        run.close_group(0);
+        let shard = run.finish(None);
+        audits[0].merge(shard.closing_audit());
+        audits[1].merge(&shard.run_audit());
+    }
+    audits.map(|audit| audit.imbalances.into_keys().collect())
+}
+
+#[test]
+fn the_audit_compares_what_was_received_with_what_was_selected() {
+    let mut runs = start_runs();
+    let message = advertise_origin(&mut runs);
+    assert!(list_imbalances(runs, message).iter().all(Vec::is_empty));
+
+    let mut runs = start_runs();
+    advertise_origin(&mut runs);
+    assert_eq!(list_imbalances(runs, Vec::new()), [[[1, 2]]; 2], "a lost advertisement");
+
+    let mut runs = start_runs();
+    let mut message = advertise_origin(&mut runs);
+    let weight_index = message.len() - 10;
+    message[weight_index] ^= 0x10;
+    assert_eq!(list_imbalances(runs, message)[0], [[1, 2]], "an altered weight");
+}
+
+#[test]
+fn a_path_must_lead_to_an_origin() {
+    // The slots of `b` for `c`, which is no origin, and for a link that it does not have.
+    for slot in [3, 5] {
+        let mut runs = start_runs();
+        let mut message = advertise_origin(&mut runs);
+        assert_eq!(message[message.len() - 2..], [1, 2], "the path is one hop, over the first link");
+        *message.last_mut().unwrap() = slot;
+        assert_eq!(runs[2].run_group(0, &[(1, message)]), Err(UpdateError::InvalidPath(1)));
+    }
+    let mut runs = start_runs();
+    let message = advertise_origin(&mut runs);
+    assert_eq!(runs[2].run_group(0, &[(1, &message[..message.len() - 1])]), Err(UpdateError::Malformed(1)));
+}
+
+#[test]
+fn a_router_refuses_a_path_that_contains_it() {
+    let mut runs = start_runs();
+    let message = advertise_origin(&mut runs);
+    let (_, path_through_b) = runs[2].run_group(0, &[(1, message)]).unwrap().remove(0);
+    let (mut update, mut withdrawal) = (Vec::new(), Vec::new());
+    UpdateHeader { router: 0, withdrawn: 1, offered: 0 }.encode(&mut update);
+    write_section(&mut withdrawal, 0, &update);
+
+    let [_, mut run, _] = runs;
+    let messages = run.run_group(0, &[(2, path_through_b), (0, withdrawal)]).unwrap();
+    let [(2, message)] = &messages[..] else { panic!("expected one message, to shard 2: {messages:?}") };
+    let header = UpdateHeader::decode(&mut read_section(&mut &message[..]).unwrap().1).unwrap();
+    assert_eq!((header.router, header.withdrawn, header.offered), (1, 1, 0));
+    run.close_group(0);
+    assert_eq!(run.finish(None).get_selection(1, 0), Selection::Prohibited);
+}
