@@ -173,21 +173,6 @@ async fn accept_peers(mut listener: Listener, inputs: mpsc::Sender<Input>) {
         let (mut connection, inputs) = (listener.accept().await, inputs.clone());
         let NodeId { role: Role::Worker, number: peer } = connection.peer else { continue };
         let reader = tokio::spawn(async move {
-            if let Ok(delay) = std::env::var("METAROUTE_DELAY_MS") {
-                let (sender, mut queue) = mpsc::unbounded_channel();
-                tokio::spawn(async move {
-                    while let Some((time, envelope)) = queue.recv().await {
-                        tokio::time::sleep_until(time).await;
-                        inputs.send(Input::Peer(peer, envelope)).await.ok();
-                    }
-                });
-                while let Ok(envelope) = connection.receiver.receive().await {
-                    sender
-                        .send((tokio::time::Instant::now() + Duration::from_millis(delay.parse().unwrap()), envelope))
-                        .ok();
-                }
-                return;
-            }
             while let Ok(envelope) = connection.receiver.receive().await
                 && inputs.send(Input::Peer(peer, envelope)).await.is_ok()
             {}

@@ -40,31 +40,21 @@ pub(super) struct Groups {
     closed_count: usize,
     /// Groups take turns, so that updates accumulate for each and one step applies many.
     next_index: usize,
-    pub(super) lockstep: super::lockstep::Rounds,
 }
-
-static IS_LOCKSTEP: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("METAROUTE_LOCKSTEP").is_ok());
-pub(super) static WINDOW: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("METAROUTE_WINDOW").map_or(MAX_OPEN_GROUP_COUNT, |text| text.parse().unwrap())
-});
 
 impl Groups {
     pub(super) fn is_finished(&self, run: &ShardRun) -> bool {
-        self.closed_count + self.lockstep.closed_count == run.group_count()
+        self.closed_count == run.group_count()
     }
 
     pub(super) fn handle_message(&mut self, peer: WorkerId, index: usize, message: GroupMessage) {
-        if *IS_LOCKSTEP {
-            return self.lockstep.handle_message(peer, index, message);
-        }
         let group = self.groups.entry(index).or_default();
         match message {
             GroupMessage::Updates { acknowledged_count, updates } => {
                 group.awaited_count -= i64::from(acknowledged_count);
                 group.inbox.extend((!updates.is_empty()).then_some((peer, updates)));
             }
-            _ => group.is_quiescent = true,
+            GroupMessage::Close => group.is_quiescent = true,
         }
     }
 
@@ -75,9 +65,6 @@ impl Groups {
         view: &View,
         sessions: &mut PeerSessions,
     ) -> Result<bool, UpdateError> {
-        if *IS_LOCKSTEP {
-            return self.lockstep.run_step(run, view, sessions);
-        }
         for (&index, group) in self.groups.range_mut(..self.opened_count) {
             group.report_progress(index, view, sessions);
         }
@@ -98,7 +85,7 @@ impl Groups {
 
     fn open_group(&mut self, run: &ShardRun, view: &View, local: WorkerId) -> Option<usize> {
         let index = self.opened_count;
-        (index < run.group_count() && index - self.closed_count < *WINDOW).then(|| {
+        (index < run.group_count() && index - self.closed_count < MAX_OPEN_GROUP_COUNT).then(|| {
             let group = self.groups.entry(index).or_default();
             group.engaging_worker = Some(view.parent.unwrap_or(local));
             group.awaited_count += view.get_children().len() as i64;

@@ -67,14 +67,9 @@ pub(super) struct Increment {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum GroupMessage {
     /// Acknowledges earlier updates of the receiver. `updates` needs an acknowledgment itself unless it is empty.
-    Updates {
-        acknowledged_count: u32,
-        updates: Bytes,
-    },
+    Updates { acknowledged_count: u32, updates: Bytes },
     /// To the children: the group is quiescent.
     Close,
-    SubtreeActivity(bool),
-    GlobalActivity(bool),
 }
 
 /// The worker that started a read, and its number there.

@@ -5,7 +5,6 @@
 
 mod convergence;
 mod groups;
-mod lockstep;
 mod message;
 mod peer_sessions;
 mod reads;
