@@ -9,17 +9,23 @@ type NodeStatus = {
   id: string;
   role: string;
   state: string;
+  pid: number | null;
   is_leader: boolean;
   version: number | null;
   routers: string[];
   error: string | null;
 };
 type RolloutStatus = { author: string; message: string; policy_name: string; stage: string; pending_workers: string[] };
+type Outage = { workers: string[]; routers: string[]; links: string[][]; partitions: string[][] };
 type Status = {
   deployed_version: number;
   committed_version: number;
   policy_name: string;
   converged: boolean;
+  is_quiescent: boolean;
+  outage: Outage;
+  routed_count: number | null;
+  prohibited_count: number | null;
   nodes: NodeStatus[];
   events: string[];
   rollouts: RolloutStatus[];
@@ -50,6 +56,8 @@ type ChangeCounts = { lost_count: number; gained_count: number; changed_count: n
 type DiffGroup = ChangeCounts & { name: string };
 type LinkLoadChange = { router: string; neighbor: string; route_count_change: number };
 type Diff = ChangeCounts & {
+  origin_changed_count: number;
+  unreachable_count: number;
   regions: DiffGroup[];
   prefix_groups: DiffGroup[];
   causes: { kind: string; description: string; route_count: number; is_estimate: boolean }[];
@@ -57,32 +65,50 @@ type Diff = ChangeCounts & {
   links_losing: LinkLoadChange[];
   samples: { kind: string; prefix: string; router: string; old_path: string[]; new_path: string[] }[];
 };
+type RouteExample = { prefix: string; router: string; path: string[] };
+type RouteCount = { count: number; example: RouteExample | null };
+type StateComparison = {
+  phase: number | null;
+  error: string | null;
+  lost_count: number;
+  unexpected_losses: RouteCount;
+  leaks: RouteCount;
+};
 type AssertionResult = {
   text: string;
   holds: boolean;
   violation_count: number;
-  example: { prefix: string; router: string; path: string[] } | null;
+  preexisting_count: number;
+  error: string | null;
+  warning: string | null;
+  no_alternative_count: number;
+  measured_value: number | null;
+  example: RouteExample | null;
 };
+type SourceDiff = { added_line_count: number; removed_line_count: number; text: string; is_truncated: boolean };
+type TableDiff = { added_count: number; removed_count: number; changed_count: number; samples: string[] };
+type InventoryDiff = Record<string, TableDiff>;
+type Allowance = "leak" | "unknown-name" | "assertion";
+type Overrides = { allow_loss: boolean; allow_loss_to: string[]; allow: Allowance[] };
 type Verdict = {
   state: string;
   reason: string | null;
   policy_name: string;
   base_version: number;
+  merge_base_version: number | null;
+  source_diff: SourceDiff | null;
+  inventory_diff: InventoryDiff | null;
+  overrides: Overrides;
   version: number | null;
   phases: { convergence_seconds: number; routed_count: number; violation_count: number }[];
   diff: Diff | null;
+  comparisons: StateComparison[];
   assertions: AssertionResult[];
   warnings: string[];
   events: string[];
 };
-type VersionRecord = {
-  version: number;
-  author: string;
-  message: string;
-  time: string;
-  source: Sources;
-  verdict: Verdict;
-};
+type VersionSource = { version: number; source: Sources };
+type VersionRecord = VersionSource & { author: string; message: string; time: string; verdict: Verdict };
 
 type Candidate = {
   router: string;
@@ -97,11 +123,21 @@ type Explanation = {
   prefix: string;
   status: string;
   path: string[];
+  forwarding_address: string;
+  forwarding_path: string[];
+  forwarding_matches: { router: string; prefix: string }[];
   prohibited_longer_matches: string[];
   origins: string[];
   candidates: Candidate[];
   stops: Candidate[];
 };
+
+// The page's own types.
+
+/** The state of a verify or rollout request; empty if there is none. */
+type Submission = { progress?: ProgressUpdate; verdict?: Verdict; error?: Error; mayComplete?: boolean };
+/** `sources` is an edit of `base`. `overrides` and `submission` are for exactly these sources. */
+type Draft = { base: VersionSource; sources: Sources; message: string; overrides: Overrides; submission: Submission };
 
 /** The content of an element. A string is always text, and a falsy value other than 0 is omitted. */
 type Content = Node | string | number | false | null | undefined | Content[];

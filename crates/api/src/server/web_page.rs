@@ -18,8 +18,8 @@ const FILES: &[(&str, &str, &str)] = embed_files! {
     "text/css; charset=utf-8" => ["style.css"],
     "image/svg+xml" => ["icon.svg"],
     "text/javascript; charset=utf-8" => [
-        "api.js", "dom.js", "editor.js", "explorer.js", "history.js", "layout.js", "main.js", "map.js", "overview.js",
-        "plot.js", "verdict.js",
+        "api.js", "diff.js", "dom.js", "draft.js", "editor.js", "explorer.js", "history.js", "layout.js", "main.js",
+        "map.js", "overrides.js", "overview.js", "plot.js", "review.js", "submission.js", "verdict.js",
     ],
 };
 

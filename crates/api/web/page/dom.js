@@ -5,7 +5,7 @@ const TONES = new Map(
   Object.entries({
     good: ["up", "passed", "deployed", "accepted", "holds", "routed", "selected", "gained", "converged"],
     warning: ["recovering", "committed", "unknown", "converging", "down", "warning"],
-    bad: ["unreachable", "rejected", "refused", "fails", "prohibited", "lost", "error"],
+    bad: ["unreachable", "rejected", "refused", "fails", "prohibited", "lost", "error", "incomplete", "split"],
     active: ["changed", "leader", "verifying", "preparing", "activating"],
   }).flatMap(([tone, states]) => states.map((state) => [state, tone])),
 );

@@ -1,6 +1,6 @@
-// The policy editor: diagnostics and the derivation tree while typing, then verify and roll out.
+// The policy editor: the draft's files, with diagnostics and the derivation tree while typing.
 
-import { hasRight, requestJson } from "./api.js";
+import { requestJson } from "./api.js";
 import {
   createBadge,
   createCard,
@@ -12,102 +12,76 @@ import {
   getTone,
   setContent,
 } from "./dom.js";
-import { submitChange } from "./verdict.js";
+import { addDraftListener, editFile, getDraft, getNewestVersion, isEdited, isLocked, startDraft } from "./draft.js";
 
 const CHECK_DELAY_MS = 200;
 
 const source = getControl("source");
 const fileSelector = getControl("file");
-/** @type {Sources} */
-let draft = { root: "", files: {} };
-/** @type {VersionRecord | undefined} */
-let newestRecord;
-/** The version that the user last loaded or compared with. A rollout is refused if another is newer. */
-let baseVersion = 0;
-let isEdited = false;
+let shownSources = getDraft().sources;
 /** The timer of the newest check, which also identifies its response. */
 let checkTimer = 0;
 
-export const getDraft = () => draft;
-
-/** @param {Identity} identity */
-export function initializeEditor(identity) {
+export function initializeEditor() {
   source.oninput = () => {
-    draft = { ...draft, files: { ...draft.files, [fileSelector.value]: source.value } };
-    isEdited = true;
-    setContent(getElement("verdict"));
-    showDraftState();
-    scheduleCheck();
+    // A text area drops carriage returns, which would change every line of the file.
+    const hasCrlf = getDraft().base.source.files[fileSelector.value].includes("\r\n");
+    editFile(fileSelector.value, hasCrlf ? source.value.replaceAll("\n", "\r\n") : source.value);
   };
   source.onscroll = () => (getElement("line-numbers").scrollTop = source.scrollTop);
   fileSelector.onchange = () => showFile(fileSelector.value);
-  getElement("reset").onclick = () => void (newestRecord && openVersion(newestRecord));
-  Object.assign(getControl("verify"), {
-    disabled: !hasRight(identity, "verify"),
-    onclick: () => submitDraft("verify", {}),
-  });
-  Object.assign(getControl("roll-out"), { disabled: !hasRight(identity, "deploy"), onclick: rollOutDraft });
-  addEventListener("beforeunload", (event) => isEdited && event.preventDefault());
+  getElement("reset").onclick = () => openVersion(getNewestVersion());
+  addEventListener("beforeunload", (event) => isEdited() && event.preventDefault());
+  addDraftListener(showDraft);
 }
 
 /**
- * Records the newest version. The editor follows it unless it holds another policy.
- * @param {VersionRecord} record
+ * Shows the editor with a draft of `version`, unless a request is in progress or the user keeps their edits.
+ * @param {VersionSource} version
  */
-export function setNewestVersion(record) {
-  const isFollowing = !isEdited && (!newestRecord || JSON.stringify(draft) === JSON.stringify(newestRecord.source));
-  newestRecord = record;
-  if (isFollowing) loadSources(record.source);
-  showDraftState();
-}
-
-/**
- * Replaces the draft with the source of `record`, unless the user keeps their edits.
- * @param {VersionRecord} record
- */
-export function openVersion(record) {
-  if (isEdited && !confirm("Discard the edits in the policy editor?")) return;
-  loadSources(record.source);
-  setContent(getElement("verdict"));
+export function openVersion(version) {
+  if (!isLocked()) {
+    if (isEdited() && !confirm("Discard the edits in the policy editor?")) return;
+    startDraft(version);
+  }
   location.hash = "policy";
 }
 
-/** @param {Sources} sources */
-function loadSources(sources) {
-  [draft, baseVersion, isEdited] = [sources, newestRecord?.version ?? 0, false];
-  setContent(
-    fileSelector,
-    Object.keys(draft.files).map((name) => new Option(name, name)),
-  );
-  showFile(draft.root);
+function showDraft() {
+  const { sources, base } = getDraft();
+  source.readOnly = getControl("reset").disabled = isLocked();
+  if (sources === shownSources) return;
+  shownSources = sources;
+  if (sources === base.source) {
+    setContent(
+      fileSelector,
+      Object.keys(sources.files).map((name) => new Option(name, name)),
+    );
+    showFile(sources.root);
+  }
+  showLineNumbers();
   scheduleCheck();
 }
 
 /** @param {string} name */
 function showFile(name) {
   fileSelector.value = name;
-  source.value = draft.files[name];
-  showDraftState();
+  source.value = getDraft().sources.files[name];
+  showLineNumbers();
 }
 
-function showDraftState() {
-  setContent(
-    getElement("line-numbers"),
-    source.value
-      .split("\n")
-      .map((_, index) => index + 1)
-      .join("\n"),
-  );
-  const newestVersion = newestRecord?.version ?? 0;
-  const conflict =
-    newestVersion > baseVersion && createBadge("warning", `version ${newestVersion} was committed meanwhile`);
-  setContent(getElement("draft-state"), isEdited && "edited ", conflict);
+function showLineNumbers() {
+  const numbers = source.value.split("\n").map((_, index) => index + 1);
+  setContent(getElement("line-numbers"), numbers.join("\n"));
 }
 
 function scheduleCheck() {
   clearTimeout(checkTimer);
+  document.querySelector("#proof h2 .badge")?.replaceWith(createBadge("checking"));
   const timer = window.setTimeout(async () => {
-    const [notices, proof] = await requestJson("check", draft).then(createProof, (error) => [createErrorNotice(error)]);
+    const [notices, proof] = await requestJson("check", shownSources).then(createProof, (error) => [
+      createErrorNotice(error),
+    ]);
     if (timer !== checkTimer) return;
     setContent(getElement("diagnostics"), notices);
     setContent(getElement("proof"), proof);
@@ -161,25 +135,4 @@ function selectLocation({ file, line, column, end_line, end_column }) {
   source.focus();
   source.setSelectionRange(getOffset(line, column), getOffset(end_line, end_column));
   source.scrollTop = (source.scrollHeight * line) / lines.length - source.clientHeight / 2;
-}
-
-async function rollOutDraft() {
-  if (!confirm("Verify this policy and deploy it to every router?")) return;
-  await submitDraft("rollouts", { message: getControl("message").value, expect_version: baseVersion });
-}
-
-/**
- * @param {"verify" | "rollouts"} path
- * @param {object} fields
- */
-async function submitDraft(path, fields) {
-  const body = { policy: draft, allow_loss: getControl("allow-loss").checked, ...fields };
-  // The verdict must describe the text above it.
-  source.readOnly = true;
-  const verdict = await submitChange(path, body, getControl("editor-actions"), getElement("verdict"));
-  source.readOnly = false;
-  if (draft !== body.policy) return;
-  if (verdict?.version) [baseVersion, isEdited] = [verdict.version, false];
-  else if (path === "verify" && verdict?.diff) baseVersion = verdict.base_version;
-  showDraftState();
 }

@@ -12,45 +12,91 @@ import {
   getElement,
   setContent,
 } from "./dom.js";
-import { getDraft } from "./editor.js";
+import { getDraft } from "./draft.js";
 
 /** @typedef {import("./map.js").RegionMap} RegionMap */
 
 const SUGGESTION_LIMIT = 20;
 
-let requestCount = 0;
+/** The state that lookups describe. `key` differs whenever a route can. @type {{ map: RegionMap, outage: Outage, key: string } | undefined} */
+let network;
+/** The last lookup, with the inputs of its result. @type {{ query: object, policy: Sources | null, key: string } | undefined} */
+let shownLookup;
 
-/**
- * Makes lookups use `map` for router names and for drawing.
- * @param {RegionMap} map
- */
-export function bindExplorer(map) {
+const getPolicy = () => (getControl("use-draft").checked ? getDraft().sources : null);
+
+/** @type {(status: Status, map: RegionMap) => void} */
+export const setExploredNetwork = ({ committed_version, deployed_version, events, outage, is_quiescent }, map) => {
+  network = { map, outage, key: JSON.stringify([committed_version, deployed_version, events, outage, is_quiescent]) };
+  refreshLookup();
+};
+
+export function initializeExplorer() {
   const router = getControl("router");
   router.oninput = router.onfocus = () => {
-    const names = [...map.routerRegions.keys()].filter((name) => name.includes(router.value));
+    const names = [...(network?.map.routerRegions.keys() ?? [])].filter((name) => name.includes(router.value));
     setContent(
       getElement("router-names"),
       names.slice(0, SUGGESTION_LIMIT).map((name) => new Option(name)),
     );
   };
-  getElement("lookup").onsubmit = async (event) => {
+  getElement("lookup").onsubmit = (event) => {
     event.preventDefault();
-    const requestIndex = ++requestCount;
-    const query = { router: router.value.trim(), destination: getControl("destination").value.trim() };
-    const request = requestJson("explain", { query, policy: getControl("use-draft").checked ? getDraft() : null });
-    const content = await request.then((explanation) => createExplanation(explanation, map), createErrorNotice);
-    if (requestIndex === requestCount) setContent(getElement("explanation"), content);
+    showLookup({ router: router.value.trim(), destination: getControl("destination").value.trim() });
   };
+  getElement("use-draft").onchange = refreshLookup;
+  addEventListener("hashchange", refreshLookup);
 }
 
-/** @type {(explanation: Explanation, map: RegionMap) => Content} */
-const createExplanation = (explanation, map) => {
+/** Repeats the last lookup if it is in view and its inputs have changed. */
+function refreshLookup() {
+  if (!shownLookup || location.hash !== "#routes") return;
+  if (shownLookup.key !== network?.key || shownLookup.policy !== getPolicy()) showLookup(shownLookup.query);
+}
+
+/** @param {object} query */
+async function showLookup(query) {
+  if (!network) return;
+  const [{ map, outage, key }, policy] = [network, getPolicy()];
+  const lookup = (shownLookup = { query, policy, key });
+  const output = setContent(getElement("explanation"), createCard("Explaining…", createElement("progress")));
+  const content = await requestJson("explain", { query, policy }).then(
+    (explanation) => createExplanation(explanation, map, outage),
+    createErrorNotice,
+  );
+  const subject = policy ? "The policy in the editor, simulated with every worker up." : "The running network.";
+  if (lookup === shownLookup) setContent(output, createElement("p.muted", subject), content);
+}
+
+/** Returns the routers and links of `path` that are in `outage`. @type {(path: string[], outage: Outage) => string[]} */
+const listMissingParts = (path, { routers, links }) => [
+  ...path.filter((name) => routers.includes(name)),
+  ...links
+    .filter((ends) => path.some((name, index) => ends.includes(name) && ends.includes(path[index + 1])))
+    .map((ends) => ends.join(" – ")),
+];
+
+/** Returns a card if packets leave the route's path. @param {Explanation} explanation */
+function createForwarding({ path, forwarding_address, forwarding_path, forwarding_matches }) {
+  if (!forwarding_matches.length || forwarding_path.join(" ") === path.join(" ")) return;
+  return createCard(
+    `Packets to ${forwarding_address} take another path`,
+    createPath(forwarding_path),
+    forwarding_matches.map(({ router, prefix }) => createElement("p.muted", `${router} matches ${prefix}.`)),
+  );
+}
+
+/** @type {(explanation: Explanation, map: RegionMap, outage: Outage) => Content} */
+const createExplanation = (explanation, map, outage) => {
   const { prefix, router, status, path, origins } = explanation;
+  const missingParts = listMissingParts(path, outage).join(", ");
   const hops = path.map((name) =>
     createElement("li.row", createElement("code.grow", name), createElement("span.muted", map.findRegionName(name))),
   );
   const summary = createCard(
-    [`${prefix} at ${router} `, createBadge(status)],
+    [`${prefix} at ${router} `, createBadge(missingParts ? "down" : status)],
+    missingParts &&
+      createElement("p.notice.bad", `These parts of the path are down in the running network: ${missingParts}.`),
     explanation.prohibited_longer_matches.map((match) =>
       createElement("p.notice.warning", `The longer match ${match} is prohibited.`),
     ),
@@ -67,6 +113,7 @@ const createExplanation = (explanation, map) => {
   const details = createElement(
     "div.stack",
     summary,
+    createForwarding(explanation),
     createTableCard("Where routes were stopped", ["Link", "Reason"], stops),
   );
   return [

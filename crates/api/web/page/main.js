@@ -1,12 +1,13 @@
 // Signs in, switches between the views, and polls the cluster's state.
 
 import { ApiError, getToken, requestJson, setToken } from "./api.js";
-import { describeError, getControl, getElement, setContent } from "./dom.js";
+import { createBadge, describeError, getControl, getElement, setContent } from "./dom.js";
 import { initializeEditor } from "./editor.js";
-import { bindExplorer } from "./explorer.js";
+import { initializeExplorer, setExploredNetwork } from "./explorer.js";
 import { loadHistory } from "./history.js";
 import { RegionMap } from "./map.js";
 import { showRegions, showStatus, showTotals } from "./overview.js";
+import { initializeReview, setEventsInForce } from "./review.js";
 
 const POLL_INTERVAL_MS = 1000;
 const POLL_TIMEOUT_MS = 5000;
@@ -39,6 +40,7 @@ async function refreshState(identity) {
   const state = JSON.stringify([status, samples]);
   if (state === shownState) return;
   showStatus(status);
+  setEventsInForce(status.events);
   const [graph] = await Promise.all([
     fetchState("regions"),
     status.committed_version !== shownVersion && loadHistory(identity),
@@ -46,7 +48,7 @@ async function refreshState(identity) {
   const map = new RegionMap(graph);
   showTotals(status, graph, samples);
   showRegions(map);
-  bindExplorer(map);
+  setExploredNetwork(status, map);
   [shownState, shownVersion] = [state, status.committed_version];
 }
 
@@ -62,6 +64,8 @@ async function pollState(identity) {
     } catch (error) {
       if (error instanceof ApiError && error.kind === "unauthenticated") throw error;
       setContent(getElement("alert"), `The page shows the last known state. ${describeError(error)}`);
+      setContent(getElement("summary"), createBadge("unknown"));
+      shownState = "";
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
@@ -72,7 +76,7 @@ async function runSession() {
     /** @type {Identity} */
     const identity = await requestJson("identity");
     setContent(getElement("identity"), `${identity.name} (${identity.right})`);
-    initializeEditor(identity);
+    initializeReview(identity);
     [shownState, shownVersion] = ["", -1];
     showSession(true);
     await pollState(identity);
@@ -92,6 +96,8 @@ getElement("sign-out").onclick = () => {
   setToken("");
   location.reload();
 };
+initializeEditor();
+initializeExplorer();
 addEventListener("hashchange", showView);
 showView();
 if (getToken()) runSession();

@@ -18,9 +18,34 @@ const createShortTable = (title, headers, rows) =>
   );
 
 /** @param {Status} status */
+const listNetworkStates = ({ converged, is_quiescent, outage }) =>
+  Object.entries({
+    converged,
+    converging: !is_quiescent,
+    incomplete: outage.routers.length + outage.links.length > 0,
+    split: outage.partitions.length > 0,
+  }).flatMap(([state, holds]) => (holds ? [state] : []));
+
+/** @type {(outage: Outage) => Content} */
+const describeOutage = ({ workers, routers, links, partitions }) =>
+  [
+    routers.length > 0 && [
+      routers.length,
+      ` routers are down, because these workers host no routes: ${workers.join(", ")}.`,
+    ],
+    links.length > 0 && [links.length, " links are down, because their workers cannot reach each other."],
+    partitions.length > 0 && `The network is split: ${partitions.map((side) => side.join(", ")).join(" | ")}.`,
+  ].map((text) => text && createElement("p", text));
+
+/** @param {Status} status */
 export function showStatus(status) {
   const summary = `${status.policy_name} v${status.committed_version} `;
-  setContent(getElement("summary"), summary, createBadge(status.converged ? "converged" : "converging"));
+  setContent(
+    getElement("summary"),
+    summary,
+    listNetworkStates(status).map((state) => [createBadge(state), " "]),
+  );
+  setContent(getElement("outage"), describeOutage(status.outage));
 
   const isHealthy = (/** @type {NodeStatus} */ node) => Number(node.state === "up" && !node.error);
   const nodes = status.nodes
@@ -65,8 +90,8 @@ export const showTotals = (status, { regions, links }, samples) => {
       "Links up",
       links.map((link) => [link.up_count, link.link_count]),
     ),
-    createTile("Routes", samples.at(-1)?.routed_count ?? "–"),
-    createTile("Prohibited", samples.at(-1)?.prohibited_count ?? "–"),
+    createTile("Routes", status.routed_count ?? "–"),
+    createTile("Prohibited", status.prohibited_count ?? "–"),
   );
   setContent(getElement("plot"), drawConvergence(samples));
 };

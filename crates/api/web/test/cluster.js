@@ -16,14 +16,18 @@ export const getPolicyPath = (name) => join(ROOT, `examples/policies/${name}.mr`
 export class Cluster {
   directory = mkdtempSync(join(tmpdir(), "metaroute-web-"));
 
-  async start() {
+  async startGenerated() {
     await this.runCommand("generate", "--out=network", ...SIZE);
-    const options = [
-      "--network=network",
-      "--policy",
-      getPolicyPath("accepted/rasmark"),
-      `--workers=${SIZE.length ? 3 : 8}`,
-    ];
+    await this.start("network", getPolicyPath("accepted/rasmark"), SIZE.length ? 3 : 8);
+  }
+
+  /**
+   * @param {string} network
+   * @param {string} policy
+   * @param {number} workerCount
+   */
+  async start(network, policy, workerCount) {
+    const options = [`--network=${network}`, `--policy=${policy}`, `--workers=${workerCount}`];
     await this.runCommand("cluster", "up", "--data-dir=cluster", ...options);
   }
 
@@ -41,9 +45,17 @@ export class Cluster {
     return JSON.parse((await promisify(execFile)(BINARY, [...parameters, "--json"], options)).stdout);
   }
 
+  /**
+   * @param {string} name
+   * @param {string} text
+   */
+  writeFile(name, text) {
+    writeFileSync(join(this.directory, name), text);
+  }
+
   /** @param {string} events */
   injectEvents(events) {
-    writeFileSync(join(this.directory, "events.txt"), events);
+    this.writeFile("events.txt", events);
     return this.runCommand("inject", "events.txt");
   }
 

@@ -1,65 +1,27 @@
-// Drives the page in Chromium against a real cluster. The tests share one page and run in order.
+// Each view of the page, on a generated network.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
-import { join } from "node:path";
-import { after, afterEach, before, test } from "node:test";
-import { chromium } from "playwright-core";
-import { Cluster, getPolicyPath } from "./cluster.js";
+import { before, test } from "node:test";
+import {
+  clickButton,
+  cluster,
+  explainRoute,
+  openPage,
+  openView,
+  page,
+  saveScreenshot,
+  signIn,
+  waitForText,
+} from "./browser.js";
+import { getPolicyPath } from "./cluster.js";
 
 const MARKUP = '<img src="x" onerror="alert(1)"><b>bold</b>';
 
-const cluster = new Cluster();
-const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
-const page = await browser.newPage({ viewport: { width: 1440, height: 860 } });
-/** Script errors, violations of the content security policy and external requests. @type {string[]} */
-const faults = [];
-let url = "";
-
-/** @param {string} name */
-const clickButton = (name) => page.getByRole("button", { name, exact: true }).click();
-/** @param {string} name */
-const openView = (name) => page.getByRole("link", { name }).click();
-/** @type {(selector: string, hasText: string | RegExp) => Promise<void>} */
-const waitForText = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 /** @param {string} name */
 const readPolicy = (name) => readFileSync(getPolicyPath(name), "utf8");
 
-/** @param {string} name */
-async function saveScreenshot(name) {
-  const directory = process.env.METAROUTE_SCREENSHOTS;
-  if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage: true });
-}
-
-/** @type {(name: string, right: Right) => Promise<void>} */
-const signIn = async (name, right) => {
-  await page.getByLabel("Token").fill((await cluster.runCommand("token", "create", name, "--right", right)).token);
-  await clickButton("Sign in");
-  await waitForText("#identity", name);
-};
-
-/** @param {string} destination */
-async function explainRoute(destination) {
-  await openView("Routes");
-  await page.fill("#router", "r11-edge1");
-  await page.fill("#destination", destination);
-  await clickButton("Explain");
-}
-
-before(async () => {
-  await cluster.start();
-  const { nodes } = await cluster.runCommand("status");
-  url = nodes.find((/** @type {NodeStatus} */ node) => node.role === "controller" && !node.is_leader).api_url;
-  page.on("dialog", (dialog) => (dialog.type() === "alert" ? faults.push(dialog.message()) : dialog.accept()));
-  page.on("pageerror", (error) => faults.push(error.message));
-  page.on("console", (message) => /Content Security Policy/.test(message.text()) && faults.push(message.text()));
-  page.on("request", (request) => request.url().startsWith(url) || faults.push(request.url()));
-  await page.goto(url);
-});
-afterEach(() => assert.deepEqual(faults.splice(0), []));
-after(() => Promise.all([browser.close(), cluster.stop()]));
+before(() => cluster.startGenerated().then(openPage));
 
 test("a wrong token shows no data", async () => {
   await page.getByLabel("Token").fill("wrong");
@@ -101,7 +63,7 @@ test("an overbroad filter is refused, and the explorer finds its rule", async ()
   await saveScreenshot("refused");
   await openView("Routes");
   await page.check("#use-draft");
-  await explainRoute(cluster.readFirstPrefix());
+  await explainRoute("r11-edge1", cluster.readFirstPrefix());
   await waitForText("#explanation td", rule);
   await waitForText("#explanation .region.bad", "r11");
   await saveScreenshot("prohibited");
@@ -110,7 +72,7 @@ test("an overbroad filter is refused, and the explorer finds its rule", async ()
 
 test("the explorer draws the path that the command line gives", async () => {
   const { path } = await cluster.runCommand("explain", "r11-edge1", cluster.readFirstPrefix());
-  await explainRoute(cluster.readFirstPrefix());
+  await explainRoute("r11-edge1", cluster.readFirstPrefix());
   await waitForText("#explanation h2", "routed");
   assert.deepEqual(await page.locator(".hops code").allTextContents(), path);
   const regions = new Set(path.map((/** @type {string} */ router) => router.split("-")[0]));
@@ -125,10 +87,8 @@ test("a verified policy rolls out, and its message stays text", async () => {
   await clickButton("Verify");
   await waitForText("#verdict .tile", diff.changed_count.toLocaleString("en-US"));
   await page.fill("#message", MARKUP);
-  await page.check("#allow-loss");
   await clickButton("Roll out");
   await waitForText("#verdict h2", "deployed");
-  assert.equal(await page.isChecked("#allow-loss"), false);
   await openView("History");
   await waitForText("#versions td", MARKUP);
 });
@@ -140,17 +100,6 @@ test("a rollback deploys the old source", async () => {
   assert.deepEqual([versions.length, versions[0].author, versions[0].source], [3, "alice", versions[2].source]);
   await waitForText("#versions td", "Roll back to version 1");
   await saveScreenshot("history");
-});
-
-test("another engineer's rollout neither replaces a draft nor is overwritten by it", async () => {
-  await openView("Policy");
-  const draft = `${readPolicy("accepted/rasmark")}# draft`;
-  await page.fill("#source", draft);
-  await cluster.runCommand("rollout", getPolicyPath("accepted/delay-first"));
-  await waitForText("#draft-state", "committed meanwhile");
-  await clickButton("Roll out");
-  await waitForText("#verdict h2", "refused");
-  assert.equal(await page.inputValue("#source"), draft);
 });
 
 test("events appear on the map", async () => {
@@ -168,7 +117,7 @@ test("events appear on the map", async () => {
 test("a rollout in progress names the worker that it waits for", async () => {
   const worker = (await cluster.runCommand("status")).nodes.at(-1);
   process.kill(worker.pid, "SIGSTOP");
-  const rollout = cluster.runCommand("rollout", getPolicyPath("accepted/rasmark"));
+  const rollout = cluster.runCommand("rollout", getPolicyPath("accepted/delay-first"), "--base-version=3");
   try {
     await waitForText("#nodes tr", new RegExp(`${worker.id}unreachable`));
     await waitForText("#rollouts td", worker.id);

@@ -1,0 +1,59 @@
+// The change that is being prepared. Its base, overrides and verdict belong to its sources, and change with them.
+
+import { NO_OVERRIDES } from "./overrides.js";
+
+/** @type {(base: VersionSource) => Draft} */
+const createDraft = (base) => ({ base, sources: base.source, message: "", overrides: NO_OVERRIDES, submission: {} });
+
+/** @type {VersionSource} */
+let newest = { version: 0, source: { root: "", files: { "": "" } } };
+let draft = createDraft(newest);
+/** @type {Set<() => void>} */
+const listeners = new Set();
+
+export const getDraft = () => draft;
+export const getNewestVersion = () => newest;
+
+export const isEdited = () =>
+  Object.entries(draft.sources.files).some(([name, text]) => text !== draft.base.source.files[name]);
+
+/** Returns whether the draft has become a version whose source, which may be a merge, is not loaded yet. */
+const isCommitted = () => (draft.submission.verdict?.version ?? 0) > draft.base.version;
+
+/** Returns whether the draft must not change, because the outcome of a request is outstanding. */
+export const isLocked = () => Boolean(draft.submission.progress) || isCommitted();
+
+/** @param {() => void} listener Called after each change of the draft or of the newest version. */
+export const addDraftListener = (listener) => void listeners.add(listener);
+
+/** @param {Draft} value */
+function setDraft(value) {
+  draft = value;
+  if (isCommitted() && newest.version >= (draft.submission.verdict?.version ?? 0)) {
+    draft = { ...createDraft(newest), submission: draft.submission };
+  }
+  for (const listener of listeners) listener();
+}
+
+/** @param {Partial<Pick<Draft, "message" | "overrides" | "submission">>} fields */
+export const updateDraft = (fields) => setDraft({ ...draft, ...fields });
+
+/** Discards the draft, and starts one from `base`. @param {VersionSource} base */
+export const startDraft = (base) => setDraft(createDraft(base));
+
+/** @type {(name: string, text: string) => void} */
+export const editFile = (name, text) => {
+  const sources = { ...draft.sources, files: { ...draft.sources.files, [name]: text } };
+  setDraft({ ...createDraft(draft.base), sources, message: draft.message });
+};
+
+/**
+ * An unedited draft of the newest version follows it. Any other keeps its base and loses its overrides, because the
+ * merge has another result now.
+ * @param {VersionSource} version
+ */
+export function setNewestVersion(version) {
+  const isFollowing = draft.base.version === newest.version && !isEdited() && !isLocked();
+  newest = version;
+  setDraft(isFollowing ? createDraft(newest) : { ...draft, overrides: NO_OVERRIDES });
+}

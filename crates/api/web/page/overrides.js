@@ -1,0 +1,69 @@
+// The controls for what one request tells the gate to accept.
+
+import { createElement, setContent } from "./dom.js";
+
+/** @type {Overrides} */
+export const NO_OVERRIDES = { allow_loss: false, allow_loss_to: [], allow: [] };
+
+/** @type {Record<Allowance, string>} */
+const LABELS = {
+  leak: "Allow route leaks",
+  "unknown-name": "Allow unknown names",
+  assertion: "Allow assertion violations",
+};
+
+/** Returns the command-line flags, by which the gate's reasons name the overrides. @param {Overrides} overrides */
+export const formatOverrides = ({ allow_loss, allow_loss_to, allow }) =>
+  [
+    allow_loss && "--allow-loss",
+    allow_loss_to.length > 0 && `--allow-loss-to ${allow_loss_to.join(",")}`,
+    ...allow.map((allowance) => `--allow ${allowance}`),
+  ]
+    .filter(Boolean)
+    .join(" ");
+
+/** Asks `question`, and names the overrides. @type {(question: string, overrides: Overrides) => boolean} */
+export const confirmChange = (question, overrides) =>
+  confirm([question, formatOverrides(overrides)].filter(Boolean).join("\n\nOverrides: "));
+
+export class OverrideControls {
+  /**
+   * Fills `container` with the controls.
+   * @param {HTMLElement} container
+   * @param {Allowance[]} allowances
+   */
+  constructor(container, allowances) {
+    /** @type {(type: string, label: string, flag: string) => HTMLInputElement} */
+    const addInput = (type, label, flag) => {
+      const input = Object.assign(document.createElement("input"), { type });
+      const text = [label, createElement("code.muted", flag)];
+      container.append(createElement("label.row", type === "checkbox" ? [input, text] : [text, input]));
+      return input;
+    };
+    setContent(container);
+    this.loss = addInput("checkbox", "Allow lost routes", "--allow-loss");
+    this.allowances = allowances.map((name) => ({
+      name,
+      input: addInput("checkbox", LABELS[name], `--allow ${name}`),
+    }));
+    this.prefixes = addInput("text", "Allow losses within prefixes", "--allow-loss-to");
+  }
+
+  /** @returns {Overrides} */
+  readOverrides() {
+    return {
+      allow_loss: this.loss.checked,
+      allow_loss_to: this.prefixes.value.split(/[\s,]+/).filter(Boolean),
+      allow: this.allowances.filter(({ input }) => input.checked).map(({ name }) => name),
+    };
+  }
+
+  /** @param {Overrides} overrides */
+  showOverrides(overrides) {
+    // Keeps a separator that the user has just typed.
+    if (formatOverrides(overrides) === formatOverrides(this.readOverrides())) return;
+    this.loss.checked = overrides.allow_loss;
+    this.prefixes.value = overrides.allow_loss_to.join(", ");
+    for (const { name, input } of this.allowances) input.checked = overrides.allow.includes(name);
+  }
+}

@@ -1,0 +1,75 @@
+// The draft's base, message, overrides and verdict, and the buttons that submit it.
+
+import { hasRight } from "./api.js";
+import { createElement, getControl, getElement, setContent } from "./dom.js";
+import { addDraftListener, getDraft, getNewestVersion, isEdited, isLocked, updateDraft } from "./draft.js";
+import { OverrideControls, confirmChange } from "./overrides.js";
+import { showSubmission, submitChange } from "./submission.js";
+
+const overrideControls = new OverrideControls(getElement("overrides"), ["leak", "unknown-name"]);
+let canDeploy = false;
+/** @type {string[]} */
+let eventsInForce = [];
+/** The submission on the page, or the notice that replaces it. @type {Submission | string} */
+let shownOutput = "";
+
+/** @param {Identity} identity */
+export function initializeReview(identity) {
+  canDeploy = hasRight(identity, "deploy");
+  getElement("message").oninput = () => updateDraft({ message: getControl("message").value });
+  getElement("overrides").oninput = () => updateDraft({ overrides: overrideControls.readOverrides() });
+  getControl("verify").disabled = !hasRight(identity, "verify");
+  getElement("verify").onclick = () => submitDraft("verify", {});
+  getElement("roll-out").onclick = () => {
+    const { message, overrides } = getDraft();
+    if (confirmChange("Verify this change and deploy it to every router?", overrides))
+      submitDraft("rollouts", { message });
+  };
+  addDraftListener(showReview);
+  showReview();
+}
+
+/** @param {string[]} events */
+export function setEventsInForce(events) {
+  eventsInForce = events;
+  showReview();
+}
+
+/** @type {(path: "verify" | "rollouts", fields: object) => void} */
+const submitDraft = (path, fields) => {
+  const { sources, base, overrides } = getDraft();
+  const body = { policy: sources, base_version: base.version, ...overrides, ...fields };
+  submitChange(path, body, (submission) => updateDraft({ submission }));
+};
+
+function showReview() {
+  const { base, message, overrides, submission } = getDraft();
+  const newestVersion = getNewestVersion().version;
+  setContent(getElement("draft-state"), `Version ${base.version}`, isEdited() && ", edited");
+  setContent(
+    getElement("merge-notice"),
+    newestVersion > base.version &&
+      `Version ${newestVersion} is the newest. Verify and Roll out merge your edits into it. ` +
+        `To restore version ${base.version} instead, roll back in History.`,
+  );
+  getControl("message").value = message;
+  overrideControls.showOverrides(overrides);
+  getControl("editor-actions").disabled = isLocked();
+  getControl("roll-out").disabled = !canDeploy || !isEdited();
+
+  const output = describeOutdatedVerdict(submission) ?? submission;
+  if (output === shownOutput) return;
+  shownOutput = output;
+  if (typeof output === "string") setContent(getElement("verdict"), createElement("p.notice.warning", output));
+  else showSubmission(output, getElement("verdict"));
+}
+
+/** Returns why a `passed` verdict no longer applies, if it does not. @param {Submission} submission */
+function describeOutdatedVerdict({ verdict }) {
+  if (verdict?.state !== "passed") return;
+  const { version } = getNewestVersion();
+  if (version > verdict.base_version) return `Version ${version} was committed after the verdict. Verify again.`;
+  if (verdict.events.join("\n") !== eventsInForce.join("\n")) {
+    return "The events in force changed after the verdict. Verify again.";
+  }
+}
