@@ -22,24 +22,15 @@ pub(crate) fn derive_simulation(
     destinations: &[DestinationId],
     progress: &Progress,
 ) -> (Simulation, Totals) {
-    let add_totals = |simulation: Simulation, earlier_change_count: u64| {
-        let mut totals = simulation.totals().clone();
-        totals.route_change_count += earlier_change_count;
-        (simulation, totals)
+    let simulation = match previous {
+        Some(previous) if is_simulation_of(previous, model.policy(), model.network(), destinations) => {
+            return (previous.clone(), Totals { route_change_count: 0, ..previous.totals().clone() });
+        }
+        Some(previous) => previous.apply_model(model, destinations, progress),
+        None => Simulation::converge(model, destinations, progress),
     };
-    let Some(previous) = previous else { return add_totals(Simulation::converge(model, destinations, progress), 0) };
-    if is_simulation_of(previous, model.policy(), model.network(), destinations) {
-        return (previous.clone(), Totals { route_change_count: 0, ..previous.totals().clone() });
-    }
-    if has_policy(previous.model(), model.policy()) {
-        return add_totals(previous.apply_network(model, destinations, progress), 0);
-    }
-    // The network changes first, then the policy. If the old policy does not fit the new network, no state is near.
-    let Ok(intermediate) = derive_model(previous.model(), previous.model().policy(), model.network()) else {
-        return derive_simulation(None, model, destinations, progress);
-    };
-    let (intermediate, totals) = derive_simulation(Some(previous), intermediate, destinations, progress);
-    add_totals(intermediate.apply_policy(model, progress), totals.route_change_count)
+    let totals = simulation.totals().clone();
+    (simulation, totals)
 }
 
 /// Returns true if `simulation` is known to be the stable state of `policy` on `network`, for exactly `destinations`.

@@ -97,18 +97,24 @@ impl Executor {
                 TaskOutput::DryRun(dry_run.run_slice(slice, destinations, &self.bases)?.0)
             }
             Task::Explain(query) => TaskOutput::Explain(explain_route(&model, query, progress)?),
-            Task::Sweep { query, assertions } => {
+            Task::Sweep { query, base, assertions } => {
                 let (destination_slice, failure_slice) = split_sweep_slice(&state.network, slice);
                 let destinations = self.list_destinations(state, &[], destination_slice)?;
+                let base = base.as_ref().filter(|_| assertions.needs_base());
+                let base = base.map(|base| self.converge_affected(state, base, &model, &destinations, progress));
+                let (base, _) = base.transpose()?.unzip();
                 let simulation = Simulation::converge(model, &destinations, progress);
-                TaskOutput::Sweep(sweep_slice(&simulation, failure_slice, query, assertions)?)
+                TaskOutput::Sweep(sweep_slice(&simulation, base.as_ref(), failure_slice, query, assertions)?)
             }
             Task::FullDiff { base, filter } => {
                 let destinations = self.list_destinations(state, &filter.prefixes, slice)?;
-                let base_model = self.load_model(state, base)?;
-                let destinations = base_model.list_affected_destinations(&model, &destinations);
-                let base = Simulation::converge(base_model, &destinations, progress);
-                TaskOutput::FullDiff(DiffRows::new(&base, &base.apply_policy(model, progress), &destinations, filter)?)
+                let (base, destinations) = self.converge_affected(state, base, &model, &destinations, progress)?;
+                TaskOutput::FullDiff(DiffRows::new(
+                    &base,
+                    &base.apply_model(model, &destinations, progress),
+                    &destinations,
+                    filter,
+                )?)
             }
         };
         Ok(JobOutput(Box::new(output)))
@@ -135,6 +141,20 @@ impl Executor {
             self.bases.load_base(&version, &version.network, slice, &destinations, progress)?;
         }
         Ok(())
+    }
+
+    /// Converges `base` for those of `destinations` that it treats differently from `model`, and returns them too.
+    fn converge_affected(
+        &self,
+        state: &NetworkState,
+        base: &Arc<Sources>,
+        model: &Model,
+        destinations: &[DestinationId],
+        progress: &Progress,
+    ) -> Result<(Simulation, Vec<DestinationId>)> {
+        let base_model = self.load_model(state, base)?;
+        let destinations = base_model.list_affected_destinations(model, destinations);
+        Ok((Simulation::converge(base_model, &destinations, progress), destinations))
     }
 
     fn load_model(&self, state: &NetworkState, sources: &Arc<Sources>) -> Result<Arc<Model>> {

@@ -37,8 +37,8 @@ pub enum Task {
     },
     /// Lists the candidates of one route.
     Explain(ExplainQuery),
-    /// Simulates single failures.
-    Sweep { query: SweepQuery, assertions: Assertions },
+    /// Simulates single failures. `only-change` compares with `base` under the same failure.
+    Sweep { query: SweepQuery, base: Option<Arc<Sources>>, assertions: Assertions },
     /// Lists every route that differs from `base`.
     FullDiff { base: Arc<Sources>, filter: DiffFilter },
 }
@@ -107,7 +107,7 @@ impl JobOutput {
                 JobReport::DryRun(output.finish(assertions, network))
             }
             (TaskOutput::Explain(explanation), Task::Explain(_)) => JobReport::Explain(explanation),
-            (TaskOutput::Sweep(output), Task::Sweep { query, assertions }) => {
+            (TaskOutput::Sweep(output), Task::Sweep { query, assertions, .. }) => {
                 JobReport::Sweep(output.finish(query, assertions, network))
             }
             (TaskOutput::FullDiff(rows), Task::FullDiff { .. }) => JobReport::FullDiff(rows),

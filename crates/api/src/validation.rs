@@ -4,6 +4,7 @@ use crate::{
     ADMIN_TOKEN_NAME, Allowance, ApiError, ApiResult, Overrides, RolloutRequest, TokenRequest, VerifyRequest,
     WorkerRequest,
 };
+use metaroute_network::list_content_lines;
 use metaroute_transport::Role;
 
 const MAX_REQUEST_ID_BYTES: usize = 200;
@@ -40,6 +41,15 @@ pub(crate) fn validate_token_name(name: &str) -> ApiResult<()> {
     Ok(())
 }
 
+pub(crate) fn require_assertions(text: &str) -> ApiResult<()> {
+    require!(
+        !list_content_lines(text).is_empty(),
+        "the assertions file has no assertion, so it would check nothing; to remove the stored assertions, use \
+         `metaroute assertions clear` or DELETE /v1/assertions"
+    );
+    Ok(())
+}
+
 fn validate_overrides(overrides: &Overrides, is_rollback: bool) -> ApiResult<()> {
     require!(
         is_rollback || !overrides.allow.contains(&Allowance::Assertion),
@@ -55,8 +65,9 @@ pub trait Validate {
 }
 
 impl Validate for VerifyRequest {
-    /// Refuses overrides that a rollout of the same change could not have.
+    /// Refuses empty assertions, and overrides that a rollout of the same change could not have.
     fn validate(&self) -> ApiResult<()> {
+        self.assertions.as_deref().map_or(Ok(()), require_assertions)?;
         validate_overrides(&self.overrides, false)
     }
 }

@@ -106,15 +106,3 @@ impl OutdatedTable {
         self.table.count_differences(new) + self.changed_slots.iter().filter(is_lost).count() as u64
     }
 }
-
-impl Simulation {
-    /// The same as [`Self::apply_model`].
-    pub fn apply_network(&self, model: Arc<Model>, destinations: &[DestinationId], progress: &Progress) -> Self {
-        self.apply_model(model, destinations, progress)
-    }
-
-    /// The same as [`Self::apply_model`], for the current destinations.
-    pub fn apply_policy(&self, model: Arc<Model>, progress: &Progress) -> Self {
-        self.apply_model(model, &self.classes().iter().flatten().copied().sorted_unstable().collect_vec(), progress)
-    }
-}

@@ -101,7 +101,6 @@ impl Network {
             let mut originations = self.list_other_originations(destination, router);
             originations.insert(originations.partition_point(|other| other.router < router), origination);
             self.origins.make_mut().set_originations(destination, &originations);
-            self.origins.make_mut().full_withdrawals.remove(&destination);
         } else {
             self.prefixes.make_mut().append_prefix(prefix);
             self.origins.make_mut().append_destination(origination);

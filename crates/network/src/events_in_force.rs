@@ -71,10 +71,13 @@ impl Network {
     fn push_destination_events(&self, destination: DestinationId, events: &mut Vec<Event>) {
         let (prefix, loaded) = (self.get_prefix(destination), self.origins.original());
         let current = self.get_originations(destination);
+        let is_fully_withdrawn = self.origins.full_withdrawals.contains(&destination);
         let original = match (destination as usize).checked_sub(loaded.set_ids.len()) {
-            None if loaded.set_ids[destination as usize] == self.get_origin_set(destination) => return,
+            None if loaded.set_ids[destination as usize] == self.get_origin_set(destination) && !is_fully_withdrawn => {
+                return;
+            }
             None => loaded.get_originations(destination),
-            Some(index) if current.is_empty() => {
+            Some(index) if current.is_empty() || is_fully_withdrawn => {
                 let first = &self.origins.first_announcements[index];
                 events.push(self.create_announcement(destination, *first));
                 std::slice::from_ref(first)
@@ -82,13 +85,13 @@ impl Network {
             Some(_) => &[],
         };
         let is_removed = |old: &&Origination| current.binary_search_by_key(&old.router, |new| new.router).is_err();
-        if self.origins.full_withdrawals.contains(&destination) {
+        if is_fully_withdrawn {
             events.push(Event::Withdraw { prefix, router: None });
         } else {
             let names = original.iter().filter(is_removed).map(|old| self.get_router_name(old.router).to_owned());
             events.extend(names.map(|name| Event::Withdraw { prefix, router: Some(name) }));
         }
-        let added = current.iter().filter(|new| original.binary_search(new).is_err());
+        let added = current.iter().filter(|new| is_fully_withdrawn || original.binary_search(new).is_err());
         events.extend(added.map(|&new| self.create_announcement(destination, new)));
     }
 

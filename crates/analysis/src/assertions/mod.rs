@@ -130,6 +130,11 @@ impl Assertions {
         })
     }
 
+    /// Returns true if an assertion compares with a base.
+    pub fn needs_base(&self) -> bool {
+        self.items.iter().any(Assertion::needs_base)
+    }
+
     /// Returns a warning for each assertion that needs a base policy.
     pub(crate) fn list_missing_base_warnings(&self) -> impl Iterator<Item = String> {
         let assertions = self.items.iter().filter(|assertion| assertion.needs_base());

@@ -103,6 +103,11 @@ fn list_longest_matches(pair: &SimulationPair, side: usize, prefixes: &[PrefixPa
 }
 
 impl ComparisonOutput {
+    /// Keeps only the totals of the diff, whose details grow with the network.
+    pub(crate) fn discard_diff_details(&mut self) {
+        self.diff = self.diff.take().map(DiffOutput::into_totals);
+    }
+
     /// Adds the output of another slice of the same state.
     pub fn merge(&mut self, other: Self) {
         if let (Some(diff), Some(other)) = (&mut self.diff, other.diff) {

@@ -75,7 +75,9 @@ impl Side {
 
     /// Returns the side of `simulation`, which has another policy on the same network and destinations.
     pub(super) fn apply_policy(&self, simulation: &Simulation, progress: &Progress) -> Self {
-        let covering = self.classes.simulations[1].apply_policy(simulation.model().clone(), progress);
+        let covering = &self.classes.simulations[1];
+        let destinations = covering.classes().iter().flatten().copied().sorted_unstable().collect_vec();
+        let covering = covering.apply_model(simulation.model().clone(), &destinations, progress);
         Self::from_simulations([simulation.clone(), covering], self.checks.clone())
     }
 

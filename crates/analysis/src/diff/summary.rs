@@ -85,6 +85,13 @@ impl DiffOutput {
         Self { counters, prefix_groups: HashMap::default(), samples: Default::default() }
     }
 
+    /// Returns an output of constant size. Of its [`Diff`], only the totals have a meaning.
+    pub(crate) fn into_totals(self) -> Self {
+        let mut total = ChangeCounts::default();
+        self.counters.routers.into_iter().for_each(|counts| total += counts);
+        Self::new(DenseCounters { routers: vec![total], links: Vec::new() })
+    }
+
     /// Adds the changes of the routes to `prefix` to its group.
     pub(super) fn add_prefix(&mut self, prefix: IpNet, counts: ChangeCounts) {
         if counts != ChangeCounts::default() {
@@ -163,10 +170,13 @@ fn rank_groups<Name: Ord + Copy + ToString>(groups: HashMap<Name, ChangeCounts>)
 /// Returns the change for each pair of adjacent routers.
 fn sum_parallel_links(link_changes: &[i64], network: &Network) -> Vec<([RouterId; 2], i64)> {
     let arcs = (0..network.router_count() as RouterId).flat_map(|router| network.get_incoming_arcs(router));
-    arcs.map(|&arc| ([network.get_receiver(arc), network.get_sender(arc)], link_changes[arc as usize / 2]))
-        .filter(|([router, neighbor], _)| router < neighbor)
-        .coalesce(|left, right| if left.0 == right.0 { Ok((left.0, left.1 + right.1)) } else { Err((left, right)) })
-        .collect()
+    // `link_changes` is empty after `into_totals`.
+    arcs.map_while(|&arc| {
+        Some(([network.get_receiver(arc), network.get_sender(arc)], *link_changes.get(arc as usize / 2)?))
+    })
+    .filter(|([router, neighbor], _)| router < neighbor)
+    .coalesce(|left, right| if left.0 == right.0 { Ok((left.0, left.1 + right.1)) } else { Err((left, right)) })
+    .collect()
 }
 
 /// Ranks the changes whose sign is `sign`, largest first.

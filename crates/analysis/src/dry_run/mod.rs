@@ -214,12 +214,15 @@ impl<'a> SliceRun<'a> {
     ) -> Result<()> {
         let DryRun { assertions, allowed_loss, progress, .. } = *self.inputs;
         check_cancellation(progress)?;
-        if base.is_some() || !assertions.is_empty() {
-            let comparison = compare_simulations(base, changed, assertions, allowed_loss, progress);
-            if let Some(comparison) = self.record_error(phase, "an assertion does not fit", comparison)? {
-                self.output.states.insert(phase, StateOutput { comparison, phase_lost_count });
-            }
+        // A base that is missing from a later phase has already caused a refusal.
+        if base.is_none() && (assertions.is_empty() || self.inputs.base.is_some()) {
+            return Ok(());
         }
+        let mut comparison = compare_simulations(base, changed, assertions, allowed_loss, progress)?;
+        if phase != Some(0) {
+            comparison.discard_diff_details();
+        }
+        self.output.states.insert(phase, StateOutput { comparison, phase_lost_count });
         Ok(())
     }
 

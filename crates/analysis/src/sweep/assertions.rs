@@ -15,6 +15,10 @@ use metaroute_network::{DestinationId, RouterId};
 pub(super) struct FailureChanges(HashMap<u32, Vec<(RouterId, Selection)>>);
 
 impl FailureChanges {
+    pub(super) fn get_changes(&self, table_index: u32) -> &[(RouterId, Selection)] {
+        self.0.get(&table_index).map_or(&[], Vec::as_slice)
+    }
+
     /// `first_table_index` is the index of class 0 of the simulation of `outcome`.
     pub(super) fn add_outcome(&mut self, first_table_index: u32, outcome: &FailureOutcome) {
         for change in outcome.changes().sorted_unstable_by_key(|change| change.router) {
@@ -79,14 +83,14 @@ impl FailureChecker {
         covering.sweep_failures(failures, |index, outcome| changes[index].add_outcome(first_table_index, outcome));
 
         let mut forest = PathForest::new(self.classes.network());
-        let check_failure = |(failure, FailureChanges(changes)): (&Failure, _)| {
+        let check_failure = |(failure, changes): (&Failure, FailureChanges)| {
             let mut outputs = AssertionOutputs::default();
-            let indexes = changes.keys().filter_map(|table_index| self.dependent_groups.get(table_index)).flatten();
+            let indexes = changes.0.keys().filter_map(|table_index| self.dependent_groups.get(table_index)).flatten();
             for group in indexes.sorted_unstable().dedup().map(|&index| &self.groups[index]) {
                 let old = self.classes.get_forwarding(group.class, true);
                 let mut new = old.clone();
                 for (view, table_index) in new.tables.iter_mut().zip(self.classes.list_table_indexes(group.class)) {
-                    view.overrides = changes.get(&table_index).map_or(&[], Vec::as_slice);
+                    view.overrides = changes.get_changes(table_index);
                 }
                 self.check_group(group, failure, [&old, &new], &mut forest, &mut outputs);
             }

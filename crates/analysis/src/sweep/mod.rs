@@ -2,6 +2,7 @@
 
 mod assertions;
 mod failures;
+mod only_change;
 
 use crate::assertions::AssertionOutputs;
 use crate::comparison::check_assertions;
@@ -18,6 +19,7 @@ use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::{ClassId, Failure, FailureOutcome, RouteChange, Simulation};
 use metaroute_network::{DestinationId, Network, RouterId};
+use only_change::OnlyChangeChecker;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
@@ -28,6 +30,7 @@ pub(crate) struct SweepOutput {
     failures: foldhash::HashMap<usize, FailureOutput>,
     /// The routes that violate each assertion with no failure.
     violations: AssertionOutputs,
+    has_base: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -53,15 +56,16 @@ impl ClassPrefixes {
     }
 }
 
-/// Simulates each failure of `failure_slice` on `simulation`.
+/// Simulates each failure of `failure_slice` on `simulation`. `only-change` needs a `base`.
 pub(crate) fn sweep_slice(
     simulation: &Simulation,
+    base: Option<&Simulation>,
     failure_slice: Slice,
     query: &SweepQuery,
     assertions: &Assertions,
 ) -> Result<SweepOutput> {
     let network = simulation.model().network();
-    let violations = match failure_slice.index {
+    let mut violations = match failure_slice.index {
         0 => check_assertions(simulation, assertions, &Progress::default())?,
         _ => AssertionOutputs::default(),
     };
@@ -78,13 +82,22 @@ pub(crate) fn sweep_slice(
             changes[index].add_outcome(0, outcome);
         }
     });
-    if !assertions.is_empty() {
-        let results = FailureChecker::new(simulation, assertions).check_failures(&failures, changes);
-        for (index, violations) in indexes.into_iter().zip(results).filter(|(_, result)| result.has_violations()) {
-            outputs.entry(index).or_default().violations = violations;
+    let mut add_results = |results: Vec<AssertionOutputs>| {
+        for (&index, violations) in indexes.iter().zip(results).filter(|(_, result)| result.has_violations()) {
+            outputs.entry(index).or_default().violations.merge(violations);
         }
+    };
+    if let Some(base) = base {
+        let checker = OnlyChangeChecker::new(base, simulation, assertions);
+        if failure_slice.index == 0 {
+            violations.merge(checker.check_without_failure());
+        }
+        add_results(checker.check_failures(&failures, &changes));
     }
-    Ok(SweepOutput { failures: outputs, violations })
+    if !assertions.is_empty() {
+        add_results(FailureChecker::new(simulation, assertions).check_failures(&failures, changes));
+    }
+    Ok(SweepOutput { failures: outputs, violations, has_base: base.is_some() })
 }
 
 /// The routes of some classes with and without one failure.
@@ -151,7 +164,7 @@ impl SweepOutput {
             .filter(|(.., output)| output.lost.count > 0 || output.violations.has_violations())
             .sorted_by_key(|&(index, _)| index)
             .map(|(index, output)| {
-                let results = output.violations.finish(assertions, false);
+                let results = output.violations.finish(assertions, self.has_base);
                 FailureImpact {
                     kind: kinds[index],
                     name: format_failure_name(kinds[index], &failures[index], network),
@@ -171,7 +184,7 @@ impl SweepOutput {
                 impact.lost_count,
             ))
         });
-        let assertions = self.violations.finish(assertions, false);
+        let assertions = self.violations.finish(assertions, self.has_base);
         SweepReport { failure_count: failures.len() as u64, failures: impacts, assertions }
     }
 }

@@ -68,7 +68,10 @@ fn failure_names_its_first_phase() {
     let result = &report.assertions[0];
     assert_eq!((result.phase, result.violation_count), (Some(1), 2));
     assert_eq!(result.example.as_ref().unwrap().path, ["d", "a", "c"]);
-    assert_eq!(report.find_refusal_reason(&Default::default()).unwrap(), "assertion `max delay_us 10` failed");
+    assert_eq!(
+        report.find_refusal_reason(&Default::default()).unwrap(),
+        "assertion `max delay_us 10` failed in phase 1"
+    );
 }
 
 #[test]

@@ -82,3 +82,20 @@ fn cached_base_follows_a_router_that_moves_to_an_existing_region() {
         assert_eq!(report.phases[0].routed_count, expected_routed_count, "c in {region}");
     }
 }
+
+#[test]
+fn convergence_time_adds_consecutive_slices_and_not_concurrent_ones() {
+    let state = NetworkState { epoch: 0, network: create_triangle() };
+    let job = create_dry_run(&create_policy("delay, hops", ""), None, "", "");
+    let output = Executor::new().run_slice(&state, &job, Slice::WHOLE, &Progress::default()).unwrap();
+    let [concurrent, consecutive] = [0, 100].map(|delay| {
+        let [mut first, mut second] = [output.clone(), output.clone()];
+        second.set_finish_time(std::time::Duration::from_secs(delay));
+        first.merge(second).unwrap();
+        let JobReport::DryRun(report) = first.finish(&job, &state.network).unwrap() else {
+            panic!("expected a dry run")
+        };
+        report.phases[0].convergence_seconds
+    });
+    assert!((consecutive / concurrent - 2.0).abs() < 1e-3, "{consecutive} and {concurrent} seconds");
+}

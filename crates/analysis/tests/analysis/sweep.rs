@@ -60,8 +60,11 @@ fn simulate_failure(
 }
 
 fn run_sweep(network: &Network, policy: Arc<Sources>, kinds: Vec<FailureKind>, assertions: &str) -> SweepReport {
-    let task =
-        Task::Sweep { query: SweepQuery { kinds }, assertions: Assertions::parse("intent.txt", assertions).unwrap() };
+    let task = Task::Sweep {
+        base: None,
+        query: SweepQuery { kinds },
+        assertions: Assertions::parse("intent.txt", assertions).unwrap(),
+    };
     let job = Job { policy, task };
     let report = run_job(network, &job, 1).unwrap();
     for slice_count in [2, 7] {

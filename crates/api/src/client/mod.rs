@@ -133,6 +133,11 @@ impl Client {
         self.send_write(Method::PUT, "/v1/assertions", encode_body(assertions)?)
     }
 
+    /// Removes the stored assertions.
+    pub fn clear_assertions(&self) -> ApiResult<()> {
+        self.send_write(Method::DELETE, "/v1/assertions", Bytes::new())
+    }
+
     /// Replaces the contents of `file` with a backup. A transfer that breaks starts again.
     pub fn write_backup(&self, mut file: &File) -> anyhow::Result<()> {
         let read_body = async |response| match file.set_len(0).and_then(|()| file.rewind()) {

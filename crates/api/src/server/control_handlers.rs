@@ -132,7 +132,14 @@ pub(super) async fn set_assertions(
     caller: Extension<Caller>,
     file: Input<AssertionsFile>,
 ) -> ApiResult<Json<()>> {
+    crate::validation::require_assertions(&file.0.text)?;
     plane.set_assertions(caller.0, file.0).await.map(Json)
+}
+
+/// Remove the stored assertions
+#[utoipa::path(delete, path = "/v1/assertions", params(WriteQuery), responses((status = OK)))]
+pub(super) async fn clear_assertions(plane: Plane, caller: Extension<Caller>) -> ApiResult<Json<()>> {
+    plane.set_assertions(caller.0, AssertionsFile::default()).await.map(Json)
 }
 
 /// A backup with every confirmed write, for `cluster restore`

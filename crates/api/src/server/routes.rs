@@ -95,8 +95,8 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
         .routes(routes!(control::inject_events));
     let admin_routes = OpenApiRouter::new()
         .routes(routes!(control::change_worker))
+        .routes(routes!(control::set_assertions, control::clear_assertions))
         .routes(routes!(control::create_backup))
-        .routes(routes!(control::set_assertions))
         .routes(routes!(control::list_tokens, control::create_token))
         .routes(routes!(control::revoke_token));
     restrict_routes(Right::Read, read_routes)

@@ -103,12 +103,6 @@ impl Intent {
     /// Parses the assertions of a request. They must fit the network, and may name the prefixes that `events` announce.
     pub fn parse_new_assertions(&self, text: &str, events: &EventScript) -> ApiResult<Assertions> {
         let assertions = Assertions::parse("assertions", text)?;
-        if assertions.is_empty() {
-            return Err(ApiError::bad_input(
-                "the assertions file has no assertion, so it would check nothing; to remove the stored assertions, use \
-                 `metaroute assertions clear` or DELETE /v1/assertions",
-            ));
-        }
         validate_new_assertions(&assertions, &self.network, self.base_network.as_ref(), events)?;
         Ok(assertions)
     }

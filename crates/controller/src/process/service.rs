@@ -146,7 +146,11 @@ impl ControlPlane for Service {
     async fn sweep_failures(&self, caller: Caller, request: SweepRequest) -> ApiResult<SweepReport> {
         let SweepRequest { policy, query, assertions } = request;
         let plan = self.0.plan_job(policy, move |intent| {
-            Ok(Task::Sweep { query, assertions: intent.parse_assertions(assertions.as_deref())? })
+            Ok(Task::Sweep {
+                query,
+                base: Some(intent.policy.clone()),
+                assertions: intent.parse_assertions(assertions.as_deref())?,
+            })
         });
         expect_variant!(JobReport::Sweep, self.0.run_job(&caller, plan.await?).await?)
     }

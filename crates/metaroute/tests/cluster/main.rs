@@ -7,6 +7,7 @@ mod clocks;
 mod common;
 mod demo;
 mod fixture;
+mod gate;
 mod lifecycle;
 mod operations;
 mod outages;

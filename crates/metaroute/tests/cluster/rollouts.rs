@@ -109,7 +109,7 @@ fn event_that_needs_the_policy_of_a_rollout_applies_only_after_its_deployment() 
     let inject_events = |expected_status, max_hop_count: u32, increment: u32| {
         let policy = format!("policy hops = distance(max = {max_hop_count}) {{ originate 0  extend add {increment} }}");
         cluster.write_file("new.mr", &policy);
-        cluster.run_json(expected_status, &[&"inject", &events])
+        cluster.run_json(expected_status, &[&"inject", &events, &"--allow=leak"])
     };
     assert_contains(inject_events(2, 255, 0), "events.txt:4");
     assert_eq!(cluster.run_json(0, &[&"status"])["events"], serde_json::json!([]));
@@ -132,7 +132,8 @@ fn assertion_may_name_a_prefix_that_an_event_announces() {
         )
     };
     assert_eq!(verify_assertion(0, "reachable to 192.0.2.0/24")["assertions"][0]["holds"], true);
-    let failure = &verify_assertion(1, "prohibited to 192.0.2.0/24")["assertions"][0];
+    let failure = &verify_assertion(0, "prohibited to 192.0.2.0/24")["assertions"][0];
+    assert_eq!(failure["preexisting_count"], failure["violation_count"]);
     assert_eq!((&failure["phase"], &failure["example"]["prefix"]), (&1.into(), &"192.0.2.0/24".into()));
     assert_contains(verify_assertion(2, "reachable to 198.51.100.0/24"), "no destination");
 }

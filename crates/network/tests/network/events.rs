@@ -92,7 +92,8 @@ fn undone_events_are_not_in_force() {
         "link-up b a",
         "link-set b c delay_us=5",
         "link-set c b delay_us=4",
-        "withdraw 10.0.0.0/8",
+        "withdraw 10.0.0.0/8 a",
+        "withdraw 10.0.0.0/8 c",
         "announce 10.0.0.0/8 a class=peer",
         "isolate name=a",
         "heal",
@@ -102,7 +103,10 @@ fn undone_events_are_not_in_force() {
 
 #[test]
 fn a_withdrawal_in_force_keeps_its_scope() {
-    let cases: [&[&str]; 4] = [
+    let cases: [&[&str]; 7] = [
+        &["withdraw 10.0.0.0/8", "announce 10.0.0.0/8 a class=peer"],
+        &["withdraw 10.0.0.0/8", "announce 10.0.0.0/8 a class=peer", "announce 10.0.0.0/8 c class=peer"],
+        &["announce 9.0.0.0/8 a class=peer", "withdraw 9.0.0.0/8", "announce 9.0.0.0/8 b class=peer"],
         &["withdraw 10.0.0.0/8"],
         &["withdraw 10.0.0.0/8 a", "withdraw 10.0.0.0/8 c"],
         &["announce 9.0.0.0/8 a class=peer", "withdraw 9.0.0.0/8"],

@@ -108,7 +108,7 @@ fn sweep_equals_walking_every_packet_after_each_failure() {
         configuration.add_named_destinations();
         let (network, policy) = (configuration.build_network(), configuration.build_policy());
         let query = SweepQuery { kinds: vec![FailureKind::Router] };
-        let task = Task::Sweep { query, assertions: Assertions::parse("intent.txt", ASSERTIONS).unwrap() };
+        let task = Task::Sweep { base: None, query, assertions: Assertions::parse("intent.txt", ASSERTIONS).unwrap() };
         let report = run_job(&network, &Job { policy: policy.clone(), task }, 1 + seed as u32 % 3).unwrap();
         let JobReport::Sweep(report) = report else { panic!("expected a sweep") };
 

@@ -37,7 +37,7 @@ impl Command {
                 output.print_report(&report, || replace_controls(&report.render_text()))?;
             }
             Self::Clear(cluster) => {
-                cluster.connect("Removing the assertions")?.set_assertions(&AssertionsFile::default())?;
+                cluster.connect("Removing the assertions")?.clear_assertions()?;
                 output.print_report(&AssertionsFile::default(), || "Removed all assertions.".to_owned())?;
             }
         }

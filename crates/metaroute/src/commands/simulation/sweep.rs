@@ -1,10 +1,10 @@
 //! `metaroute sweep`.
 
-use super::input::{build_kind_parser, load_accepted_sources, load_assertions};
+use super::input::{build_kind_parser, load_accepted_sources, load_assertions, load_base_policy};
 use super::target::{Target, TargetArguments};
 use crate::output::{ExitStatus, Output, start_progress};
 use crate::output_files::MarkdownFile;
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use metaroute_analysis::{FailureKind, Format, Job, JobReport, SweepQuery, Task, render_sweep};
 use metaroute_api::SweepRequest;
 use metaroute_network::read_text;
@@ -14,6 +14,9 @@ use std::path::PathBuf;
 pub(crate) struct Arguments {
     /// The policy file [default on a cluster: the newest committed version]
     policy: Option<PathBuf>,
+    /// With --network: the policy that `only-change` compares with. On a cluster that is the newest committed version
+    #[arg(long, value_name = "OLD_POLICY", requires_all = ["network", "assertions"])]
+    base: Option<PathBuf>,
     /// The kinds of failure, separated by commas [default: all]
     #[arg(long, value_name = "KINDS", value_delimiter = ',')]
     #[arg(value_parser = build_kind_parser(FailureKind::ALL, FailureKind::as_str))]
@@ -41,7 +44,11 @@ impl Arguments {
             Target::Files(runner) => {
                 let progress_bar = start_progress("Sweeping", Some(1));
                 let policy = policy.context("--network requires a POLICY")?.into();
-                let job = Job { policy, task: Task::Sweep { query, assertions } };
+                assertions.validate(runner.network())?;
+                ensure!(self.base.is_some() || !assertions.needs_base(), "an `only-change` assertion requires --base");
+                let base = self.base.as_deref().map(load_base_policy).transpose()?;
+                let base = base.map(|base| base.sources.clone().into());
+                let job = Job { policy, task: Task::Sweep { query, base, assertions } };
                 let JobReport::Sweep(report) = runner.run_job(&job, &progress_bar)? else {
                     unreachable!("a report has the kind of its job")
                 };
