@@ -1,9 +1,16 @@
 //! The summary of the difference between two inventories.
 
+use crate::conflict::MAX_EXCERPT_BYTES;
+use crate::inventory_merge::{align_cells, align_rows};
+use crate::source_diff::abbreviate_text;
+use itertools::EitherOrBoth::{self, Both, Left, Right};
 use itertools::Itertools;
+use metaroute_network::{InventoryRow, Network, Table};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use utoipa::ToSchema;
+
+const MAX_SAMPLE_COUNT: usize = 10;
 
 /// How the rows of one file of an inventory differ.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -23,7 +30,66 @@ pub struct InventoryDiff {
     pub destinations: TableDiff,
 }
 
+impl TableDiff {
+    fn compute(old: &Table, new: &Table) -> Self {
+        let mut diff = Self::default();
+        for (verb, from, to) in [("removed", old, new), ("added", new, old)] {
+            let columns = from.columns.iter().filter(|column| !to.columns.contains(column));
+            diff.samples.extend(columns.map(|column| format!("{verb} the column {column}")).take(MAX_SAMPLE_COUNT));
+        }
+        for [mut old_rows, mut new_rows] in align_rows([old, new]).into_iter().filter(|[old, new]| old != new) {
+            // Equal parallel links cancel, unless only their order differs.
+            if old_rows.len() != new_rows.len() {
+                old_rows.retain(|row| {
+                    new_rows.iter().position(|other| other == row).map(|index| new_rows.remove(index)).is_none()
+                });
+            }
+            for pair in
+                old_rows.into_iter().zip_longest(new_rows).filter(|pair| !matches!(pair, Both(old, new) if old == new))
+            {
+                match pair {
+                    Left(_) => diff.removed_count += 1,
+                    Right(_) => diff.added_count += 1,
+                    Both(..) => diff.changed_count += 1,
+                }
+                if diff.samples.len() < MAX_SAMPLE_COUNT {
+                    diff.samples.push(abbreviate_text(&describe_difference(pair), MAX_EXCERPT_BYTES));
+                }
+            }
+        }
+        diff
+    }
+}
+
+fn describe_difference(pair: EitherOrBoth<&InventoryRow>) -> String {
+    match pair {
+        Left(row) => format!("removed {}", row.key),
+        Right(row) => format!("added {}", row.key),
+        Both(old, new) if old.key != new.key => format!("changed {old} to {new}"),
+        Both(old, new) => {
+            let changes = align_cells([old, new]).filter(|(_, [old, new])| old != new);
+            let changes = changes.map(|(column, [old, new])| format!("{column} {old:?} to {new:?}"));
+            format!("changed {}: {}", new.key, changes.format(", "))
+        }
+    }
+}
+
 impl InventoryDiff {
+    /// Compares `new` with `old`. The order of rows and columns is ignored, except among parallel links.
+    pub fn compute(old: &Network, new: &Network) -> Self {
+        let (old, new) = (old.to_tables(), new.to_tables());
+        let [routers, links, destinations] = std::array::from_fn(|index| TableDiff::compute(&old[index], &new[index]));
+        Self { routers, links, destinations }
+    }
+
+    /// Describes the first inventory of a cluster, all of whose rows are added.
+    pub fn from_initial(network: &Network) -> Self {
+        let origination_count = network.list_destinations().map(|id| network.get_originations(id).len()).sum();
+        let [routers, links, destinations] = [network.router_count(), network.link_count(), origination_count]
+            .map(|added_count| TableDiff { added_count, ..TableDiff::default() });
+        Self { routers, links, destinations }
+    }
+
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }

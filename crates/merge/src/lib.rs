@@ -1,7 +1,28 @@
 //! Diffs and three-way merges of policy sources and inventories.
+//!
+//! A merge has a *base*, the *local* edit of it, and the *deployed* version that others made of it.
+//!
+//! ```
+//! use metaroute_merge::merge_sources;
+//! use metaroute_policy::Sources;
+//!
+//! let [base, local, deployed] = ["", ", 11.0.0.0/8", ", 12.0.0.0/8"]
+//!     .map(|entry| Sources::from_text("a.mr", format!("let blocked = [10.0.0.0/8{entry}]")));
+//! let merge = merge_sources(&base, &local, &deployed);
+//! assert!(merge.conflicts.is_empty());
+//! assert_eq!(merge.result.files["a.mr"], "let blocked = [10.0.0.0/8, 11.0.0.0/8, 12.0.0.0/8]");
+//! ```
 
+mod change_set;
+mod conflict;
 mod inventory_diff;
+mod inventory_merge;
 mod source_diff;
+mod source_merge;
 
+pub use change_set::{ChangeSet, Comparison};
+pub use conflict::{Conflict, Excerpt, Merge};
 pub use inventory_diff::{InventoryDiff, TableDiff};
+pub use inventory_merge::merge_inventories;
 pub use source_diff::SourceDiff;
+pub use source_merge::merge_sources;

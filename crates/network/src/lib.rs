@@ -33,6 +33,7 @@ mod network;
 mod overlay;
 mod prefix;
 mod routers;
+mod tables;
 mod text;
 
 pub use bindings::Bindings;
@@ -50,6 +51,7 @@ pub use links::mirror_relation;
 pub use network::Network;
 pub use prefix::parse_prefix;
 pub use text::{decode_text, list_content_lines, normalize_line_ends, normalize_unicode, read_text};
+pub use tables::{InventoryRow, Table};
 
 /// The index of a router in the byte order of names, so that comparing ids is the tie-break.
 pub type RouterId = u32;

@@ -1,0 +1,71 @@
+//! The result of a merge.
+
+use crate::source_diff::abbreviate_text;
+use std::fmt;
+
+/// A merge reports only its first conflicts.
+pub(crate) const MAX_CONFLICT_COUNT: usize = 10;
+pub(crate) const MAX_EXCERPT_BYTES: usize = 200;
+
+/// The result of a three-way merge.
+#[derive(Clone, Debug)]
+pub struct Merge<T> {
+    /// Has both edits. At each conflict the local edit takes precedence.
+    pub result: T,
+    /// The first 10 conflicts.
+    pub conflicts: Vec<Conflict>,
+}
+
+/// Two edits that cannot both apply, or whose order matters. A side that removed the text has no excerpt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Conflict {
+    pub file: String,
+    pub local: Option<Excerpt>,
+    pub deployed: Option<Excerpt>,
+}
+
+/// The start of what one side wrote.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Excerpt {
+    /// Counted from 1. A row of an inventory is identified by its text instead.
+    pub line: Option<usize>,
+    pub text: String,
+}
+
+impl Excerpt {
+    /// The line of `text` at the byte `offset`. A long line is shown from `offset`.
+    pub(crate) fn from_offset(text: &str, offset: usize) -> Self {
+        let line_start = text[..offset].rfind('\n').map_or(0, |index| index + 1);
+        let start = if offset - line_start > MAX_EXCERPT_BYTES / 2 { offset } else { line_start };
+        Self {
+            line: Some(1 + text[..offset].matches('\n').count()),
+            text: abbreviate_text(text[start..].lines().next().unwrap_or_default().trim(), MAX_EXCERPT_BYTES),
+        }
+    }
+}
+
+impl Conflict {
+    /// Whether `other` is the same conflict, perhaps at other line numbers.
+    pub fn has_same_texts(&self, other: &Self) -> bool {
+        let [left, right] = [self, other]
+            .map(|conflict| (&conflict.file, &conflict.local, conflict.deployed.as_ref().map(|excerpt| &excerpt.text)));
+        left == right
+    }
+}
+
+/// One indented line for each side.
+impl fmt::Display for Conflict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let describe_side = |excerpt: &Option<Excerpt>| match excerpt {
+            Some(Excerpt { line: Some(line), text }) => format!("{}:{line}: {text}", self.file),
+            Some(Excerpt { line: None, text }) => format!("{}: {text}", self.file),
+            None => format!("{}: removed", self.file),
+        };
+        write!(formatter, "  yours:  {}\n  theirs: {}", describe_side(&self.local), describe_side(&self.deployed))
+    }
+}
+
+/// Merges an indivisible value. Returns `None` if the sides changed it differently.
+pub(crate) fn merge_value<T: PartialEq>([base, local, deployed]: [T; 3]) -> Option<T> {
+    if local == base { Some(deployed) } else { (deployed == base || deployed == local).then_some(local) }
+}

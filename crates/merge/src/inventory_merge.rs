@@ -1,0 +1,86 @@
+//! The three-way merge of inventories, by row and by cell.
+
+use crate::conflict::{MAX_CONFLICT_COUNT, MAX_EXCERPT_BYTES, merge_value};
+use crate::source_diff::abbreviate_text;
+use crate::{Conflict, Excerpt, Merge};
+use foldhash::HashMap;
+use itertools::Itertools;
+use metaroute_network::{InventoryRow, Network, NetworkFiles, Table};
+use std::borrow::Cow;
+
+/// The rows of one table for a router, for an origination, or for the parallel links between two routers.
+type Rows<'t, 'a> = Vec<&'t InventoryRow<'a>>;
+
+/// Applies the edit from `base` to `local` to `deployed`. The result may not parse: one side may have removed a router to
+/// which the other added a link.
+pub fn merge_inventories(base: &Network, local: &Network, deployed: &Network) -> Merge<NetworkFiles> {
+    let (tables, mut conflicts) = ([base, local, deployed].map(Network::to_tables), Vec::new());
+    let merged =
+        std::array::from_fn(|index| merge_table(tables.each_ref().map(|tables| &tables[index]), &mut conflicts));
+    Merge { result: NetworkFiles::from_tables(&merged), conflicts }
+}
+
+/// Groups the corresponding rows of `tables`, in the order of the last table and then of the earlier ones.
+pub(crate) fn align_rows<'t, 'a, const N: usize>(tables: [&'t Table<'a>; N]) -> Vec<[Rows<'t, 'a>; N]> {
+    let (mut groups, mut indexes) = (Vec::<[Rows; N]>::new(), HashMap::default());
+    for (side, table) in tables.into_iter().enumerate().rev() {
+        for row in &table.rows {
+            // A link is the same from either end.
+            let (first, second) = row.key.split_once(' ').unwrap_or((&row.key, ""));
+            let index = *indexes.entry((first.min(second), first.max(second))).or_insert_with(|| {
+                groups.push(std::array::from_fn(|_| Vec::new()));
+                groups.len() - 1
+            });
+            groups[index][side].push(row);
+        }
+    }
+    groups
+}
+
+/// Yields each column in which one of `rows` has a value, with the cell of each row.
+pub(crate) fn align_cells<'t, 'a, const N: usize>(
+    rows: [&'t InventoryRow<'a>; N],
+) -> impl Iterator<Item = (&'t Cow<'a, str>, [&'a str; N])> {
+    let columns = rows.into_iter().map(|row| row.cells.iter().map(|(column, _)| column)).kmerge().dedup();
+    columns.map(move |column| (column, rows.map(|row| row.get_cell(column))))
+}
+
+fn merge_table<'a>(tables: [&Table<'a>; 3], conflicts: &mut Vec<Conflict>) -> Table<'a> {
+    let [_, local, deployed] = tables;
+    let is_kept = |column: &&str| merge_value(tables.map(|table| table.columns.contains(column))) == Some(true);
+    let columns = deployed.columns.iter().chain(&local.columns).copied().unique().filter(is_kept).collect();
+    let mut merged = Table { columns, rows: Vec::new(), ..*deployed };
+    for sides in align_rows(tables) {
+        let has_columns = |rows: &Vec<InventoryRow>| {
+            rows.iter().flat_map(|row| &row.cells).all(|(column, _)| merged.has_column(column))
+        };
+        let rows = merge_rows(&sides).filter(has_columns);
+        if rows.is_none() && conflicts.len() < MAX_CONFLICT_COUNT {
+            let [_, local, deployed] = sides.each_ref().map(|rows| {
+                let text = abbreviate_text(&rows.iter().join("; "), MAX_EXCERPT_BYTES);
+                (!rows.is_empty()).then_some(Excerpt { line: None, text })
+            });
+            conflicts.push(Conflict { file: merged.file.to_owned(), local, deployed });
+        }
+        merged.rows.extend(rows.unwrap_or_else(|| sides[1].iter().copied().cloned().collect()));
+    }
+    merged
+}
+
+fn merge_rows<'a>(sides: &[Rows<'_, 'a>; 3]) -> Option<Vec<InventoryRow<'a>>> {
+    if let Some(rows) = merge_value(sides.each_ref()) {
+        return Some(rows.iter().copied().cloned().collect());
+    }
+    sides.iter().map(|rows| rows.iter().map(|row| &row.key).collect_vec()).all_equal().then_some(())?;
+    let merge_row = |index: usize| {
+        let rows = sides.each_ref().map(|rows| rows[index]);
+        if sides[0].len() > 1 {
+            // A side may have reordered parallel links, so cells at one index need not describe the same link.
+            return merge_value(rows).cloned();
+        }
+        let cells = align_cells(rows).map(|(column, cells)| Some((column.clone(), merge_value(cells)?)));
+        let cells = cells.filter(|cell| !matches!(cell, Some((_, "")))).collect::<Option<_>>()?;
+        Some(InventoryRow { key: rows[0].key.clone(), cells })
+    };
+    (0..sides[0].len()).map(merge_row).collect()
+}

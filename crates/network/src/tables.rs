@@ -1,0 +1,133 @@
+//! An inventory as rows of text, for comparing, merging and writing it.
+
+use crate::attributes::Attributes;
+use crate::files::{DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
+use crate::links::mirror_value;
+use crate::{ArcId, Network, NetworkFiles, ProfileId};
+use itertools::Itertools;
+use std::{borrow::Cow, fmt};
+
+/// The rows of one file of an inventory.
+#[derive(Clone, Debug)]
+pub struct Table<'a> {
+    pub file: &'static str,
+    pub key_columns: &'static [&'static str],
+    /// The attribute columns, without the `reverse_` ones.
+    pub columns: Vec<&'a str>,
+    pub rows: Vec<InventoryRow<'a>>,
+}
+
+/// A router, link or origination.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InventoryRow<'a> {
+    /// The cells of the key columns, separated by a space.
+    pub key: String,
+    /// The attribute cells that are not empty, sorted by column name.
+    pub cells: Vec<(Cow<'a, str>, &'a str)>,
+}
+
+impl<'a> InventoryRow<'a> {
+    fn new(key: String, cells: impl Iterator<Item = (Cow<'a, str>, &'a str)>) -> Self {
+        Self { key, cells: cells.filter(|(_, cell)| !cell.is_empty()).sorted().collect() }
+    }
+
+    /// Returns the cell of `column`, which is empty if the row has none.
+    pub fn get_cell(&self, column: &str) -> &'a str {
+        self.cells.binary_search_by(|(name, _)| name.as_ref().cmp(column)).map_or("", |index| self.cells[index].1)
+    }
+}
+
+/// The notation of events: `ams-1 fra-2 delay_us=900`.
+impl fmt::Display for InventoryRow<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.key)?;
+        self.cells.iter().try_for_each(|(column, cell)| write!(formatter, " {column}={cell}"))
+    }
+}
+
+impl Table<'_> {
+    /// Whether `name` is one of `columns`, or the `reverse_` column of one.
+    pub fn has_column(&self, name: &str) -> bool {
+        [Some(name), name.strip_prefix("reverse_")].iter().flatten().any(|name| self.columns.contains(name))
+    }
+
+    fn write_csv(&self) -> csv::Result<Vec<u8>> {
+        let used_columns = self.rows.iter().flat_map(|row| &row.cells).map(|(column, _)| column.as_ref());
+        let columns = self
+            .columns
+            .iter()
+            .copied()
+            .chain(used_columns)
+            .unique()
+            .filter(|name| self.has_column(name))
+            .collect_vec();
+        let mut writer = csv::Writer::from_writer(Vec::new());
+        writer.write_record(self.key_columns.iter().chain(&columns))?;
+        for row in &self.rows {
+            writer.write_record(row.key.split(' ').chain(columns.iter().map(|column| row.get_cell(column))))?;
+        }
+        Ok(writer.into_inner().map_err(csv::IntoInnerError::into_error)?)
+    }
+}
+
+impl NetworkFiles {
+    /// Writes the tables of routers, links and destinations as CSV.
+    pub fn from_tables(tables: &[Table; 3]) -> Self {
+        let [routers, links, destinations] = tables.each_ref().map(|table| {
+            String::from_utf8(table.write_csv().expect("a write to memory succeeds")).expect("cells are text")
+        });
+        Self { routers, links, destinations }
+    }
+}
+
+impl Network {
+    /// Returns files that parse to this network, which must have no events.
+    pub fn to_files(&self) -> NetworkFiles {
+        NetworkFiles::from_tables(&self.to_tables())
+    }
+
+    /// Returns the tables of routers, links and destinations. Only links keep their order.
+    pub fn to_tables(&self) -> [Table<'_>; 3] {
+        let (routers, arcs, origins) = (&self.routers.attributes, &self.arcs.attributes, &self.origins.attributes);
+        let router_rows = (0..).zip(&self.routers.profiles).map(|(router, &profile)| {
+            InventoryRow::new(self.get_router_name(router).to_owned(), list_cells(routers, profile).skip(1))
+        });
+        let link_rows =
+            (0 as ArcId..).step_by(2).zip(self.arcs.profiles.iter().tuples()).map(|(arc, (&forward, &reverse))| {
+                let key =
+                    [self.get_receiver(arc), self.get_sender(arc)].map(|router| self.get_router_name(router)).join(" ");
+                let reverse_cells = list_cells(arcs, forward)
+                    .zip(list_cells(arcs, reverse))
+                    .filter(|((column, forward), (_, reverse))| {
+                        mirror_value(column, forward).is_ok_and(|value| value != *reverse)
+                    })
+                    .map(|(_, (column, reverse))| (format!("reverse_{column}").into(), reverse));
+                InventoryRow::new(key, list_cells(arcs, forward).chain(reverse_cells))
+            });
+        let origin_rows = self.list_destinations().flat_map(|destination| {
+            self.get_originations(destination).iter().map(move |origination| {
+                let key = format!("{} {}", self.get_prefix(destination), self.get_router_name(origination.router));
+                InventoryRow::new(key, list_cells(origins, origination.profile))
+            })
+        });
+        [
+            create_table(ROUTERS_FILE, &["name"], routers, router_rows.collect()),
+            create_table(LINKS_FILE, &["router", "neighbor"], arcs, link_rows.collect()),
+            create_table(DESTINATIONS_FILE, &["prefix", "router"], origins, origin_rows.collect()),
+        ]
+    }
+}
+
+fn create_table<'a>(
+    file: &'static str,
+    key_columns: &'static [&'static str],
+    attributes: &'a Attributes,
+    rows: Vec<InventoryRow<'a>>,
+) -> Table<'a> {
+    let columns = attributes.columns().iter().map(String::as_str).filter(|name| !key_columns.contains(name)).collect();
+    Table { file, key_columns, columns, rows }
+}
+
+fn list_cells(attributes: &Attributes, profile: ProfileId) -> impl Iterator<Item = (Cow<'_, str>, &str)> {
+    attributes.columns().iter().map(Cow::from).zip(attributes.list_texts(profile).map(str::trim))
+}
