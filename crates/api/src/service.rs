@@ -94,6 +94,9 @@ pub trait ControlPlane: NetworkReader {
     /// Streams the full diff, header first. Dropping the stream cancels it.
     async fn stream_diff(&self, caller: Caller, request: DiffRequest) -> ApiResult<CsvStream>;
 
+    /// Returns the policy and the inventory of a version.
+    async fn pull_version(&self, request: PullRequest) -> ApiResult<VersionFiles>;
+
     /// Lists committed versions.
     async fn get_history(&self, query: HistoryQuery) -> ApiResult<History>;
 

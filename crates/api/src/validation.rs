@@ -78,6 +78,20 @@ impl Validate for RolloutRequest {
         require!(source_count < 2, "policy and rollback_version exclude each other");
         require!(source_count == 1 || self.network.is_some(), "a rollout needs policy, rollback_version or network");
         validate_overrides(&self.overrides, self.rollback_version.is_some())?;
+        require!(
+            !self.rollback_inventory || (self.rollback_version.is_some() && self.network.is_none()),
+            "rollback_inventory needs rollback_version, and excludes network"
+        );
+        require!(
+            self.expect_version.zip(self.base.base_version).is_none_or(|(expected, base)| expected == base),
+            "expect_version and base_version differ"
+        );
+        for checkout in self.base.policy_checkout.iter().chain(&self.base.network_checkout) {
+            require!(
+                checkout.id.len() <= MAX_REQUEST_ID_BYTES,
+                "the id of a checkout exceeds {MAX_REQUEST_ID_BYTES} bytes"
+            );
+        }
         let length = self.message.len();
         require!(length <= MAX_MESSAGE_BYTES, "message has {length} bytes; the limit is {MAX_MESSAGE_BYTES}");
         validate_request_id(&self.request_id)

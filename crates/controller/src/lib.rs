@@ -1,11 +1,13 @@
 //! The controller node: consensus, verdicts and rollouts.
 //!
 //! [`state`] and [`leader`] do no I/O. `consensus` replicates the state, and `process` connects all three to workers
-//! and to the HTTP API.
+//! and to the HTTP API. [`history`] reads committed versions, and `resolution` merges an edit into the newest.
 
 mod consensus;
+pub mod history;
 pub mod leader;
 mod process;
+mod resolution;
 pub mod state;
 
 pub use consensus::verify_backup;

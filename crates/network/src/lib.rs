@@ -50,8 +50,8 @@ pub use hash::hash_text;
 pub use links::mirror_relation;
 pub use network::Network;
 pub use prefix::parse_prefix;
-pub use text::{decode_text, list_content_lines, normalize_line_ends, normalize_unicode, read_text};
 pub use tables::{InventoryRow, Table};
+pub use text::{decode_text, list_content_lines, normalize_line_ends, normalize_unicode, read_text};
 
 /// The index of a router in the byte order of names, so that comparing ids is the tie-break.
 pub type RouterId = u32;

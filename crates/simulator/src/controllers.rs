@@ -182,6 +182,10 @@ impl Cluster {
                 }
                 self.send_to_worker(controller, worker, &message);
             }
+            Output::Resolve(task) => {
+                let input = task.resolve_edit(&self.leader.archive);
+                self.schedule_step(move |cluster| _ = cluster.drive_leader(term, Some(input)));
+            }
             Output::FenceWorker { id, boot_id } => self.fence_worker(term, id, boot_id),
             Output::Response(id, result) => {
                 if let Some(client) = self.leader.clients.remove(&id) {

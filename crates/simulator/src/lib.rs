@@ -6,6 +6,7 @@ mod admin_writes;
 mod cluster;
 mod cluster_tests;
 mod controllers;
+mod edits;
 mod fixtures;
 mod promises;
 mod read_checks;

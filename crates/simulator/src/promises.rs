@@ -15,6 +15,7 @@ use metaroute_testing::Oracle;
 
 use crate::cluster::ControlModel;
 use crate::controllers::{Cluster, Controllers};
+use crate::edits::EditHistory;
 
 /// A tenth of the promised 90 seconds.
 const RECONVERGENCE_SECONDS: u64 = 9;
@@ -28,6 +29,7 @@ pub(crate) struct History {
     /// The workers that may forward by an old version without a quorum: their disk was restored from a backup, or an
     /// operator declared them off.
     pub(crate) exempt_workers: BTreeSet<WorkerId>,
+    pub(crate) edits: EditHistory,
     pub(crate) is_injecting: bool,
     request_count: u64,
 }
@@ -107,6 +109,7 @@ impl Cluster {
         if version != previous.get_committed_version() {
             assert!(version > previous.get_committed_version(), "P6: version {version} is out of order");
             self.leader.history.committed.insert(version, sources);
+            self.leader.history.edits.record_version(&state);
             for id in required.clone() {
                 assert!(
                     self.stored_versions.contains(&(id, version, epoch)),

@@ -118,6 +118,11 @@ impl Client {
         Ok(output.flush()?)
     }
 
+    /// Returns the policy and the inventory of a version.
+    pub fn pull_version(&self, request: &PullRequest) -> ApiResult<VersionFiles> {
+        self.post_json("/v1/pull", request)
+    }
+
     /// Lists committed versions, newest first.
     pub fn get_history(&self, query: HistoryQuery) -> ApiResult<History> {
         self.query_json("/v1/history", &query)

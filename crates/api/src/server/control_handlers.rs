@@ -112,6 +112,12 @@ pub(super) async fn stream_diff(
     Ok(create_csv_response(Body::from_stream(plane.stream_diff(caller.0, request.0).await?)))
 }
 
+/// The policy and the inventory of a version
+#[utoipa::path(post, path = "/v1/pull", request_body = PullRequest, responses((status = OK, body = VersionFiles)))]
+pub(super) async fn pull_version(plane: Plane, Input(request): Input<PullRequest>) -> ApiResult<Json<VersionFiles>> {
+    plane.pull_version(request).await.map(Json)
+}
+
 /// Committed versions, newest first
 #[utoipa::path(get, path = "/v1/history", params(HistoryQuery), responses((status = OK, body = History)))]
 pub(super) async fn get_history(plane: Plane, query: QueryInput<HistoryQuery>) -> ApiResult<Json<History>> {

@@ -80,6 +80,7 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
     let read_routes = OpenApiRouter::new()
         .routes(routes!(control::check_source))
         .routes(routes!(control::explain_route))
+        .routes(routes!(control::pull_version))
         .routes(routes!(control::get_history))
         .routes(routes!(control::get_verdict))
         .routes(routes!(control::get_assertions))

@@ -242,6 +242,10 @@ impl ControlPlane for MockController {
         refuse_operation()
     }
 
+    async fn pull_version(&self, _: PullRequest) -> ApiResult<VersionFiles> {
+        refuse_operation()
+    }
+
     async fn get_history(&self, _: HistoryQuery) -> ApiResult<History> {
         refuse_operation()
     }

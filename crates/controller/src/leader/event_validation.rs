@@ -52,7 +52,12 @@ pub(super) fn compile_policies(state: &State) -> ApiResult<Vec<Arc<Policy>>> {
         let sources = state.blobs.decode(id).map_err(ApiError::internal)?;
         compile(&sources).map(Arc::new).map_err(ApiError::internal)
     };
-    committed.into_iter().chain(prepared.and_then(|rollout| rollout.sources)).dedup().map(compile_policy).collect()
+    committed
+        .into_iter()
+        .chain(prepared.and_then(|rollout| rollout.resolved_sources.or(rollout.sources)))
+        .dedup()
+        .map(compile_policy)
+        .collect()
 }
 
 /// Only new attribute values can violate a declaration or widen a weight.

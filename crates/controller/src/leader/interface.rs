@@ -12,7 +12,7 @@ use metaroute_protocol::{
 };
 use metaroute_transport::ClusterConfig;
 
-use super::{Intent, JobPlan, RunningState, Submission};
+use super::{Intent, JobPlan, ResolveTask, Resolved, RunningState, Submission};
 use crate::state::{Command, State};
 
 /// Identifies a request among those of one leader. The driver chooses it.
@@ -49,6 +49,8 @@ pub enum Input {
     ProposalFailed,
     /// The answer to [`Output::ConfirmLeadership`], after an `Applied` with the newest state.
     LeadershipConfirmed,
+    /// The answer to [`Output::Resolve`].
+    Resolved(Resolved),
     Worker(WorkerId, WorkerMessage),
     /// Optional: the worker's newest connection closed. This saves the silence timeout.
     WorkerDisconnected(WorkerId),
@@ -66,6 +68,8 @@ pub enum Output {
     Propose(Command),
     /// Confirm with a quorum that this is still the leader, or drop the leader. At most one is outstanding.
     ConfirmLeadership,
+    /// Call [`ResolveTask::resolve_edit`] on another thread.
+    Resolve(Box<ResolveTask>),
     /// May be dropped if the worker is not connected or does not read.
     Worker(WorkerId, ControllerMessage),
     /// Try to prove that this process has ended. On success, pass `WorkerMessage::Stopped` as if the worker sent it.

@@ -14,6 +14,7 @@ mod membership;
 mod publication;
 mod reads;
 mod registry;
+mod resolve_task;
 mod rollout;
 mod scheduler;
 mod status;
@@ -31,6 +32,7 @@ use metaroute_protocol::{
     Incarnation, LogPosition, NetworkCache, SILENCE_TIMEOUT, WorkerId, WorkerMessage, WorkerStatus,
 };
 pub use reads::RunningState;
+pub use resolve_task::{ResolveTask, Resolved};
 use serde::de::DeserializeOwned;
 pub use submission::Submission;
 
@@ -39,7 +41,8 @@ use self::{
     convergence::Monitor, directives::Directives, publication::Publication, reads::PendingRead, registry::Registry,
     rollout::Attempt, writes::PendingWrite,
 };
-use crate::state::{Change, Command, State, decode_json};
+use crate::history::HistoryReader;
+use crate::state::{Change, Command, State};
 
 /// The resolution of deadlines and of progress reports.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -126,6 +129,7 @@ impl Leader {
         self.now = self.now.max(now);
         match input {
             Input::Applied(position, state) => self.handle_state(position, state),
+            Input::Resolved(resolved) => self.finish_resolution(resolved),
             Input::ProposalFailed => self.is_proposing = false,
             Input::LeadershipConfirmed => self.handle_confirmation(),
             Input::Worker(id, message) => self.handle_worker_message(id, message),
@@ -278,7 +282,10 @@ impl Leader {
     }
 
     fn read_record<T: DeserializeOwned>(&self, key: &str) -> ApiResult<Option<T>> {
-        let bytes = self.options.environment.read_record(key).map_err(ApiError::unavailable)?;
-        bytes.as_deref().map(decode_json).transpose()
+        self.get_history().read_json(key)
+    }
+
+    fn get_history(&self) -> HistoryReader<'_> {
+        HistoryReader { environment: &*self.options.environment, state: &self.state }
     }
 }

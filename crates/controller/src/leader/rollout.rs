@@ -1,4 +1,4 @@
-//! The steps of a rollout: verify, prepare, commit, activate.
+//! The steps of a rollout: merge, verify, prepare, commit, activate.
 //!
 //! Each step is derived from the replicated state and the workers' statuses, so a new leader resumes by doing the same.
 
@@ -8,18 +8,25 @@ use std::time::Duration;
 use metaroute_analysis::{JobOutput, PhaseReport};
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::EventScript;
-use metaroute_policy::Sources;
-use metaroute_protocol::{Blob, BlobStore, Configuration, Verdict, VerdictState, VersionRecord};
+use metaroute_protocol::{Blob, BlobStore, Configuration, Verdict, VerdictState};
 
 use super::acknowledgments::{WaitReason, check_health, collect_acknowledgments};
 use super::scheduler::Owner;
-use super::{Intent, JobPlan, Leader};
+use super::{Intent, JobPlan, Leader, Output, ResolveTask, Resolved};
+use crate::history::StoredVersion;
+use crate::resolution::Resolution;
 use crate::state::{Change, Rollout, decode_json, encode_json};
+
+/// A queued rollout starts its merge only while fewer than this many before it wait for theirs.
+const MAX_RESOLVING_COUNT: usize = 2;
 
 /// What this leader has done for a rollout. None of it is replicated.
 #[derive(Clone, Default)]
 pub(super) struct Attempt {
     deadline: Duration,
+    /// The version that the edit is merged into, and the result once it is known.
+    resolved_version: Option<u64>,
+    resolution: Option<Arc<Resolution>>,
     plan: Option<JobPlan>,
     verdict: Option<ApiResult<Verdict>>,
     /// What workers are asked to prepare, with its blobs.
@@ -38,6 +45,10 @@ impl Attempt {
             (.., None) => "queued",
             (.., Some(_)) => "preparing",
         }
+    }
+
+    fn is_resolving(&self) -> bool {
+        self.resolved_version.is_some() && self.resolution.is_none() && self.verdict.is_none()
     }
 
     fn get_verdict(&self) -> Option<&Verdict> {
@@ -83,12 +94,22 @@ impl Rollout {
 }
 
 impl Leader {
-    pub(super) fn finish_verification(&mut self, request_id: &str, output: ApiResult<JobOutput>) {
-        let rollout = self.state.find_rollout(request_id);
-        if let (Some(rollout), Some(Attempt { plan: Some(plan), verdict, .. })) =
-            (rollout, self.attempts.get_mut(request_id))
+    pub(super) fn finish_resolution(&mut self, Resolved { request_id, newest_version, result }: Resolved) {
+        if let Some(attempt) =
+            self.attempts.get_mut(&request_id).filter(|attempt| attempt.resolved_version == Some(newest_version))
         {
-            *verdict = Some(output.and_then(|output| plan.build_verdict(rollout.create_verdict(), output)));
+            attempt.resolution = result.clone().ok();
+            let verdict = result.map(|resolution| resolution.verdict.clone());
+            attempt.verdict =
+                Some(verdict).filter(|verdict| !matches!(verdict, Ok(Verdict { state: VerdictState::Passed, .. })));
+        }
+    }
+
+    pub(super) fn finish_verification(&mut self, request_id: &str, output: ApiResult<JobOutput>) {
+        if let Some(Attempt { resolution: Some(resolution), plan: Some(plan), verdict, .. }) =
+            self.attempts.get_mut(request_id)
+        {
+            *verdict = Some(output.and_then(|output| plan.build_verdict(resolution.verdict.clone(), output)));
         }
     }
 
@@ -144,11 +165,13 @@ impl Leader {
             }
             Err(Interruption::Refuse(reason)) => reason,
         };
-        let base = attempt.get_verdict().cloned().unwrap_or_else(|| Verdict {
+        let check = attempt.resolution.as_ref().map(|resolution| &resolution.verdict);
+        let base = attempt.get_verdict().or(check).cloned().unwrap_or_else(|| Verdict {
             base_version: self.state.get_committed_version(),
             ..rollout.create_verdict()
         });
-        let verdict = encode_json(&Verdict { state: VerdictState::Refused, reason: Some(reason), ..base });
+        let state = if base.state == VerdictState::Rejected { base.state } else { VerdictState::Refused };
+        let verdict = encode_json(&Verdict { state, reason: Some(reason), ..base });
         vec![Change::FinishRollout { request_id: rollout.request_id.clone(), verdict }]
     }
 
@@ -164,11 +187,26 @@ impl Leader {
         let has_passed = attempt.get_verdict().is_some_and(|verdict| verdict.state == VerdictState::Passed);
         // A queued rollout that has not failed is verified again only when its turn comes, and not after each commit.
         let needs_current_verdict = is_first || (attempt.verdict.is_some() && !has_passed);
-        if attempt.plan.as_ref().is_none_or(|plan| needs_current_verdict && !plan.intent.is_current(&self.state)) {
-            (attempt.verdict, attempt.proposal, attempt.is_repeated) = (None, None, attempt.plan.is_some());
-            attempt.plan = Some(self.start_dry_run(rollout)?);
+        let newest = Some(self.state.get_committed_version());
+        if attempt.resolved_version != newest && (needs_current_verdict || attempt.resolved_version.is_none()) {
+            self.scheduler.cancel_job(&Owner::Rollout(rollout.request_id.clone()));
+            *attempt =
+                Attempt { deadline: attempt.deadline, is_repeated: attempt.plan.is_some(), ..Attempt::default() };
+            if self.attempts.values().filter(|earlier| earlier.is_resolving()).count() < MAX_RESOLVING_COUNT {
+                attempt.resolved_version = newest;
+                self.outputs.push(Output::Resolve(ResolveTask::new(rollout, self.state.clone()).into()));
+            }
+        }
+        if let Some(resolution) =
+            attempt.resolution.clone().filter(|resolution| resolution.verdict.state == VerdictState::Passed)
+            && attempt.plan.as_ref().is_none_or(|plan| needs_current_verdict && !plan.intent.is_current(&self.state))
+        {
+            (attempt.verdict, attempt.proposal) = (None, None);
+            attempt.is_repeated |= attempt.plan.is_some();
+            attempt.plan = Some(self.start_dry_run(rollout, &resolution)?);
         }
         match &attempt.verdict {
+            None if attempt.resolution.is_none() => Err(create_wait("the merge has not finished")),
             None => Err(create_wait("the dry run has not finished")),
             Some(Err(error)) => Err(error.clone().into()),
             Some(Ok(verdict)) if !has_passed => Err(Interruption::Refuse(verdict.reason.clone().unwrap_or_default())),
@@ -179,13 +217,12 @@ impl Leader {
         }
     }
 
-    fn start_dry_run(&mut self, rollout: &Rollout) -> ApiResult<JobPlan> {
-        let intent = match rollout.inventory.and_then(|inventory| self.state.blobs.get(inventory)) {
+    fn start_dry_run(&mut self, rollout: &Rollout, resolution: &Resolution) -> ApiResult<JobPlan> {
+        let intent = match resolution.inventory.clone() {
             Some(inventory) => Arc::new(Intent::replace_inventory(self.intent.as_deref(), &self.state, inventory)?),
             None => self.get_intent()?,
         };
-        let policy =
-            self.state.blobs.decode(rollout.sources.expect("a rollout has sources")).map_err(ApiError::internal)?;
+        let policy = resolution.policy.clone();
         let plan =
             intent.plan_dry_run(policy, EventScript::default(), intent.parse_assertions(None)?, &rollout.overrides);
         let owner = Owner::Rollout(rollout.request_id.clone());
@@ -197,13 +234,17 @@ impl Leader {
     /// Prepares a verified rollout, and commits it once it is acknowledged.
     fn plan_commit(&self, rollout: &Rollout, attempt: &mut Attempt) -> Result<Vec<Change>, Interruption> {
         let workers = self.list_workers();
-        let (Some(version), Some(plan), Some(Ok(verdict))) = (rollout.version, &attempt.plan, &attempt.verdict) else {
+        let (Some(resolution), Some(plan), Some(Ok(verdict))) = (&attempt.resolution, &attempt.plan, &attempt.verdict)
+        else {
+            unreachable!("a verified rollout has a verdict");
+        };
+        let Some(version) = rollout.version else {
             check_health(&workers)?;
-            return Ok(vec![Change::ReserveVersion]);
+            return Ok(plan_reservation(rollout, resolution));
         };
         let (configuration, blobs) = attempt.proposal.get_or_insert_with(|| {
             attempt.prepare_time = self.now;
-            create_proposal(rollout, version, &plan.intent)
+            create_proposal(resolution, version, &plan.intent)
         });
         let totals = collect_acknowledgments(&workers, configuration, |status| status.prepared.as_ref())?;
         let phase = PhaseReport::from_totals(
@@ -226,24 +267,27 @@ impl Leader {
         }
         let mut verdict = Verdict { state: VerdictState::Committed, version: Some(version), ..verdict.clone() };
         verdict.report.phases = vec![phase];
-        let record = encode_json(&VersionRecord {
+        let record = encode_json(&StoredVersion {
             version,
             author: rollout.author.clone(),
             message: rollout.message.clone(),
             time: self.options.environment.get_timestamp(),
             source_hash: plan.job.policy.compute_hash(),
-            source: Sources::clone(&plan.job.policy),
+            source_id: Some(configuration.sources),
+            source: None,
             verdict,
         });
         let is_new = |blob: &Blob| !self.state.blobs.contains(blob.id());
         let commit = Change::CommitVersion { configuration: configuration.clone(), record };
-        Ok(blobs.iter().filter(is_new).map(Change::InsertBlob).chain([commit]).collect())
+        let records = resolution.list_records(version, configuration.network.inventory);
+        let records = records.map(|(key, value)| Change::ArchiveRecord { key, value });
+        Ok(blobs.iter().filter(is_new).map(Change::InsertBlob).chain(records).chain([commit]).collect())
     }
 
     fn plan_deployment(&self, rollout: &Rollout, record: &[u8]) -> Result<Vec<Change>, Interruption> {
         let active = self.published.state.get_active().expect("a committed rollout has written the manifest");
         let totals = collect_acknowledgments(&self.list_workers(), active, |status| status.active.as_ref())?;
-        let mut record: VersionRecord = decode_json(record)?;
+        let mut record: StoredVersion = decode_json(record)?;
         record.verdict.state = VerdictState::Deployed;
         for phase in &mut record.verdict.report.phases {
             *phase = PhaseReport::from_totals(
@@ -259,12 +303,24 @@ impl Leader {
     }
 }
 
-fn create_proposal(rollout: &Rollout, version: u64, intent: &Intent) -> (Configuration, BlobStore) {
+/// Reserves a version number. The state gets the sources of that version, because events must fit them from now on.
+fn plan_reservation(rollout: &Rollout, Resolution { policy_blob, verdict, .. }: &Resolution) -> Vec<Change> {
+    let mut changes = Vec::new();
+    if rollout.sources != Some(policy_blob.id()) {
+        let (resolved_sources, policy_name) = (Some(policy_blob.id()), verdict.policy_name.clone());
+        changes.push(Change::InsertBlob(policy_blob.clone()));
+        changes.push(Change::UpdateRollout(Rollout { resolved_sources, policy_name, ..rollout.clone() }));
+    }
+    changes.push(Change::ReserveVersion);
+    changes
+}
+
+fn create_proposal(resolution: &Resolution, version: u64, intent: &Intent) -> (Configuration, BlobStore) {
     let mut blobs = intent.blobs.select_blobs(intent.reference.list_blobs());
     let configuration = Configuration {
         version,
-        sources: rollout.sources.expect("a rollout has sources"),
-        epoch: intent.epoch + u64::from(rollout.inventory.is_some()),
+        sources: resolution.policy_blob.id(),
+        epoch: intent.epoch + u64::from(resolution.inventory.is_some()),
         network: intent.reference.clone(),
         placement: blobs.insert(Blob::encode(&intent.placement)),
     };

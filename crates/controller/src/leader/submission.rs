@@ -1,14 +1,14 @@
 //! A client's side of a rollout: its submission, and the wait for its verdict.
 
 use metaroute_api::{ApiError, ApiResult, check_policy};
+use metaroute_merge::{InventoryDiff, SourceDiff};
 use metaroute_policy::Sources;
-use metaroute_protocol::{Blob, BlobId, RolloutRequest, Verdict, VerdictState, VersionRecord};
+use metaroute_protocol::{Blob, BlobId, RolloutRequest, Verdict, VerdictState};
 
 use super::writes::Step;
 use super::{Leader, Response};
-use crate::state::{
-    Change, Rollout, decode_json, encode_json, format_dry_run_key, format_rollout_key, format_version_key,
-};
+use crate::history::StoredVersion;
+use crate::state::{Change, Rollout, decode_json, encode_json, format_dry_run_key, format_rollout_key};
 
 /// The most rollouts in progress.
 const MAX_ROLLOUT_COUNT: usize = 64;
@@ -23,7 +23,7 @@ pub struct Submission {
     pub check: Option<Verdict>,
     /// The parsed `network`.
     pub inventory: Option<Blob>,
-    /// Identifies the policy, `rollback_version` and `network`.
+    /// Identifies the policy, `rollback_version`, `rollback_inventory` and `network`.
     pub content_id: BlobId,
 }
 
@@ -31,7 +31,10 @@ impl Submission {
     /// Checks the policy and parses the inventory, which may take seconds.
     pub fn prepare(author: String, mut request: RolloutRequest) -> ApiResult<Self> {
         let policy_hash = request.policy.as_ref().map(Sources::compute_hash);
-        let content_id = Blob::encode(&(policy_hash, request.rollback_version, &request.network)).id();
+        let content = (policy_hash, request.rollback_version, &request.network);
+        // A request without `rollback_inventory` keeps the hash that database formats 1 and 2 stored.
+        let content_id =
+            if request.rollback_inventory { Blob::encode(&(content, true)) } else { Blob::encode(&content) }.id();
         let (policy, check) = request.policy.as_ref().map(check_policy).transpose()?.unzip();
         let network = request.network.take().map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
         if let Some((network, policy)) = network.as_ref().zip(policy) {
@@ -49,7 +52,7 @@ impl Leader {
             let reason = self.attempts.get(request_id).map(|attempt| attempt.wait_reason.message.clone());
             return Ok(Step::Respond(Response::Verdict(Verdict {
                 reason,
-                ..decode_json::<VersionRecord>(record)?.verdict
+                ..decode_json::<StoredVersion>(record)?.verdict
             })));
         }
         if let Some(verdict) = self.read_record(&format_rollout_key(request_id))? {
@@ -70,64 +73,54 @@ impl Leader {
 
     fn create_rollout(&self, submission: &Submission) -> ApiResult<Vec<Change>> {
         let Submission { author, request, inventory, .. } = submission;
-        let (request_id, newest) = (&request.request_id, self.state.get_committed_version());
-        let (sources, check) = self.resolve_policy(submission)?;
-        let finish_rollout = |verdict| {
-            let verdict =
-                encode_json(&Verdict { request_id: Some(request_id.clone()), base_version: newest, ..verdict });
-            Ok(vec![Change::FinishRollout { request_id: request_id.clone(), verdict }])
-        };
-        if check.state == VerdictState::Rejected {
-            return finish_rollout(check);
-        }
-        let keeps_policy = request.policy.is_none() && request.rollback_version.is_none();
-        let sources = Blob::encode(&sources);
+        let (check, sources) = (self.find_check(submission)?, request.policy.as_ref().map(Blob::encode));
         let rollout = Rollout {
-            request_id: request_id.clone(),
+            request_id: request.request_id.clone(),
             author: author.clone(),
             message: request.message.clone(),
-            sources: Some(sources.id()),
-            policy_name: check.policy_name,
-            properties: check.properties,
+            sources: sources.as_ref().map(Blob::id),
+            policy_name: check.policy_name.clone(),
+            properties: check.properties.clone(),
             inventory: inventory.as_ref().map(Blob::id),
-            // An update of the inventory must not revert a policy that is committed while it waits.
-            expected_version: request.expect_version.or(keeps_policy.then_some(newest)),
+            rollback_version: request.rollback_version,
+            rollback_inventory: request.rollback_inventory,
+            expected_version: request.expect_version,
+            base: request.base.clone(),
             overrides: request.overrides.clone(),
             timeout: request.timeout.to_duration(),
             ..Rollout::default()
         };
-        // `sources` may be those of `newest`, so the rollout must not wait for a later expected version.
-        if let Err(reason) = rollout.check_version(newest) {
-            return finish_rollout(Verdict {
-                state: VerdictState::Refused,
-                reason: Some(reason),
-                ..rollout.create_verdict()
-            });
-        }
-        Ok(inventory
-            .iter()
-            .cloned()
-            .chain([sources])
-            .map(Change::InsertBlob)
-            .chain([Change::SubmitRollout(rollout)])
-            .collect())
+        let newest = self.state.get_committed_version();
+        // A rollout must not wait for a later expected version, which its author cannot have seen.
+        let verdict = match rollout.check_version(newest) {
+            _ if check.state == VerdictState::Rejected => check,
+            Err(reason) => Verdict { reason: Some(reason), ..rollout.create_verdict() },
+            Ok(()) => {
+                let blobs = inventory.iter().cloned().chain(sources).map(Change::InsertBlob);
+                return Ok(blobs.chain([Change::SubmitRollout(rollout)]).collect());
+            }
+        };
+        let policies = self.intent.as_ref().zip(request.policy.as_ref());
+        let verdict = encode_json(&Verdict {
+            request_id: Some(rollout.request_id.clone()),
+            base_version: newest,
+            source_diff: policies.map(|(intent, policy)| SourceDiff::compute(&intent.policy, policy)),
+            inventory_diff: (inventory.is_none() && !request.rollback_inventory).then(InventoryDiff::default),
+            ..verdict
+        });
+        Ok(vec![Change::FinishRollout { request_id: rollout.request_id, verdict }])
     }
 
-    /// Returns the sources to deploy, and a verdict with their name and properties.
-    fn resolve_policy(
-        &self,
-        Submission { request, check, inventory, .. }: &Submission,
-    ) -> ApiResult<(Sources, Verdict)> {
-        let newest = self.state.get_committed_version();
+    /// Checks the versions that the request names, and returns a verdict with the name and properties of its policy.
+    fn find_check(&self, Submission { request, check, inventory, .. }: &Submission) -> ApiResult<Verdict> {
+        let (history, newest) = (self.get_history(), self.state.get_committed_version());
         if newest == 0 && (request.policy.is_none() || inventory.is_none()) {
             return Err(ApiError::bad_input("the first rollout of a cluster needs both a policy and a network"));
         }
-        if let Some(submitted) = request.policy.clone().zip(check.clone()) {
-            return Ok(submitted);
+        request.base.base_version.map(|version| history.read_version(version)).transpose()?;
+        match check {
+            Some(check) => Ok(check.clone()),
+            None => Ok(history.read_version(request.rollback_version.unwrap_or(newest))?.verdict),
         }
-        let version = request.rollback_version.unwrap_or(newest);
-        let record: Option<VersionRecord> = self.read_record(&format_version_key(version))?;
-        let record = record.ok_or_else(|| ApiError::bad_input(format!("version {version} is not in the history")))?;
-        Ok((record.source, record.verdict))
     }
 }

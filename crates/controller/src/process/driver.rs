@@ -161,6 +161,7 @@ impl Driver {
                     Some(Input::LeadershipConfirmed)
                 });
             }
+            Output::Resolve(task) => _ = self.tasks.spawn_blocking(move || Some(task.resolve_edit(&controller))),
             Output::FenceWorker { id, boot_id } => {
                 let input = Input::Worker(id, WorkerMessage::Stopped { boot_id });
                 self.tasks.spawn_blocking(move || controller.fence_worker(id, boot_id).then_some(input));

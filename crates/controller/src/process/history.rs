@@ -1,11 +1,16 @@
 //! Reads of the archive: verdicts and committed versions.
 
 use super::Controller;
+use crate::history::{HistoryReader, StoredVersion, decode_blob};
+use crate::resolution::Part;
 use crate::state::{decode_json, decompress_verdict, format_dry_run_key, format_rollout_key, format_version_key};
-use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{History, HistoryQuery, Verdict, VersionRecord};
+use metaroute_api::{ApiError, ApiResult, check_cancellation};
+use metaroute_network::Network;
+use metaroute_policy::Sources;
+use metaroute_protocol::{History, HistoryQuery, PullRequest, Verdict, VersionFiles};
+use std::sync::Arc;
 
-/// Bounds the memory of one request for the history.
+/// A page of the history ends with the version that reaches this size.
 const MAX_HISTORY_BYTES: usize = 64 << 20;
 
 impl Controller {
@@ -23,7 +28,7 @@ impl Controller {
         match state.find_rollout(request_id).map(|rollout| &rollout.record) {
             Some(Some(record)) => Ok(Verdict {
                 reason: Some("an acknowledgment is outstanding; see `status`".to_owned()),
-                ..decode_json::<VersionRecord>(record)?.verdict
+                ..decode_json::<StoredVersion>(record)?.verdict
             }),
             Some(None) => Err(ApiError::timeout(format!("rollout `{request_id}` has no verdict yet; see `status`"))),
             None => Err(ApiError::bad_input(format!("no verdict has the request ID `{request_id}`"))),
@@ -31,20 +36,39 @@ impl Controller {
     }
 
     /// Reads a page of the history. It blocks on the disk.
-    pub(super) fn read_history(&self, HistoryQuery { limit, max_version }: HistoryQuery) -> ApiResult<History> {
+    pub(super) fn read_history(
+        self: &Arc<Self>,
+        HistoryQuery { limit, max_version }: HistoryQuery,
+    ) -> ApiResult<History> {
+        let history = HistoryReader { environment: self, state: &self.get_state() };
         let keys = format_version_key(0)..=format_version_key(max_version.unwrap_or(u64::MAX));
         let (mut versions, mut byte_count) = (Vec::new(), 0);
-        for record in self.consensus.read_records(keys).map_err(ApiError::internal)?.take(limit) {
-            if byte_count > MAX_HISTORY_BYTES {
-                let (max_mib, max_limit) = (MAX_HISTORY_BYTES >> 20, versions.len());
-                return Err(ApiError::bad_input(format!(
-                    "the page exceeds {max_mib} MiB: use a limit of at most {max_limit}"
-                )));
-            }
-            let record = record.map_err(ApiError::internal)?;
-            byte_count += record.len();
-            versions.push(decode_json(&record)?);
+        let mut records = self.consensus.read_records(keys).map_err(ApiError::internal)?.take(limit);
+        while byte_count < MAX_HISTORY_BYTES
+            && let Some(bytes) = records.next().transpose().map_err(ApiError::internal)?
+        {
+            check_cancellation()?;
+            let record = history.complete_record(decode_json(&bytes)?)?;
+            byte_count += bytes.len().max(record.source.files.values().map(String::len).sum());
+            versions.push(record);
         }
         Ok(History { versions })
+    }
+
+    /// Reads the policy and the inventory of a version. It blocks on the disk.
+    pub(super) fn read_version_files(self: &Arc<Self>, request: &PullRequest) -> ApiResult<VersionFiles> {
+        let history = HistoryReader { environment: self, state: &self.get_state() };
+        let newest = history.state.get_committed_version();
+        let version = request.version.unwrap_or(newest);
+        let write_files = |blob| decode_blob(&blob).map(|network: Network| network.to_files());
+        let read_policy = |checkout| decode_blob(&Sources::read_checkout(history, newest, checkout)?.1);
+        let read_network = |checkout| write_files(Network::read_checkout(history, newest, checkout)?.1);
+        Ok(VersionFiles {
+            version,
+            policy: decode_blob(&Sources::require_blob(history, version)?)?,
+            network: history.read_inventory(version)?.map(write_files).transpose()?,
+            base_policy: request.policy_checkout.as_ref().map(read_policy).transpose()?,
+            base_network: request.network_checkout.as_ref().map(read_network).transpose()?,
+        })
     }
 }

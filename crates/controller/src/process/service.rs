@@ -159,6 +159,12 @@ impl ControlPlane for Service {
         self.0.clone().stream_diff(caller, request).await
     }
 
+    async fn pull_version(&self, request: PullRequest) -> ApiResult<VersionFiles> {
+        self.0.consensus.confirm_leadership().await?;
+        let controller = self.0.clone();
+        run_computation(move || controller.read_version_files(&request)).await
+    }
+
     async fn get_history(&self, query: HistoryQuery) -> ApiResult<History> {
         self.0.consensus.confirm_leadership().await?;
         let controller = self.0.clone();

@@ -1,15 +1,18 @@
 //! `verify`: a dry run, and the log entry that archives its verdict.
 
 use super::Controller;
+use crate::history::HistoryReader;
 use crate::leader::Intent;
+use crate::resolution::{Edit, Resolution};
 use crate::state::{Change, Command, compress_verdict};
-use metaroute_api::{ApiError, ApiResult, Caller, Validate, check_policy, check_stored_policy, run_computation};
+use metaroute_api::{ApiError, ApiResult, Caller, Validate, check_policy, run_computation};
 use metaroute_network::StepKind;
 use metaroute_protocol::{Blob, Verdict, VerdictState, VerifyRequest, generate_request_id};
+use std::sync::Arc;
 
 impl Controller {
     /// Returns the verdict of a dry run once it is durable.
-    pub(super) async fn verify_policy(&self, caller: &Caller, request: VerifyRequest) -> ApiResult<Verdict> {
+    pub(super) async fn verify_policy(self: &Arc<Self>, caller: &Caller, request: VerifyRequest) -> ApiResult<Verdict> {
         request.validate()?;
         let request_id = generate_request_id();
         let verdict = Verdict { request_id: Some(request_id.clone()), ..self.compute_verdict(caller, request).await? };
@@ -22,29 +25,35 @@ impl Controller {
         self.confirm_durability().await.map(|()| verdict)
     }
 
-    async fn compute_verdict(&self, caller: &Caller, request: VerifyRequest) -> ApiResult<Verdict> {
-        let VerifyRequest { policy, network, events, assertions, overrides, .. } = request;
+    async fn compute_verdict(self: &Arc<Self>, caller: &Caller, request: VerifyRequest) -> ApiResult<Verdict> {
+        let VerifyRequest { policy, network, events, assertions, base, overrides, .. } = request;
         let (mut intent, state) = (self.fetch_intent().await?, self.get_state());
+        let (controller, author) = (self.clone(), caller.name.clone());
         let plan_dry_run = move || {
-            let (_, check) = policy.as_ref().map_or_else(|| check_stored_policy(&intent.policy), check_policy)?;
-            let mut rejection = Some(check.clone()).filter(is_rejected);
+            let check = policy.as_ref().map(check_policy).transpose()?.map(|(_, check)| check).unwrap_or_default();
+            let network = network.map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
+            let (policy, inventory) = (policy.as_ref().map(Blob::encode), network.as_ref().map(Blob::encode));
+            let edit = Edit { author, policy, check, inventory, base, is_dry_run: true, ..Edit::default() };
+            let Resolution { policy, inventory, verdict: check, .. } =
+                edit.resolve_against(HistoryReader { environment: &controller, state: &state }, intent.version)?;
+            if check.state != VerdictState::Passed {
+                return Ok((check, None));
+            }
             for step in events.phases.iter().flat_map(|phase| &phase.steps) {
-                if let (StepKind::Rollout(sources), None) = (&step.kind, &rejection) {
-                    rejection = Some(check_policy(sources)?.1).filter(is_rejected);
+                if let StepKind::Rollout(sources) = &step.kind
+                    && let (_, rejection @ Verdict { state: VerdictState::Rejected, .. }) = check_policy(sources)?
+                {
+                    let Verdict { base_version, source_diff, inventory_diff, .. } = check;
+                    return Ok((Verdict { base_version, source_diff, inventory_diff, ..rejection }, None));
                 }
             }
-            if let Some(rejection) = rejection {
-                return Ok((Verdict { base_version: intent.version, ..rejection }, None));
-            }
-            if let Some(files) = network {
-                let inventory = Blob::encode(&files.parse().map_err(ApiError::bad_input)?);
+            if let Some(inventory) = inventory {
                 intent = Intent::replace_inventory(Some(&intent), &state, inventory)?.into();
             }
             let assertions = match assertions {
                 Some(text) => intent.parse_new_assertions(&text, &events)?,
                 None => intent.parse_assertions(None)?,
             };
-            let policy = policy.map_or_else(|| intent.policy.clone(), Into::into);
             Ok((check, Some(intent.plan_dry_run(policy, events, assertions, &overrides))))
         };
         let (check, plan) = run_computation(plan_dry_run).await?;
@@ -52,8 +61,4 @@ impl Controller {
         let output = self.run_slices(caller, &plan).await?;
         run_computation(move || plan.build_verdict(check, output)).await
     }
-}
-
-fn is_rejected(check: &Verdict) -> bool {
-    check.state == VerdictState::Rejected
 }

@@ -7,7 +7,7 @@ use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Bytes, Verdict};
 use serde::{Serialize, de::DeserializeOwned};
 
-/// The archive key of a committed version, whose value is a `VersionRecord` in JSON.
+/// The archive key of a committed version, whose value is a `StoredVersion` in JSON.
 pub fn format_version_key(version: u64) -> String {
     format!("version/{version:020}")
 }

@@ -103,8 +103,10 @@ impl State {
         if let Some(manifest) = self.manifest.as_mut().filter(|manifest| manifest.configuration.epoch != self.epoch) {
             (manifest.position, manifest.configuration.epoch) = (position, self.epoch);
         }
-        let rollout_blobs =
-            self.rollouts.iter().flat_map(|rollout| rollout.inventory.into_iter().chain(rollout.sources));
+        let rollout_blobs = self
+            .rollouts
+            .iter()
+            .flat_map(|rollout| rollout.inventory.into_iter().chain(rollout.sources).chain(rollout.resolved_sources));
         let manifest_blobs = self.manifest.iter().flat_map(|manifest| manifest.configuration.list_blobs());
         self.blobs.retain_blobs(rollout_blobs.chain(manifest_blobs));
         records

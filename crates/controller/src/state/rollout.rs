@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use metaroute_protocol::{BlobId, Bytes, Checkout, Overrides};
+use metaroute_protocol::{Base, BlobId, Bytes, Overrides};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 
@@ -24,13 +24,13 @@ pub struct Rollout {
     pub rollback_version: Option<u64>,
     pub rollback_inventory: bool,
     pub expected_version: Option<u64>,
-    pub base_version: Option<u64>,
-    pub policy_checkout: Option<Checkout>,
-    pub network_checkout: Option<Checkout>,
+    pub base: Base,
     pub overrides: Overrides,
     pub timeout: Duration,
     /// Reserved when the prepare starts.
     pub version: Option<u64>,
+    /// The `Sources` of `version`, if they differ from `sources`.
+    pub resolved_sources: Option<BlobId>,
     /// The archive record of the version, once it is committed.
     #[serde(skip)]
     pub record: Option<Bytes>,

@@ -163,21 +163,22 @@ impl Cluster {
     }
 
     fn poll_leader(&mut self) {
-        let mut needs_confirmation = false;
+        let mut inputs = Vec::new();
         for output in self.leader.poll_outputs(self.now) {
             match output {
                 Output::Propose(command) => {
                     self.check_proposal(&command);
                     self.abandoned_commands.extend(self.command.replace(command));
                 }
-                Output::ConfirmLeadership => needs_confirmation = true,
+                Output::ConfirmLeadership => inputs.push(Input::LeadershipConfirmed),
+                Output::Resolve(task) => inputs.push(task.resolve_edit(&ThreadEnvironment)),
                 Output::Worker(id, message) => self.handle_message(id, message),
                 Output::Response(id, result) => self.handle_response(id, *result),
                 Output::FenceWorker { .. } | Output::Progress(..) => {}
             }
         }
-        if needs_confirmation {
-            self.send_input(Input::LeadershipConfirmed);
+        if !inputs.is_empty() {
+            inputs.into_iter().for_each(|input| self.send_input(input));
             self.poll_leader();
         }
     }

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use metaroute_controller::history::StoredVersion;
 use metaroute_controller::state::{Change, Command, State, format_injection_key};
-use metaroute_protocol::{BlobId, Configuration, Verdict, VerdictState, VersionRecord};
+use metaroute_protocol::{BlobId, Configuration, Verdict, VerdictState};
 
 use crate::cluster::Cluster;
 use crate::worker::{Report, Summary, Table};
@@ -83,7 +84,7 @@ impl Cluster {
             return;
         }
         let rollout = &self.state.rollouts[0];
-        let VersionRecord { verdict, .. } = serde_json::from_slice(rollout.record.as_ref().unwrap()).unwrap();
+        let StoredVersion { verdict, .. } = serde_json::from_slice(rollout.record.as_ref().unwrap()).unwrap();
         let keeps_network = previous.get_active().zip(self.state.get_active()).is_none_or(|(old, new)| {
             (old.epoch, &old.network, old.placement) == (new.epoch, &new.network, new.placement)
         });

@@ -9,6 +9,7 @@ mod demo;
 mod fixture;
 mod gate;
 mod lifecycle;
+mod merges;
 mod operations;
 mod outages;
 mod overload;

@@ -15,8 +15,18 @@ use utoipa::ToSchema;
 pub struct Checkout {
     /// The version that was pulled.
     pub version: u64,
-    /// Identifies the directory. Once its author has deployed from it, what they submitted is the base.
+    /// Identifies the directory. After a deployment with this ID, what it submitted is the base.
     pub id: String,
+}
+
+/// What a submission was edited from. If that is not the newest version, the edit is merged into the newest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Base {
+    /// The version that was edited. It takes precedence over the checkouts.
+    pub base_version: Option<u64>,
+    pub policy_checkout: Option<Checkout>,
+    pub network_checkout: Option<Checkout>,
 }
 
 /// A dry run of a policy, a network inventory, or both.
@@ -35,6 +45,8 @@ pub struct VerifyRequest {
     /// The text of an assertions file to check instead of the stored one.
     pub assertions: Option<String>,
     #[serde(flatten)]
+    pub base: Base,
+    #[serde(flatten)]
     pub overrides: Overrides,
     #[serde(default)]
     pub timeout: Timeout,
@@ -48,16 +60,21 @@ pub struct RolloutRequest {
     pub policy: Option<Sources>,
     /// Deploys the source of this earlier version.
     pub rollback_version: Option<u64>,
+    /// Also restores the inventory of `rollback_version`.
+    #[serde(default)]
+    pub rollback_inventory: bool,
     /// Replaces the inventory: the CSV texts `routers`, `links` and `destinations`.
     #[schema(value_type = Option<BTreeMap<String, String>>)]
     pub network: Option<NetworkFiles>,
     /// A request with a known ID joins that rollout and reports its current state.
     #[serde(default = "generate_request_id")]
     pub request_id: String,
-    /// Refuses the rollout unless this version is the newest.
+    /// Refuses the rollout unless this version is the newest. It is also the base.
     pub expect_version: Option<u64>,
     #[serde(default)]
     pub message: String,
+    #[serde(flatten)]
+    pub base: Base,
     #[serde(flatten)]
     pub overrides: Overrides,
     /// The controller's deadline to commit or refuse.

@@ -1,6 +1,7 @@
 //! Committed versions and stored verdicts.
 
-use super::Verdict;
+use super::{Checkout, Verdict};
+use metaroute_network::NetworkFiles;
 use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -50,4 +51,29 @@ pub struct VersionRecord {
     pub source_hash: String,
     pub source: Sources,
     pub verdict: Verdict,
+}
+
+/// Selects a version's files, and the bases for merging them into a checkout.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PullRequest {
+    /// The newest by default.
+    pub version: Option<u64>,
+    pub policy_checkout: Option<Checkout>,
+    pub network_checkout: Option<Checkout>,
+}
+
+/// The policy and the inventory of one version.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct VersionFiles {
+    pub version: u64,
+    pub policy: Sources,
+    /// The CSV texts `routers`, `links` and `destinations`. Releases before 0.3.0 kept only their last inventory.
+    #[schema(value_type = Option<BTreeMap<String, String>>)]
+    pub network: Option<NetworkFiles>,
+    /// The base of `policy_checkout`.
+    pub base_policy: Option<Sources>,
+    /// The base of `network_checkout`.
+    #[schema(value_type = Option<BTreeMap<String, String>>)]
+    pub base_network: Option<NetworkFiles>,
 }

@@ -1,5 +1,7 @@
 //! Random requests under random faults. `METAROUTE_SEED_COUNT` sets the number of runs.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use metaroute_controller::leader::AdminAction;
 use metaroute_protocol::{WorkerAction, WorkerId, WorkerRequest};
 use metaroute_testing::{RandomCase, compile_policy, for_each_seed};
@@ -22,6 +24,15 @@ struct Scenario {
 }
 
 impl Scenario {
+    fn new(seed: u64) -> Self {
+        let mut case = RandomCase::new(seed);
+        let worker_count = case.rng.random_range(1..=5);
+        let mut cluster = Cluster::deploy_first_version(seed, &case.policy, &case.network, worker_count);
+        cluster.start_worker(worker_count + 1);
+        let old_disk = cluster.get_disk(1).clone();
+        Self { cluster, case, workers: (1..=worker_count + 1).collect(), old_disk }
+    }
+
     fn draw_worker(&mut self) -> WorkerId {
         *self.workers.choose(&mut self.cluster.rng).unwrap()
     }
@@ -126,12 +137,7 @@ impl Scenario {
 #[test]
 fn every_promise_holds_under_random_requests_and_faults() {
     for_each_seed(200, |seed| {
-        let mut case = RandomCase::new(seed);
-        let worker_count = case.rng.random_range(1..=5);
-        let mut cluster = Cluster::deploy_first_version(seed, &case.policy, &case.network, worker_count);
-        cluster.start_worker(worker_count + 1);
-        let old_disk = cluster.get_disk(1).clone();
-        let mut scenario = Scenario { cluster, case, workers: (1..=worker_count + 1).collect(), old_disk };
+        let mut scenario = Scenario::new(seed);
         for _ in 0..scenario.cluster.rng.random_range(1..16) {
             scenario.start_request();
             scenario.run_random_duration(1.0);
@@ -149,4 +155,28 @@ fn every_promise_holds_under_random_requests_and_faults() {
         cluster.check_admin_retries();
         cluster.check_final_audit(&case.network);
     });
+}
+
+#[test]
+fn no_confirmed_edit_is_lost_under_random_faults() {
+    let merge_count = AtomicUsize::new(0);
+    for_each_seed(60, |seed| {
+        let mut scenario = Scenario::new(seed);
+        for _ in 0..8 {
+            scenario.cluster.leader.kills_leader_after_commit = scenario.cluster.rng.random_bool(0.2);
+            for _ in 0..scenario.cluster.rng.random_range(1..6) {
+                scenario.cluster.start_edit();
+            }
+            scenario.run_random_duration(1.0);
+            scenario.inject_fault();
+            scenario.run_random_duration(20.0);
+        }
+        scenario.repair_faults();
+        scenario.cluster.elect_leader();
+        scenario.cluster.check_convergence();
+        scenario.cluster.check_active_versions();
+        scenario.cluster.leader.history.edits.check_markers();
+        merge_count.fetch_add(scenario.cluster.leader.history.edits.merge_count, Ordering::Relaxed);
+    });
+    assert!(merge_count.into_inner() > 0, "no edit was merged");
 }

@@ -2,6 +2,7 @@
 
 mod assertions;
 mod backup;
+mod checkout;
 mod connection;
 mod demo;
 mod history;
@@ -10,6 +11,7 @@ mod inject;
 mod lifecycle;
 mod node;
 mod processes;
+mod pull;
 mod reads;
 mod rollout;
 mod status;
@@ -34,6 +36,8 @@ pub(crate) enum Command {
     Node(node::Arguments),
     /// Check, converge, audit and diff a policy on a cluster, changing nothing
     Verify(verify::Arguments),
+    /// Write a version's policy and inventory to a directory, as the base for edits
+    Pull(pull::Arguments),
     /// Verify a policy, then deploy it to every router
     Rollout(rollout::RolloutArguments),
     /// Show the stored verdict of an earlier `verify` or rollout
@@ -98,6 +102,7 @@ impl Command {
             Self::Cluster(ClusterCommand::Restore(arguments)) => arguments.run(output),
             Self::Node(arguments) => arguments.run(output),
             Self::Verify(arguments) => arguments.run(output),
+            Self::Pull(arguments) => arguments.run(output),
             Self::Rollout(arguments) => arguments.run(output),
             Self::Verdict(arguments) => arguments.run(output),
             Self::Rollback(arguments) => arguments.run(output),

@@ -1,11 +1,11 @@
 //! The commands that create a version: `rollout`, `rollback` and `network update`.
 
-use super::{ClusterArguments, verdict::GateArguments};
+use super::{ClusterArguments, checkout::BaseArguments, verdict::GateArguments};
 use crate::output::{ExitStatus, Output};
 use metaroute_api::{ErrorKind, RolloutRequest, generate_request_id};
 use metaroute_network::NetworkFiles;
 use metaroute_policy::Sources;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// The flags of every command that creates a version.
 #[derive(clap::Args)]
@@ -13,12 +13,14 @@ pub(crate) struct DeploymentArguments {
     /// Why the change is made, for the history
     #[arg(long, short, value_name = "TEXT")]
     message: Option<String>,
-    /// Refuse unless this version is the newest
-    #[arg(long, value_name = "N")]
+    /// Refuse unless this version is the newest, instead of merging
+    #[arg(long, value_name = "N", conflicts_with = "base_version")]
     expect_version: Option<u64>,
     /// A retry with the same ID joins this rollout and reports its current state [default: random]
     #[arg(long, value_name = "ID")]
     request_id: Option<String>,
+    #[command(flatten)]
+    base: BaseArguments,
     #[command(flatten)]
     gate: GateArguments,
     #[command(flatten)]
@@ -26,20 +28,25 @@ pub(crate) struct DeploymentArguments {
 }
 
 impl DeploymentArguments {
-    /// Submits the change that `load_change` returns, completed with the flags.
+    /// Submits `change`, completed with the file `policy`, the directory `network` and the flags.
     fn deploy_change(
         self,
         output: Output,
-        load_change: impl FnOnce() -> anyhow::Result<RolloutRequest>,
+        policy: Option<&Path>,
+        network: Option<&Path>,
+        change: RolloutRequest,
     ) -> anyhow::Result<ExitStatus> {
         self.gate.report.report_verdict(output, || {
             let request = RolloutRequest {
+                policy: policy.map(Sources::load).transpose()?,
+                network: network.map(NetworkFiles::read).transpose()?,
+                base: self.base.find_base(&self.cluster, policy, network)?,
                 request_id: self.request_id.unwrap_or_else(generate_request_id),
                 expect_version: self.expect_version,
                 message: self.message.unwrap_or_default(),
                 overrides: self.gate.overrides.to_overrides(),
                 timeout: self.cluster.timeout,
-                ..load_change()?
+                ..change
             };
             self.cluster.connect("Rollout")?.roll_out(&request).map_err(|mut error| {
                 if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Timeout | ErrorKind::Internal) {
@@ -65,11 +72,7 @@ pub(crate) struct RolloutArguments {
 
 impl RolloutArguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
-        self.deployment.deploy_change(output, || {
-            let policy = Some(Sources::load(&self.policy)?);
-            let network = self.network.as_deref().map(NetworkFiles::read).transpose()?;
-            Ok(RolloutRequest { policy, network, ..Default::default() })
-        })
+        self.deployment.deploy_change(output, Some(&self.policy), self.network.as_deref(), RolloutRequest::default())
     }
 }
 
@@ -78,14 +81,21 @@ pub(crate) struct RollbackArguments {
     /// A version that `history` lists
     #[arg(value_name = "VERSION")]
     rollback_version: u64,
+    /// Also restore the inventory of that version
+    #[arg(long)]
+    inventory: bool,
     #[command(flatten)]
     deployment: DeploymentArguments,
 }
 
 impl RollbackArguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
-        let change = RolloutRequest { rollback_version: Some(self.rollback_version), ..Default::default() };
-        self.deployment.deploy_change(output, || Ok(change))
+        let change = RolloutRequest {
+            rollback_version: Some(self.rollback_version),
+            rollback_inventory: self.inventory,
+            ..Default::default()
+        };
+        self.deployment.deploy_change(output, None, None, change)
     }
 }
 
@@ -108,10 +118,14 @@ impl NetworkCommand {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         let Self::Update { directory, dry_run, deployment } = self;
         if dry_run {
-            return super::verify::verify_inventory(&directory, &deployment.gate, &deployment.cluster, output);
+            return super::verify::verify_inventory(
+                &directory,
+                &deployment.base,
+                &deployment.gate,
+                &deployment.cluster,
+                output,
+            );
         }
-        deployment.deploy_change(output, || {
-            Ok(RolloutRequest { network: Some(NetworkFiles::read(&directory)?), ..Default::default() })
-        })
+        deployment.deploy_change(output, None, Some(&directory), RolloutRequest::default())
     }
 }

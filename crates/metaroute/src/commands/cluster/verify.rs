@@ -1,6 +1,6 @@
 //! The dry runs on a cluster: `verify` and `network update --dry-run`.
 
-use super::{ClusterArguments, verdict::GateArguments};
+use super::{ClusterArguments, checkout::BaseArguments, verdict::GateArguments};
 use crate::output::{ExitStatus, Output};
 use metaroute_api::VerifyRequest;
 use metaroute_network::{EventScript, NetworkFiles};
@@ -21,6 +21,8 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "FILE")]
     assertions: Option<PathBuf>,
     #[command(flatten)]
+    base: BaseArguments,
+    #[command(flatten)]
     gate: GateArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
@@ -32,6 +34,7 @@ impl Arguments {
             let request = VerifyRequest {
                 policy: Some(Sources::load(&self.policy)?),
                 network: self.network.as_deref().map(NetworkFiles::read).transpose()?,
+                base: self.base.find_base(&self.cluster, Some(&self.policy), self.network.as_deref())?,
                 events: self.events.map(EventScript::load).transpose()?.unwrap_or_default(),
                 assertions: self.assertions.as_deref().map(super::assertions::read_assertions).transpose()?,
                 overrides: self.gate.overrides.to_overrides(),
@@ -45,6 +48,7 @@ impl Arguments {
 /// Judges the newest policy on the inventory in `directory`.
 pub(super) fn verify_inventory(
     directory: &Path,
+    base: &BaseArguments,
     gate: &GateArguments,
     cluster: &ClusterArguments,
     output: Output,
@@ -52,6 +56,7 @@ pub(super) fn verify_inventory(
     gate.report.report_verdict(output, || {
         let request = VerifyRequest {
             network: Some(NetworkFiles::read(directory)?),
+            base: base.find_base(cluster, None, Some(directory))?,
             overrides: gate.overrides.to_overrides(),
             timeout: cluster.timeout,
             ..VerifyRequest::default()

@@ -1,0 +1,64 @@
+//! The committed versions in the archive, with their policies and inventories.
+
+mod content;
+mod records;
+
+use metaroute_api::{ApiError, ApiResult};
+use metaroute_protocol::{Blob, Bytes, VersionRecord};
+pub use records::StoredVersion;
+pub(crate) use records::{EditRecord, PartEdit, format_edit_key, format_inventory_key};
+use serde::de::DeserializeOwned;
+
+use crate::leader::Environment;
+use crate::state::{State, decode_json, format_version_key};
+
+/// Reads versions. Every method blocks on the disk.
+#[derive(Clone, Copy)]
+pub(crate) struct HistoryReader<'a> {
+    pub(crate) environment: &'a dyn Environment,
+    pub(crate) state: &'a State,
+}
+
+impl HistoryReader<'_> {
+    fn read_bytes(&self, key: &str) -> ApiResult<Option<Bytes>> {
+        self.environment.read_record(key).map_err(ApiError::unavailable)
+    }
+
+    pub(crate) fn read_json<T: DeserializeOwned>(&self, key: &str) -> ApiResult<Option<T>> {
+        self.read_bytes(key)?.as_deref().map(decode_json).transpose()
+    }
+
+    pub(crate) fn read_version(&self, version: u64) -> ApiResult<StoredVersion> {
+        let record = self.read_json(&format_version_key(version))?;
+        record.ok_or_else(|| ApiError::bad_input(format!("version {version} is not in the history")))
+    }
+
+    /// Returns the `Sources` of a version.
+    pub(crate) fn read_policy(&self, record: &StoredVersion) -> ApiResult<Blob> {
+        match (record.source_id, &record.source) {
+            (Some(id), _) => self.read_content(id),
+            (None, Some(source)) => Ok(Blob::encode(source)),
+            (None, None) => Err(ApiError::internal(format!("version {} has no source", record.version))),
+        }
+    }
+
+    /// Returns the `Network` of `version`. Database formats 1 and 2 have only that of their last version, in the state.
+    pub(crate) fn read_inventory(&self, version: u64) -> ApiResult<Option<Blob>> {
+        let id = match self.state.get_active() {
+            Some(active) if active.version == version => Some(active.network.inventory),
+            _ => self.read_json(&format_inventory_key(version))?,
+        };
+        id.map(|id| self.read_content(id)).transpose()
+    }
+
+    /// Adds the source to `record`.
+    pub(crate) fn complete_record(&self, record: StoredVersion) -> ApiResult<VersionRecord> {
+        let source = decode_blob(&self.read_policy(&record)?)?;
+        let StoredVersion { version, author, message, time, source_hash, verdict, .. } = record;
+        Ok(VersionRecord { version, author, message, time, source_hash, source, verdict })
+    }
+}
+
+pub(crate) fn decode_blob<T: DeserializeOwned>(blob: &Blob) -> ApiResult<T> {
+    blob.decode().map_err(ApiError::internal)
+}

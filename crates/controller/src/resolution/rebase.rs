@@ -1,0 +1,120 @@
+//! Applies the edit of a policy or an inventory to the newest version.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use itertools::Itertools;
+use metaroute_api::{ApiResult, check_cancellation};
+use metaroute_merge::Conflict;
+use metaroute_protocol::Blob;
+
+use super::reversals::describe_reversals;
+use super::{Edit, Part};
+use crate::history::{HistoryReader, PartEdit, decode_blob};
+
+/// A policy or an inventory, ready for the gate.
+#[derive(Default)]
+pub(super) struct Rebased {
+    /// `None` keeps the newest.
+    pub(super) blob: Option<Blob>,
+    pub(super) edit: PartEdit,
+    pub(super) merge_base_version: Option<u64>,
+    pub(super) refusal: Option<String>,
+    pub(super) warning: Option<String>,
+}
+
+impl Edit {
+    pub(super) fn rebase_part<P: Part>(
+        &self,
+        history: HistoryReader,
+        newest: u64,
+        submitted: Option<&Blob>,
+    ) -> ApiResult<Rebased> {
+        let mut rebased = Rebased { blob: submitted.cloned(), ..Rebased::default() };
+        let Some(submitted) = submitted.filter(|_| newest > 0) else { return Ok(rebased) };
+        let checkout = P::select_checkout(&self.base);
+        rebased.edit.checkout = checkout.map(|checkout| (checkout.id.clone(), submitted.id()));
+        let base = match self.base.base_version {
+            Some(version) => Some((version, P::require_blob(history, version)?)),
+            None => checkout.map(|checkout| P::read_checkout(history, newest, checkout)).transpose()?,
+        };
+        let deployed_blob = P::require_blob(history, newest)?;
+        let (local, deployed): (P, P) = (decode_blob(submitted)?, decode_blob(&deployed_blob)?);
+
+        let Some((base_version, base)) = base.as_ref().filter(|(_, base)| base.id() != deployed_blob.id()) else {
+            let comparison = P::compare_versions(&deployed, &local);
+            rebased.edit.changes = comparison.to_change_set();
+            if base.is_none() && self.rollback_version.is_none() {
+                *(if self.is_dry_run { &mut rebased.warning } else { &mut rebased.refusal }) =
+                    describe_reversals::<P>(history, newest, &self.author, comparison)?;
+            }
+            return Ok(rebased);
+        };
+        let base: P = decode_blob(base)?;
+        let merge = P::merge_edits(&base, &local, &deployed);
+        rebased.merge_base_version = Some(*base_version);
+        match &merge.result {
+            Ok(merged) => {
+                rebased.blob = Some(Blob::encode(merged));
+                rebased.edit.changes = P::compare_versions(&deployed, merged).to_change_set();
+                rebased.edit.merged_changes =
+                    rebased.edit.changes.subtract_changes(&P::compare_versions(&base, &local).to_change_set());
+            }
+            Err(error) => {
+                let newest = history.read_version(newest)?.describe_version();
+                rebased.refusal = Some(format!(
+                    "merged into {newest}, the {} is invalid; `pull` writes the merged files\n{error}",
+                    P::NAME
+                ));
+            }
+        }
+        if !merge.conflicts.is_empty() {
+            rebased.refusal =
+                Some(describe_conflicts(history, [*base_version, newest], [&base, &local], &merge.conflicts)?);
+        }
+        Ok(rebased)
+    }
+}
+
+/// Lists `conflicts`, each under the version that introduced it, which a bisection finds.
+fn describe_conflicts<P: Part>(
+    history: HistoryReader,
+    [base_version, newest]: [u64; 2],
+    [base, local]: [&P; 2],
+    conflicts: &[Conflict],
+) -> ApiResult<String> {
+    // A checkout's base can be the submission behind a merged version, which lacks what was merged into it.
+    let (mut versions, mut version, mut oldest_version) = (Vec::new(), newest, base_version);
+    while version >= oldest_version.max(1) {
+        let record = history.read_version(version)?;
+        versions.push((version, record.describe_version()));
+        oldest_version =
+            record.verdict.merge_base_version.filter(|_| version == oldest_version).unwrap_or(oldest_version);
+        version = record.verdict.base_version;
+    }
+    let mut conflicts_by_index = BTreeMap::new();
+    let mut find_index = |conflict: &Conflict| -> ApiResult<usize> {
+        let (mut start, mut end) = (0, versions.len());
+        while end - start > 1 {
+            check_cancellation()?;
+            let index = start.midpoint(end);
+            if let Entry::Vacant(entry) = conflicts_by_index.entry(index) {
+                let deployed = P::read_blob(history, versions[index].0)?.as_ref().map(decode_blob).transpose()?;
+                entry.insert(
+                    deployed.map(|deployed| P::merge_edits(base, local, &deployed).conflicts).unwrap_or_default(),
+                );
+            }
+            *(if conflicts_by_index[&index].iter().any(|other| other.has_same_texts(conflict)) {
+                &mut start
+            } else {
+                &mut end
+            }) = index;
+        }
+        Ok(start)
+    };
+    let indexes: Vec<_> = conflicts.iter().map(&mut find_index).try_collect()?;
+    let mut text = format!("the edit of version {base_version} cannot be merged.\n");
+    for (index, group) in &indexes.into_iter().zip(conflicts).sorted_by_key(|pair| pair.0).chunk_by(|pair| pair.0) {
+        text += &format!("It conflicts with {}:\n{}\n", versions[index].1, group.map(|pair| pair.1).join("\n"));
+    }
+    Ok(text + &format!("Run `pull --out DIR` and repeat the edit on version {newest}."))
+}

@@ -1,0 +1,90 @@
+//! The record that `pull` leaves in a directory, and the base of a submission.
+
+use super::ClusterArguments;
+use anyhow::Context;
+use metaroute_api::{Base, Checkout};
+use serde::{Deserialize, Serialize};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+pub(super) const RECORD_FILE: &str = ".metaroute-base";
+pub(super) const NETWORK_DIRECTORY: &str = "network";
+
+/// The contents of [`RECORD_FILE`], in JSON.
+#[derive(Serialize, Deserialize)]
+pub(super) struct BaseRecord {
+    pub(super) cluster_id: String,
+    /// The root file of the policy, relative to the record.
+    pub(super) policy: PathBuf,
+    pub(super) version: u64,
+    /// The last pulled version that had an inventory.
+    pub(super) network_version: Option<u64>,
+    /// Identifies the file itself, so that a copy of the directory is another checkout and a moved one is the same.
+    #[serde(skip)]
+    pub(super) id: String,
+}
+
+impl BaseRecord {
+    pub(super) fn read(directory: &Path) -> anyhow::Result<Option<Self>> {
+        let path = directory.join(RECORD_FILE);
+        let read_record = || {
+            let metadata = path.metadata()?;
+            let id = format!("{:x}-{:x}-{:x}", metadata.ino(), metadata.mtime(), metadata.mtime_nsec());
+            anyhow::Ok(Self { id, ..serde_json::from_slice(&fs::read(&path)?)? })
+        };
+        path.exists().then(read_record).transpose().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Finds the record of the `pull` that wrote `path`, which `select_path` returns relative to the record.
+    fn find_for_path(path: &Path, select_path: fn(&Self) -> &Path) -> anyhow::Result<Option<Self>> {
+        // A path that does not resolve, such as a pipe, is in no directory.
+        let Ok(path) = path.canonicalize() else { return Ok(None) };
+        for directory in path.ancestors().skip(1) {
+            if let Some(record) = Self::read(directory)?.filter(|record| directory.join(select_path(record)) == path) {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) fn to_policy_checkout(&self) -> Checkout {
+        Checkout { version: self.version, id: self.id.clone() }
+    }
+
+    pub(super) fn to_network_checkout(&self) -> Option<Checkout> {
+        Some(Checkout { version: self.network_version?, id: self.id.clone() })
+    }
+}
+
+#[derive(clap::Args)]
+pub(super) struct BaseArguments {
+    /// The version that you edited; the edit is merged into the newest [default: the version that `pull` recorded]
+    #[arg(long, value_name = "N")]
+    base_version: Option<u64>,
+}
+
+impl BaseArguments {
+    /// Returns the base of a submission of the file `policy` and the directory `network`.
+    pub(super) fn find_base(
+        &self,
+        cluster: &ClusterArguments,
+        policy: Option<&Path>,
+        network: Option<&Path>,
+    ) -> anyhow::Result<Base> {
+        let find_record = |path: Option<&Path>, select_path: fn(&BaseRecord) -> &Path| match path
+            .map(|path| BaseRecord::find_for_path(path, select_path))
+            .transpose()?
+            .flatten()
+        {
+            Some(record) if record.cluster_id == cluster.load_config()?.cluster_id => anyhow::Ok(Some(record)),
+            _ => Ok(None),
+        };
+        Ok(Base {
+            base_version: self.base_version,
+            policy_checkout: find_record(policy, |record| &record.policy)?.map(|record| record.to_policy_checkout()),
+            network_checkout: find_record(network, |_| Path::new(NETWORK_DIRECTORY))?
+                .and_then(|record| record.to_network_checkout()),
+        })
+    }
+}

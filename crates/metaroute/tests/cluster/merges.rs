@@ -1,0 +1,131 @@
+//! Concurrent edits: `pull`, bases, merges, conflicts, and stored inventories.
+
+use crate::common::Arguments;
+use crate::fixture::{TestCluster, assert_contains};
+use serde_json::Value;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+const POLICY: &str = "policy p = filter(distance(max = 255) { originate 0  extend add 1 }) {\n  deny false\n}\n";
+
+/// An author with a token and a pulled directory.
+struct Engineer<'a> {
+    cluster: &'a TestCluster,
+    token: PathBuf,
+    directory: PathBuf,
+    policy: PathBuf,
+}
+
+impl<'a> Engineer<'a> {
+    fn new(cluster: &'a TestCluster, name: &str) -> Self {
+        let token = cluster.run_command(&[&"token", &"create", &name, &"--right=deploy"]).assert_status(0).stdout;
+        let directory = cluster.directory.path().join(format!("{name}-checkout"));
+        let policy = cluster.run_json(0, &[&"pull", &"--out", &directory])["policy"].as_str().unwrap().into();
+        Self { cluster, token: cluster.write_file(name, &token), directory, policy }
+    }
+
+    #[track_caller]
+    fn run_json(&self, expected_status: i32, arguments: Arguments) -> Value {
+        self.cluster.run_json(expected_status, &[arguments, &[&"--token-file", &self.token]].concat())
+    }
+
+    #[track_caller]
+    fn roll_out_edit(&self, expected_status: i32, old: &str, new: &str) -> Value {
+        edit_file(&self.policy, old, new);
+        self.run_json(expected_status, &[&"rollout", &self.policy])
+    }
+}
+
+#[track_caller]
+fn edit_file(path: &Path, old: &str, new: &str) {
+    let text = fs::read_to_string(path).unwrap();
+    assert_contains(&text, old);
+    fs::write(path, text.replacen(old, new, 1)).unwrap();
+}
+
+/// Starts a cluster with [`POLICY`] as version 2.
+fn start_cluster() -> TestCluster {
+    let cluster = TestCluster::start();
+    cluster.run_json(0, &[&"rollout", &cluster.write_file("p.mr", POLICY), &"--allow=leak"]);
+    cluster
+}
+
+fn read_newest(cluster: &TestCluster) -> String {
+    cluster.run_json(0, &[&"history"])["versions"][0]["source"]["files"]["p.mr"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn edits_of_one_version_merge_and_none_is_undone() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| Engineer::new(&cluster, name));
+    ada.roll_out_edit(0, "false\n", "false\n  deny prefix in [a::/16]\n");
+    let stale = bob.run_json(1, &[&"rollout", &cluster.write_file("stale.mr", POLICY)]);
+    assert_contains(stale["reason"].as_str().unwrap(), "version 3 by ada:\n  removes p.mr:3: deny prefix in [a::/16]");
+
+    let merged = bob.roll_out_edit(0, "false\n", "false\n  deny prefix in [b::/16]\n");
+    assert_eq!(
+        [&merged["merge_base_version"], &merged["base_version"], &merged["source_diff"]["added_line_count"]],
+        [2, 3, 1]
+    );
+    assert_eq!(read_newest(&cluster).matches("::/16").count(), 2);
+    // A further edit, with no pull, can remove the first one.
+    bob.roll_out_edit(0, "  deny prefix in [b::/16]\n", "");
+    assert_eq!(read_newest(&cluster), fs::read_to_string(&ada.policy).unwrap());
+
+    ada.roll_out_edit(0, "add 1", "add 2");
+    ada.roll_out_edit(0, "a::/16", "a::/16, c::/16");
+    let conflict = bob.roll_out_edit(1, "add 1", "add 3");
+    assert_contains(conflict["reason"].as_str().unwrap(), "conflicts with version 6 by ada:\n  yours:  p.mr:1: ");
+    assert_eq!(bob.run_json(1, &[&"verify", &bob.policy])["reason"], conflict["reason"]);
+    bob.run_json(1, &[&"pull", &"--out", &bob.directory]);
+    assert_eq!(fs::read_to_string(&bob.policy).unwrap(), POLICY.replace("add 1", "add 3"));
+    bob.run_json(0, &[&"pull", &"--out", &bob.directory, &"--keep-local"]);
+    assert_eq!(fs::read_to_string(&bob.policy).unwrap(), read_newest(&cluster).replace("add 2", "add 3"));
+    bob.run_json(1, &[&"rollout", &bob.policy, &"--expect-version=6"]);
+    bob.run_json(2, &[&"rollout", &bob.policy, &"--base-version=99"]);
+    assert_eq!(bob.run_json(0, &[&"rollout", &bob.policy])["version"], 8);
+}
+
+#[test]
+fn two_safe_edits_whose_merge_is_unsafe_are_rejected() {
+    let cluster = start_cluster();
+    let component = |name| format!("let {name} = distance(max = 255) {{ originate 0  extend add 1 }} # {name}\n");
+    cluster.run_json(
+        0,
+        &[&"rollout", &cluster.write_file("p.mr", &(component("a") + &component("b") + "policy p = lex(a, b)\n"))],
+    );
+    let [ada, bob] = ["ada", "bob"].map(|name| Engineer::new(&cluster, name));
+    ada.roll_out_edit(0, "add 1 } # a", "keep } # a");
+    assert_eq!(bob.roll_out_edit(1, "add 1 } # b", "keep } # b")["state"], "rejected");
+}
+
+#[test]
+fn inventories_merge_and_roll_back() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| Engineer::new(&cluster, name));
+    let read_destinations =
+        |engineer: &Engineer| fs::read_to_string(engineer.directory.join("network/destinations.csv")).unwrap();
+    let original = read_destinations(&ada);
+    let add_prefix = |engineer: &Engineer, prefix: &str| {
+        let (_, cells) = original.lines().nth(1).unwrap().split_once(',').unwrap();
+        edit_file(&engineer.directory.join("network/destinations.csv"), "\n", &format!("\n{prefix},{cells}\n"));
+        engineer.run_json(0, &[&"network", &"update", &engineer.directory.join("network")])
+    };
+    add_prefix(&ada, "a::/16");
+    assert_contains(&bob.run_json(1, &[&"network", &"update", &cluster.network.path()])["reason"], "version 3 by ada");
+    let diff = &add_prefix(&bob, "b::/16")["inventory_diff"]["destinations"];
+    assert_eq!([&diff["added_count"], &diff["removed_count"]], [1, 0]);
+    ada.run_json(0, &[&"pull", &"--out", &ada.directory]);
+    assert_eq!(read_destinations(&ada).lines().count(), original.lines().count() + 2);
+
+    assert_contains(
+        &ada.run_json(0, &[&"rollback", &"2"])["warnings"],
+        "differs from that of version 2 (destinations: 2 added)",
+    );
+    ada.run_json(0, &[&"rollback", &"2", &"--inventory", &"--allow-loss"]);
+    assert_contains(cluster.run_command(&[&"history"]).stdout, "+0 -0, inventory, rollback to 2, --allow-loss");
+    ada.run_json(0, &[&"pull", &"--out", &ada.directory]);
+    assert_eq!(read_destinations(&ada), original);
+    ada.run_json(0, &[&"pull", &"--out", &ada.directory, &"--version=3"]);
+    assert_eq!(read_destinations(&ada).lines().count(), original.lines().count() + 1);
+}
