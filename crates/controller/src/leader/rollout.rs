@@ -133,10 +133,13 @@ impl Leader {
     pub(super) fn advance_rollouts(&mut self) {
         let (state, mut previous) = (self.state.clone(), std::mem::take(&mut self.attempts));
         for rollout in &state.rollouts {
-            let mut attempt = previous.remove(&rollout.request_id).unwrap_or_else(|| {
-                let age = self.options.rollout_ages.get(&rollout.request_id).copied().unwrap_or_default();
-                Attempt { deadline: self.now + rollout.timeout.saturating_sub(age), ..Attempt::default() }
-            });
+            let mut attempt = previous
+                .remove(&rollout.request_id)
+                .or_else(|| self.attempts.remove(&rollout.request_id))
+                .unwrap_or_else(|| {
+                    let age = self.options.rollout_ages.get(&rollout.request_id).copied().unwrap_or_default();
+                    Attempt { deadline: self.now + rollout.timeout.saturating_sub(age), ..Attempt::default() }
+                });
             let changes = self.plan_step(rollout, &mut attempt);
             self.propose_changes(changes);
             self.attempts.insert(rollout.request_id.clone(), attempt);

@@ -1,0 +1,47 @@
+# Merging concurrent edits
+
+## Problem
+
+Two engineers rolled out different edits of one version. Both commands succeeded, and the first edit was gone.
+
+## The merge
+
+A merge of lines was ruled out by reading the workload: a prefix list is one line of up to several kilobytes, and rules are
+often appended at one position. A merge of the compiler's syntax tree loses comments and layout, and cannot run in `pull` on
+files that do not compile yet. So the merge splits text into items that keep their white space, diffs the items with
+`imara-diff`, and splits again only an item that both sides changed.
+
+| input (opt-level 1, wall time on a busy machine, `benchmark_merge`) | merge | diff and change set |
+|---|--:|--:|
+| 1.2 MB in one file, 300 pairs of generated edits, no conflict | 9.5 ms | 1.9 ms |
+| 58 MB in 9,991 files, one rule inserted by each side | 111 ms | 40 ms |
+
+Wrong guess: that a repeated submission needs only a comparison of the insertions at one position. The property test found a
+duplicated `if` branch, because a removal on the other side moves the position. A last pass now drops the second copy.
+
+The prover could decide whether two conditions exclude each other, but it needs a policy that compiles and has both. A
+syntactic check over equalities, ranges and prefix blocks covers every generated edit, and a wrong "no" is only a conflict.
+
+## The base after a rollout
+
+With the pulled version as the base of a second edit, removing one's own first edit is no change at all, and is silently
+dropped. With the merged version as the base, the second edit removes what was merged in. The right base is what was
+submitted. The client could record that, but not when it dies before the reply. So the cluster stores the submitted content
+under the ID of the directory, and the client writes nothing. The ID is the inode and time of the record file: a random ID
+inside the file would be shared by copies of the directory, which would then undo each other.
+
+## A rollout with no base
+
+Comparing with the previous version alone misses an edit that is two versions old. Diffing the whole history costs 2 ms for
+each version and megabyte. Each version therefore stores the hashes of what it added and removed, and the check walks those.
+Whole lines were too coarse: adding a prefix to a colleague's list looked like removing their line. So prefixes are elements
+of their own.
+
+## Storage
+
+Storing each file once would still store 1.2 MB for every edit of a one-file policy. Policies and inventories are cut into
+content-defined chunks of about 32 KiB instead. An inventory is kept in its parsed form, which older databases have too, and
+is written back as canonical CSV.
+
+A rollout in progress was positional postcard. Rewriting the log and the snapshot at startup would work, but a request ID is
+never empty, so an empty string can mark the new encoding, and old entries are read as they are.
