@@ -23,11 +23,7 @@ let shownSources = getDraft().sources;
 let checkTimer = 0;
 
 export function initializeEditor() {
-  source.oninput = () => {
-    // A text area drops carriage returns, which would change every line of the file.
-    const hasCrlf = getDraft().base.source.files[fileSelector.value].includes("\r\n");
-    editFile(fileSelector.value, hasCrlf ? source.value.replaceAll("\n", "\r\n") : source.value);
-  };
+  source.oninput = () => editFile(fileSelector.value, source.value);
   source.onscroll = () => (getElement("line-numbers").scrollTop = source.scrollTop);
   fileSelector.onchange = () => showFile(fileSelector.value);
   getElement("reset").onclick = () => openVersion(getNewestVersion());

@@ -49,7 +49,7 @@ export async function loadHistory(identity, newerRecords = []) {
   });
   setContent(getElement("versions"), createTable(HEADERS, rows));
   const onclick = () => loadHistory(identity, records).catch((error) => setContent(output, createErrorNotice(error)));
-  Object.assign(getElement("older"), { hidden: versions.length < PAGE_SIZE, onclick });
+  Object.assign(getElement("older"), { hidden: (versions.at(-1)?.version ?? 1) === 1, onclick });
 }
 
 /** @type {(version: number, newestVersion: number) => Promise<void>} */

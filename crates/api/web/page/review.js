@@ -38,12 +38,7 @@ export function setEventsInForce(events) {
 /** @type {(path: "verify" | "rollouts", fields: object) => void} */
 const submitDraft = (path, fields) => {
   const { sources, base, overrides } = getDraft();
-  const body = {
-    policy: sources,
-    ...(path === "rollouts" && { expect_version: base.version }),
-    ...overrides,
-    ...fields,
-  };
+  const body = { policy: sources, base_version: base.version, ...overrides, ...fields };
   submitChange(path, body, (submission) => updateDraft({ submission }));
 };
 
@@ -54,7 +49,7 @@ function showReview() {
   setContent(
     getElement("merge-notice"),
     newestVersion > base.version &&
-      `Version ${newestVersion} is the newest. Load it and apply your edits again. ` +
+      `Version ${newestVersion} is the newest. Verify and Roll out merge your edits into it. ` +
         `To restore version ${base.version} instead, roll back in History.`,
   );
   getControl("message").value = message;

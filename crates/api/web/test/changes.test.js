@@ -47,7 +47,7 @@ async function deployAsColleague(edit) {
   const { version } = await cluster.runCommand(
     "rollout",
     "policy.mr",
-    `--expect-version=${base.version}`,
+    `--base-version=${base.version}`,
     "--allow-loss",
   );
   await waitForVersion(version);
@@ -79,7 +79,7 @@ const submitDraft = async (button, expectedState) => {
 };
 
 before(async () => {
-  for (const [name, lines] of Object.entries(FILES)) cluster.writeFile(name, `${lines.join("\r\n")}\r\n`);
+  for (const [name, lines] of Object.entries(FILES)) cluster.writeFile(name, `${lines.join("\n")}\n`);
   await cluster.start(".", "policy.mr", 2);
   await openPage();
   await signIn("alice", "deploy");
@@ -90,7 +90,38 @@ test("a colleague's rollout survives Verify and Roll out", async () => {
   await deployAsColleague(addRule("deny prefix in [172.16.0.0/12]"));
   await submitDraft("Verify", "passed");
   await waitForText("#merge-notice", "Version 2 is the newest");
-  await submitDraft("Roll out", "refused");
+  await waitForText("#verdict p", "The edits of version 1 were merged into version 2");
+  await waitForText("#verdict h2", "1 added, 1 removed");
+  await waitForText(".source-diff .good", "max = 21");
+  await saveScreenshot("merge");
+  await page.fill("#message", "Raise the limit");
+  await submitDraft("Roll out", "deployed");
+  const { text, message } = await readNewestVersion();
+  assert.match(text, /max = 21[^]*172\.16/);
+  await waitForText("#draft-state", /^Version 3$/);
+  assert.match(await page.inputValue("#source"), /max = 21[^]*172\.16/);
+  assert.deepEqual([message, await page.inputValue("#message")], ["Raise the limit", ""]);
+});
+
+test("a conflict names the version and author, and keeps the draft", async () => {
+  await startDraft(setMaximum(22));
+  const version = await deployAsColleague(setMaximum(23));
+  for (const button of ["Verify", "Roll out"]) await submitDraft(button, "refused");
+  await waitForText("#verdict pre", new RegExp(`version ${version}[^]*admin`));
+  await saveScreenshot("conflict");
+  assert.match(await page.inputValue("#source"), /max = 22/);
+  assert.match((await readNewestVersion()).text, /max = 23/);
+});
+
+test("an edit of an old version does not undo the later ones", async () => {
+  await openView("History");
+  await locateVersion(1).getByText("Open in editor").click();
+  await waitForText("#draft-state", /^Version 1$/);
+  assert.equal(await page.isDisabled("#roll-out"), true);
+  await editDraft(addRule("deny prefix in [192.168.0.0/16]"));
+  await submitDraft("Roll out", "deployed");
+  const { text } = await readNewestVersion();
+  for (const expected of [/max = 23/, /172\.16/, /192\.168/]) assert.match(text, expected);
 });
 
 test("overrides and the verdict end with the source that they were for", async () => {

@@ -117,7 +117,7 @@ test("events appear on the map", async () => {
 test("a rollout in progress names the worker that it waits for", async () => {
   const worker = (await cluster.runCommand("status")).nodes.at(-1);
   process.kill(worker.pid, "SIGSTOP");
-  const rollout = cluster.runCommand("rollout", getPolicyPath("accepted/delay-first"), "--expect-version=3");
+  const rollout = cluster.runCommand("rollout", getPolicyPath("accepted/delay-first"), "--base-version=3");
   try {
     await waitForText("#nodes tr", new RegExp(`${worker.id}unreachable`));
     await waitForText("#rollouts td", worker.id);
