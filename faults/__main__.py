@@ -17,6 +17,7 @@ from pathlib import Path
 from faults.injectors import FAULTS, PARTITIONS
 from faults.job import STOP_SIGNALS, Job, JobResult, run_job
 from faults.namespaces import find_namespace_error
+from faults.policies import DEFAULT_VARIANTS, Policies
 
 PRINTED_FINDING_COUNT = 10
 
@@ -32,7 +33,11 @@ def parse_arguments() -> argparse.Namespace:
         prog="python3 -m faults", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     parser.add_argument("--binary", type=Path, default=Path("target/release/metaroute"), help="the binary to test")
-    parser.add_argument("--network", type=Path, help="a network from `metaroute generate`; otherwise a small one")
+    parser.add_argument(
+        "--network", type=Path, help="a network like that of `metaroute generate`; otherwise a small one"
+    )
+    parser.add_argument("--policies", type=Path, nargs="+", default=[], help="a policy in one file, and edits of it")
+    parser.add_argument("--assertions", type=Path, help="assertions to store; every policy must satisfy them")
     parser.add_argument("--faults", type=parse_count, default=len(FAULTS), help="the fault count over all jobs")
     parser.add_argument("--kinds", nargs="+", choices=list(FAULTS), metavar="KIND", help=f"any of {', '.join(FAULTS)}")
     parser.add_argument("--seed", type=int, default=1, help="the seed of the first job; the others count up")
@@ -45,6 +50,13 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--binary {arguments.binary} does not exist; run `cargo build --release`")
     if arguments.network and not (arguments.network / "links.csv").is_file():
         parser.error(f"--network {arguments.network} has no links.csv")
+    try:
+        arguments.policies = Policies([path.read_text() for path in arguments.policies] or DEFAULT_VARIANTS)
+        arguments.assertions = arguments.assertions.read_text() if arguments.assertions else ""
+    except OSError as error:
+        parser.error(str(error))
+    if len(arguments.policies.variants) < 2:
+        parser.error("--policies requires at least 2 different files")
     if arguments.out and arguments.out.exists():
         parser.error(f"--out {arguments.out} already exists")
     if arguments.workers < 2:
@@ -74,6 +86,8 @@ def create_jobs(arguments: argparse.Namespace, output_directory: Path) -> list[J
         Job(
             binary,
             network,
+            arguments.policies,
+            arguments.assertions,
             output_directory / f"seed-{arguments.seed + index}",
             arguments.seed + index,
             faults[index : arguments.faults : arguments.jobs],
@@ -93,7 +107,11 @@ def print_report(results: list[JobResult]) -> None:
     kinds = collections.Counter(kind for result in results for kind in result.completed_faults)
     print(f"faults: {kinds.total()} ({', '.join(f'{kind} {count}' for kind, count in sorted(kinds.items()))})")
     print(f"requests: {sum(result.request_count for result in results)}")
+    commands = sum((collections.Counter(result.result_counts) for result in results), collections.Counter[str]())
+    print(f"results: {', '.join(f'{command} {count}' for command, count in sorted(commands.items()))}")
     print(f"committed versions: {sum(result.version_count for result in results)}")
+    print(f"merged versions: {sum(result.merged_version_count for result in results)}")
+    print(f"committed writes whose reply `lost-reply` suppressed: {sum(result.lost_reply_count for result in results)}")
     print(f"running states compared with simulate: {sum(result.compared_state_count for result in results)}")
     if reconvergences := sorted((entry for result in results for entry in result.reconvergences), reverse=True):
         print(f"median reconvergence: {statistics.median(seconds for seconds, _ in reconvergences):.2f} s; slowest:")

@@ -1,5 +1,6 @@
 """The processes, disks and connectivity of one cluster."""
 
+import json
 import os
 import resource
 import shutil
@@ -7,18 +8,15 @@ import signal
 import socket
 import subprocess
 import threading
+import tomllib
 from collections.abc import Iterable
 from pathlib import Path
 from typing import IO
 
+from faults.history import Json
 from faults.namespaces import Namespaces
 
 CONTROLLERS = ["controller-1", "controller-2", "controller-3"]
-
-
-def copy_log(source: IO[bytes], path: Path) -> None:
-    with source, path.open("ab", buffering=0) as log:
-        log.writelines(source)
 
 
 def find_free_port() -> int:
@@ -40,6 +38,8 @@ class Cluster:
         self.full_disk_nodes: set[str] = set()
         self.cut_pairs: set[tuple[str, str]] = set()
         self.is_cut_one_way = False
+        # The first node that logs this text is paused at once.
+        self.pause_trigger: bytes | None = None
         self._binary = binary
         self._namespaces = namespaces
         self._host_count = 0
@@ -51,6 +51,24 @@ class Cluster:
     def build_command(self, host: str, *arguments: object) -> list[str]:
         prefix = self._namespaces.get_command_prefix(host) if self._namespaces else []
         return [*prefix, str(self._binary), *map(str, arguments)]
+
+    def build_http_command(self, node: str, endpoint: str, secret: str | None) -> list[str]:
+        """Returns a curl command for `endpoint`, as in `GET /v1/status`. Without `secret`, it has the admin token."""
+        credentials, (method, path) = self.config_path.parent / "credentials", endpoint.split()
+        secret = secret or (credentials / "admin.token").read_text().strip()
+        nodes = tomllib.loads(self.config_path.read_text())["nodes"]
+        address = next(entry["api_address"] for entry in nodes if entry["id"] == node)
+        prefix, scheme = (self._namespaces.get_command_prefix("hub"), "https") if self._namespaces else ([], "http")
+        options = ["--silent", "--show-error", "--fail-with-body", "--noproxy", "*", "--request", method]
+        options += ["--cacert", str(credentials / "ca.pem"), "--oauth2-bearer", secret]
+        return [*prefix, "curl", *options, f"{scheme}://{address}{path}"]
+
+    def restore_backup(self, path: Path, controller: str, directory: Path | None = None) -> Json:
+        """Restores the backup `path` into `directory`, by default that of the stopped `controller`."""
+        arguments = [path, "--config", self.config_path, "--id", controller, "--json"]
+        arguments += ["--data-dir", directory or self._get_data_directory(controller)]
+        command = self.build_command("hub", "cluster", "restore", *arguments)
+        return dict(json.loads(subprocess.run(command, capture_output=True, start_new_session=True).stdout))
 
     def start_cluster(self, worker_count: int) -> None:
         (self.directory / "logs").mkdir()
@@ -83,7 +101,7 @@ class Cluster:
             restore_signals=False,
             start_new_session=True,
         )
-        threading.Thread(target=copy_log, args=(process.stdout, self.directory / "logs" / f"{node}.log")).start()
+        threading.Thread(target=self._copy_log, args=(node, process.stdout)).start()
 
     def kill_nodes(self, *nodes: str) -> None:
         for node in nodes:
@@ -165,6 +183,14 @@ class Cluster:
         self.kill_nodes(*self.processes)
         if self._namespaces:
             self._namespaces.delete_namespaces()
+
+    def _copy_log(self, node: str, source: IO[bytes]) -> None:
+        with source, (self.directory / "logs" / f"{node}.log").open("ab", buffering=0) as log:
+            for line in source:
+                if (trigger := self.pause_trigger) and trigger in line:
+                    self.pause_trigger = None
+                    self.pause_node(node)
+                log.write(line)
 
     def _limit_file_size(self, node: str, byte_count: int) -> None:
         resource.prlimit(self.processes[node].pid, resource.RLIMIT_FSIZE, (byte_count, resource.RLIM_INFINITY))

@@ -10,6 +10,8 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+# The commands that create a version.
+CHANGE_COMMANDS = ("rollout", "rollback", "network update")
 
 
 @dataclass
@@ -24,7 +26,8 @@ class Operation:
     reply: Json
 
     def __str__(self) -> str:
-        return f"{self.command} {json.dumps(self.request)} at {self.start:.2f}..{self.end:.2f} s"
+        request = {key: value for key, value in self.request.items() if key not in ("base", "submitted")}
+        return f"{self.command} {json.dumps(request)} at {self.start:.2f}..{self.end:.2f} s"
 
 
 @dataclass
@@ -85,7 +88,7 @@ class Recorder:
         self._path = path
         self._origin = time.monotonic()
         self._lock = threading.Lock()
-        path.write_text(json.dumps({"format_version": 1, "start_unix_time": time.time()}) + "\n")
+        path.write_text(json.dumps({"format_version": 2, "start_unix_time": time.time()}) + "\n")
 
     def get_time(self) -> float:
         return time.monotonic() - self._origin

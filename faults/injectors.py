@@ -1,8 +1,12 @@
 """The faults. Each method of `Injector` injects one and holds it; the caller repairs the cluster."""
 
 import random
+import signal
+import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
+from faults.client import DEFAULT_TIMEOUT_SECONDS
 from faults.cluster import CONTROLLERS
 from faults.expectations import DETECTION_SECONDS
 from faults.monitor import Monitor, RunAbortedError
@@ -13,6 +17,7 @@ TRANSIENT_PROBABILITY = 0.3
 
 class Injector:
     def __init__(self, monitor: Monitor, generator: random.Random) -> None:
+        self.lost_reply_count = 0
         self._monitor = monitor
         self._cluster = monitor.cluster
         self._generator = generator
@@ -57,6 +62,48 @@ class Injector:
             self._cluster.restore_disk(worker)
         self._cluster.start_node(worker)
         self._hold_fault(f"no-quorum: start {worker} with its {'old' if has_old_disk else 'current'} disk")
+
+    def kill_leader_before_reply(self) -> None:
+        """Loses the reply to a committed `token create`, and revokes the token before the command can retry.
+
+        With one controller and all workers paused, the leader commits the writes of every client, but confirms none.
+        """
+        client, leader = self._monitor.client, self._monitor.leader
+        name = f"lost-reply-{next(client.serials)}"
+        paused_nodes = [
+            self._generator.choice([node for node in CONTROLLERS if node != leader]),
+            *self._cluster.workers,
+        ]
+        for node in paused_nodes:
+            self._cluster.pause_node(node)
+        self._monitor.begin_interval(f"lost-reply: pause {paused_nodes}", expects_convergence=False)
+        with ThreadPoolExecutor(1) as pool:
+            creation = pool.submit(client.run_command, "token create", {"token": name}, name)
+            self._monitor.sleep(2)
+            client.signal_command(name, signal.SIGSTOP)
+            try:
+                self._monitor.end_interval()
+                self._cluster.kill_nodes(leader)
+                for node in paused_nodes:
+                    self._cluster.resume_node(node)
+                self._monitor.begin_interval(f"lost-reply: kill {leader}")
+                if name in client.run_command("token list", {})[0].reply.get("tokens", []) and not creation.done():
+                    self.lost_reply_count += 1
+                    client.run_command("token revoke", {"token": name}, name)
+            finally:
+                client.signal_command(name, signal.SIGCONT)
+        client.run_command("token list", {})
+
+    def kill_leader_after_commit(self) -> None:
+        """Kills the leader when it has committed a rollout and begins the last write before its reply."""
+        self._cluster.pause_trigger = b"marking the committed version as deployed"
+        deadline = time.monotonic() + DEFAULT_TIMEOUT_SECONDS
+        while not self._cluster.paused_nodes:
+            if time.monotonic() > deadline:
+                raise RunAbortedError(f"no node logged {self._cluster.pause_trigger!r} in {DEFAULT_TIMEOUT_SECONDS} s")
+            self._monitor.sleep(0.01)
+        self._cluster.kill_nodes(leader := min(self._cluster.paused_nodes))
+        self._hold_fault(f"kill-at-commit {leader}")
 
     def throttle_node(self) -> None:
         """Lets a node run, and so read its sockets, for about a tenth of the time."""
@@ -141,6 +188,8 @@ FAULTS: dict[str, Callable[[Injector], None]] = {
     "full-disk": Injector.fill_disk,
     "kill-all": Injector.kill_all_nodes,
     "no-quorum": Injector.restart_without_quorum,
+    "lost-reply": Injector.kill_leader_before_reply,
+    "kill-at-commit": Injector.kill_leader_after_commit,
     "slow-reader": Injector.throttle_node,
     "mark-stopped": Injector.mark_worker_stopped,
     "replace-worker": Injector.replace_worker,

@@ -1,5 +1,6 @@
 """One run: start a cluster and its clients, inject the faults, stop everything, check the history."""
 
+import collections
 import random
 import shutil
 import signal
@@ -9,17 +10,22 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from faults.checks import find_false_suspicions, find_violations
+from faults.checks import find_violations
+from faults.checks.availability import find_false_suspicions
 from faults.client import Client, ClientClosedError
 from faults.cluster import Cluster
-from faults.expectations import list_running_states, map_versions_to_policies
-from faults.history import History, Recorder
+from faults.editor import Editor, deploy_first_version
+from faults.expectations import list_running_states, list_version_records, map_versions_to_serials
+from faults.history import History, Operation, Recorder
 from faults.injectors import FAULTS, Injector
-from faults.inputs import Network
 from faults.monitor import Monitor, RunAbortedError
 from faults.namespaces import Namespaces
+from faults.network import Network
 from faults.oracle import Oracle, SimulationOracle
-from faults.workload import CLIENTS, run_client
+from faults.policies import Policies
+from faults.readers import list_request_ids, read_history, read_routes
+from faults.restore import exercise_restore
+from faults.workload import create_request_loops
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
@@ -28,6 +34,8 @@ STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 class Job:
     binary: Path
     network: Path
+    policies: Policies
+    assertions: str
     output_directory: Path
     seed: int
     faults: list[str]
@@ -44,6 +52,9 @@ class JobResult:
     # Seconds, and the description of the interval.
     reconvergences: list[tuple[float, str]] = field(default_factory=list)
     request_count: int = 0
+    result_counts: dict[str, int] = field(default_factory=dict)
+    merged_version_count: int = 0
+    lost_reply_count: int = 0
     compared_state_count: int = 0
     version_count: int = 0
 
@@ -56,54 +67,67 @@ def run_job(job: Job) -> JobResult:
     job.output_directory.mkdir(parents=True)
     network = Network(job.network, job.seed)
     recorder = Recorder(job.output_directory / "history.jsonl")
-    oracle = SimulationOracle(job.binary, network, job.output_directory / "oracle")
+    oracle = SimulationOracle(job.binary, network, job.policies, job.output_directory / "oracle")
     cluster = Cluster(job.binary, job.output_directory, Namespaces() if job.uses_namespaces else None)
-    monitor = Monitor(cluster, Client(cluster, network, recorder), network, recorder, oracle, stop)
+    monitor = Monitor(cluster, Client(cluster, network, job.policies, recorder), network, recorder, oracle, stop)
     result = JobResult(job.seed)
+    history = recorder.history
+    threading.Thread(target=close_when_stopped, args=(monitor.client, stop), daemon=True).start()
     try:
         cluster.start_cluster(job.worker_count)
-        run_workload(job, monitor, stop, result)
+        run_workload(job, monitor, result)
+        recorder.history = History()
+        result.violations += exercise_restore(monitor)
     except RunAbortedError as error:
         result.violations.append(f"recovery: {error}")
     except ClientClosedError:
         return result
     finally:
         cluster.stop_cluster()
-    check_history(recorder.history, oracle, result)
+    check_history(history, oracle, result)
     if not result.violations:
-        for name in ("nodes", "backups", "oracle"):
+        for name in ("nodes", "backups", "oracle", "clients"):
             shutil.rmtree(job.output_directory / name)
     return result
 
 
-def run_workload(job: Job, monitor: Monitor, stop: threading.Event, result: JobResult) -> None:
-    client = monitor.client
-    with ThreadPoolExecutor(len(CLIENTS) + 1) as pool:
-        pool.submit(stop.wait).add_done_callback(lambda _: client.close())
+def close_when_stopped(client: Client, stop: threading.Event) -> None:
+    stop.wait()
+    client.close()
+
+
+def run_workload(job: Job, monitor: Monitor, result: JobResult) -> None:
+    client, stop_loops = monitor.client, threading.Event()
+    require_deployment(deploy_first_version(client))
+    monitor.wait_for_nodes()
+    for node in monitor.cluster.list_nodes():
+        monitor.cluster.back_up_disk(node)
+    loops, editor = create_request_loops(client, job.assertions), Editor(client, "last-editor")
+    with ThreadPoolExecutor(len(loops)) as pool:
+        futures = [
+            pool.submit(loop.run_until_stopped, f"{job.seed}-{index}", stop_loops) for index, loop in enumerate(loops)
+        ]
         try:
-            deploy_policy(client, 0, "--network", job.network)
-            monitor.wait_for_nodes()
-            for node in monitor.cluster.list_nodes():
-                monitor.cluster.back_up_disk(node)
-            clients = [
-                pool.submit(run_client, send_request, client, monitor.cluster, f"{job.seed}-{index}", stop)
-                for index, send_request in enumerate(CLIENTS)
-            ]
             inject_faults(job, monitor, result)
             client.are_events_suspended = True
-            deploy_policy(client, next(client.policy_serials))
-            client.read_routes(None, timeout=90)
-            client.read_verdicts()
-            client.read_history(100_000)
+            require_deployment(editor.deploy_declaration())
+        except BaseException:
+            client.close()
+            raise
         finally:
             monitor.end_interval()
-            stop.set()
-    for future in clients:
+            stop_loops.set()
+    for future in futures:
         future.result()
+    read_routes(client, None, timeout=90)
+    editor.pull_newest()
+    read_history(client, 100_000)
+    with ThreadPoolExecutor(4) as pool:
+        requests = [{"request_id": request_id, "is_final": True} for request_id in list_request_ids(client)]
+        list(pool.map(lambda request: client.run_command("verdict", request, request["request_id"]), requests))
 
 
-def deploy_policy(client: Client, serial: int, *arguments: object) -> None:
-    rollout = client.roll_out_policy(serial, *arguments)
+def require_deployment(rollout: Operation) -> None:
     if rollout.reply.get("state") != "deployed":
         raise RunAbortedError(f"{rollout} was not deployed on a cluster without faults: {rollout.reply}")
 
@@ -118,10 +142,11 @@ def inject_faults(job: Job, monitor: Monitor, result: JobResult) -> None:
         monitor.cluster.repair_faults()
         monitor.begin_interval(f"repair of {name}")
         monitor.wait_for_nodes()
-        monitor.client.read_history(20)
+        read_history(monitor.client, 20)
         monitor.end_interval()
         monitor.cluster.back_up_disk(generator.choice(monitor.cluster.list_nodes()))
         result.completed_faults.append(name)
+        result.lost_reply_count = injector.lost_reply_count
 
 
 def check_history(history: History, oracle: Oracle, result: JobResult) -> None:
@@ -138,4 +163,8 @@ def check_history(history: History, oracle: Oracle, result: JobResult) -> None:
         for operation in history.select_results("audit", "routes", "inject")
         if history.find_converged_interval(operation)
     )
-    result.version_count = len(map_versions_to_policies(history))
+    result.version_count = len(map_versions_to_serials(history))
+    verdicts = [verdict for _, _, verdict in list_version_records(history)]
+    result.merged_version_count = len({verdict["version"] for verdict in verdicts if verdict["merge_base_version"]})
+    commands = (operation.command for operation in history.operations if "error" not in operation.reply)
+    result.result_counts = dict(collections.Counter(commands))

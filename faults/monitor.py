@@ -1,14 +1,16 @@
 """Divides a run into intervals, and measures when each has converged."""
 
+import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from faults.checks import CONVERGENCE_LIMIT_SECONDS
+from faults.checks.routes import CONVERGENCE_LIMIT_SECONDS
 from faults.client import Client, ClientClosedError
 from faults.cluster import CONTROLLERS, Cluster
-from faults.expectations import DETECTION_SECONDS, is_expected_state, list_running_states, map_versions_to_policies
-from faults.history import Interval, Json, Operation, Recorder
-from faults.inputs import Network
+from faults.contents import Variants, get_variants
+from faults.expectations import DETECTION_SECONDS, compute_contents, is_expected_state, list_running_states
+from faults.history import CHANGE_COMMANDS, Interval, Json, Operation, Recorder
+from faults.network import Network
 from faults.oracle import Oracle
 from faults.topology import create_interval
 
@@ -121,14 +123,22 @@ class Monitor:
     def _is_correct_audit(self, audit: Operation, interval: Interval) -> bool:
         if not list_running_states(audit):
             return False
-        version = audit.reply["version"]
-        policies = map_versions_to_policies(self._history)
-        # The rollout of a new version may not have replied yet. The final check knows the policy of each version.
-        rollouts = self._history.select_operations("rollout")
-        undecided = [
-            rollout.request["policy"] for rollout in rollouts if "error" in rollout.reply or rollout.end > audit.end
-        ]
         return any(
-            is_expected_state(self._history, self._oracle, audit, audit.reply, policy, interval)
-            for policy in ([policies[version]] if version in policies else undecided)
+            is_expected_state(self._history, self._oracle, audit, audit.reply, variants, interval)
+            for variants in self._list_variants(audit.reply["version"])
         )
+
+    def _list_variants(self, version: int) -> list[Variants]:
+        """The changes that led to `version` may not have replied yet. The final check knows every version."""
+        contents = compute_contents(self._history)
+        if version in contents:
+            return [get_variants(contents[version])]
+        changes = {change.request["serial"]: change for change in self._history.select_operations(*CHANGE_COMMANDS)}
+        for change in self._history.select_results(*CHANGE_COMMANDS):
+            if change.reply.get("version") in (None, *contents):
+                changes.pop(change.request["serial"], None)
+        candidates = [contents[max(contents)], *(change.request["submitted"] for change in changes.values())]
+        policies, inventories = (
+            {content[part]["variant"] for content in candidates if part in content} for part in ("policy", "inventory")
+        )
+        return list(itertools.product(policies, inventories))

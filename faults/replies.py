@@ -2,9 +2,14 @@
 
 import hashlib
 import json
+import re
 
 from faults.history import Json
-from faults.inputs import parse_event_serial
+from faults.network import Network, parse_event_serial
+from faults.policies import Policies
+
+# An assertion `max hops N` with N above this always holds, and identifies the write that stored it.
+ASSERTION_HOPS_OFFSET = 1000
 
 
 def hash_text(text: str) -> str:
@@ -30,8 +35,33 @@ def find_path_errors(rows: list[Json], origins: set[tuple[str, str]]) -> list[st
     return errors
 
 
-def summarize_reply(reply: Json, origins: set[tuple[str, str]]) -> Json:
-    summary = {key: value for key, value in reply.items() if key not in ("derivation", "properties", "witness")}
+def parse_assertion_serial(text: str) -> int:
+    """Returns the serial of the write that stored the assertions `text`, or 0 if there are none."""
+    bounds = map(int, re.findall(r"^max hops (\d+)$", text, re.MULTILINE))
+    return max([ASSERTION_HOPS_OFFSET, *bounds]) - ASSERTION_HOPS_OFFSET
+
+
+def hash_failures(failures: list[Json]) -> str:
+    keys = ("name", "lost_count", "lost_with_origin_count", "changed_count")
+    return hash_text(
+        json.dumps(sorted([failure[key] for key in keys] for failure in failures if failure["lost_count"]))
+    )
+
+
+def summarize_reply(reply: Json, network: Network, policies: Policies) -> Json:
+    omitted_keys = ("derivation", "properties", "witness", "warnings", "source_diff", "candidates", "stops")
+    summary = {key: value for key, value in reply.items() if key not in omitted_keys}
+    if "assertions" in reply:
+        results = summary.pop("assertions") or []
+        summary["assertion_serial"] = parse_assertion_serial("\n".join(result["text"] for result in results))
+    if "text" in reply:
+        summary["assertion_serial"] = parse_assertion_serial(summary.pop("text"))
+    if "failures" in reply:
+        summary["failures_hash"] = hash_failures(summary.pop("failures"))
+    if "tokens" in reply:
+        summary["tokens"] = [token if isinstance(token, str) else token["name"] for token in reply["tokens"]]
+    if "phase" in reply:
+        summary["phases"] = [phase] if (phase := summary.pop("phase")) else []
     if "state" in reply:
         summary["verdict_hash"] = hash_text(json.dumps(reply, sort_keys=True))
     if "events" in reply:
@@ -48,8 +78,8 @@ def summarize_reply(reply: Json, origins: set[tuple[str, str]]) -> Json:
             {
                 "version": entry["version"],
                 "message": entry["message"],
-                "source_hash": hash_text("".join(entry["source"]["files"].values())),
-                "verdict": summarize_reply(entry["verdict"], origins),
+                "content": {"policy": policies.parse_policy("".join(entry["source"]["files"].values()))},
+                "verdict": summarize_reply(entry["verdict"], network, policies),
             }
             for entry in reply["versions"]
         ]
@@ -58,5 +88,5 @@ def summarize_reply(reply: Json, origins: set[tuple[str, str]]) -> Json:
         summary["row_count"] = len(rows)
         summary["routes_hash"] = hash_routes(rows)
         summary["route_versions"] = sorted({row["version"] for row in rows})
-        summary["path_errors"] = find_path_errors(rows, origins)[:5]
+        summary["path_errors"] = find_path_errors(rows, network.origins)[:5]
     return summary

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from faults.cluster import CONTROLLERS, Cluster
 from faults.history import Interval
-from faults.inputs import Network
+from faults.network import Network
 
 
 def find_components(nodes: set[str], edges: set[tuple[str, str]]) -> list[list[str]]:

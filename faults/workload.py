@@ -1,69 +1,52 @@
-"""The concurrent clients. Each function sends one request, and runs in a loop on its own thread."""
+"""The concurrent clients. Each runs on its own thread, and repeatedly sends one of its requests."""
 
 import contextlib
 import random
 import threading
+import time
 from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
 
+from faults import readers
 from faults.client import Client, ClientClosedError
-from faults.cluster import Cluster
-
-# The short timeout expires during a fault, and the long one outlasts it.
-TIMEOUTS_SECONDS = (3, 30)
-MAX_DELAY_SECONDS = 1.0
-
-SendRequest = Callable[[Client, Cluster, random.Random], None]
+from faults.editor import Editor
+from faults.writers import Writer
 
 
-def send_verify(client: Client, _cluster: Cluster, generator: random.Random) -> None:
-    client.verify_policy(is_safe=generator.random() < 0.9)
+@dataclass
+class RequestLoop:
+    requests: list[Callable[[random.Random], None]]
+    max_delay_seconds: float = 1.0
+    # The further delay after a request, in multiples of its duration.
+    idle_ratio: float = 0.0
+
+    def run_until_stopped(self, seed: str, stop: threading.Event) -> None:
+        generator, idle_seconds = random.Random(seed), 0.0
+        with contextlib.suppress(ClientClosedError):
+            while not stop.wait(idle_seconds + generator.uniform(0, self.max_delay_seconds)):
+                start = time.monotonic()
+                generator.choice(self.requests)(generator)
+                idle_seconds = self.idle_ratio * (time.monotonic() - start)
 
 
-def send_rollout(client: Client, _cluster: Cluster, generator: random.Random) -> None:
-    serial, is_safe = next(client.policy_serials), generator.random() < 0.9
-    client.roll_out_policy(serial, is_safe=is_safe, timeout=generator.choice(TIMEOUTS_SECONDS))
-    if generator.random() < 0.3:
-        client.roll_out_policy(serial, is_safe=is_safe)
-
-
-def send_events(client: Client, _cluster: Cluster, generator: random.Random) -> None:
-    if not client.are_events_suspended:
-        client.inject_events(generator.choice(TIMEOUTS_SECONDS))
-
-
-def send_read(client: Client, node: str | None, generator: random.Random) -> None:
-    command = generator.choice(["audit", "routes", "status"])
-    if command == "routes":
-        client.read_routes(node, min(TIMEOUTS_SECONDS))
-    else:
-        client.run_command(command, {"node": node}, timeout=min(TIMEOUTS_SECONDS))
-
-
-def send_controller_read(client: Client, _cluster: Cluster, generator: random.Random) -> None:
-    if generator.random() < 0.15:
-        client.read_history(5)
-    else:
-        send_read(client, None, generator)
-
-
-def send_worker_read(client: Client, cluster: Cluster, generator: random.Random) -> None:
-    send_read(client, generator.choice(list(cluster.workers)), generator)
-
-
-CLIENTS: list[SendRequest] = [
-    send_verify,
-    send_rollout,
-    send_rollout,
-    send_events,
-    send_controller_read,
-    send_controller_read,
-    send_worker_read,
-    send_worker_read,
-]
-
-
-def run_client(send_request: SendRequest, client: Client, cluster: Cluster, seed: str, stop: threading.Event) -> None:
-    generator = random.Random(seed)
-    with contextlib.suppress(ClientClosedError):
-        while not stop.wait(generator.uniform(0, MAX_DELAY_SECONDS)):
-            send_request(client, cluster, generator)
+def create_request_loops(client: Client, assertions: str) -> list[RequestLoop]:
+    first, second, third, copier = (Editor(client, f"editor-{index + 1}") for index in range(4))
+    writer = Writer(client, assertions)
+    return [
+        RequestLoop([*[first.switch_policy] * 4, first.roll_back]),
+        *(RequestLoop([*[editor.add_declaration] * 2, editor.edit_inventory], 2) for editor in (second, third)),
+        RequestLoop([copier.submit_copy], 6),
+        RequestLoop([writer.inject_events]),
+        RequestLoop([writer.write_assertions], 6, idle_ratio=1),
+        RequestLoop([writer.rotate_tokens], 2),
+        RequestLoop([writer.replay_write], 2),
+        RequestLoop([writer.probe_token]),
+        RequestLoop([partial(readers.verify_policy, client)]),
+        *[RequestLoop([partial(readers.read_running_network, client)])] * 2,
+        *[RequestLoop([partial(readers.read_worker, client)])] * 2,
+        RequestLoop([partial(readers.read_stored_data, client)]),
+        RequestLoop([partial(readers.read_diff, client), partial(readers.explain_route, client)], 2),
+        RequestLoop([partial(readers.read_backup, client)], 15, idle_ratio=2),
+        RequestLoop([partial(readers.sweep_regions, client)], 15, idle_ratio=5),
+    ]

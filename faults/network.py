@@ -1,45 +1,20 @@
-"""The policies and events that clients submit. A serial number identifies each submission."""
+"""The inventories and events that clients submit. A serial number identifies each batch of events."""
 
 import csv
 import random
 import re
+import shutil
 from pathlib import Path
 
-RANKINGS = [
-    "class, regions, delay, hops",
-    "class, delay, regions, hops",
-    "class, hops, delay, regions",
-]
-UNSAFE_RANKING = "class, regions, delay"
+from faults.contents import UNKNOWN_VARIANT
+
 EVENT_STATE_COUNT = 3
 WITHDRAWN_PREFIX_COUNT = 100
 # Above every generated delay: an event that sets a link's original value is not listed as in force.
 MARKER_DELAY_OFFSET = 400_000
-
-POLICY_TEMPLATE = """\
-attribute link.relation: enum(customer, peer, provider, internal)
-attribute link.delay_us: 0..500_000
-attribute router.region: symbol(64)
-attribute origin.class: enum(customer, peer, provider)
-let class = ranked(customer, peer, provider) {
-  originate origin.class
-  extend match link.relation {
-    customer => map { customer -> customer },
-    peer => map { customer -> peer },
-    provider => set provider,
-    internal => keep,
-  }
-}
-let regions = tags(router.region, rank = count) { originate {router.region}  extend insert router.region }
-let delay = distance(max = %d) { originate 0  extend add link.delay_us }
-let hops = distance(max = 255) { originate 0  extend add 1 }
-policy generated = lex(%s)
-"""
-
-
-def format_policy(serial: int, is_safe: bool = True) -> str:
-    """Returns a distinct policy for each `serial`, whose routes depend only on `serial % len(RANKINGS)`."""
-    return POLICY_TEMPLATE % (16_000_000 - serial, RANKINGS[serial % len(RANKINGS)] if is_safe else UNSAFE_RANKING)
+SLOW_LINK_COUNT = 40
+SLOW_LINK_EXTRA_DELAY = 5_000
+SAMPLE_ROUTER_COUNT = 20
 
 
 def get_event_state(serial: int) -> int:
@@ -58,13 +33,28 @@ def read_rows(path: Path) -> list[dict[str, str]]:
         return list(csv.DictReader(file))
 
 
+def write_rows(path: Path, rows: list[dict[str, str]]) -> None:
+    with path.open("w", newline="") as file:
+        writer = csv.DictWriter(file, list(rows[0]), lineterminator="\n")
+        writer.writeheader()
+        writer.writerows(rows)
+
+
+def list_delays(links: list[dict[str, str]]) -> list[tuple[tuple[str, str], str]]:
+    return sorted((order_pair((row["router"], row["neighbor"])), row["delay_us"]) for row in links)
+
+
 class Network:
-    """A network with the columns of `metaroute generate`, and the parts of it that events change."""
+    """A network with the columns `delay_us` and `class`, and the parts of it that events and edits change.
+
+    Variant 1 of the inventory has higher delays on some links. Its other values are in a column that no policy reads.
+    """
 
     def __init__(self, directory: Path, seed: int) -> None:
         generator = random.Random(seed)
-        self.directory = directory
-        self.links = [(row["router"], row["neighbor"]) for row in read_rows(directory / "links.csv")]
+        self._directory = directory
+        self._routers, link_rows = read_rows(directory / "routers.csv"), read_rows(directory / "links.csv")
+        self.links = [(row["router"], row["neighbor"]) for row in link_rows]
         destinations = read_rows(directory / "destinations.csv")
         prefixes = sorted({row["prefix"] for row in destinations})
         generator.shuffle(prefixes)
@@ -74,6 +64,25 @@ class Network:
         self._crashed_router = generator.choice(self.links)[0]
         self.sample_prefixes = [prefixes[0], *prefixes[-2:]]
         self.origins = {(row["prefix"], row["router"]) for row in destinations}
+        live_routers = [row["name"] for row in self._routers if row["name"] != self._crashed_router]
+        self.sample_routers = generator.choices(live_routers, k=SAMPLE_ROUTER_COUNT)
+        self._link_variants = [link_rows, [dict(row) for row in link_rows]]
+        for row in generator.choices(self._link_variants[1], k=SLOW_LINK_COUNT):
+            row["delay_us"] = str(int(row["delay_us"]) + SLOW_LINK_EXTRA_DELAY)
+
+    def write_inventory(self, directory: Path, values: dict[str, int]) -> None:
+        if not directory.exists():
+            directory.mkdir()
+            shutil.copyfile(self._directory / "destinations.csv", directory / "destinations.csv")
+        write_rows(directory / "links.csv", self._link_variants[values["variant"]])
+        routers = [{**row, "marker": str(values.get(row["name"], "none"))} for row in self._routers]
+        write_rows(directory / "routers.csv", routers)
+
+    def read_inventory(self, directory: Path) -> dict[str, int]:
+        delays, variants = list_delays(read_rows(directory / "links.csv")), list(map(list_delays, self._link_variants))
+        routers = read_rows(directory / "routers.csv")
+        values = {row["name"]: int(row["marker"]) for row in routers if row["marker"] != "none"}
+        return {"variant": variants.index(delays) if delays in variants else UNKNOWN_VARIANT, **values}
 
     def format_events(self, serial: int) -> list[str]:
         """Returns a batch that overwrites the effect of every other batch.

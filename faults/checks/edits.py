@@ -1,0 +1,47 @@
+"""No confirmed edit is lost or applied twice, and only a conflict keeps two edits from merging."""
+
+from collections.abc import Iterator
+
+from faults.contents import Content, apply_change
+from faults.expectations import compute_contents, list_version_records, map_serials_to_first_attempts
+from faults.history import History, Json
+from faults.oracle import Oracle
+
+CONFLICT_REASON = "cannot be merged"
+
+
+def is_conflict(verdict: Json) -> bool:
+    return CONFLICT_REASON in (verdict.get("reason") or "")
+
+
+def find_required_refusal(request: Json, newest_version: int, contents: dict[int, Content]) -> str | None:
+    """Returns a part of the reason for which `request` must be refused, or None if it applies to `newest_version`."""
+    if request.get("expect_version", newest_version) != newest_version:
+        return "expect"
+    if (newest := contents.get(newest_version)) is None:
+        return None
+    if (changed := apply_change(request, newest)) is None:
+        return CONFLICT_REASON
+    return "would undo" if request.get("is_unedited_copy") and changed != newest else None
+
+
+def check_merges(history: History, _oracle: Oracle) -> Iterator[str]:
+    contents, attempts = compute_contents(history), map_serials_to_first_attempts(history)
+    records = {verdict["version"]: (serial, verdict) for _, serial, verdict in list_version_records(history)}
+    previous_version = 0
+    for version, (serial, verdict) in sorted(records.items()):
+        if verdict["base_version"] < previous_version:
+            yield f"version {version} was judged against version {verdict['base_version']}, not {previous_version}"
+        elif reason := find_required_refusal(attempts[serial].request, verdict["base_version"], contents):
+            yield f"{attempts[serial]}: committed as version {version}, expected a refusal with '{reason}'"
+        previous_version = version
+
+
+def check_contents(history: History, _oracle: Oracle) -> Iterator[str]:
+    contents = compute_contents(history)
+    for read in history.select_results("history", "pull"):
+        for entry in read.reply.get("versions", [read.reply]):
+            version = read.request.get("version", entry["version"])
+            for part, values in entry["content"].items():
+                if version in contents and (differences := values.items() ^ contents[version][part].items()):
+                    yield f"{read}: the {part} of version {version} differs from its edits in {sorted(differences)}"

@@ -1,0 +1,71 @@
+"""The running network converges to the right routes."""
+
+import math
+from collections.abc import Iterator
+
+from faults.contents import get_variants
+from faults.expectations import (
+    compute_contents,
+    is_expected_state,
+    is_same_state,
+    list_deployments,
+    list_running_states,
+    map_serials_to_first_attempts,
+)
+from faults.history import History
+from faults.oracle import Oracle
+
+CONVERGENCE_LIMIT_SECONDS = 90
+
+
+def check_convergence_time(history: History, _oracle: Oracle) -> Iterator[str]:
+    for interval in history.intervals:
+        converged_at = math.inf if interval.converged_at is None else interval.converged_at
+        duration = min(converged_at, interval.end) - interval.start
+        if interval.expects_convergence and duration > CONVERGENCE_LIMIT_SECONDS:
+            yield f"{interval}: components {interval.components} did not converge in {CONVERGENCE_LIMIT_SECONDS} s"
+
+
+def check_stable_routes(history: History, oracle: Oracle) -> Iterator[str]:
+    contents = compute_contents(history)
+    first_attempts = map_serials_to_first_attempts(history)
+    for operation in [*history.select_results("audit", "routes", "inject"), *first_attempts.values()]:
+        if (interval := history.find_converged_interval(operation)) is None:
+            continue
+        for state in list_running_states(operation):
+            content = contents.get(state["version"])
+            if content and not is_expected_state(history, oracle, operation, state, get_variants(content), interval):
+                yield f"{operation}: {state} is not the stable state of {interval.components} after {interval}"
+
+
+def check_loops_and_stale_paths(history: History, _oracle: Oracle) -> Iterator[str]:
+    for operation in history.operations:
+        for state in list_running_states(operation):
+            if state.get("violation_count") or state.get("path_errors"):
+                yield f"{operation}: the converged state has violations: {state}"
+
+
+def check_completeness(history: History, oracle: Oracle) -> Iterator[str]:
+    """Even during a fault, a complete audit has the routes of the intended network after some batch of events."""
+    contents = compute_contents(history)
+    serials = {0, *(batch.request["event_serial"] for batch in history.select_operations("inject"))}
+    for audit in history.select_results("audit"):
+        if audit.reply["is_complete"] and (content := contents.get(audit.reply["version"])):
+            states = (oracle.compute_state(get_variants(content), serial, None, []) for serial in serials)
+            if not any(is_same_state(audit.reply, state) for state in states):
+                yield f"{audit}: {audit.reply} is complete, but is no state of the intended network"
+
+
+def check_unmixed_versions(history: History, _oracle: Oracle) -> Iterator[str]:
+    for read in history.select_results("routes"):
+        if len(read.reply["route_versions"]) != 1:
+            yield f"{read}: one stable state has versions {read.reply['route_versions']}"
+
+
+def check_deployed_version(history: History, _oracle: Oracle) -> Iterator[str]:
+    deployments = list_deployments(history)
+    for read in history.select_results("audit", "routes", "inject"):
+        deployed = max((version for reply, version in deployments if reply.end < read.start), default=0)
+        for state in list_running_states(read):
+            if state["version"] < deployed:
+                yield f"{read}: routers forward by version {state['version']} after version {deployed} was deployed"
