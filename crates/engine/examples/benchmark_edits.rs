@@ -7,6 +7,9 @@ use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::Network;
 use metaroute_policy::{Sources, compile};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn time_stage<T>(name: &str, run: impl FnOnce() -> T) -> T {
     let start = Instant::now();
     let result = run();

@@ -5,7 +5,7 @@ use crate::simd::LaneMask;
 use crate::table::FIRST_ARC_SLOT;
 use crate::translation::Translation;
 use crate::{ClassId, IndexSet, Model, Table};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::{EitherOrBoth, Itertools};
 use metaroute_network::{ArcId, DestinationId, Origination, RouterId};
 use metaroute_policy::PrefixListId;
@@ -66,19 +66,29 @@ impl Difference {
         let mut builder =
             GuardBuilder { lowering, guards: IndexSet::from_iter([Test::ALWAYS]), by_functions: HashMap::default() };
         let changes = builder.compare_arcs([old, new], translation);
-        let compare_originations = |&destination| builder.compare_originations([old, new], translation, destination);
+        let changed_routers = list_changed_origins(old, new);
+        let compare_originations = |&destination| {
+            let is_affected = |routers: &HashSet<RouterId>| {
+                !routers.is_empty()
+                    && new.network().get_originations(destination).iter().any(|entry| routers.contains(&entry.router))
+            };
+            match changed_routers.as_ref().is_none_or(is_affected) {
+                true => builder.compare_originations([old, new], translation, destination),
+                false => Vec::new(),
+            }
+        };
         let origins = destinations.iter().map(compare_originations).collect_vec();
 
         let GuardBuilder { lowering: PredicateLowering { prefix_sets, .. }, guards, .. } = builder;
         let mut arc_changes = guards.iter().map(|_| Vec::new()).collect_vec();
         changes.into_iter().for_each(|change| arc_changes[change.guard].push(change));
-        let (index, mut signatures) = (prefix_sets.build_index(), IndexSet::default());
+        let (index, mut signatures) = (prefix_sets.build_index(), IndexSet::from_iter([Vec::new()]));
         let can_pass = |guard: GuardId, lists: &[PrefixListId]| guards[guard].decide(lists) != Some(false);
         let create_class = |(&destination, origins): (_, Vec<(RouterId, GuardId)>)| {
             let lists = index.find_lists(&new.network().get_prefix(destination));
             let origins =
                 origins.iter().filter(|&&(_, guard)| can_pass(guard, &lists)).map(|&(router, _)| router).collect();
-            ClassChange { signature: signatures.insert_full(lists).0, origins }
+            ClassChange { signature: if lists.is_empty() { 0 } else { signatures.insert_full(lists).0 }, origins }
         };
         let classes = destinations.iter().zip(origins).map(create_class).collect();
         let add_guards = |lists: Vec<_>| {
@@ -129,11 +139,20 @@ impl Difference {
     }
 }
 
+/// Returns the routers that have an origination whose function differs, or `None` if the originations themselves may.
+fn list_changed_origins(old: &Model, new: &Model) -> Option<HashSet<RouterId>> {
+    let is_changed =
+        |site| old.functions.originations.get_function(site) != new.functions.originations.get_function(site);
+    let sites = new.functions.origination_sites.iter().enumerate();
+    let routers = sites.filter_map(|(site, origination)| is_changed(site).then_some(origination.router));
+    new.network().shares_originations_with(old.network()).then(|| routers.collect())
+}
+
 impl<'a> GuardBuilder<'a> {
     fn compare_arcs(&mut self, [old, new]: [&'a Model; 2], translation: &Translation) -> Vec<ArcChange> {
         let find_function = |model: &'a Model, arc: ArcId| {
             let is_usable = model.network().is_arc_up(arc) && model.get_extension(arc) != Extensions::CLOSED;
-            is_usable.then(|| &model.functions.arcs.functions[model.functions.arcs.ids[arc as usize] as usize])
+            is_usable.then(|| model.functions.arcs.get_function(arc as usize))
         };
         let mut changes = Vec::new();
         for receiver in 0..new.network().router_count() as RouterId {

@@ -19,8 +19,11 @@ impl MergedTables {
     ) -> Self {
         let get_address = |table: &Option<&Arc<Table>>| table.map(Arc::as_ptr);
         let first_address = get_address(&find_old_table(destinations[0]));
-        let tables =
-            destinations[1..].iter().copied().map(find_old_table).filter(|table| get_address(table) != first_address);
+        let tables = destinations[1..].iter().copied().map(find_old_table);
+        let mut tables = tables.filter(|table| get_address(table) != first_address).peekable();
+        if tables.peek().is_none() {
+            return Self::default();
+        }
         let counted_tables = tables
             .sorted_by_key(get_address)
             .dedup_by_with_count(|left, right| get_address(left) == get_address(right));

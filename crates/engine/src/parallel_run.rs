@@ -8,6 +8,7 @@ use crate::table::Findings;
 use crate::{ClassId, Classes, LANE_COUNT, Model, Progress, Table, Totals};
 use itertools::{Itertools, izip};
 use rayon::prelude::*;
+use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
 
 /// The reference evaluator rechecks the first class of every this many blocks.
@@ -45,7 +46,7 @@ impl<'a> ParallelRun<'a> {
     pub(crate) fn compute_totals(&self) -> Totals {
         let compute_class_totals = |(&class, findings, change_count): (&ClassId, Findings, u64)| {
             let destinations = self.classes.get_destinations(class);
-            let totals = findings.compute_totals(self.model.network(), destinations, self.graph.live_count);
+            let totals = self.classes.compute_totals(class, &findings, self.graph.live_count);
             Totals { route_change_count: change_count * destinations.len() as u64, ..totals }
         };
         let totals = self.map_blocks(&self.classes.list_ids(), |block, index, class_ids| {
@@ -63,12 +64,12 @@ impl<'a> ParallelRun<'a> {
     pub(crate) fn repair_tables(
         &self,
         class_ids: &[ClassId],
-        outdated: &[Option<OutdatedTable>],
+        outdated: &[Option<Cow<OutdatedTable>>],
         difference: &Difference,
         budget: u64,
     ) -> Vec<Option<ClassResult>> {
         self.map_blocks(class_ids, |block, _, class_ids| {
-            let outdated = class_ids.iter().flat_map(|&class| &outdated[class as usize]).collect_vec();
+            let outdated = class_ids.iter().flat_map(|&class| outdated[class as usize].as_deref()).collect_vec();
             let tables =
                 block.repair_tables((self.model, self.graph), (self.classes, class_ids), &outdated, difference, budget);
             tables.into_iter().zip(block.change_counts()).map(|(table, count)| Some((table?, count))).collect()

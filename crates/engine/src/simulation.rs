@@ -41,11 +41,11 @@ impl Simulation {
         classes: Classes,
         results: Vec<ClassResult>,
     ) -> Self {
-        let compute_totals = |(&(ref table, route_change_count), destinations): (&ClassResult, _)| Totals {
+        let compute_totals = |(&(ref table, route_change_count), class): (&ClassResult, _)| Totals {
             route_change_count,
-            ..table.findings.compute_totals(model.network(), destinations, graph.live_count)
+            ..classes.compute_totals(class, &table.findings, graph.live_count)
         };
-        let totals = results.iter().zip(classes.iter()).map(compute_totals).sum();
+        let totals = results.iter().zip(0..).map(compute_totals).sum();
         let tables = results.into_iter().map(|(table, _)| table).collect();
         Self { model, graph, classes: Arc::new(classes), tables, totals }
     }

@@ -95,8 +95,9 @@ impl Findings {
         self.routed_count = self.routed_count + u64::from(new != PROHIBITED_SLOT) - u64::from(old != PROHIBITED_SLOT);
     }
 
-    /// Returns the totals of a class of `destinations`, without its route changes.
-    pub fn compute_totals(&self, network: &Network, destinations: &[DestinationId], live_count: u64) -> Totals {
+    /// Returns the totals of a class of `destinations`, without its route changes. `prefix_hash` is the sum of their
+    /// digest factors.
+    pub fn compute_totals(&self, destinations: &[DestinationId], prefix_hash: u64, live_count: u64) -> Totals {
         let prefix_count = destinations.len() as u64;
         let locate_violation = |&(router, kind)| Violation { kind, router, destination: destinations[0] };
         Totals {
@@ -105,14 +106,10 @@ impl Findings {
             route_change_count: 0,
             violation_count: self.violations.len() as u64 * prefix_count,
             class_count: 1,
-            digest: self.hash_sum.wrapping_mul(sum_prefix_hashes(network, destinations)),
+            digest: self.hash_sum.wrapping_mul(prefix_hash),
             violations: self.violations.iter().map(locate_violation).collect(),
         }
     }
-}
-
-pub(crate) fn sum_prefix_hashes(network: &Network, destinations: &[DestinationId]) -> u64 {
-    destinations.iter().map(|&destination| network.get_prefix_hash(destination)).fold(0, u64::wrapping_add)
 }
 
 /// The selection of each router for one destination class.
@@ -248,7 +245,9 @@ impl Table {
 
     pub(crate) fn count_differences(&self, other: &Table) -> u64 {
         let mut count = 0;
-        self.for_each_difference(other, |_, _, _| count += 1);
+        if !std::ptr::eq(self, other) {
+            self.for_each_difference(other, |_, _, _| count += 1);
+        }
         count
     }
 

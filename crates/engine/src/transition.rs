@@ -11,7 +11,7 @@ use crate::{ClassId, Classes, Model, Progress, Simulation};
 use itertools::Itertools;
 use metaroute_network::DestinationId;
 use rayon::prelude::*;
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 /// The budget of each attempt to repair a class in a rollout is the number of arcs divided by this. The classes that
 /// exceed it are packed into full blocks for the next attempt, and finally start from empty tables.
@@ -82,10 +82,14 @@ fn repair_classes<'a>(
 ) {
     let mut outdated = vec![None; results.len()];
     for (class, old) in (0..).zip(old_tables) {
-        let Some(mut old) = old.filter(|old| old.table.findings.violations.is_empty()).cloned() else { continue };
-        old.changed_slots.extend(difference.get_changed_origins(class).iter().map(|&router| (router, ORIGINATED_SLOT)));
+        let Some(mut old) = old.filter(|old| old.table.findings.violations.is_empty()).map(Cow::Borrowed) else {
+            continue;
+        };
+        for &router in difference.get_changed_origins(class) {
+            old.to_mut().changed_slots.push((router, ORIGINATED_SLOT));
+        }
         if old.changed_slots.is_empty() && !difference.has_changed_arc(class, Some(&old.table)) {
-            results[class as usize] = Some((old.table, 0));
+            results[class as usize] = Some((old.table.clone(), 0));
         } else {
             outdated[class as usize] = Some(old);
         }

@@ -48,6 +48,13 @@ impl Network {
             && origins.shares_value_with(&other.origins)
             && faults.shares_value_with(&other.faults)
     }
+
+    /// Returns true if both networks are from one inventory, and no event has changed a live origination between them.
+    pub fn shares_originations_with(&self, other: &Self) -> bool {
+        self.prefixes.shares_value_with(&other.prefixes)
+            && self.origins.shares_value_with(&other.origins)
+            && self.faults.is_router_crashed == other.faults.is_router_crashed
+    }
 }
 
 impl<T> Deref for Overlay<T> {

@@ -124,7 +124,8 @@ impl<'a> Phase<'a> {
             totals.route_change_count += result.route_change_count * destinations.len() as u64;
             dispute_wheel = dispute_wheel.or(result.dispute_wheel);
             if let Some(table) = result.table {
-                totals += table.findings.compute_totals(network, destinations, live_count as u64);
+                let prefix_hash = destinations.iter().map(|&id| network.get_prefix_hash(id)).fold(0, u64::wrapping_add);
+                totals += table.findings.compute_totals(destinations, prefix_hash, live_count as u64);
                 destinations.iter().for_each(|&destination| tables[destination as usize] = Some(table.clone()));
             }
         }

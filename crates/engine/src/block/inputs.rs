@@ -6,6 +6,7 @@ use crate::compile::{ActiveRules, SetTable};
 use crate::graph::Graph;
 use crate::simd::{LANE_COUNT, LaneMask, Word, dispatch_simd};
 use crate::{ClassId, Classes, Model};
+use foldhash::HashMap;
 use std::sync::{Mutex, MutexGuard};
 
 pub(super) struct Inputs {
@@ -63,21 +64,23 @@ impl Block {
 
         inputs.origination_rows.fill(0);
         inputs.originations.resize(word_count, NO_ROUTES);
-        let mut route = vec![Word([0; LANE_COUNT]); word_count];
+        // Most originations have one of a few functions, each of which runs once for all lanes.
+        let (mut results, mut routes) = (HashMap::default(), Vec::new());
         for (lane, &class) in class_ids.iter().enumerate() {
             for origination in network.get_originations(classes.get_destinations(class)[0]) {
                 let node = graph.find_hosted_node(origination.router);
                 let Some(node) = node.filter(|_| network.is_router_live(origination.router)) else { continue };
-                let steps = &extensions.origination_steps[model.functions.get_origination_id(origination) as usize];
-                let (rule_lists, prefix_lanes) = (&extensions.rule_lists, &inputs.prefix_lanes[..]);
-                let permitted = dispatch_simd!(self.instruction_set, |simd| {
-                    Interpreter { simd, rule_lists, inputs, prefix_lanes, source: &[] }.run_steps(
-                        steps,
-                        &mut route,
-                        1 << lane,
-                    )
+                let id = model.functions.get_origination_id(origination);
+                let (start, permitted) = *results.entry(id).or_insert_with(|| {
+                    let (start, steps) = (routes.len(), &extensions.origination_steps[id as usize]);
+                    routes.resize(start + word_count, Word([0; LANE_COUNT]));
+                    let (rule_lists, prefix_lanes) = (&extensions.rule_lists, &inputs.prefix_lanes[..]);
+                    dispatch_simd!(self.instruction_set, |simd| {
+                        let interpreter = Interpreter { simd, rule_lists, inputs, prefix_lanes, source: &[] };
+                        (start, interpreter.run_steps(steps, &mut routes[start..], LaneMask::MAX))
+                    })
                 });
-                if permitted == 0 {
+                if permitted >> lane & 1 == 0 {
                     continue;
                 }
                 let row = &mut inputs.origination_rows[node as usize];
@@ -85,7 +88,9 @@ impl Block {
                     *row = (inputs.originations.len() / word_count) as u32;
                     inputs.originations.resize(inputs.originations.len() + word_count, NO_ROUTES);
                 }
-                for (word, value) in inputs.originations[*row as usize * word_count..].iter_mut().zip(&route) {
+                for (word, value) in
+                    inputs.originations[*row as usize * word_count..].iter_mut().zip(&routes[start..][..word_count])
+                {
                     word.0[lane] = value.0[lane];
                 }
                 on_origin(&mut self.state, node, lane);

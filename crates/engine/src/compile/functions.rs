@@ -1,11 +1,10 @@
 //! The core IR of each arc and origination.
 
-use crate::IndexSet;
+use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_network::{ArcContext, ArcId, Bindings, Network, OriginContext, Origination};
-use metaroute_policy::ir::{Part, Shared, Specializer, Statement, StatementId, Translator};
+use metaroute_policy::ir::{Part, Shared, Specializer, Statement, Translator, TupleSet};
 use metaroute_policy::{Context, Program};
-use smallvec::SmallVec;
 
 /// The statement of each register. That of an arc ends with the statement of the `deny` rules.
 pub(crate) type Function = Shared<Vec<Shared<Statement>>>;
@@ -23,7 +22,8 @@ pub(crate) struct Functions {
     pub(crate) arcs: FunctionTable,
     pub(crate) originations: FunctionTable,
     /// The sites of `originations`.
-    pub(super) origination_sites: IndexSet<Origination>,
+    pub(crate) origination_sites: Vec<Origination>,
+    origination_ids: HashMap<Origination, FunctionId>,
     /// The number of rules in the policy.
     pub(crate) rule_count: usize,
 }
@@ -50,49 +50,57 @@ impl Functions {
         let contexts =
             (0..network.arc_count() as ArcId).map(|arc| ArcContext { program, network, bindings, arc, prefix });
         let arcs = FunctionTable::new(&mut specializers.arcs, contexts);
-        let origination_sites = list_originations(network);
+        let (origination_sites, mut origination_ids) = list_originations(network);
         let contexts =
             origination_sites.iter().map(|&origination| OriginContext { program, bindings, origination, prefix });
         let originations = FunctionTable::new(&mut specializers.originations, contexts);
+        origination_ids.values_mut().for_each(|id| *id = originations.ids[*id as usize]);
         let rule_count = specializers.arcs.iter().chain(&specializers.originations).map(Specializer::rule_count).sum();
-        (Self { arcs, originations, origination_sites, rule_count }, specializers)
+        (Self { arcs, originations, origination_sites, origination_ids, rule_count }, specializers)
     }
 
     /// Returns the index into `originations.functions` for an origination of some destination.
     pub(crate) fn get_origination_id(&self, origination: &Origination) -> FunctionId {
-        self.originations.ids[self.origination_sites.get_index_of(origination).expect("the origination is in use")]
+        self.origination_ids[origination]
     }
 }
 
 impl FunctionTable {
+    #[inline]
+    pub(crate) fn get_function(&self, site: usize) -> &Function {
+        &self.functions[self.ids[site] as usize]
+    }
+
     fn new(specializers: &mut [Specializer], contexts: impl Iterator<Item = impl Context>) -> Self {
-        let mut tuples = IndexSet::<SmallVec<[StatementId; 8]>>::default();
+        let (mut tuples, mut functions) = (TupleSet::default(), Vec::new());
         let mut tuple = vec![0; specializers.len()];
         let specialize_site = |context| {
             let read = |operand| Context::get_value(&context, operand);
             tuple.iter_mut().zip(&mut *specializers).for_each(|(id, specializer)| *id = specializer.specialize(&read));
-            tuples.get_index_of(tuple.as_slice()).unwrap_or_else(|| tuples.insert_full(tuple.as_slice().into()).0)
-                as FunctionId
+            let id = tuples.intern_tuple(tuple.iter().map(|&id| id.into()));
+            if id as usize == functions.len() {
+                let statements =
+                    tuple.iter().zip(&*specializers).map(|(&id, specializer)| specializer.get_statement(id));
+                functions.push(Shared::new(statements.cloned().collect_vec()));
+            }
+            id
         };
-        let ids = contexts.map(specialize_site).collect();
-        let build_function = |tuple: SmallVec<_>| {
-            let statements =
-                tuple.into_iter().zip(&*specializers).map(|(id, specializer)| specializer.get_statement(id));
-            Shared::new(statements.cloned().collect_vec())
-        };
-        Self { functions: tuples.into_iter().map(build_function).collect(), ids }
+        Self { ids: contexts.map(specialize_site).collect(), functions }
     }
 }
 
-/// Returns the distinct originations of all destinations.
-fn list_originations(network: &Network) -> IndexSet<Origination> {
+/// Returns the distinct originations of all destinations, and the index of each.
+fn list_originations(network: &Network) -> (Vec<Origination>, HashMap<Origination, u32>) {
     let mut is_listed = vec![false; network.origin_set_count()];
     let is_first =
         |&destination: &_| !std::mem::replace(&mut is_listed[network.get_origin_set(destination) as usize], true);
-    network
-        .list_destinations()
-        .filter(is_first)
-        .flat_map(|destination| network.get_originations(destination))
-        .copied()
-        .collect()
+    let (mut sites, mut indexes) =
+        (Vec::new(), HashMap::with_capacity_and_hasher(network.origin_set_count(), Default::default()));
+    for &origination in network.list_destinations().filter(is_first).flat_map(|id| network.get_originations(id)) {
+        indexes.entry(origination).or_insert_with(|| {
+            sites.push(origination);
+            sites.len() as u32 - 1
+        });
+    }
+    (sites, indexes)
 }

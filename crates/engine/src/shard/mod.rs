@@ -122,8 +122,7 @@ fn sum_findings<'a>(
     findings: impl Iterator<Item = &'a Findings>,
     route_change_count: u64,
 ) -> Totals {
-    let compute_totals = |(findings, destinations): (&Findings, _)| {
-        findings.compute_totals(context.model().network(), destinations, context.graph.live_count)
-    };
-    Totals { route_change_count, ..findings.zip(context.classes.iter()).map(compute_totals).sum() }
+    let compute_totals =
+        |(findings, class): (&Findings, _)| context.classes.compute_totals(class, findings, context.graph.live_count);
+    Totals { route_change_count, ..findings.zip(0..).map(compute_totals).sum() }
 }

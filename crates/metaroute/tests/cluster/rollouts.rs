@@ -1,8 +1,6 @@
 //! `verify`, `rollout`, `inject`, `audit` and `routes`, compared with `simulate`.
 
 use crate::{common::*, fixture::*};
-use metaroute_api::{Client, InjectRequest};
-use metaroute_transport::ClusterConfig;
 use rustix::process::Signal;
 use std::{fs, io::Read, process::Stdio};
 
@@ -139,7 +137,7 @@ fn assertion_may_name_a_prefix_that_an_event_announces() {
 }
 
 #[test]
-fn events_that_exceed_a_limit_of_the_engine_are_refused() {
+fn events_may_add_thousands_of_ranked_tags() {
     let cluster = TestCluster { network: tempfile::tempdir().unwrap(), directory: tempfile::tempdir().unwrap() };
     write_file(&cluster.network, "routers.csv", "name\na\nb\n");
     write_file(&cluster.network, "links.csv", "router,neighbor\na,b\n");
@@ -155,19 +153,9 @@ fn events_that_exceed_a_limit_of_the_engine_are_refused() {
         .assert_status(0);
     let announcements: String =
         (0..9000).map(|tag| format!("announce 10.{}.{}.0/24 a tag={tag}\n", tag / 256, tag % 256)).collect();
-    let events = cluster.write_file("events.txt", &format!("link-down a b\nwait\n{announcements}"));
-    assert_contains(cluster.run_json(2, &[&"inject", &events]), "events.txt:9002: a weight needs");
-
-    // A client of the API need not validate first.
-    let config = ClusterConfig::load(cluster.directory.path()).unwrap();
-    let request = InjectRequest {
-        events: announcements.lines().map(|line| line.parse().unwrap()).collect(),
-        ..Default::default()
-    };
-    let client =
-        Client::new(&config, &config.credentials().read_admin_token().unwrap(), None, request.timeout.to_duration());
-    assert_contains(client.unwrap().inject_events(&request).unwrap_err(), "a weight needs");
-    assert_eq!(cluster.run_json(0, &[&"audit"])["routed_count"], 2);
+    let events = cluster.write_file("events.txt", &announcements);
+    cluster.run_json(0, &[&"inject", &events]);
+    assert_eq!(cluster.run_json(0, &[&"audit"])["routed_count"], 2 * 9001);
 }
 
 #[test]

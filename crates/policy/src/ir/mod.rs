@@ -10,6 +10,7 @@ mod rule_index;
 mod shared;
 mod specialize;
 mod translate;
+mod tuple_set;
 
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ pub use predicate::{Predicate, PrefixSet};
 pub use shared::Shared;
 pub use specialize::{Part, Specializer, StatementId};
 pub use translate::Translator;
+pub use tuple_set::TupleSet;
 
 /// The index of a weight in the order of its component. The best weight has rank 0.
 pub type Rank = u64;

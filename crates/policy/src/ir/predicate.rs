@@ -2,6 +2,8 @@
 
 use std::hash::{Hash, Hasher};
 
+use ipnet::IpNet;
+
 use super::{Member, Rank, Shared};
 use crate::{ComponentId, PrefixList};
 
@@ -32,9 +34,16 @@ pub struct PrefixSet {
     pub list: PrefixList,
 }
 
+/// Several times faster than the derived hash of the ranges.
 impl Hash for PrefixSet {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.list.ranges().hash(state);
+        for range in self.list.ranges() {
+            let lengths = u32::from_le_bytes([range.prefix.prefix_len(), range.min_length, range.max_length, 0]);
+            match range.prefix {
+                IpNet::V4(prefix) => state.write_u64(u64::from(prefix.addr().to_bits()) << 32 | u64::from(lengths)),
+                IpNet::V6(prefix) => (!u64::from(lengths), prefix.addr().to_bits()).hash(state),
+            }
+        }
     }
 }
 

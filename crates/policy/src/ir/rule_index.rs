@@ -3,9 +3,11 @@
 //! The *key* of a rule is the part of its condition that compares attributes with constants for equality, such as
 //! `router.name == "a" and neighbor.name in ["b", "c"]`. Rules whose keys read the same attributes share a hash table.
 
-use foldhash::HashMap;
+use std::ops::Range;
+
 use smallvec::SmallVec;
 
+use super::TupleSet;
 use crate::{Comparison, Condition, Operand, Value};
 
 /// Numbers the rules that have a key, in the order of their insertion.
@@ -16,8 +18,6 @@ pub(super) type BucketId = u32;
 /// A key has a second `in` list only if that yields at most this many tuples of values.
 const MAX_TUPLE_COUNT: usize = 64;
 
-type Tuple = SmallVec<[Value; 2]>;
-
 #[derive(Default)]
 pub(super) struct RuleIndex {
     tables: Vec<Table>,
@@ -26,8 +26,10 @@ pub(super) struct RuleIndex {
 }
 
 struct Table {
-    operands: SmallVec<[Operand; 2]>,
-    buckets: HashMap<Tuple, BucketId>,
+    operands: Vec<Operand>,
+    tuples: TupleSet,
+    /// The bucket of each tuple.
+    buckets: Vec<BucketId>,
 }
 
 /// The values that each attribute must have, and the rest of the condition.
@@ -73,39 +75,46 @@ fn find_required_values(condition: &Condition) -> Option<(Operand, &[Value])> {
 
 impl RuleIndex {
     pub(super) fn insert_rule(&mut self, key: &[(Operand, &[Value])]) -> RuleId {
-        let operands = key.iter().map(|&(operand, _)| operand).collect();
+        let operands: Vec<_> = key.iter().map(|&(operand, _)| operand).collect();
         let table_index = self.tables.iter().position(|table| table.operands == operands).unwrap_or_else(|| {
-            self.tables.push(Table { operands, buckets: HashMap::default() });
+            self.tables.push(Table { operands, tuples: TupleSet::default(), buckets: Vec::new() });
             self.tables.len() - 1
         });
-        for mut tuple_index in 0..key.iter().map(|(_, values)| values.len()).product() {
-            let tuple = key.iter().map(|(_, values)| {
-                let value = values[tuple_index % values.len()];
-                tuple_index /= values.len();
-                value
+        let table = &mut self.tables[table_index];
+        for combination in 0..key.iter().map(|(_, values)| values.len()).product() {
+            let tuple = key.iter().scan(combination, |rest: &mut usize, (_, values)| {
+                Some(values[std::mem::replace(rest, *rest / values.len()) % values.len()])
             });
-            let bucket = *self.tables[table_index].buckets.entry(tuple.collect()).or_insert_with(|| {
+            let index = table.tuples.intern_tuple(tuple) as usize;
+            if index == table.buckets.len() {
+                table.buckets.push(self.buckets.len() as BucketId);
                 self.buckets.push(SmallVec::new());
-                self.buckets.len() as BucketId - 1
-            });
-            self.buckets[bucket as usize].push(self.rule_count);
+            }
+            self.buckets[table.buckets[index] as usize].push(self.rule_count);
         }
         self.rule_count += 1;
         self.rule_count - 1
     }
 
-    /// Returns the buckets whose keys the values of `read` satisfy.
+    /// Sets `buckets` to those whose keys the values of `read` satisfy.
     #[inline]
-    pub(super) fn find_buckets(&self, read: &impl Fn(Operand) -> Value) -> SmallVec<[BucketId; 4]> {
-        let find_bucket = |table: &Table| {
-            let tuple: Tuple = table.operands.iter().map(|&operand| read(operand)).collect();
-            table.buckets.get(&tuple).copied()
-        };
-        self.tables.iter().filter_map(find_bucket).collect()
+    pub(super) fn find_buckets(&self, read: &impl Fn(Operand) -> Value, buckets: &mut Vec<BucketId>) {
+        buckets.clear();
+        for table in &self.tables {
+            if let Some(index) = table.tuples.find_tuple(table.operands.iter().map(|&operand| read(operand))) {
+                buckets.push(table.buckets[index as usize]);
+            }
+        }
+    }
+
+    /// Whether `bucket` has a rule in `ids`.
+    #[inline]
+    pub(super) fn has_rules(&self, bucket: BucketId, ids: &Range<RuleId>) -> bool {
+        ids.len() == self.rule_count as usize || !self.get_rules(bucket, ids).is_empty()
     }
 
     /// Returns the rules of `bucket` that are in `ids`, in ascending order.
-    pub(super) fn get_rules(&self, bucket: BucketId, ids: &std::ops::Range<RuleId>) -> &[RuleId] {
+    pub(super) fn get_rules(&self, bucket: BucketId, ids: &Range<RuleId>) -> &[RuleId] {
         let rules = &self.buckets[bucket as usize];
         &rules[rules.partition_point(|&id| id < ids.start)..rules.partition_point(|&id| id < ids.end)]
     }

@@ -1,20 +1,36 @@
 //! Immutable values that are identified by a hash of their content.
 
-use std::hash::{BuildHasher, Hash, Hasher};
+use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::ops::Deref;
 use std::sync::{Arc, LazyLock};
 
-use foldhash::quality::RandomState;
+use foldhash::{SharedSeed, quality::FoldHasher};
 
-/// A reference-counted value with a 128-bit fingerprint, which `Eq` and `Hash` use. The fingerprint has random keys, so
-/// it is valid only within one process.
+/// A 128-bit hash. It has random keys, so it is valid only within one process.
+pub(super) type Fingerprint = [u64; 2];
+
+#[inline]
+pub(super) fn compute_fingerprint(value: &impl Hash) -> Fingerprint {
+    static SEEDS: LazyLock<[(u64, SharedSeed); 2]> = LazyLock::new(|| {
+        let random = RandomState::new();
+        [0, 2].map(|index| (random.hash_one(index), SharedSeed::from_u64(random.hash_one(index + 1))))
+    });
+    let compute_hash = |(seed, shared_seed): &(u64, SharedSeed)| {
+        let mut hasher = FoldHasher::with_seed(*seed, shared_seed);
+        value.hash(&mut hasher);
+        hasher.finish()
+    };
+    let [first, second] = &*SEEDS;
+    [compute_hash(first), compute_hash(second)]
+}
+
+/// A reference-counted value with a fingerprint of its content, which `Eq` and `Hash` use.
 #[derive(Debug)]
-pub struct Shared<T>(Arc<([u64; 2], T)>);
+pub struct Shared<T>(Arc<(Fingerprint, T)>);
 
 impl<T: Hash> Shared<T> {
     pub fn new(value: T) -> Self {
-        static HASHERS: LazyLock<[RandomState; 2]> = LazyLock::new(Default::default);
-        Self(Arc::new((HASHERS.each_ref().map(|hasher| hasher.hash_one(&value)), value)))
+        Self(Arc::new((compute_fingerprint(&value), value)))
     }
 }
 

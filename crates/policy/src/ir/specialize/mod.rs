@@ -37,6 +37,8 @@ pub struct Specializer<'a> {
     root: Node<'a>,
     index: RuleIndex,
     rule_count: usize,
+    /// Those of the last site.
+    buckets: Vec<BucketId>,
     output: Output<'a>,
 }
 
@@ -62,13 +64,23 @@ impl<'a> Specializer<'a> {
         };
         let TreeBuilder { index, rule_count, known_member, .. } = builder;
         let (statements, predicates) = Default::default();
-        Self { root, index, rule_count, output: Output { translator, component, known_member, statements, predicates } }
+        Self {
+            root,
+            index,
+            rule_count,
+            buckets: Vec::new(),
+            output: Output { translator, component, known_member, statements, predicates },
+        }
     }
 
     /// Returns the statement for the attribute values that `read` gives. It must map a constant to its value.
     #[inline]
     pub fn specialize(&mut self, read: &impl Fn(Operand) -> Value) -> StatementId {
-        let site = Site { index: &self.index, buckets: self.index.find_buckets(read), read };
+        if let Cache::Constant(Some(id)) = self.root.cache {
+            return id;
+        }
+        self.index.find_buckets(read, &mut self.buckets);
+        let site = Site { index: &self.index, buckets: &self.buckets, read };
         site.specialize_node(&mut self.root, &mut self.output)
     }
 
@@ -118,7 +130,7 @@ impl Output<'_> {
 /// One link or origination.
 struct Site<'a, R> {
     index: &'a RuleIndex,
-    buckets: SmallVec<[BucketId; 4]>,
+    buckets: &'a [BucketId],
     read: &'a R,
 }
 
@@ -129,14 +141,18 @@ impl<R: Fn(Operand) -> Value> Site<'_, R> {
             Cache::Disabled => compute(),
             Cache::Constant(result) => result.get_or_insert_with(compute).clone(),
             Cache::ByInputs(entry) => {
-                let ((inputs, results), mut key) = (&mut **entry, SmallVec::new());
-                inputs.operands.iter().for_each(|&operand| key.push((self.read)(operand)));
-                for &bucket in &self.buckets {
-                    if !self.index.get_rules(bucket, &inputs.rules).is_empty() {
-                        key.push(bucket.into());
-                    }
+                let (inputs, keys, results) = &mut **entry;
+                let values = inputs.operands.iter().map(|&operand| (self.read)(operand));
+                let index = if self.buckets.is_empty() {
+                    keys.intern_tuple(values)
+                } else {
+                    let buckets = self.buckets.iter().filter(|&&bucket| self.index.has_rules(bucket, &inputs.rules));
+                    keys.intern_tuple(values.chain(buckets.map(|&bucket| bucket.into())))
+                };
+                if index as usize == results.len() {
+                    results.push(compute());
                 }
-                results.entry(key).or_insert_with(compute).clone()
+                results[index as usize].clone()
             }
         }
     }

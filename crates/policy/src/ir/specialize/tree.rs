@@ -2,14 +2,13 @@
 
 use std::ops::Range;
 
-use foldhash::HashMap;
 use itertools::Itertools;
-use smallvec::{SmallVec, smallvec};
+use smallvec::smallvec;
 
 use super::StatementId;
 use crate::ir::rule_index::{RuleId, RuleIndex, SplitCondition};
-use crate::ir::{Predicate, RuleList, Shared};
-use crate::{Action, Condition, Denial, Operand, Operation, Value};
+use crate::ir::{Predicate, RuleList, Shared, TupleSet};
+use crate::{Action, Condition, Denial, Operand, Operation};
 
 /// The most rules in one [`RuleList`].
 const MAX_LIST_LENGTH: usize = 1024;
@@ -27,7 +26,7 @@ pub(super) enum Cache<T> {
     /// The subtree has no inputs.
     Constant(Option<T>),
     /// By the values of the operands, then the buckets that have any of the rules.
-    ByInputs(Box<(Inputs, HashMap<SmallVec<[Value; 4]>, T>)>),
+    ByInputs(Box<(Inputs, TupleSet, Vec<T>)>),
 }
 
 pub(super) struct Node<'a> {
@@ -113,7 +112,7 @@ impl<'a> TreeBuilder {
         let rules = first_rule..self.index.rule_count;
         let cache = match is_expensive {
             _ if operands.is_empty() && rules.is_empty() => Cache::Constant(None),
-            true => Cache::ByInputs(Box::new((Inputs { operands, rules }, HashMap::default()))),
+            true => Cache::ByInputs(Box::new((Inputs { operands, rules }, TupleSet::default(), Vec::new()))),
             false => Cache::Disabled,
         };
         (result, cache)

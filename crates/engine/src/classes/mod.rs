@@ -1,0 +1,186 @@
+//! Destination classes: prefixes that have the same live originations, and that the policy cannot tell apart.
+
+mod derive;
+
+use crate::graph::Graph;
+use crate::{Findings, IndexSet, Model, Totals};
+use itertools::Itertools;
+use metaroute_network::DestinationId;
+use metaroute_policy::ir::TupleSet;
+use metaroute_policy::{PrefixListId, Scope};
+use rayon::prelude::*;
+use smallvec::SmallVec;
+
+/// An index into [`Classes`].
+pub type ClassId = u32;
+/// An index into [`Classes::signatures`].
+type SignatureId = u32;
+
+/// A partition of some destinations. It is a function of the model and the destinations, so all shards agree on it.
+/// Classes whose origins are close are adjacent, because such classes change at the same routers.
+#[derive(Default)]
+pub struct Classes {
+    classes: Vec<Class>,
+    /// The destinations of each class in turn.
+    destinations: Vec<DestinationId>,
+    /// For each destination of the network, its class plus 1, or 0.
+    assignments: Vec<ClassId>,
+    /// The distinct sets of prefix lists that contain a destination.
+    signatures: IndexSet<Vec<PrefixListId>>,
+    /// The result of [`merge_profiles`].
+    profiles: Vec<u32>,
+}
+
+#[derive(Clone, Copy)]
+struct Class {
+    /// The range in `destinations`.
+    start: u32,
+    end: u32,
+    signature: SignatureId,
+    /// Equal for the classes that have the same live originations, which are adjacent.
+    origins: u32,
+    /// The sum of the digest factors of the destinations.
+    prefix_hash: u64,
+}
+
+impl Classes {
+    pub fn new(model: &Model, destinations: &[DestinationId]) -> Self {
+        let (graph, classes) = rayon::join(|| model.full_graph(), || Self::new_unordered(model, destinations));
+        classes.sort_by_origins(model, graph)
+    }
+
+    /// Does not run the policy, which may therefore be a rejected one. The result does not support `get_class`.
+    pub fn new_unordered(model: &Model, destinations: &[DestinationId]) -> Self {
+        let mut signatures = IndexSet::from_iter([Vec::new()]);
+        let classes = Self::partition(model, destinations, |destination| {
+            let lists = model.prefix_index().find_lists(&model.network().get_prefix(destination));
+            if lists.is_empty() { 0 } else { signatures.insert_full(lists).0 as SignatureId }
+        });
+        Self { signatures, ..classes }
+    }
+
+    /// Returns the classes without `assignments` and `signatures`.
+    fn partition(
+        model: &Model,
+        destinations: &[DestinationId],
+        mut find_signature: impl FnMut(DestinationId) -> SignatureId,
+    ) -> Self {
+        let (network, profiles) = (model.network(), merge_profiles(model));
+        let (mut by_origin_set, mut distinct_origins) = (vec![None; network.origin_set_count()], TupleSet::default());
+        let create_entry = |&destination: &DestinationId| {
+            let origins = *by_origin_set[network.get_origin_set(destination) as usize].get_or_insert_with(|| {
+                let live =
+                    network.get_originations(destination).iter().filter(|entry| network.is_router_live(entry.router));
+                distinct_origins.intern_tuple(
+                    live.map(|entry| u64::from(entry.router) << 32 | u64::from(profiles[entry.profile as usize])),
+                )
+            });
+            (origins, (find_signature(destination), destination))
+        };
+        let mut entries = destinations.iter().map(create_entry).collect_vec();
+        entries.sort_by_key(|&(origins, _)| origins);
+        let (mut classes, mut members) = (Self { profiles, ..Self::default() }, Vec::new());
+        for entries in entries.chunk_by(|left, right| left.0 == right.0) {
+            members.splice(.., entries.iter().map(|&(_, member)| member));
+            classes.push_classes(model, entries[0].0, &mut members);
+        }
+        classes
+    }
+
+    /// Appends a class for each signature among `members`, which all have `origins`.
+    fn push_classes(&mut self, model: &Model, origins: u32, members: &mut [(SignatureId, DestinationId)]) {
+        members.sort_unstable();
+        let mut chunks: SmallVec<[_; 4]> = members.chunk_by(|left, right| left.0 == right.0).collect();
+        // Unlike its signature's id, the first destination of a class does not depend on earlier models.
+        chunks.sort_unstable_by_key(|members| members[0].1);
+        for members in chunks {
+            let destinations = members.iter().map(|&(_, destination)| destination);
+            let hashes = destinations.clone().map(|destination| model.network().get_prefix_hash(destination));
+            let prefix_hash = hashes.fold(0, u64::wrapping_add);
+            self.push_class(Class { start: 0, end: 0, signature: members[0].0, origins, prefix_hash }, destinations);
+        }
+    }
+
+    #[inline]
+    fn push_class(&mut self, class: Class, destinations: impl Iterator<Item = DestinationId>) {
+        let start = self.destinations.len() as u32;
+        self.destinations.extend(destinations);
+        self.classes.push(Class { start, end: self.destinations.len() as u32, ..class });
+    }
+
+    fn sort_by_origins(mut self, model: &Model, graph: &Graph) -> Self {
+        let (network, mut classes) = (model.network(), std::mem::take(&mut self.classes));
+        let destinations = std::mem::take(&mut self.destinations);
+        classes.par_sort_by_cached_key(|class| {
+            let routers = network.get_originations(destinations[class.start as usize]).iter().map(|entry| entry.router);
+            let live_routers = routers.filter(|&router| network.is_router_live(router));
+            let mut nodes: SmallVec<[_; 6]> = live_routers.map(|router| graph.get_node(router)).collect();
+            nodes.sort_unstable();
+            // Further origins hardly affect the order, and a short key sorts faster.
+            let get_group = |index| nodes.get(index).map_or(0, |&node: &u32| graph.properties[node as usize].group);
+            let first_node = nodes.first().copied();
+            (nodes.len() as u32, get_group(0), get_group(1), get_group(2), first_node, class.origins)
+        });
+        for class in classes {
+            self.push_class(class, destinations[class.start as usize..class.end as usize].iter().copied());
+        }
+        self.assign_destinations(model)
+    }
+
+    fn assign_destinations(self, model: &Model) -> Self {
+        let mut assignments = vec![0; model.network().destination_count()];
+        for (number, destinations) in (1..).zip(self.iter()) {
+            destinations.iter().for_each(|&destination| assignments[destination as usize] = number);
+        }
+        Self { assignments, ..self }
+    }
+
+    pub fn len(&self) -> usize {
+        self.classes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.classes.is_empty()
+    }
+
+    /// Returns the class of `destination`, unless it is not among the destinations that were partitioned.
+    #[inline]
+    pub fn get_class(&self, destination: DestinationId) -> Option<ClassId> {
+        self.assignments.get(destination as usize)?.checked_sub(1)
+    }
+
+    /// Returns at least one destination, in ascending order.
+    #[inline]
+    pub fn get_destinations(&self, class: ClassId) -> &[DestinationId] {
+        let Class { start, end, .. } = self.classes[class as usize];
+        &self.destinations[start as usize..end as usize]
+    }
+
+    /// Returns the destinations of each class.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &[DestinationId]> {
+        (0..self.len() as ClassId).map(|class| self.get_destinations(class))
+    }
+
+    pub(crate) fn list_ids(&self) -> Vec<ClassId> {
+        (0..self.len() as ClassId).collect()
+    }
+
+    /// Returns the indexes of the model's prefix sets that contain the destinations of `class`, sorted.
+    pub(crate) fn get_prefix_lists(&self, class: ClassId) -> &[PrefixListId] {
+        &self.signatures[self.classes[class as usize].signature as usize]
+    }
+
+    /// Returns the totals of `class`, without its route changes.
+    pub(crate) fn compute_totals(&self, class: ClassId, findings: &Findings, live_count: u64) -> Totals {
+        findings.compute_totals(self.get_destinations(class), self.classes[class as usize].prefix_hash, live_count)
+    }
+}
+
+/// Returns an id for each origin profile, equal for profiles that differ only in attributes that the policy ignores.
+fn merge_profiles(model: &Model) -> Vec<u32> {
+    let attributes = model.policy().program.attributes.iter().positions(|attribute| attribute.scope == Scope::Origin);
+    let (bindings, mut distinct_values) = (model.bindings(), TupleSet::default());
+    let get_id =
+        |profile| distinct_values.intern_tuple(attributes.clone().map(|id| bindings.get_origin_value(id, profile)));
+    (0..bindings.profile_count() as u32).map(get_id).collect()
+}
