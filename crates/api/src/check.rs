@@ -37,6 +37,9 @@ pub fn check_stored_policy(sources: &Sources) -> ApiResult<(Policy, Verdict)> {
 
 fn prove_policy(policy: Policy) -> ApiResult<(Policy, Verdict)> {
     let report = check_cancellable(&policy, &get_cancellation())?;
+    if report.accepted {
+        crate::compatibility::cache_signature(&policy)?;
+    }
     let properties = report.properties.list_verdicts().map(|(name, value)| (name.replace(' ', "_"), value.to_string()));
     let diagnostics: Vec<_> = report.diagnostics.into_iter().map(|diagnostic| diagnostic.rendered).collect();
     let verdict = Verdict {

@@ -2,6 +2,7 @@
 
 mod check;
 mod client;
+mod compatibility;
 mod computation;
 mod error;
 mod http;
@@ -14,6 +15,7 @@ mod validation;
 pub use async_trait::async_trait;
 pub use check::{SourceReport, check_policy, check_stored_policy};
 pub use client::Client;
+pub use compatibility::describe_incompatibility;
 pub use computation::{check_cancellation, get_cancellation, run_computation};
 pub use error::{ApiError, ApiResult, ErrorKind};
 pub use metaroute_protocol::types::*;

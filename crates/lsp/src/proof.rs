@@ -30,7 +30,12 @@ impl ProvedPolicy {
         };
         let (node, proof) = find_node(&self.policy.algebra, &self.proof, &is_match)?;
         let verdicts = proof.to_properties().list_verdicts().map(|(name, verdict)| format!("  {name}: {verdict}"));
-        Some(format!("{}\n{}", node.get_constructor(), verdicts.iter().join("\n")))
+        let clauses = proof.invariant.iter().flat_map(|invariant| invariant.format_clauses(&self.policy.program));
+        Some(format!(
+            "{}\n{}",
+            node.get_constructor(),
+            verdicts.into_iter().chain(clauses.map(|clause| format!("  invariant: {clause}"))).join("\n")
+        ))
     }
 }
 

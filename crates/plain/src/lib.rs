@@ -10,8 +10,11 @@ mod route;
 mod rules;
 mod schedule;
 mod simulation;
+mod versions;
 mod wheel;
 
-pub use counterexample::{Counterexample, Finding, WitnessValues, find_counterexample};
+pub use counterexample::{
+    Counterexample, Finding, MixedCounterexample, WitnessValues, find_counterexample, find_mixed_counterexample,
+};
 pub use simulation::{Options, Simulation};
 pub use wheel::{DisputeWheel, RimRoute, RimRouter};

@@ -5,12 +5,10 @@ use std::rc::Rc;
 
 use metaroute_engine::{Model, Selection};
 use metaroute_network::{ArcContext, ArcId, Bindings, DestinationId, Network, OriginContext, RouterId};
-use metaroute_policy::{Program, Weight};
+use metaroute_policy::Program;
 
 use crate::route::{Route, RouteEntry};
-
-/// How a router ranks two weights. Only the tests of mixed versions let it differ between routers.
-pub(crate) type Ranking = fn(&Program, RouterId, &Weight, &Weight) -> Ordering;
+use crate::versions::{Upgrade, Version};
 
 /// A policy applied to one destination of a network.
 #[derive(Clone, Copy)]
@@ -19,7 +17,8 @@ pub(crate) struct Rules<'a> {
     pub(crate) network: &'a Network,
     pub(crate) bindings: &'a Bindings,
     pub(crate) destination: DestinationId,
-    pub(crate) ranking: Ranking,
+    /// The routers that run another version than `program`.
+    pub(crate) upgrade: Option<&'a Upgrade<'a>>,
 }
 
 impl<'a> Rules<'a> {
@@ -29,21 +28,21 @@ impl<'a> Rules<'a> {
         bindings: &'a Bindings,
         destination: DestinationId,
     ) -> Self {
-        Self {
-            program,
-            network,
-            bindings,
-            destination,
-            ranking: |program, _, left, right| program.compare(left, right),
-        }
+        Self { program, network, bindings, destination, upgrade: None }
     }
 
     pub(crate) fn from_model(model: &'a Model, destination: DestinationId) -> Self {
         Self::new(&model.policy().program, model.network(), model.bindings(), destination)
     }
 
+    fn get_version(&self, router: RouterId) -> Version<'a> {
+        let upgrade = self.upgrade.filter(|upgrade| upgrade.routers.contains(&router));
+        upgrade.map_or(Version { program: self.program, bindings: self.bindings }, |upgrade| upgrade.version)
+    }
+
     pub(crate) fn originate_route(&self, router: RouterId) -> Option<Route> {
-        let Self { program, network, bindings, destination, .. } = *self;
+        let Self { network, destination, .. } = *self;
+        let Version { program, bindings } = self.get_version(router);
         let originations = network.get_originations(destination);
         let index = originations.binary_search_by_key(&router, |origination| origination.router).ok();
         let origination = originations[index.filter(|_| network.is_router_live(router))?];
@@ -53,16 +52,20 @@ impl<'a> Rules<'a> {
 
     /// Extends `advertisement` over `arc`. The result may have a loop.
     pub(crate) fn extend_route(&self, arc: ArcId, advertisement: &RouteEntry) -> Option<Route> {
-        let Self { program, network, bindings, destination, .. } = *self;
+        let Self { network, destination, .. } = *self;
+        let version @ Version { program, bindings } = self.get_version(network.get_receiver(arc));
         let tail = advertisement.as_ref().filter(|tail| tail.get_arc() != Some(arc ^ 1) && network.is_arc_up(arc))?;
         let context = ArcContext { program, network, bindings, arc, prefix: network.get_prefix(destination) };
-        let weight = program.extend(&tail.weight, &context).ok()?;
+        let received = version.import_weight(&tail.weight, self.get_version(tail.router))?;
+        let weight = program.extend(&received, &context).ok()?;
         Some(Route { router: network.get_receiver(arc), weight, source: Some((arc, tail.clone())) })
     }
 
     /// Orders two routes of one router, best first.
     pub(crate) fn compare_routes(&self, left: &Route, right: &Route) -> Ordering {
-        (self.ranking)(self.program, left.router, &left.weight, &right.weight)
+        self.get_version(left.router)
+            .program
+            .compare(&left.weight, &right.weight)
             .then_with(|| left.get_tie_break().cmp(&right.get_tie_break()))
     }
 
@@ -107,7 +110,8 @@ impl<'a> Rules<'a> {
         routes
     }
 
-    pub(crate) fn format_weight(&self, weight: &Weight) -> String {
-        self.program.format_weight(weight, self.bindings.symbols())
+    pub(crate) fn format_weight(&self, route: &Route) -> String {
+        let Version { program, bindings } = self.get_version(route.router);
+        program.format_weight(&route.weight, bindings.symbols())
     }
 }

@@ -97,7 +97,7 @@ impl Cycle {
         let get_name = |route: &Route| rules.network.get_router_name(route.router).to_owned();
         let describe_route = |route: &Route| RimRoute {
             path: route.iterate_path().map(get_name).collect(),
-            weight: rules.format_weight(&route.weight),
+            weight: rules.format_weight(route),
         };
         let best = self.get_best_route(rim_route.router);
         let worst = self.0[&rim_route.router].last().and_then(Option::as_deref);

@@ -59,7 +59,8 @@ fn offending_extension_is_shown_if_no_wheel_exists() {
 
 #[test]
 fn witness_link_is_shown_if_the_offending_weight_is_unreachable() {
-    let source =
-        "policy stuck = ranked(start, end, unused) { originate start extend map { start -> end, unused -> unused } }";
+    // Every reachable weight is even, which no invariant expresses.
+    let source = "let even = distance(max = 9) { originate 0 extend if route.even == 7 then keep else add 2 }
+        policy stuck = even";
     assert!(matches!(reproduce_finding(source), Some(Finding::WitnessLink { .. })));
 }

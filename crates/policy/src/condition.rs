@@ -80,6 +80,12 @@ impl Action {
         }
     }
 
+    /// This action and all the actions within it. A later sub-action comes before an earlier one.
+    pub fn list_descendants(&self) -> impl Iterator<Item = &Self> {
+        let mut pending = vec![self];
+        std::iter::from_fn(move || pending.pop().inspect(|&action| pending.extend(action.list_children())))
+    }
+
     /// The direct sub-actions: the branches of an `If`, the arms of a `Match`, or the steps.
     pub fn list_children(&self) -> impl Iterator<Item = &Self> {
         let (branches, arms, others): (&[_], &[_], &[_]) = match self {

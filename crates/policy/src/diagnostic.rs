@@ -126,7 +126,9 @@ impl Diagnostic {
         // In an excerpt, the renderer replaces only some of these characters.
         let is_unprintable =
             |character| is_bidirectional_control(character) || ('\u{80}'..='\u{9f}').contains(&character);
-        renderer.render(&[group]).replace(is_unprintable, "\u{fffd}")
+        // It also prints an empty position before a snippet that has no path.
+        let rendered = renderer.render(&[group]);
+        rendered.lines().filter(|line| line.trim() != ":::").join("\n").replace(is_unprintable, "\u{fffd}")
     }
 
     /// The form for JSON output.

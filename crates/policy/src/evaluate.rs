@@ -91,7 +91,7 @@ impl Program {
         }
     }
 
-    /// Returns the span of the operation that ran, and whether any operation but `keep` did.
+    /// Returns the span of the operation that ran, and the change of the rank.
     fn run_action(
         &self,
         action: &Action,
@@ -99,7 +99,7 @@ impl Program {
         value: &mut ComponentValue,
         route: &Weight,
         context: &(impl Context + ?Sized),
-    ) -> Result<(Span, bool), Prohibition> {
+    ) -> Result<(Span, i128), Prohibition> {
         let mut run = |action: &Action| self.run_action(action, component, value, route, context);
         match action {
             Action::If { branches, otherwise } => {
@@ -113,21 +113,28 @@ impl Program {
             }
             Action::Steps(steps) => {
                 let (mut last, mut last_improving) = (component.span, None);
-                // Ranking a set takes linear time, and most steps of a long list keep the weight.
-                let (mut rank, mut is_modified) = (component.rank_value(value), false);
+                let mut total_change = 0;
                 for step in steps {
-                    let (span, modifies) = self.run_action(step, component, value, route, context)?;
-                    if modifies {
-                        let previous_rank = std::mem::replace(&mut rank, component.rank_value(value));
-                        last_improving = (rank < previous_rank).then_some(span).or(last_improving);
-                    }
-                    (last, is_modified) = (span, is_modified || modifies);
+                    let (span, change) = self.run_action(step, component, value, route, context)?;
+                    (last, last_improving) = (span, (change < 0).then_some(span).or(last_improving));
+                    total_change += change;
                 }
-                Ok((last_improving.unwrap_or(last), is_modified))
+                Ok((last_improving.unwrap_or(last), total_change))
             }
-            Action::Apply(operation, span) => apply_operation(operation, &component.kind, value, context)
-                .map(|()| (*span, *operation != Operation::Keep))
-                .ok_or(Prohibition { span: *span }),
+            Action::Apply(operation, span) => {
+                // Ranking a whole set takes linear time, so only the tag that can change is counted.
+                let rank_value = |value: &ComponentValue| match operation {
+                    Operation::Keep => 0,
+                    Operation::Insert(tag) | Operation::Remove(tag) => {
+                        let tag = tag.evaluate(context);
+                        if value.has_member(tag) { component.kind.get_member_cost(tag) } else { 0 }
+                    }
+                    _ => component.rank_value(value),
+                };
+                let previous_rank = rank_value(value);
+                apply_operation(operation, &component.kind, value, context).ok_or(Prohibition { span: *span })?;
+                Ok((*span, i128::from(rank_value(value)) - i128::from(previous_rank)))
+            }
         }
     }
 }

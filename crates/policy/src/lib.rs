@@ -44,6 +44,7 @@ pub mod limits;
 mod load;
 mod prefix_list;
 mod program;
+mod registry;
 mod sanitize;
 mod sources;
 mod syntax;

@@ -5,7 +5,8 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use crate::limits::{MAX_FILE_COUNT, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
+use crate::limits::{MAX_FILE_COUNT, MAX_JSON_BYTES, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
+use crate::registry::{bgpq4, is_json, rpki};
 use crate::syntax::lexer::{Lexer, TokenKind};
 use crate::{Diagnostic, Sources, Span};
 
@@ -22,13 +23,29 @@ pub struct LoadError {
 pub(crate) enum FileKind {
     Module,
     PrefixList,
+    Vrps,
 }
 
-/// Reads a source file of at most [`MAX_SOURCE_BYTES`], without its byte-order mark.
+/// The conditions whose first argument is the path of a [`FileKind::Vrps`].
+pub(crate) const RPKI_CONDITIONS: [&str; 3] = ["rpki_valid", "rpki_invalid", "rpki_not_found"];
+
+impl FileKind {
+    /// The text to store for the file `name`. A `.json` or `.csv` file of another format must not become a source.
+    fn prepare_text(self, name: &str, text: String) -> Result<String, String> {
+        match self {
+            Self::Vrps => rpki::normalize_vrps(name, &text),
+            Self::PrefixList if is_json(name) => bgpq4::parse_prefix_list(&text).map(|_| text),
+            _ => Ok(text),
+        }
+    }
+}
+
+/// Reads a source file within its size limit, without its byte-order mark.
 pub fn read_source_file(path: &Path) -> io::Result<String> {
     let mut bytes = Vec::new();
-    if File::open(path)?.take(MAX_SOURCE_BYTES as u64 + 1).read_to_end(&mut bytes)? > MAX_SOURCE_BYTES {
-        return Err(io::Error::other(format!("the file exceeds the limit of {} MiB", MAX_SOURCE_BYTES >> 20)));
+    let limit = if is_json(&path.to_string_lossy()) { MAX_JSON_BYTES } else { MAX_SOURCE_BYTES };
+    if File::open(path)?.take(limit as u64 + 1).read_to_end(&mut bytes)? > limit {
+        return Err(io::Error::other(format!("the file exceeds the limit of {} MiB", limit >> 20)));
     }
     // The hash of a policy must not depend on the line endings of a checkout.
     let text = encoding_rs::UTF_8.decode(&bytes).0;
@@ -56,7 +73,8 @@ impl Sources {
             if sources.files.contains_key(&name) {
                 continue;
             }
-            match read_file(&sources.directory.join(&name)) {
+            let text = read_file(&sources.directory.join(&name)).map_err(|cause| cause.to_string());
+            match text.and_then(|text| kind.prepare_text(&name, text)) {
                 Ok(text) => {
                     if kind == FileKind::Module {
                         pending.extend(find_dependencies(&name, &text));
@@ -64,7 +82,7 @@ impl Sources {
                     byte_count += text.len();
                     sources.files.insert(name, text)
                 }
-                Err(cause) => sources.read_errors.insert(name, cause.to_string()),
+                Err(cause) => sources.read_errors.insert(name, cause),
             };
         }
         Ok(sources)
@@ -137,12 +155,20 @@ impl<'a> FileTable<'a> {
 /// The extension is required because sources are uploaded and quoted in errors: without it, a policy under
 /// review could make a CI job disclose a credentials file.
 fn resolve_path(referrer: &str, path: &str, kind: FileKind) -> Result<String, String> {
-    let extension = match kind {
-        FileKind::Module => ".mr",
-        FileKind::PrefixList => ".txt",
+    let extensions: &[&str] = match kind {
+        FileKind::Module => &[".mr"],
+        FileKind::PrefixList => &[".txt", ".json"],
+        FileKind::Vrps => &[".csv", ".json"],
     };
-    if path.starts_with('/') || path.contains(['\\', ':']) || !path.to_ascii_lowercase().ends_with(extension) {
-        return Err(format!("the path `{path}` must be relative, use `/` as its separator and end in `{extension}`"));
+    let has_extension = |extension: &&str| path.to_ascii_lowercase().ends_with(extension);
+    if kind == FileKind::PrefixList && has_extension(&".csv") {
+        return Err(format!(
+            "`prefixes` reads no CSV; for an RPKI export, write `rpki_invalid(\"{path}\", ORIGIN_AS)`"
+        ));
+    }
+    if path.starts_with('/') || path.contains(['\\', ':']) || !extensions.iter().any(has_extension) {
+        let extensions = extensions.join("` or `");
+        return Err(format!("the path `{path}` must be relative, use `/` as its separator and end in `{extensions}`"));
     }
     let mut segments: Vec<&str> = referrer.split('/').collect();
     segments.pop();
@@ -156,7 +182,7 @@ fn resolve_path(referrer: &str, path: &str, kind: FileKind) -> Result<String, St
     Ok(segments.join("/"))
 }
 
-/// The keys named by `import "PATH"` and `prefixes("PATH")`. Works on tokens, so syntax errors do not hide any.
+/// The keys named by `import`, `prefixes` and [`RPKI_CONDITIONS`]. Works on tokens, so syntax errors do not hide any.
 fn find_dependencies(name: &str, text: &str) -> BTreeSet<(String, FileKind)> {
     let (mut lexer, mut previous, mut dependencies) = (Lexer::new(text, 0), ["", ""], BTreeSet::new());
     loop {
@@ -166,6 +192,9 @@ fn find_dependencies(name: &str, text: &str) -> BTreeSet<(String, FileKind)> {
             _ if dependencies.len() > MAX_FILE_COUNT => return dependencies,
             (TokenKind::String, [_, word]) if word.eq_ignore_ascii_case("import") => Some(FileKind::Module),
             (TokenKind::String, [word, "("]) if word.eq_ignore_ascii_case("prefixes") => Some(FileKind::PrefixList),
+            (TokenKind::String, [word, "("]) if RPKI_CONDITIONS.iter().any(|name| word.eq_ignore_ascii_case(name)) => {
+                Some(FileKind::Vrps)
+            }
             _ => None,
         };
         let token_text = &text[token.span.range()];

@@ -248,6 +248,17 @@ impl Operand {
 }
 
 impl ComponentKind {
+    /// Whether the scalars or members are indexes into the symbol table, and not integers.
+    pub fn has_symbols(&self) -> bool {
+        match self {
+            Self::Ranked(_) => true,
+            Self::Number { .. } => false,
+            Self::Tags { members, .. } | Self::Sequence { members, .. } => {
+                !matches!(members.domain, Domain::Integer { .. })
+            }
+        }
+    }
+
     /// The cost of `member` in a tag set; 0 for other kinds.
     pub fn get_member_cost(&self, member: Value) -> u64 {
         let Self::Tags { costs, default_cost, .. } = self else { return 0 };

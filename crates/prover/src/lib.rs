@@ -18,8 +18,11 @@
 mod budget;
 mod cancellation;
 mod circuit;
+mod compatibility;
 mod composition;
 mod encode;
+mod exploration;
+mod invariant;
 mod prefix_classes;
 mod proof;
 mod rejection;
@@ -33,7 +36,11 @@ mod summary;
 mod violation;
 
 pub use cancellation::{Cancellation, Cancelled};
+pub use compatibility::{compute_compatibility_key, compute_compatibility_key_cancellable, find_incompatibility};
+pub use invariant::Invariant;
 pub use proof::{Finding, Proof, is_accepted, is_accepted_cancellable, prove, prove_cancellable};
 pub use rejection::Rejection;
-pub use report::{CheckReport, Derivation, Properties, Repair, Verdict, Witness, check, check_cancellable};
+pub use report::{
+    CheckReport, Derivation, Properties, Repair, Verdict, Witness, WitnessStep, check, check_cancellable,
+};
 pub use violation::Violation;

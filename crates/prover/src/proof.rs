@@ -4,8 +4,10 @@ use metaroute_policy::{Algebra, Policy};
 
 use crate::budget::{Budget, WORK_LIMIT};
 use crate::encode::Layout;
+use crate::exploration::explore_routes;
+use crate::invariant::infer_invariant;
 use crate::search::Search;
-use crate::{Cancellation, Cancelled, Properties, Verdict, Violation};
+use crate::{Cancellation, Cancelled, Invariant, Properties, Verdict, Violation};
 
 /// What is known about one property.
 #[derive(Clone, Debug)]
@@ -23,6 +25,8 @@ pub struct Proof {
     /// If the route can improve, the violation is an improvement and not a tie.
     pub strictly_monotonic: Finding,
     pub isotonic: Finding,
+    /// Only at the root: both kinds of monotonicity hold for the weights that satisfy this, and not for all weights.
+    pub invariant: Option<Invariant>,
     pub children: Vec<Proof>,
 }
 
@@ -33,7 +37,8 @@ pub fn is_accepted(policy: &Policy) -> bool {
 
 /// As [`is_accepted`], but stops soon after `cancellation` is set.
 pub fn is_accepted_cancellable(policy: &Policy, cancellation: &Cancellation) -> Result<bool, Cancelled> {
-    let [_, strictly_monotonic] = decide_verdict(&Layout::new(policy, cancellation), policy);
+    let ([_, strictly_monotonic], _) =
+        decide_verdict(&Layout::new(&policy.program, &policy.algebra, cancellation), policy);
     cancellation.validate_result(matches!(strictly_monotonic, Finding::Holds))
 }
 
@@ -44,13 +49,29 @@ pub fn prove(policy: &Policy) -> Proof {
 
 /// As [`prove`], but stops soon after `cancellation` is set.
 pub fn prove_cancellable(policy: &Policy, cancellation: &Cancellation) -> Result<Proof, Cancelled> {
-    let layout = Layout::new(policy, cancellation);
-    let verdict = decide_verdict(&layout, policy);
-    prove_algebra(&layout, &policy.algebra, Some(verdict), &mut Budget(WORK_LIMIT))
+    let layout = Layout::new(&policy.program, &policy.algebra, cancellation);
+    let (verdict, invariant) = decide_verdict(&layout, policy);
+    Ok(Proof { invariant, ..prove_algebra(&layout, &policy.algebra, Some(verdict), &mut Budget(WORK_LIMIT))? })
 }
 
-fn decide_verdict(layout: &Layout, policy: &Policy) -> [Finding; 2] {
-    Search::new(layout, &policy.algebra, true).decide_monotonicity(&mut Budget(WORK_LIMIT))
+/// Returns the findings for monotonicity and strict monotonicity, and the invariant if they need one.
+pub(crate) fn decide_verdict(layout: &Layout, policy: &Policy) -> ([Finding; 2], Option<Invariant>) {
+    let (monotonic, violation) =
+        match Search::new(layout, &policy.algebra, true).decide_monotonicity(&mut Budget(WORK_LIMIT)) {
+            [monotonic, Finding::Fails(violation)] => (monotonic, violation),
+            findings => return (findings, None),
+        };
+    let explore = |seed: &Violation| explore_routes(&policy.program, seed, matches!(monotonic, Finding::Fails(_)));
+    let exploration = explore(&violation);
+    let violation = match exploration.violation {
+        Some(reachable) => reachable,
+        None => match infer_invariant(layout, &policy.algebra, &exploration.weights) {
+            Ok(invariant) => return ([Finding::Holds, Finding::Holds], Some(invariant)),
+            Err(Some(remaining)) => explore(&remaining).violation.unwrap_or(remaining),
+            Err(None) => violation,
+        },
+    };
+    ([monotonic, Finding::Fails(violation)], None)
 }
 
 fn prove_algebra(
@@ -65,7 +86,13 @@ fn prove_algebra(
     let isotonic = layout.cancellation.validate_result(budget.spend_share(|share| search.decide_isotonicity(share)))?;
     drop(search);
     let children = algebra.children.iter().map(|child| prove_algebra(layout, child, None, budget));
-    Ok(Proof { monotonic, strictly_monotonic, isotonic, children: children.collect::<Result<_, _>>()? })
+    Ok(Proof {
+        monotonic,
+        strictly_monotonic,
+        isotonic,
+        invariant: None,
+        children: children.collect::<Result<_, _>>()?,
+    })
 }
 
 impl Finding {

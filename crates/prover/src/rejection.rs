@@ -1,6 +1,6 @@
 //! Explains a rejection: the culprit, the witness in words, and a repair.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use metaroute_policy::{
@@ -8,7 +8,8 @@ use metaroute_policy::{
 };
 
 use crate::repair::find_repair;
-use crate::{Cancellation, Finding, Proof, Repair, Violation, Witness};
+use crate::violation::Label;
+use crate::{Cancellation, Finding, Proof, Repair, Violation, Witness, WitnessStep};
 
 /// Why a policy is rejected.
 #[derive(Clone, Debug)]
@@ -67,11 +68,8 @@ impl Rejection {
             None => ("keep its rank", format!("`{culprit_name}` ties, and no other component gets worse")),
         };
         let witness = Witness {
-            attributes: violation
-                .attributes
-                .iter()
-                .map(|(&operand, &value)| format_attribute(program, operand, value, &symbols))
-                .collect(),
+            attributes: format_attributes(program, &violation.attributes, &symbols),
+            path: replay_path(program, violation, &symbols),
             prefix: (!program.prefix_lists.is_empty()).then_some(violation.prefix),
             before: program.format_weight(before, &symbols),
             after: program.format_weight(&after, &symbols),
@@ -80,10 +78,13 @@ impl Rejection {
         let message =
             format!("`{}` is not strictly monotonic: a route can {effect} when it crosses a link", policy.name);
         let repair = find_repair(policy, culprit, improved, cancellation);
-        let help = repair.as_ref().map(|repair| format!("the policy is accepted if you {}", repair.description));
+        let help = repair
+            .as_ref()
+            .map(|repair| format!("the policy is accepted if you {};\nthen {}", repair.description, repair.effect));
         let diagnostic = Diagnostic::error(culprit.span, message)
             .with_label(label)
             .with_note(describe_witness(&witness))
+            .with_note(describe_path(&witness.path))
             .with_optional_help(help);
         Self { diagnostic, witness: Some(witness), repair }
     }
@@ -105,15 +106,42 @@ fn get_domain(program: &Program, operand: Operand) -> &Domain {
     &program.attributes[operand.get_attribute().expect("the operand is an attribute")].domain
 }
 
-fn format_attribute(program: &Program, operand: Operand, value: Value, symbols: &[String]) -> (String, String) {
-    let cell = if value == ABSENT { String::new() } else { get_domain(program, operand).format_value(value, symbols) };
-    (program.format_operand(operand), cell)
+fn format_attributes(
+    program: &Program,
+    attributes: &BTreeMap<Operand, Value>,
+    symbols: &[String],
+) -> BTreeMap<String, String> {
+    let format_attribute = |(&operand, &value): (&Operand, &Value)| {
+        let cell =
+            if value == ABSENT { String::new() } else { get_domain(program, operand).format_value(value, symbols) };
+        (program.format_operand(operand), cell)
+    };
+    attributes.iter().map(format_attribute).collect()
+}
+
+fn replay_path(program: &Program, violation: &Violation, symbols: &[String]) -> Vec<WitnessStep> {
+    let mut route = None;
+    let replay_step = |attributes| {
+        let label = Label { program, attributes, prefix: violation.prefix };
+        let result = route.as_ref().map_or_else(|| program.originate(&label), |weight| program.extend(weight, &label));
+        let weight = route.insert(result.expect("the path of a violation is not prohibited"));
+        WitnessStep {
+            attributes: format_attributes(program, attributes, symbols),
+            weight: program.format_weight(weight, symbols),
+        }
+    };
+    violation.path.iter().map(replay_step).collect()
 }
 
 /// The policy's symbol table, extended with the names `x1`, `x2`, ... for the other symbols in `violation`.
 fn name_symbols(program: &Program, violation: &Violation) -> Vec<String> {
     let is_symbol = |domain: &Domain| matches!(domain, Domain::Symbol { .. });
-    let attributes = violation.attributes.iter().filter(|&(&operand, _)| is_symbol(get_domain(program, operand)));
+    let attributes = violation
+        .path
+        .iter()
+        .flatten()
+        .chain(&violation.attributes)
+        .filter(|&(&operand, _)| is_symbol(get_domain(program, operand)));
     let mut values: BTreeSet<Value> = attributes.map(|(_, &value)| value).collect();
     for (component, value) in program.components.iter().zip(&violation.weights[0].0) {
         match (&component.kind, value) {
@@ -136,9 +164,27 @@ fn name_symbols(program: &Program, violation: &Violation) -> Vec<String> {
     symbols
 }
 
+/// The first and the last steps.
+fn describe_path(path: &[WitnessStep]) -> String {
+    if path.is_empty() {
+        return "no path to this weight was found, nor an invariant that excludes it".to_owned();
+    }
+    let describe_step = |(index, step): (usize, &WitnessStep)| {
+        let source = match index {
+            0 => "origination".to_owned(),
+            _ if index < 3 || index + 3 > path.len() => format!("link {index}"),
+            _ => return "...".to_owned(),
+        };
+        format!("{}: {}", [source].into_iter().chain(step.attributes.iter().map(format_pair)).join(", "), step.weight)
+    };
+    format!("a route gets this weight by\n{}", path.iter().enumerate().map(describe_step).dedup().join("\n"))
+}
+
+fn format_pair((operand, cell): (&String, &String)) -> String {
+    format!("{operand} = {}", if cell.is_empty() { "absent" } else { cell })
+}
+
 fn describe_witness(witness: &Witness) -> String {
-    let format_pair =
-        |(operand, cell): (&String, &String)| format!("{operand} = {}", if cell.is_empty() { "absent" } else { cell });
     let prefix = witness.prefix.map(|prefix| format!("prefix = {prefix}"));
     let inputs = witness.attributes.iter().map(format_pair).chain(prefix).join(", ");
     let link = if inputs.is_empty() { "on any link".to_owned() } else { format!("with {inputs}") };

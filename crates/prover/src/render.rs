@@ -55,7 +55,19 @@ impl CheckReport {
         );
         let summary = format!("{style}{verdict}{style:#}: `{}` {conclusion}.", self.policy);
         let diagnostics = self.diagnostics.iter().map(|diagnostic| &diagnostic.rendered);
-        [&self.render_derivation(use_color)].into_iter().chain(diagnostics).chain([&summary]).join("\n\n")
+        let invariant = (!self.invariant.is_empty()).then(|| {
+            format!(
+                "`{}` is monotonic on the weights that routes can have, which all satisfy:\n  {}",
+                self.policy,
+                self.invariant.join("\n  ")
+            )
+        });
+        [&self.render_derivation(use_color)]
+            .into_iter()
+            .chain(&invariant)
+            .chain(diagnostics)
+            .chain([&summary])
+            .join("\n\n")
     }
 
     fn render_derivation(&self, use_color: bool) -> String {

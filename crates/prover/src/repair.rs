@@ -21,6 +21,7 @@ struct Edit {
     span: Span,
     replacement: String,
     description: String,
+    effect: &'static str,
 }
 
 /// `improved` is the first component that improves in the witness, or `None` for a tie.
@@ -32,7 +33,13 @@ pub(crate) fn find_repair(
 ) -> Option<Repair> {
     let candidates = match improved {
         None => vec![
-            replace_keyword(policy, culprit, "overflow", ["saturate", "prohibit"]),
+            replace_keyword(
+                policy,
+                culprit,
+                "overflow",
+                ["saturate", "prohibit"],
+                "a route whose sum exceeds `max` is prohibited",
+            ),
             Some(append_hop_count(policy)),
             count_borders(policy, culprit),
         ],
@@ -43,9 +50,9 @@ pub(crate) fn find_repair(
             prohibit_improvements(&policy.program, culprit),
         ],
     };
-    let Edit { span, replacement, description } =
+    let Edit { span, replacement, description, effect } =
         candidates.into_iter().flatten().find(|edit| is_accepted_after(policy, edit, cancellation))?;
-    Some(Repair { description, location: policy.sources.locate_span(span), replacement })
+    Some(Repair { description, effect: effect.to_owned(), location: policy.sources.locate_span(span), replacement })
 }
 
 fn is_accepted_after(policy: &Policy, edit: &Edit, cancellation: &Cancellation) -> bool {
@@ -55,15 +62,9 @@ fn is_accepted_after(policy: &Policy, edit: &Edit, cancellation: &Cancellation) 
     compile(&sources).is_ok_and(|repaired| is_accepted_cancellable(&repaired, cancellation) == Ok(true))
 }
 
-/// `action` and all the actions within it.
-fn list_actions(action: &Action) -> impl Iterator<Item = &Action> {
-    let mut pending = vec![action];
-    std::iter::from_fn(move || pending.pop().inspect(|&action| pending.extend(action.list_children())))
-}
-
 /// The operation at `span` in the `extend` of component `id`.
 fn find_operation(program: &Program, id: ComponentId, span: Span) -> Option<&Operation> {
-    list_actions(&program.components[id].extend).find_map(|action| match action {
+    program.components[id].extend.list_descendants().find_map(|action| match action {
         Action::Apply(operation, own_span) if *own_span == span => Some(operation),
         _ => None,
     })
@@ -80,15 +81,22 @@ fn can_filter_routes(program: &Program, id: ComponentId) -> bool {
         _ => false,
     };
     program.denials.iter().any(|denial| is_read(&denial.condition))
-        || (program.components.iter().enumerate())
-            .any(|(owner, component)| list_actions(&component.extend).any(|action| depends_on_weight(owner, action)))
+        || (program.components.iter().enumerate()).any(|(owner, component)| {
+            component.extend.list_descendants().any(|action| depends_on_weight(owner, action))
+        })
 }
 
 fn replace_with_keep(program: &Program, Culprit { span, .. }: Culprit) -> Option<Edit> {
     // An action in a `let` can belong to several components.
     let mut owners = (0..program.components.len()).filter(|&id| find_operation(program, id, span).is_some());
     let description = "replace this action with `keep`".to_owned();
-    owners.all(|id| !can_filter_routes(program, id)).then(|| Edit { span, replacement: "keep".to_owned(), description })
+    let effect = "the same paths are permitted, but this action no longer changes their rank";
+    owners.all(|id| !can_filter_routes(program, id)).then(|| Edit {
+        span,
+        replacement: "keep".to_owned(),
+        description,
+        effect,
+    })
 }
 
 /// Removes the pairs that improve from a `map`, or from the `map` that equals a `set` of the best ranked value.
@@ -102,7 +110,7 @@ fn prohibit_improvements(program: &Program, Culprit { component: id, span }: Cul
         _ => return None,
     };
     // In a definition with parameters, the same text is another operation in each call.
-    let mut actions = program.components.iter().flat_map(|component| list_actions(&component.extend));
+    let mut actions = program.components.iter().flat_map(|component| component.extend.list_descendants());
     if actions.any(|action| matches!(action, Action::Apply(other, own_span) if *own_span == span && other != operation))
     {
         return None;
@@ -114,13 +122,20 @@ fn prohibit_improvements(program: &Program, Culprit { component: id, span }: Cul
         .join(", ");
     let replacement = format!("map {{ {rows} }}");
     let description = format!("prohibit the routes that this action improves: `{replacement}`");
-    (!rows.is_empty()).then_some(Edit { span, replacement, description })
+    (!rows.is_empty()).then_some(Edit {
+        span,
+        replacement,
+        description,
+        effect: "those routes are no longer accepted on such a link",
+    })
 }
 
 /// The rank of `absent` also determines the weight that `scoped` and `union` reset to.
 fn reverse_absent_rank(policy: &Policy, culprit: Culprit) -> Option<Edit> {
     let changes = [["best", "worst"], ["worst", "best"]];
-    let edit = changes.into_iter().find_map(|change| replace_keyword(policy, culprit, "absent", change))?;
+    let edit = changes.into_iter().find_map(|change| {
+        replace_keyword(policy, culprit, "absent", change, "routes without a value rank at the other end")
+    })?;
     let nodes = policy.algebra.list_nodes();
     let has_reset =
         nodes.iter().any(|node| matches!(node.kind, AlgebraKind::Scoped { .. } | AlgebraKind::Union { .. }));
@@ -129,19 +144,30 @@ fn reverse_absent_rank(policy: &Policy, culprit: Culprit) -> Option<Edit> {
 }
 
 /// Changes `parameter = old` to `parameter = new` in the declaration of the culprit's component.
-fn replace_keyword(policy: &Policy, culprit: Culprit, parameter: &str, [old, new]: [&str; 2]) -> Option<Edit> {
+fn replace_keyword(
+    policy: &Policy,
+    culprit: Culprit,
+    parameter: &str,
+    [old, new]: [&str; 2],
+    effect: &'static str,
+) -> Option<Edit> {
     let node = policy.algebra.list_nodes().into_iter().rfind(|node| node.components.contains(&culprit.component))?;
     let [old, new] = [old, new].map(|value| format!("{parameter} = {value}"));
     let start = node.span.start + policy.sources.get_text(node.span).find(&old)? as u32;
     let span = Span { start, end: start + old.len() as u32, ..node.span };
-    Some(Edit { span, description: format!("change `{old}` to `{new}`"), replacement: new })
+    Some(Edit { span, description: format!("change `{old}` to `{new}`"), replacement: new, effect })
 }
 
 fn append_hop_count(policy: &Policy) -> Edit {
     let body = policy.sources.get_text(policy.body_span);
     let quoted = if body.len() <= MAX_QUOTED_LENGTH && !body.contains('\n') { body } else { "..." };
     let description = format!("append a hop count: `lex({quoted}, {HOP_COUNT})`");
-    Edit { span: policy.body_span, replacement: format!("lex({body}, {HOP_COUNT})"), description }
+    Edit {
+        span: policy.body_span,
+        replacement: format!("lex({body}, {HOP_COUNT})"),
+        description,
+        effect: "fewer links win a tie, and a path of more than 255 links is prohibited",
+    }
 }
 
 /// Appends a hop count to the `OUTER` of the innermost `scoped` whose `OUTER` holds the culprit.
@@ -154,5 +180,6 @@ fn count_borders(policy: &Policy, culprit: Culprit) -> Option<Edit> {
         span: outer.span,
         replacement: format!("lex({}, {HOP_COUNT})", policy.sources.get_text(outer.span)),
         description,
+        effect: "fewer borders win a tie of the outer algebra, before the inner one is compared",
     })
 }

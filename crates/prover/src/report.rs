@@ -57,12 +57,24 @@ pub struct Witness {
     pub after: String,
     /// The first component that improves, or `None` if the weights tie.
     pub improved_component: Option<String>,
+    /// An origination, and the links after which the route has the weight `before`. Empty if none was found.
+    #[serde(default)]
+    pub path: Vec<WitnessStep>,
+}
+
+/// An origination or a link on the path to a witness, and the weight after it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WitnessStep {
+    pub attributes: BTreeMap<String, String>,
+    pub weight: String,
 }
 
 /// An edit after which the policy compiles and is accepted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Repair {
     pub description: String,
+    /// How the edit changes routing.
+    pub effect: String,
     /// The text to replace.
     pub location: Location,
     pub replacement: String,
@@ -76,6 +88,8 @@ pub struct CheckReport {
     pub accepted: bool,
     pub properties: Properties,
     pub derivation: Derivation,
+    /// The conditions that every route satisfies and that the proof relies on. Empty if it holds for all weights.
+    pub invariant: Vec<String>,
     /// If rejected, why, in one line.
     pub reason: Option<String>,
     /// If rejected, the action that causes the violation; the whole policy if the proof exceeded its budget.
@@ -101,6 +115,7 @@ pub fn check_cancellable(policy: &Policy, cancellation: &Cancellation) -> Result
         accepted: rejection.is_none(),
         properties: proof.to_properties(),
         derivation: build_derivation(policy, &policy.algebra, &proof),
+        invariant: proof.invariant.iter().flat_map(|invariant| invariant.format_clauses(&policy.program)).collect(),
         reason: error.map(|error| error.message.clone()),
         culprit: error.map(|error| policy.sources.locate_span(error.span)),
         diagnostics: policy

@@ -48,7 +48,7 @@ pub(crate) fn sample_violation(
         } else if reduced.compare(&candidate.weights[0], &candidate.weights[1]).is_gt() {
             candidate.weights.reverse();
         }
-        candidate.is_confirmed(layout.program, reduced, property).then_some(candidate)
+        candidate.is_confirmed(layout.program, reduced, property, None).then_some(candidate)
     })
 }
 
@@ -67,7 +67,12 @@ impl Sampler<'_> {
         let first = self.resample_weight(Weight(vec![ComponentValue::Absent; component_count]), 0..component_count);
         let second = self.resample_weight(first.clone(), components);
         let prefix = self.sample_prefix().unwrap_or(DEFAULT_PREFIX);
-        Violation { weights: vec![first, second], attributes: std::mem::take(&mut self.attributes), prefix }
+        Violation {
+            weights: vec![first, second],
+            attributes: std::mem::take(&mut self.attributes),
+            prefix,
+            path: Vec::new(),
+        }
     }
 
     fn sample_prefix(&mut self) -> Option<IpNet> {

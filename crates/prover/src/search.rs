@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::cell::OnceCell;
 
-use metaroute_policy::{Action, Algebra, Component, Operation, Program};
+use metaroute_policy::{Action, Algebra, Component, Condition, Operation, Program};
 
 use crate::budget::Budget;
 use crate::circuit::Bit;
@@ -34,11 +34,22 @@ pub(crate) struct Search<'a> {
     /// Whether `algebra` is the whole policy, whose witness is displayed.
     is_root: bool,
     reduced: OnceCell<Cow<'a, Program>>,
+    invariant: Option<&'a Condition>,
 }
 
 impl<'a> Search<'a> {
     pub(crate) fn new(layout: &'a Layout<'a>, algebra: &'a Algebra, is_root: bool) -> Self {
-        Self { layout, algebra, is_root, reduced: OnceCell::new() }
+        Self { layout, algebra, is_root, reduced: OnceCell::new(), invariant: None }
+    }
+
+    /// A search among the weights that satisfy `invariant`. `reduced` has the actions for the whole policy `algebra`.
+    pub(crate) fn with_invariant(
+        layout: &'a Layout<'a>,
+        algebra: &'a Algebra,
+        reduced: &'a Program,
+        invariant: &'a Condition,
+    ) -> Self {
+        Self { layout, algebra, is_root: true, reduced: Cow::Borrowed(reduced).into(), invariant: Some(invariant) }
     }
 
     /// The components and denials of the policy reduced to `algebra`: every other component is kept, and no other
@@ -104,13 +115,15 @@ impl<'a> Search<'a> {
         self.is_root && property != Property::Isotonic
     }
 
-    fn solve_property(&self, property: Property, budget: &mut Budget) -> Option<Finding> {
+    /// Returns `None` if the budget runs out.
+    pub(crate) fn solve_property(&self, property: Property, budget: &mut Budget) -> Option<Finding> {
         let solve_slices = |rule_limit| budget.spend_share(|share| self.solve_slices(property, rule_limit, share));
         RULE_LIMITS.into_iter().find_map(solve_slices).or_else(|| self.solve_whole(property, budget))
     }
 
     fn build_slice(&self, selection: &Selection) -> Slice<'_> {
-        selection.build_slice(self.layout.program, self.get_reduced(), &self.algebra.components)
+        let slice = selection.build_slice(self.layout.program, self.get_reduced(), &self.algebra.components);
+        Slice { invariant: self.invariant, ..slice }
     }
 
     fn solve_whole(&self, property: Property, budget: &mut Budget) -> Option<Finding> {
@@ -168,8 +181,9 @@ impl<'a> Search<'a> {
         goal: Bit,
         budget: &mut Budget,
     ) -> Answer {
-        let is_confirmed =
-            |candidate: &Violation| candidate.is_confirmed(self.layout.program, self.get_reduced(), property);
+        let is_confirmed = |candidate: &Violation| {
+            candidate.is_confirmed(self.layout.program, self.get_reduced(), property, self.invariant)
+        };
         loop {
             match budget.solve_goal(encoder, goal) {
                 Some(true) => {}
@@ -207,7 +221,8 @@ mod tests {
             let safety = if seed % 2 == 0 { Safety::Arbitrary } else { Safety::UsuallyAccepted };
             let source = generate_policy(seed, Scale::Small, safety);
             let (policy, cancellation) = (compile_policy(&source), Cancellation::default());
-            let (layout, budget) = (Layout::new(&policy, &cancellation), &mut Budget(WORK_LIMIT));
+            let (layout, budget) =
+                (Layout::new(&policy.program, &policy.algebra, &cancellation), &mut Budget(WORK_LIMIT));
             let search = Search::new(&layout, &policy.algebra, true);
             let findings = search.decide_monotonicity(budget).into_iter().chain([search.decide_isotonicity(budget)]);
             for (finding, property) in

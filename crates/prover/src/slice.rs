@@ -18,6 +18,8 @@ pub(crate) struct Slice<'a> {
     /// The `extend` of each component of the sub-expression.
     pub actions: Vec<SlicedAction<'a>>,
     pub denials: Vec<&'a Condition>,
+    /// Restricts the weights before extension.
+    pub invariant: Option<&'a Condition>,
     /// If 0, the slice is the whole sub-expression.
     pub omitted_count: usize,
 }
@@ -66,7 +68,12 @@ impl Selection {
             .positions(|&is_included| is_included)
             .map(|index| &reduced.denials[index].condition)
             .collect_vec();
-        let mut slice = Slice { actions: Vec::new(), omitted_count: reduced.denials.len() - denials.len(), denials };
+        let mut slice = Slice {
+            actions: Vec::new(),
+            invariant: None,
+            omitted_count: reduced.denials.len() - denials.len(),
+            denials,
+        };
         for id in scope.clone() {
             let summarizer = Summarizer::new(program, id, scope.clone());
             let mut slicer = Slicer { selection: self, summarizer, omitted_count: &mut slice.omitted_count };

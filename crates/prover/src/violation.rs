@@ -4,13 +4,17 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use ipnet::IpNet;
-use metaroute_policy::{Context, Operand, PrefixListId, Program, Value, Weight};
+use metaroute_policy::{Condition, Context, Operand, PrefixListId, Program, Value, Weight};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Property {
     Monotonic,
     StrictlyMonotonic,
     Isotonic,
+    /// The extension of a weight that satisfies the invariant satisfies it too.
+    PreservesInvariant,
+    /// The result satisfies the invariant, whatever the weight. This is asked of the `originate` actions.
+    EstablishesInvariant,
 }
 
 /// Weights, a link and a prefix for which a property does not hold.
@@ -22,33 +26,53 @@ pub struct Violation {
     /// does not name.
     pub attributes: BTreeMap<Operand, Value>,
     pub prefix: IpNet,
+    /// The attributes of an origination and of each link after it that yield the weight. Empty if none is known.
+    pub path: Vec<BTreeMap<Operand, Value>>,
 }
 
-struct ViolationContext<'a>(&'a Violation, &'a Program);
+/// One origination or link, and a prefix.
+pub(crate) struct Label<'a> {
+    pub program: &'a Program,
+    pub attributes: &'a BTreeMap<Operand, Value>,
+    pub prefix: IpNet,
+}
 
-impl Context for ViolationContext<'_> {
+impl Context for Label<'_> {
     fn get_value(&self, operand: Operand) -> Value {
-        self.0.attributes[&operand]
+        self.attributes[&operand]
     }
 
     fn is_prefix_in(&self, list: PrefixListId) -> bool {
-        self.1.prefix_lists[list].contains(&self.0.prefix)
+        self.program.prefix_lists[list].contains(&self.prefix)
     }
 }
 
 impl Violation {
     /// The link and prefix, for the reference evaluator.
     pub fn to_context<'a>(&'a self, program: &'a Program) -> impl Context + 'a {
-        ViolationContext(self, program)
+        Label { program, attributes: &self.attributes, prefix: self.prefix }
     }
 
     /// Whether the reference evaluator agrees that this violates `property` of `reduced`, a part of `program`.
-    pub(crate) fn is_confirmed(&self, program: &Program, reduced: &Program, property: Property) -> bool {
+    pub(crate) fn is_confirmed(
+        &self,
+        program: &Program,
+        reduced: &Program,
+        property: Property,
+        invariant: Option<&Condition>,
+    ) -> bool {
         let extend = |weight| reduced.extend(weight, &self.to_context(program));
         let compare_extension =
             |weight| extend(weight).map_or(Ordering::Greater, |after| reduced.compare(&after, weight));
         let first = &self.weights[0];
+        let satisfies_invariant = |weight: &Weight| {
+            invariant.is_none_or(|invariant| reduced.evaluate_condition(invariant, weight, &self.to_context(program)))
+        };
         match property {
+            _ if property != Property::EstablishesInvariant && !satisfies_invariant(first) => false,
+            Property::PreservesInvariant | Property::EstablishesInvariant => {
+                extend(first).is_ok_and(|after| !satisfies_invariant(&after))
+            }
             Property::Monotonic => compare_extension(first).is_lt(),
             Property::StrictlyMonotonic => compare_extension(first).is_le(),
             Property::Isotonic => {

@@ -45,6 +45,10 @@ pub struct Verdict {
     pub merge_base_version: Option<u64>,
     /// How the policy differs from that of `base_version`.
     pub source_diff: Option<SourceDiff>,
+    /// Whether routers are proved to be able to run the policy and that of `base_version` side by side.
+    pub is_compatible: bool,
+    /// If an accepted policy is not compatible with its base: the position of the culprit, and the reason.
+    pub incompatibility: Option<String>,
     /// How the inventory differs from that of `base_version`.
     pub inventory_diff: Option<InventoryDiff>,
     /// The version that a rollback restores.

@@ -7,7 +7,7 @@ mod reversals;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use metaroute_api::{ApiError, ApiResult, ErrorKind, check_policy};
+use metaroute_api::{ApiError, ApiResult, ErrorKind, check_policy, describe_incompatibility};
 use metaroute_merge::{InventoryDiff, SourceDiff};
 use metaroute_network::Network;
 use metaroute_policy::Sources;
@@ -64,14 +64,12 @@ impl Edit {
         let old_inventory = history.read_inventory(newest)?;
         let policy_blob = policy.blob.clone().or(old_policy.clone()).ok_or_else(|| ApiError::internal("no policy"))?;
         let sources: Arc<Sources> = decode_blob(&policy_blob)?;
+        let old_sources: Sources = old_policy.as_ref().map(decode_blob).transpose()?.unwrap_or_default();
 
         let mut verdict = Verdict {
             base_version: newest,
             merge_base_version: policy.merge_base_version.or(inventory.merge_base_version),
-            source_diff: Some(SourceDiff::compute(
-                &old_policy.as_ref().map(decode_blob).transpose()?.unwrap_or_default(),
-                &sources,
-            )),
+            source_diff: Some(SourceDiff::compute(&old_sources, &sources)),
             inventory_diff: Some(diff_inventories(old_inventory.as_ref(), inventory.blob.as_ref())?),
             rollback_version: self.rollback_version,
             request_id: self.check.request_id.clone(),
@@ -82,6 +80,10 @@ impl Edit {
                 [&policy, &inventory],
             )?
         };
+        if newest > 0 && verdict.state == VerdictState::Passed {
+            verdict.incompatibility = describe_incompatibility(&sources, &old_sources)?;
+            verdict.is_compatible = verdict.incompatibility.is_none();
+        }
         verdict.report.warnings.extend([&policy, &inventory].iter().filter_map(|part| part.warning.clone()));
         if let Some(version) = self.rollback_version.filter(|_| inventory.blob.is_none()) {
             verdict.report.warnings.extend(describe_kept_inventory(history, version, old_inventory.as_ref())?);

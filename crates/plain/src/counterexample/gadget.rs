@@ -67,6 +67,16 @@ pub(super) fn build_gadget(candidates: &Candidates, shape: Shape, rng: &mut ChaC
     draft.format_files(rng)
 }
 
+/// Returns a complete graph of the origin and `pivot_count` routers, each link of which is labeled independently.
+pub(super) fn build_mesh(candidates: &Candidates, pivot_count: usize, rng: &mut ChaCha8Rng) -> NetworkFiles {
+    let mut draft = Draft { candidates, routers: Vec::new(), links: Vec::new() };
+    for name in ["origin"].iter().chain(&PIVOT_NAMES[..pivot_count]) {
+        let router = draft.add_router(name, candidates.choose_cells(Scope::Router, End::Router, 0.0, rng));
+        draft.links.extend((0..router).map(|neighbor| ([router, neighbor], choose_link(candidates, 0.0, rng))));
+    }
+    draft.format_files(rng)
+}
+
 /// Returns two routers and a link with the attribute values of the witness, and the names of the router and neighbor.
 pub(super) fn build_witness_link(candidates: &Candidates) -> (NetworkFiles, [String; 2]) {
     let rng = &mut ChaCha8Rng::seed_from_u64(0);

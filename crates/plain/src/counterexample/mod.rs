@@ -1,6 +1,7 @@
 //! A bounded search for a small network on which a rejected policy misbehaves.
 
 mod gadget;
+mod mixed;
 mod values;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use crate::DisputeWheel;
 use crate::protocol::{Outcome, Protocol};
 use crate::rules::Rules;
 use crate::schedule::Schedule;
+pub use mixed::{MixedCounterexample, find_mixed_counterexample};
 use values::Candidates;
 
 /// The number of random labelings of each gadget shape.
@@ -108,15 +110,15 @@ fn run_schedules(rules: Rules) -> Option<Finding> {
 }
 
 fn find_offending_extension(protocol: &Protocol) -> Option<Finding> {
-    let rules @ Rules { program, network, .. } = &protocol.rules;
+    let rules @ Rules { program, network, .. } = Some(&protocol.rules).filter(|rules| rules.upgrade.is_none())?;
     (0..network.arc_count() as ArcId).find_map(|arc| {
         let entry = &protocol.routes[network.get_sender(arc) as usize];
         let (route, extension) = (entry.as_ref()?, rules.extend_route(arc, entry)?);
         program.compare(&extension.weight, &route.weight).is_le().then(|| Finding::OffendingExtension {
             router: network.get_router_name(extension.router).to_owned(),
             neighbor: network.get_router_name(route.router).to_owned(),
-            before: rules.format_weight(&route.weight),
-            after: rules.format_weight(&extension.weight),
+            before: rules.format_weight(route),
+            after: rules.format_weight(&extension),
         })
     })
 }

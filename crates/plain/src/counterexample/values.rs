@@ -55,6 +55,13 @@ impl Candidates {
         }
     }
 
+    /// Adds the columns that only `other` has, so that a network fits both policies.
+    pub(super) fn add_missing_columns(self, other: Self) -> Self {
+        let columns =
+            self.columns.into_iter().chain(other.columns).unique_by(|column| (column.scope, column.name.clone()));
+        Self { columns: columns.collect(), ..self }
+    }
+
     pub(super) fn list_columns(&self, scope: Scope) -> Vec<String> {
         self.columns.iter().filter(|column| column.scope == scope).map(|column| column.name.clone()).collect()
     }

@@ -7,7 +7,7 @@ use super::value::Absence;
 use super::{Checker, Phase, Term, ValueType, format_list};
 use crate::limits::MAX_INTEGER;
 use crate::syntax::ast::{Expr, ExprKind, Verb};
-use crate::{ABSENT, Action, ComponentKind, Diagnostic, Operand, Operation};
+use crate::{ABSENT, Action, Comparison, ComponentKind, Condition, Diagnostic, Operand, Operation};
 
 impl<'a> Checker<'a> {
     /// Checks an action, or in `originate` a value, which is lowered to the action that sets it.
@@ -39,7 +39,7 @@ impl<'a> Checker<'a> {
             }
             _ => self.check_keyword_action(term, signature)?,
         };
-        Some(Action::Apply(operation, term.span()))
+        Some(self.guard_operation(operation, term.span()))
     }
 
     fn check_if(
@@ -49,16 +49,28 @@ impl<'a> Checker<'a> {
         otherwise: &'a Expr,
         signature: &Signature,
     ) -> Option<Action> {
-        let mut bare_tests = Vec::new();
+        let (mut bare_tests, mut narrowed) = (Vec::new(), Vec::new());
         let branches = self.check_each(branches, |checker, (condition, then)| {
             let condition = checker.check_condition(term.with_expression(condition));
             bare_tests.push(checker.allow_lists.take_pending());
-            condition.zip(checker.check_action(term.with_expression(then), signature))
+            let guard = condition.as_ref().unwrap_or(&Condition::Constant(true));
+            let action = checker.check_guarded_action(guard, term.with_expression(then), signature);
+            narrowed.extend(checker.narrow_operands(guard, false));
+            condition.zip(action)
         });
-        let (otherwise, branches) = (self.check_action(term.with_expression(otherwise), signature)?, branches?);
+        let otherwise = self.check_action(term.with_expression(otherwise), signature);
+        self.widen_operands(narrowed);
+        let (otherwise, branches) = (otherwise?, branches?);
         let actions = branches.iter().map(|(_, action)| action);
         self.allow_lists.finish_branches(bare_tests.into_iter().zip(actions), &otherwise, signature.span);
         Some(Action::build_first_match(branches, otherwise))
+    }
+
+    fn check_guarded_action(&mut self, guard: &Condition, term: Term<'a>, signature: &Signature) -> Option<Action> {
+        let narrowed = self.narrow_operands(guard, true);
+        let action = self.check_action(term, signature);
+        self.widen_operands(narrowed);
+        action
     }
 
     fn check_match(
@@ -72,7 +84,14 @@ impl<'a> Checker<'a> {
         let ExprKind::Field(field) = subject.kind() else { return self.report_mismatch(subject, "an attribute", &[]) };
         let (_, value_type) = self.resolve_attribute(subject, field)?;
         let operand = self.check_operand(subject, &value_type)?;
-        let check_arm = |checker: &mut Self, arm| checker.check_action(arm, signature);
+        let check_arm = |checker: &mut Self, arm, can_be_absent| {
+            let is_present = Condition::Compare(operand, Comparison::NotEqual, Operand::Constant(ABSENT));
+            checker.check_guarded_action(
+                if can_be_absent { &Condition::Constant(true) } else { &is_present },
+                arm,
+                signature,
+            )
+        };
         let (arms, default) = self.check_table(term, arms, &value_type, self.is_optional(operand), check_arm)?;
         Some(Action::Match { operand, arms, default: default.map(Box::new) })
     }

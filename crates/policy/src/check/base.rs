@@ -136,7 +136,7 @@ impl<'a> Checker<'a> {
             (_, Some("count")) => Some((Vec::new(), 1)),
             (_, Some("none")) => Some((Vec::new(), 0)),
             (ExprKind::Cost(rows), _) => {
-                let check_cost = |checker: &mut Self, cost| checker.check_integer(cost, "a cost", 0..=MAX_TAG_COST);
+                let check_cost = |checker: &mut Self, cost, _| checker.check_integer(cost, "a cost", 0..=MAX_TAG_COST);
                 let (mut costs, default_cost) = self.check_table(rank, rows, member_type, false, check_cost)?;
                 costs.sort_unstable();
                 Some((costs, default_cost.unwrap_or(0)))

@@ -7,24 +7,25 @@ use itertools::{Either, Itertools};
 use super::outline::BindingState;
 use super::{Checker, Phase, Term, ValueType, format_list, suggest_name};
 use crate::limits::MAX_INTEGER;
+use crate::load::RPKI_CONDITIONS;
 use crate::syntax::ast::{ExprKind, Name};
 use crate::{Comparison, ComponentId, ComponentKind, Condition, Diagnostic, Domain, Operand};
 
 /// The side of a comparison that determines the type of the other.
-struct Subject {
-    source: Source,
-    value_type: Rc<ValueType>,
+pub(super) struct Subject {
+    pub source: Source,
+    pub value_type: Rc<ValueType>,
     is_optional: bool,
 }
 
 #[derive(Clone, Copy)]
-enum Source {
+pub(super) enum Source {
     Route(ComponentId),
     Operand(Operand),
 }
 
 impl Source {
-    fn build_comparison(self, comparison: Comparison, right: Operand) -> Condition {
+    pub(super) fn build_comparison(self, comparison: Comparison, right: Operand) -> Condition {
         match (self, right) {
             (Self::Route(component), _) => Condition::RouteCompare(component, comparison, right),
             (Self::Operand(Operand::Constant(left)), Operand::Constant(right)) => {
@@ -67,7 +68,10 @@ impl<'a> Checker<'a> {
             ExprKind::Has(collection, member) => {
                 checker.check_has(term.with_expression(collection), term.with_expression(member))
             }
-            _ => checker.report_mismatch(term, "a condition", &[]),
+            ExprKind::Call(call) if RPKI_CONDITIONS.contains(&call.callee.text.as_str()) => {
+                checker.check_origin_validation(term, call)
+            }
+            _ => checker.report_mismatch(term, "a condition", &RPKI_CONDITIONS),
         })
     }
 
@@ -108,7 +112,7 @@ impl<'a> Checker<'a> {
         })
     }
 
-    fn check_subject(&mut self, term: Term<'a>) -> Option<Subject> {
+    pub(super) fn check_subject(&mut self, term: Term<'a>) -> Option<Subject> {
         let term = self.expand_term(term)?;
         let value_type = match term.kind() {
             ExprKind::Field(field) if field.0.text == "route" => {

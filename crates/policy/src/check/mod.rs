@@ -16,9 +16,11 @@ mod condition;
 mod declaration;
 mod domain;
 mod expand;
+mod narrowing;
 mod outline;
 mod pattern;
 mod prefix;
+mod rpki;
 mod value;
 
 use std::collections::BTreeMap;
@@ -31,7 +33,7 @@ use crate::diagnostic::DiagnosticSink;
 use crate::load::FileTable;
 use crate::syntax::SyntaxSize;
 use crate::syntax::ast::{Definition, ExprKind, Module};
-use crate::{Algebra, Analysis, Diagnostic, Policy, Program, Reference, Scope, Span, Value};
+use crate::{Algebra, Analysis, Diagnostic, Operand, Policy, Program, Reference, Scope, Span, Value};
 use allow_list::AllowLists;
 use base::Signature;
 use domain::ValueType;
@@ -61,6 +63,10 @@ struct Checker<'a> {
     quoted_symbols: HashSet<(usize, Value)>,
     prefix_lists: PrefixLists,
     allow_lists: AllowLists,
+    /// By the index of the exported file.
+    vrp_lists: HashMap<u32, Rc<rpki::VrpLists>>,
+    /// The optional attributes that the enclosing branches guarantee to have a value.
+    present_operands: HashSet<Operand>,
     definitions: BTreeMap<&'a str, &'a Definition>,
     frames: Vec<Frame<'a>>,
     /// One for each component, in order.
@@ -121,6 +127,8 @@ impl<'a> Checker<'a> {
             quoted_symbols: HashSet::default(),
             prefix_lists: PrefixLists::default(),
             allow_lists: AllowLists::default(),
+            vrp_lists: HashMap::default(),
+            present_operands: HashSet::default(),
             definitions: BTreeMap::new(),
             frames: Vec::new(),
             signatures: Vec::new(),

@@ -12,13 +12,14 @@ pub(super) type Table<T> = (Vec<(Value, T)>, Option<T>);
 
 impl<'a> Checker<'a> {
     /// Checks that the patterns of `rows` are distinct and cover `subject`, and `absent` if `is_optional`.
+    /// `check_result` is also told whether its row is the one for `absent`.
     pub(super) fn check_table<T>(
         &mut self,
         term: Term<'a>,
         rows: &'a [(Expr, Expr)],
         subject: &ValueType,
         is_optional: bool,
-        mut check_result: impl FnMut(&mut Self, Term<'a>) -> Option<T>,
+        mut check_result: impl FnMut(&mut Self, Term<'a>, bool) -> Option<T>,
     ) -> Option<Table<T>> {
         // The key `None` is the pattern `_`.
         let mut spans = HashMap::default();
@@ -36,7 +37,10 @@ impl<'a> Checker<'a> {
                 .map_or(Some(value), |first| checker.report_duplicate("pattern", pattern.span, first))
         });
         let patterns = patterns.filter(|_| self.check_coverage(term, &spans, subject, is_optional).is_some());
-        let results = self.check_each(rows, |checker, (_, result)| check_result(checker, term.with_expression(result)));
+        let absent_pattern = spans.get(&Some(ABSENT)).or(spans.get(&None));
+        let results = self.check_each(rows, |checker, (pattern, result)| {
+            check_result(checker, term.with_expression(result), absent_pattern == Some(&pattern.span))
+        });
         let (mut listed, mut default) = (Vec::new(), None);
         for (pattern, result) in patterns?.into_iter().zip(results?) {
             match pattern {

@@ -8,6 +8,7 @@ use super::allow_list::BareItem;
 use super::expand::FrameId;
 use super::{Checker, Term};
 use crate::load::FileKind;
+use crate::registry::{bgpq4, is_json};
 use crate::syntax::Parser;
 use crate::syntax::ast::{ExprKind, MatchType, PrefixEntry};
 use crate::{Diagnostic, PrefixList, PrefixListId, PrefixRange, Span};
@@ -108,23 +109,46 @@ impl<'a> Checker<'a> {
         self.check_nested(1, span, |checker| checker.check_each(items, collect_item)).map(drop)
     }
 
+    /// The index and text of the file `path`, which `term` names.
+    pub(super) fn open_file(&mut self, term: Term<'a>, path: &str, kind: FileKind) -> Option<(u32, &'a str)> {
+        let result = self.files.find_dependency(term.span(), path, kind);
+        let (file, text) = result.map_or_else(|diagnostic| self.report_in(term, *diagnostic), Some)?;
+        self.record_file_reference(term.span(), file);
+        Some((file, text))
+    }
+
+    /// Counts the entries of an exported file toward the limit. An error is fatal, so that no rule parses it again.
+    pub(super) fn accept_entries<T>(
+        &mut self,
+        term: Term<'a>,
+        path: &str,
+        result: Result<Vec<T>, String>,
+    ) -> Option<Vec<T>> {
+        let report = |cause| {
+            self.diagnostics.push_fatal(Diagnostic::error(term.span(), format!("cannot read `{path}`: {cause}")))
+        };
+        let entries = result.map_err(report).ok()?;
+        self.syntax_size.count_prefixes(entries.len(), term.span(), &mut self.diagnostics).map(|()| entries)
+    }
+
     /// Adds the file that `term` names to the cache, and returns its index.
     fn parse_prefix_file(&mut self, term: Term<'a>, path: &str) -> Option<u32> {
-        let (file, text) = match self.files.find_dependency(term.span(), path, FileKind::PrefixList) {
-            Ok(file) => file,
-            Err(diagnostic) => return self.report_in(term, *diagnostic),
-        };
-        self.record_file_reference(term.span(), file);
+        let (file, text) = self.open_file(term, path, FileKind::PrefixList)?;
         if self.prefix_lists.entries_by_file.contains_key(&file) {
             return Some(file);
         }
-        if text.trim().is_empty() {
+        if text.trim().is_empty() && !is_json(path) {
             // A failed export must not silently disable a filter.
             let diagnostic = Diagnostic::error(term.span(), format!("the prefix list `{path}` is an empty file"));
             return self
                 .report_in(term, diagnostic.with_help("if the list is meant to be empty, add a `#` comment to it"));
         }
-        let entries = Parser::new(text, file, &mut self.syntax_size, &mut self.diagnostics).parse_prefix_file();
+        let entries = if is_json(path) {
+            let ranges = self.accept_entries(term, path, bgpq4::parse_prefix_list(text))?;
+            ranges.into_iter().map(|range| PrefixEntry { range, is_bare: false }).collect()
+        } else {
+            Parser::new(text, file, &mut self.syntax_size, &mut self.diagnostics).parse_prefix_file()
+        };
         let has_bare_block =
             entries.iter().any(|entry| entry.is_bare && entry.range.min_length < entry.range.max_length);
         self.prefix_lists.entries_by_file.insert(file, PrefixFile { entries, has_bare_block });
@@ -148,12 +172,16 @@ impl<'a> Checker<'a> {
             (None, [only]) => format!("[{}]", only.prefix),
             (None, [first, ..]) => format!("[{}, ...]", first.prefix),
         };
-        let list = PrefixList::new(name, ranges);
-        let id = *self.prefix_lists.ids_by_content.entry(list.ranges.clone()).or_insert_with(|| {
-            self.program.prefix_lists.push(list);
-            self.program.prefix_lists.len() - 1
-        });
+        let id = self.add_prefix_list(PrefixList::new(name, ranges));
         self.prefix_lists.ids_by_parts.insert(key, id);
         Some(id)
+    }
+
+    /// Adds `list` to the program, unless it has one with the same ranges.
+    pub(super) fn add_prefix_list(&mut self, list: PrefixList) -> PrefixListId {
+        *self.prefix_lists.ids_by_content.entry(list.ranges.clone()).or_insert_with(|| {
+            self.program.prefix_lists.push(list);
+            self.program.prefix_lists.len() - 1
+        })
     }
 }

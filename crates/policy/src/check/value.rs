@@ -88,12 +88,13 @@ impl<'a> Checker<'a> {
     ) -> Option<Operand> {
         let operand = self.check_operand(term, expected)?;
         let text = self.files.get_text(term.span());
-        if absence == Absence::Forbidden && self.is_optional(operand) {
+        if absence == Absence::Forbidden && self.is_optional(operand) && !self.present_operands.contains(&operand) {
             let diagnostic = Diagnostic::error(
                 term.span(),
                 format!("`{text}` is an optional operand, but a value is required here"),
             );
-            let note = "an optional operand is allowed only in the `originate` or `set` of an `optional(...)` algebra";
+            let note =
+                "use it in a branch that excludes `absent`, or in the `originate` or `set` of an `optional(...)`";
             return self.report_in(term, diagnostic.with_note(note));
         }
         if operand.get_attribute().is_some() {

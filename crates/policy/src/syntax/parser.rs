@@ -20,6 +20,22 @@ pub(crate) struct SyntaxSize {
     prefix_count: usize,
 }
 
+impl SyntaxSize {
+    pub(crate) fn count_prefixes(&mut self, count: usize, span: Span, diagnostics: &mut DiagnosticSink) -> Option<()> {
+        self.prefix_count += count;
+        check_limit(self.prefix_count, MAX_PREFIX_COUNT, "prefixes", span, diagnostics)
+    }
+}
+
+#[inline]
+fn check_limit(count: usize, limit: usize, unit: &str, span: Span, diagnostics: &mut DiagnosticSink) -> Option<()> {
+    if count > limit {
+        let diagnostic = Diagnostic::error(span, format!("the policy has more than {limit} {unit}"));
+        diagnostics.push_fatal(diagnostic.with_label("the limit was reached here"));
+    }
+    (count <= limit).then_some(())
+}
+
 pub(crate) struct Parser<'a> {
     text: &'a str,
     lexer: Lexer<'a>,
@@ -115,26 +131,18 @@ impl<'a> Parser<'a> {
 
     fn count_node(&mut self) -> Option<()> {
         self.size.node_count += 1;
-        if self.size.node_count > MAX_EXPANDED_SIZE {
-            self.report_limit(MAX_EXPANDED_SIZE, "expressions and names")
-        } else {
-            Some(())
-        }
+        check_limit(
+            self.size.node_count,
+            MAX_EXPANDED_SIZE,
+            "expressions and names",
+            self.peek_token(0).span,
+            self.diagnostics,
+        )
     }
 
     pub(super) fn count_prefix(&mut self) -> Option<()> {
-        self.size.prefix_count += 1;
-        if self.size.prefix_count > MAX_PREFIX_COUNT {
-            self.report_limit(MAX_PREFIX_COUNT, "prefixes")
-        } else {
-            Some(())
-        }
-    }
-
-    fn report_limit(&mut self, limit: usize, unit: &str) -> Option<()> {
-        let diagnostic = Diagnostic::error(self.peek_token(0).span, format!("the policy has more than {limit} {unit}"));
-        self.diagnostics.push_fatal(diagnostic.with_label("the limit was reached here"));
-        None
+        let span = self.peek_token(0).span;
+        self.size.count_prefixes(1, span, self.diagnostics)
     }
 
     pub(super) fn report_error<T>(&mut self, diagnostic: Diagnostic) -> Option<T> {

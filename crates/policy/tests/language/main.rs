@@ -6,6 +6,8 @@ mod examples;
 mod fuzz;
 mod limits;
 mod loading;
+mod narrowing;
 mod prefix_lists;
+mod registries;
 mod semantics;
 mod support;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use metaroute_policy::{Policy, Sources, compile};
+use metaroute_policy::{Context, Operand, Policy, PrefixListId, Program, Sources, Value, compile};
 
 pub(crate) const HOPS: &str = "distance(max = 255) { originate 0 extend add 1 }";
 
@@ -39,4 +39,19 @@ pub(crate) fn build_filter(declarations: &str, rules: &str) -> String {
 pub(crate) fn assert_error(sources: &Sources, expected: &str) {
     let rendered = compile(sources).map(|_| ()).expect_err("the policy must not compile").render(false);
     assert!(rendered.contains(expected), "expected {expected:?} in:\n{rendered}");
+}
+
+/// The weight of an origination of `prefix` at which every attribute has `value`, or `None` if it is prohibited.
+pub(crate) fn originate_route(program: &Program, prefix: &str, value: Value) -> Option<String> {
+    struct Origination<'a>(&'a Program, ipnet::IpNet, Value);
+    impl Context for Origination<'_> {
+        fn get_value(&self, _: Operand) -> Value {
+            self.2
+        }
+        fn is_prefix_in(&self, list: PrefixListId) -> bool {
+            self.0.prefix_lists[list].contains(&self.1)
+        }
+    }
+    let weight = program.originate(&Origination(program, prefix.parse().unwrap(), value)).ok()?;
+    Some(program.components[0].format_value(&weight.0[0], &program.symbols))
 }

@@ -23,7 +23,12 @@ impl Encoder<'_> {
         let attributes: BTreeMap<_, _> =
             self.attributes.keys().map(|&operand| (operand, self.decode_operand(operand))).collect();
         let choice = self.prefix_choices.iter().find(|(is_selected, _)| self.circuit.read_bit(*is_selected));
-        Some(Violation { weights, attributes, prefix: choice.map_or(DEFAULT_PREFIX, |&(_, prefix)| prefix) })
+        Some(Violation {
+            weights,
+            attributes,
+            path: Vec::new(),
+            prefix: choice.map_or(DEFAULT_PREFIX, |&(_, prefix)| prefix),
+        })
     }
 
     fn decode_operand(&self, operand: Operand) -> Value {

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use metaroute_policy::{
-    Action, Algebra, AlgebraKind, Component, ComponentId, ComponentKind, ComponentValue, Condition, Operand, Operation,
-    Policy, Program, Value, Weight,
+    Action, Algebra, AlgebraKind, Component, ComponentId, ComponentKind, ComponentValue, Condition, Domain, Operand,
+    Operation, Program, Value, Weight,
 };
 
 use super::members::list_symbol_sources;
@@ -25,8 +25,7 @@ pub(crate) struct Layout<'a> {
 }
 
 impl<'a> Layout<'a> {
-    pub(crate) fn new(policy: &'a Policy, cancellation: &'a Cancellation) -> Self {
-        let program = &policy.program;
+    pub(crate) fn new(program: &'a Program, algebra: &Algebra, cancellation: &'a Cancellation) -> Self {
         let mut layout = Self {
             program,
             cancellation,
@@ -35,14 +34,14 @@ impl<'a> Layout<'a> {
             activations: vec![Vec::new(); program.components.len()],
         };
         // The tree is visited, not the program: lowering drops actions that a sub-expression on its own still has.
-        policy.algebra.list_nodes().into_iter().for_each(|node| layout.visit_node(node));
+        algebra.list_nodes().into_iter().for_each(|node| layout.visit_node(node));
         layout
     }
 
     /// The layout for encoding `slice`, whose first component is `first_id`.
     pub(crate) fn with_probes(&self, slice: &Slice, first_id: ComponentId) -> Self {
         let mut layout = self.clone();
-        slice.denials.iter().for_each(|condition| layout.visit_condition(condition));
+        slice.denials.iter().chain(&slice.invariant).for_each(|condition| layout.visit_condition(condition));
         (first_id..).zip(&slice.actions).for_each(|(id, action)| layout.visit_action(action, id));
         for probes in &mut layout.probes {
             probes.sort_unstable();
@@ -78,8 +77,10 @@ impl<'a> Layout<'a> {
 
     /// Adds the probes that determine which costs and lengths a weight can have.
     fn visit_component(&mut self, component: &Component, id: ComponentId) {
-        let sources = list_symbol_sources(self.program, &component.kind);
-        if !sources.is_empty() {
+        let kind = &self.program.components[id].kind;
+        if let ComponentKind::Tags { members, .. } | ComponentKind::Sequence { members, .. } = kind
+            && let Domain::Symbol { .. } = members.domain
+        {
             let mut symbols = Vec::new();
             collect_insertions(&component.originate, &mut symbols);
             collect_insertions(&component.extend, &mut symbols);
@@ -91,7 +92,7 @@ impl<'a> Layout<'a> {
         if let ComponentKind::Tags { costs, .. } = &component.kind {
             self.probes[id].extend(costs.iter().map(|&(member, _)| Operand::Constant(member)));
         }
-        self.probes[id].extend(sources);
+        self.probes[id].extend(list_symbol_sources(self.program, kind));
     }
 
     fn visit_action(&mut self, action: &SlicedAction, id: ComponentId) {

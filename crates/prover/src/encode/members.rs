@@ -26,6 +26,16 @@ pub(crate) fn list_link_operands(program: &Program, id: AttributeId) -> Vec<Oper
     }
 }
 
+/// Every operand that an origination, or else an extension, can read.
+pub(crate) fn list_operands(program: &Program, is_origination: bool) -> impl Iterator<Item = Operand> {
+    program.attributes.iter().enumerate().flat_map(move |(id, attribute)| match attribute.scope {
+        _ if !is_origination => list_link_operands(program, id),
+        Scope::Link => Vec::new(),
+        Scope::Router => vec![Operand::Router(id)],
+        Scope::Origin => vec![Operand::Origin(id)],
+    })
+}
+
 struct Probe {
     operand: Operand,
     is_member: Bit,

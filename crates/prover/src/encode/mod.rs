@@ -16,14 +16,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ipnet::IpNet;
-use metaroute_policy::{ComponentId, Operand, PrefixListId};
+use metaroute_policy::{ComponentId, Condition, Operand, PrefixListId};
 
 use crate::circuit::{Bit, Circuit, Word};
 use crate::slice::Slice;
 use crate::violation::Property;
 use arithmetic::{Applications, Product};
 pub(crate) use layout::Layout;
-pub(crate) use members::{list_link_operands, list_symbol_sources};
+pub(crate) use members::{list_link_operands, list_operands, list_symbol_sources};
 use weight::Input;
 
 /// An operand, or the weight of one component.
@@ -91,11 +91,16 @@ impl<'a> Encoder<'a> {
         if slice.omitted_count > 0 {
             // The replay also runs the omitted rules, which may read any attribute.
             let program = self.layout.program;
-            for operand in (0..program.attributes.len()).flat_map(|id| list_link_operands(program, id)) {
+            for operand in list_operands(program, property == Property::EstablishesInvariant) {
                 self.encode_operand(operand);
             }
         }
+        let invariant = slice.invariant.unwrap_or(&Condition::Constant(true));
+        let assumption = (property != Property::EstablishesInvariant).then(|| self.encode_condition(invariant));
         let requirements = match property {
+            Property::PreservesInvariant | Property::EstablishesInvariant => {
+                vec![!self.encode_condition_on(invariant, first.after), !first.is_prohibited]
+            }
             Property::Monotonic => vec![self.is_better(&first.after, &first.before), !first.is_prohibited],
             Property::StrictlyMonotonic => vec![!self.is_better(&first.before, &first.after), !first.is_prohibited],
             Property::Isotonic => {
@@ -105,7 +110,20 @@ impl<'a> Encoder<'a> {
                 vec![!was_second_better, !second.is_prohibited, self.circuit.or(first.is_prohibited, is_second_better)]
             }
         };
-        self.circuit.all(requirements)
+        self.circuit.all(requirements.into_iter().chain(assumption))
+    }
+
+    /// Encodes `condition` as if the first route had `weight`.
+    fn encode_condition_on(&mut self, condition: &Condition, mut weight: Vec<SymbolicValue>) -> Bit {
+        let mut swap_inputs = |encoder: &mut Self| {
+            for (id, value) in encoder.components.clone().zip(&mut weight) {
+                std::mem::swap(&mut encoder.inputs.get_mut(&(0, id)).expect("the route is encoded").value, value);
+            }
+        };
+        swap_inputs(self);
+        let holds = self.encode_condition(condition);
+        swap_inputs(self);
+        holds
     }
 
     fn encode_extension(&mut self, route: RouteIndex, slice: &Slice) -> Extension {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ipnet::IpNet;
 use itertools::{Itertools, iproduct};
 use metaroute_policy::*;
-use metaroute_prover::{Properties, Verdict};
+use metaroute_prover::{Invariant, Properties, Verdict};
 
 /// The attribute values of one link, and the lists that contain one prefix.
 struct Label {
@@ -52,6 +52,32 @@ impl<'a> Universe<'a> {
             },
         );
         Some(Self { program, labels: labels.collect(), weights })
+    }
+
+    /// Asserts that `invariant` contains every weight that an origination and any links yield, and that each
+    /// extension of such a weight ranks worse. It checks every weight of the invariant, so this follows by induction.
+    pub(crate) fn assert_safe_on(&self, invariant: &Invariant, source: &str) {
+        let program = self.program;
+        let readable = program.attributes.iter().enumerate().filter(|(_, attribute)| attribute.scope != Scope::Link);
+        let assignments = readable.map(|(id, attribute)| {
+            let operand = if attribute.scope == Scope::Origin { Operand::Origin(id) } else { Operand::Router(id) };
+            let values =
+                list_values(program, &attribute.domain, 1).into_iter().chain(attribute.is_optional.then_some(ABSENT));
+            values.map(move |value| (operand, value))
+        });
+        for (attributes, lists) in iproduct!(assignments.multi_cartesian_product(), list_prefix_memberships(program)) {
+            let weight = program.originate(&Label { attributes, lists });
+            assert!(weight.iter().all(|weight| invariant.contains(program, weight)), "{invariant:?} in:\n{source}");
+        }
+        for (label, indexes) in &self.labels {
+            for before in
+                indexes.iter().map(|&index| &self.weights[index]).filter(|weight| invariant.contains(program, weight))
+            {
+                let is_safe =
+                    |after: &Weight| program.compare(after, before).is_gt() && invariant.contains(program, after);
+                assert!(program.extend(before, label).iter().all(is_safe), "{invariant:?} in:\n{source}");
+            }
+        }
     }
 
     pub(crate) fn derive_properties(&self, algebra: &Algebra) -> Properties {

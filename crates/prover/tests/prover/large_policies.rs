@@ -33,7 +33,7 @@ fn saturating_penalties() {
     for policy in
         ["lex(cost, hops, marks)", "filter(lex(cost, marks)) { deny route.cost == 16_000_000 or link.delay == 0 }"]
     {
-        let template = "let marks = tags(0..65_535, rank = none) { originate {} extend keep }
+        let template = "let marks = tags(0..99_999, rank = none) { originate {} extend insert router.asn }
             let cost = distance(max = 16_000_000, overflow = saturate) { originate 0 extend do { add link.delay, RULES } }";
         assert_decided(
             &format!("{template} policy p = {policy}"),

@@ -1,6 +1,8 @@
 //! Tests of the prover through its public API.
 
+mod compatibility;
 mod enumeration;
+mod invariants;
 mod large_policies;
 mod random;
 mod repairs;

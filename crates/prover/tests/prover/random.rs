@@ -13,12 +13,13 @@ use crate::enumeration::Universe;
 const MAX_PAIR_COUNT: usize = 5000;
 
 fn assert_tree(universe: &Universe, algebra: &Algebra, proof: &Proof, source: &str) {
-    assert_eq!(
-        proof.to_properties(),
-        universe.derive_properties(algebra),
-        "`{}` in:\n{source}",
-        &source[algebra.span.range()]
-    );
+    let mut expected = universe.derive_properties(algebra);
+    if let Some(invariant) = &proof.invariant {
+        assert_eq!(expected.strictly_monotonic, Verdict::Fails, "{source}");
+        universe.assert_safe_on(invariant, source);
+        (expected.monotonic, expected.strictly_monotonic) = (Verdict::Holds, Verdict::Holds);
+    }
+    assert_eq!(proof.to_properties(), expected, "`{}` in:\n{source}", &source[algebra.span.range()]);
     for (child, child_proof) in algebra.children.iter().zip_eq(&proof.children) {
         assert_tree(universe, child, child_proof, source);
     }
@@ -31,14 +32,16 @@ fn assert_explained(policy: &Policy, proof: &Proof, source: &str) {
     let (program, before) = (&policy.program, &violation.weights[0]);
     let ordering = program.compare(&program.extend(before, &violation.to_context(program)).unwrap(), before);
     assert!(ordering.is_le(), "{source}");
-    assert_eq!(ordering.is_lt(), proof.monotonic.to_verdict() == Verdict::Fails, "{source}");
+    assert!(ordering.is_eq() || proof.monotonic.to_verdict() == Verdict::Fails, "{source}");
     let witness = Rejection::explain(policy, proof, &Default::default()).unwrap().witness.unwrap();
+    assert!(witness.path.last().is_none_or(|step| step.weight == witness.before), "{source}");
     assert_eq!(witness.improved_component.is_some(), ordering.is_lt(), "{source}");
 }
 
 #[test]
 fn properties_equal_enumeration() {
     let (mut accepted_count, mut rejected_count, mut skipped_count) = (0, 0, 0);
+    let (mut invariant_count, mut path_count) = (0, 0);
     for_each_seed(12_000, |seed| {
         let source = generate_policy(
             seed,
@@ -50,6 +53,9 @@ fn properties_equal_enumeration() {
         let proof = prove(&policy);
         assert_explained(&policy, &proof, &source);
         assert_tree(&universe, &policy.algebra, &proof, &source);
+        invariant_count += usize::from(proof.invariant.is_some());
+        path_count +=
+            usize::from(matches!(&proof.strictly_monotonic, Finding::Fails(violation) if !violation.path.is_empty()));
         *(if matches!(proof.strictly_monotonic, Finding::Holds) {
             &mut accepted_count
         } else {
@@ -59,6 +65,8 @@ fn properties_equal_enumeration() {
     println!(
         "enumerated {accepted_count} accepted and {rejected_count} rejected policies; {skipped_count} were too large"
     );
+    println!("{invariant_count} proofs have an invariant, and {path_count} witnesses have a path");
+    assert!(invariant_count >= accepted_count / 200 && path_count >= rejected_count * 3 / 4);
     assert!(skipped_count / 20 <= accepted_count.min(rejected_count), "too few policies were enumerated");
 }
 

@@ -17,7 +17,7 @@ fn find_replacement(first: &str, denials: &str) -> Option<String> {
 
 #[test]
 fn repair_is_offered_only_if_it_works() {
-    let reset = "distance(max = 9) { originate 0 extend set 0 }";
+    let reset = "distance(max = 9) { originate 5 extend set 0 }";
     assert_eq!(find_replacement(reset, "").unwrap(), "keep");
     assert_eq!(find_replacement(&format!("lex({reset}, {reset})"), ""), None);
 }

@@ -52,7 +52,7 @@ fn products_round_down() {
         let r = reliability(scale = 1000000000) { originate 1 extend multiply link.r }
         policy p = filter(r) { deny route.r == 0 }";
     assert_boundary(template, "999999999", "1000000000");
-    let template = "let r = reliability(scale = 1000) { originate 1 extend do { set 999, multiply 999 } }
+    let template = "let r = reliability(scale = 1000) { originate 1000 extend do { set 999, multiply 999 } }
         policy p = filter(r) { deny route.r < @ }";
     assert_boundary(template, "999", "998");
 }
@@ -74,7 +74,7 @@ fn prefix_just_past_a_range_is_found() {
 
 #[test]
 fn culprit_is_the_step_that_improves() {
-    let tags = "tags(0..1023, rank = cost { 7: 5, _: 1 }) { originate {} extend do { insert 1, remove 7, insert 2 } }";
+    let tags = "tags(0..1023, rank = cost { 7: 5, _: 1 }) { originate {7} extend do { insert 1, remove 7, insert 2 } }";
     assert_eq!(check_source(&format!("policy p = lex({tags}, {HOPS})")).culprit.unwrap().text, "remove 7");
 }
 

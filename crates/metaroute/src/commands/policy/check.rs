@@ -4,12 +4,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
+use metaroute_network::NetworkFiles;
 use metaroute_plain::{Finding, WitnessValues, find_counterexample};
-use metaroute_policy::{DiagnosticReport, Diagnostics, Policy, Sources, compile_submission};
+use metaroute_policy::{DiagnosticReport, Diagnostics, Policy, Sources, compile, compile_submission};
 use metaroute_prover::{CheckReport, Witness, check};
 use rayon::prelude::*;
 use serde::Serialize;
 
+use super::compatibility::Compatibility;
 use crate::output::{ExitStatus, Output};
 use crate::output_files::check_replacement;
 
@@ -21,7 +23,10 @@ pub(crate) struct Arguments {
     /// The policy files
     #[arg(value_name = "POLICY", required = true)]
     policies: Vec<PathBuf>,
-    /// If the policy is rejected, write a small network that shows the fault to this directory
+    /// Also prove that routers can run each policy and this earlier version side by side
+    #[arg(long, value_name = "POLICY")]
+    base: Option<PathBuf>,
+    /// If the policy is rejected or not compatible with --base, write a small network that shows the fault to this directory
     #[arg(long, value_name = "DIR")]
     counterexample: Option<PathBuf>,
 }
@@ -40,6 +45,8 @@ enum Outcome {
         #[serde(flatten)]
         report: Box<CheckReport>,
         counterexample: Option<Finding>,
+        #[serde(flatten)]
+        compatibility: Option<Box<Compatibility>>,
     },
     Failed {
         accepted: bool,
@@ -56,11 +63,12 @@ struct Summary<'a> {
 
 pub(super) fn run(arguments: &Arguments, output: Output) -> Result<ExitStatus> {
     let directory = arguments.counterexample.as_deref();
+    let base = arguments.base.as_deref().map(|path| anyhow::Ok(compile(&Sources::load(path)?)?)).transpose()?;
     let files = match arguments.policies.as_slice() {
-        [path] => vec![check_file(path, directory)],
+        [path] => vec![check_file(path, base.as_ref(), directory)],
         paths => {
             ensure!(directory.is_none(), "--counterexample takes one policy, but {} were given", paths.len());
-            paths.par_iter().map(|path| check_file(path, None)).collect()
+            paths.par_iter().map(|path| check_file(path, base.as_ref(), None)).collect()
         }
     };
     let status =
@@ -76,14 +84,17 @@ pub(super) fn run(arguments: &Arguments, output: Output) -> Result<ExitStatus> {
     Ok(status)
 }
 
-fn check_file(path: &Path, counterexample_directory: Option<&Path>) -> FileReport {
+fn check_file(path: &Path, base: Option<&Policy>, counterexample_directory: Option<&Path>) -> FileReport {
     let compute_outcome = || -> Result<Outcome> {
         let policy = compile_submission(&Sources::load(path)?)?;
         let report = Box::new(check(&policy));
         let request = report.witness.as_ref().zip(counterexample_directory);
         let counterexample =
             request.map(|(witness, directory)| write_counterexample(&policy, witness, directory)).transpose()?;
-        Ok(Outcome::Checked { report, counterexample })
+        let directory = counterexample_directory.filter(|_| report.accepted);
+        let compatibility =
+            base.map(|base| Compatibility::check_pair(&policy, base, directory).map(Box::new)).transpose()?;
+        Ok(Outcome::Checked { report, counterexample, compatibility })
     };
     let outcome = compute_outcome().unwrap_or_else(|error| {
         let diagnostics = error.downcast_ref().map(Diagnostics::to_reports).unwrap_or_default();
@@ -98,13 +109,17 @@ fn check_file(path: &Path, counterexample_directory: Option<&Path>) -> FileRepor
 fn write_counterexample(policy: &Policy, witness: &Witness, directory: &Path) -> Result<Finding> {
     let values = WitnessValues { attributes: witness.attributes.clone(), prefix: witness.prefix };
     let counterexample = find_counterexample(policy, &values).context("cannot build a counterexample network")?;
-    let (mut files, finding) = (counterexample.files.list_files(), format!("{}\n", counterexample.finding));
+    write_network(&counterexample.files, &counterexample.finding, directory)?;
+    Ok(counterexample.finding)
+}
+
+pub(super) fn write_network(network: &NetworkFiles, finding: impl std::fmt::Display, directory: &Path) -> Result<()> {
+    let (mut files, finding) = (network.list_files(), format!("{finding}\n"));
     if !directory.join(FINDING_FILE).exists() {
         check_replacement(directory, files.clone(), "choose another directory for --counterexample")?;
     }
     files.insert(0, (FINDING_FILE, &finding));
-    metaroute_network::write_files(directory, files)?;
-    Ok(counterexample.finding)
+    Ok(metaroute_network::write_files(directory, files)?)
 }
 
 impl FileReport {
@@ -129,18 +144,25 @@ impl FileReport {
     }
 
     fn render_report(&self, counterexample_directory: Option<&Path>) -> String {
-        let Outcome::Checked { report, counterexample } = &self.outcome else { return String::new() };
+        let Outcome::Checked { report, counterexample, compatibility } = &self.outcome else { return String::new() };
         let finding = counterexample.as_ref().zip(counterexample_directory);
         let finding = finding.map(|(finding, directory)| {
             format!("Wrote a counterexample network to {}.\n{finding}", directory.display())
         });
-        [report.render(true)].into_iter().chain(finding).join("\n\n")
+        let compatibility = compatibility
+            .as_ref()
+            .map(|compatibility| compatibility.render_report(counterexample_directory.filter(|_| report.accepted)));
+        [report.render(true)].into_iter().chain(finding).chain(compatibility).join("\n\n")
     }
 
     /// The diagnostics and one line for the verdict, without the derivation.
     fn render_summary(&self) -> String {
-        let Outcome::Checked { report, .. } = &self.outcome else { return format!("invalid   {}", self.file) };
+        let Outcome::Checked { report, compatibility, .. } = &self.outcome else {
+            return format!("invalid   {}", self.file);
+        };
         let diagnostics = report.diagnostics.iter().map(|diagnostic| format!("\n{}\n", diagnostic.rendered)).join("");
-        format!("{}  {}{diagnostics}", if report.accepted { "accepted" } else { "rejected" }, self.file)
+        let compatibility =
+            compatibility.iter().map(|compatibility| format!("\n{}", compatibility.render_report(None))).join("");
+        format!("{}  {}{diagnostics}{compatibility}", if report.accepted { "accepted" } else { "rejected" }, self.file)
     }
 }

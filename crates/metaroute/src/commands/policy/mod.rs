@@ -1,6 +1,7 @@
 //! The policy commands.
 
 mod check;
+mod compatibility;
 
 use crate::output::{ExitStatus, Output};
 

@@ -1,0 +1,71 @@
+//! Narrowing: an optional attribute is a required one in a branch that cannot run when it is absent.
+
+use itertools::Itertools;
+
+use super::Checker;
+use crate::{ABSENT, Action, Comparison, Condition, Operand, Operation, Span};
+
+/// Appends the attributes that have a value whenever `condition` has the truth value `is_true`.
+fn collect_present(condition: &Condition, is_true: bool, operands: &mut Vec<Operand>) {
+    match *condition {
+        Condition::Not(ref operand) => collect_present(operand, !is_true, operands),
+        Condition::All(ref parts) | Condition::Any(ref parts) if matches!(condition, Condition::All(_)) == is_true => {
+            parts.iter().for_each(|part| collect_present(part, is_true, operands))
+        }
+        Condition::Compare(left, comparison, Operand::Constant(right))
+            if comparison.evaluate(ABSENT, right) != is_true =>
+        {
+            operands.push(left)
+        }
+        Condition::Compare(left, comparison, right)
+            if is_true && !matches!(comparison, Comparison::Equal | Comparison::NotEqual) =>
+        {
+            operands.extend([left, right])
+        }
+        Condition::In(operand, ref values) if (values.last() == Some(&ABSENT)) != is_true => operands.push(operand),
+        _ => {}
+    }
+}
+
+impl Checker<'_> {
+    /// Narrows the attributes that have a value if `condition` is `is_true`. Returns those for [`Self::widen_operands`].
+    pub(super) fn narrow_operands(&mut self, condition: &Condition, is_true: bool) -> Vec<Operand> {
+        let mut operands = Vec::new();
+        collect_present(condition, is_true, &mut operands);
+        operands.retain(|&operand| {
+            operand.get_attribute().is_some() && self.is_optional(operand) && self.present_operands.insert(operand)
+        });
+        operands
+    }
+
+    pub(super) fn widen_operands(&mut self, operands: Vec<Operand>) {
+        operands.iter().for_each(|operand| _ = self.present_operands.remove(operand));
+    }
+
+    /// The action that applies `operation`. It has its own test of the narrowed operands, so that code
+    /// that specializes the action for a link need not know the enclosing conditions.
+    pub(super) fn guard_operation(&self, operation: Operation, span: Span) -> Action {
+        use Operation::*;
+        let operands = match operation {
+            _ if self.present_operands.is_empty() => Vec::new(),
+            Set(operand)
+            | Add { operand, .. }
+            | Minimum(operand)
+            | Maximum(operand)
+            | Multiply { operand, .. }
+            | Insert(operand)
+            | Remove(operand) => vec![operand],
+            Prepend { operand, count } => vec![operand, count],
+            SetMembers(ref members) => members.iter().copied().unique().collect(),
+            Keep | Prohibit | Clear | Map(_) => Vec::new(),
+        };
+        let narrowed = operands.into_iter().filter(|operand| self.present_operands.contains(operand));
+        let is_absent =
+            narrowed.map(|operand| Condition::Compare(operand, Comparison::Equal, Operand::Constant(ABSENT)));
+        Action::build_if(
+            &Condition::disjoin(is_absent).negate(),
+            Action::Apply(operation, span),
+            Action::Apply(Prohibit, span),
+        )
+    }
+}

@@ -1,0 +1,92 @@
+//! bgpq4 prefix lists and RPKI exports.
+
+use std::path::Path;
+
+use metaroute_policy::{Sources, compile_submission};
+
+use crate::support::{assert_error, build_filter, originate_route};
+
+const CSV: &str = "ASN,IP Prefix,Max Length,Trust Anchor,Expires
+AS64501,10.0.0.0/8,16,test,1\nAS64500,10.1.0.0/16,24,test,1\nAS0,11.0.0.0/8,32,test,1\nAS4294967295,2001:db8::/32,48,test,1\n";
+const JSON: &str = r#"{ "metadata": { "generated": 1 }, "roas": [
+    { "asn": "AS64501", "prefix": "10.0.0.0/8", "maxLength": 16, "ta": "test" },
+    { "asn": 64500, "prefix": "10.1.0.0/16", "maxLength": 24, "ta": "test" },
+    { "asn": 0, "prefix": "11.0.0.0/8", "maxLength": 32 },
+    { "asn": 4294967295, "prefix": "2001:db8::/32", "maxLength": 48 } ] }"#;
+
+/// Loads `policy`. Every other file has `file_text`.
+fn load_sources(policy: &str, file_text: &str) -> Sources {
+    let root = Path::new("test.mr");
+    Sources::load_with(root, |path| Ok(if path == root { policy } else { file_text }.to_owned())).unwrap()
+}
+
+fn load_validator(path: &str, file_text: &str) -> Sources {
+    let policy = format!(
+        "attribute origin.asn: 0..4_294_967_295
+        policy state = ranked(valid, not_found, invalid) {{
+            originate if rpki_invalid({path:?}, origin.asn) then invalid
+                else if rpki_not_found({path:?}, origin.asn) then not_found
+                else if rpki_valid({path:?}, origin.asn) then valid else prohibit
+            extend keep }}"
+    );
+    load_sources(&policy, file_text)
+}
+
+#[test]
+fn origin_validation_follows_rfc_6811() {
+    for (path, text) in [("vrps.csv", CSV), ("vrps.json", JSON)] {
+        let sources = load_validator(path, text);
+        assert_eq!(
+            sources,
+            load_validator(path, &format!("\u{feff}{}", text.replace("test", "other").replace('\n', "\r\n")))
+        );
+        assert_eq!(sources, load_validator(path, &sources.files[path]));
+        let program = compile_submission(&sources).unwrap().program;
+        for (prefix, asn, expected) in [
+            ("10.1.0.0/16", 64500, "valid"),
+            ("10.1.0.0/16", 64501, "valid"),
+            ("10.1.1.0/24", 64500, "valid"),
+            ("10.1.1.0/24", 64501, "invalid"),
+            ("10.1.1.0/25", 64500, "invalid"),
+            ("10.0.0.0/8", 64502, "invalid"),
+            ("11.0.0.0/8", 0, "invalid"),
+            ("2001:db8::/48", 4_294_967_295, "valid"),
+            ("10.0.0.0/7", 64501, "not_found"),
+        ] {
+            assert_eq!(originate_route(&program, prefix, asn).unwrap(), expected, "{prefix} from {asn} in {path}");
+        }
+    }
+}
+
+#[test]
+fn invalid_export_is_reported_and_is_not_a_source() {
+    let list = |text| load_sources(&build_filter("", "deny prefix in prefixes(\"list.json\")"), text);
+    for (sources, expected) in [
+        (load_validator("a.csv", "ASN,IP Prefix,Max Length\n"), "has no ROA"),
+        (load_validator("a.csv", "user,secret\n"), "no column `ASN`"),
+        (load_validator("a.csv", &CSV.replace("AS0", "secret")), "line 4 has an invalid `ASN`"),
+        (load_validator("a.csv", &CSV.replace(",16,", ",7,")), "invalid length range 8..7"),
+        (load_validator("a.json", &JSON[..150]), "truncated"),
+        (load_validator("a.json", r#"{"roas": "secret"}"#), "line 1, column"),
+        (list(r#"{"token": "secret"}"#), "line 1, column"),
+        (list("{}"), "expected one prefix list"),
+        (list(""), "empty or truncated"),
+    ] {
+        assert_error(&sources, expected);
+        assert!(!format!("{sources:?}").contains("secret"));
+    }
+}
+
+#[test]
+fn bgpq4_json_has_its_own_match_types() {
+    let json = r#"{ "NN": [
+        { "prefix": "10.0.0.0\/8", "exact": true },
+        { "prefix": "11.0.0.0\/8", "exact": false, "less-equal": 24 },
+        { "prefix": "2001:db8::\/32", "exact": false, "greater-equal": 40, "less-equal": 48 } ] }"#;
+    let [actual, expected] =
+        ["prefixes(\"list.json\")", "[10.0.0.0/8 exact, 11.0.0.0/8 le 24, 2001:db8::/32 ge 40 le 48]"].map(|list| {
+            let sources = load_sources(&build_filter("", &format!("deny not prefix in {list}")), json);
+            compile_submission(&sources).unwrap().program.prefix_lists[0].ranges().to_vec()
+        });
+    assert_eq!(actual, expected);
+}

@@ -1,0 +1,188 @@
+//! Whether routers can run two versions of a policy side by side.
+//!
+//! They can if both versions rank weights alike, and are strictly monotonic on one set of weights that both preserve.
+//! Any mix of them is then one strictly monotonic policy, in which the version is an attribute of the router.
+
+use itertools::{EitherOrBoth, Itertools};
+use metaroute_policy::limits::MAX_INTEGER;
+use metaroute_policy::{
+    AbsentRank, ComponentId, ComponentKind, Diagnostic, DiagnosticReport, Domain, MemberDomain, Operand, Policy,
+    Preference, Value,
+};
+
+use crate::composition::derive_effect;
+use crate::encode::Layout;
+use crate::invariant::Verifier;
+use crate::proof::decide_verdict;
+use crate::summary::Effect;
+use crate::{Cancellation, Cancelled, Finding, Invariant};
+
+/// Returns `None` if `policy` is proved compatible with `base`, and otherwise a warning at the culprit in `policy`.
+pub fn find_incompatibility(
+    policy: &Policy,
+    base: &Policy,
+    cancellation: &Cancellation,
+) -> Result<Option<DiagnosticReport>, Cancelled> {
+    let [new, old] = [policy, base].map(|policy| Version::new(policy, cancellation));
+    let cause = find_order_difference(&new, &old).or_else(|| Some((None, find_proof_gap(&new, &old)?.to_owned())));
+    cancellation.validate_result(cause.map(|(component, reason)| {
+        let span = component.map_or(policy.body_span, |id| policy.program.components[id].span);
+        let message = format!("`{}` is not proved compatible with the base: {reason}", policy.name);
+        Diagnostic::warning(span, message).to_report(&policy.sources)
+    }))
+}
+
+/// Canonical text of the order of an accepted policy's weights, and of what its proof assumes about them. Any number
+/// of policies with equal keys are safe together, if components correspond by position and symbols by text.
+pub fn compute_compatibility_key(policy: &Policy) -> String {
+    compute_compatibility_key_cancellable(policy, &Cancellation::default()).expect("the flag is never set")
+}
+
+/// As [`compute_compatibility_key`], but stops soon after `cancellation` is set.
+pub fn compute_compatibility_key_cancellable(
+    policy: &Policy,
+    cancellation: &Cancellation,
+) -> Result<String, Cancelled> {
+    let version = Version::new(policy, cancellation);
+    cancellation.validate_result(version.format_key(&version.find_invariant().unwrap_or_default()))
+}
+
+/// The first component of `new` that ranks differently, if it has one, and the difference in words.
+fn find_order_difference(new: &Version, old: &Version) -> Option<(Option<ComponentId>, String)> {
+    let [components, base_components] = [new, old].map(|version| &version.policy.program.components);
+    components.iter().zip_longest(base_components).enumerate().find_map(|(id, pair)| {
+        let (name, base_name) = match pair {
+            EitherOrBoth::Both(component, base) => (&component.name, &base.name),
+            EitherOrBoth::Left(added) => {
+                return Some((Some(id), format!("the base has no component `{}`", added.name)));
+            }
+            EitherOrBoth::Right(removed) => return Some((None, format!("it lacks the component `{}`", removed.name))),
+        };
+        let is_moved = [(name, base_components), (base_name, components)].iter().any(|(name, others)| {
+            others.iter().enumerate().any(|(other_id, other)| other_id != id && other.name.eq_ignore_ascii_case(name))
+        });
+        let reason = if is_moved && name != base_name {
+            format!("it compares `{name}` where the base compares `{base_name}`")
+        } else if new.format_order(id) != old.format_order(id) {
+            format!("`{name}` has other weights than in the base, or ranks them differently")
+        } else {
+            return None;
+        };
+        Some((Some(id), reason))
+    })
+}
+
+/// For versions that rank weights alike: why no set of weights was found on which both are safe.
+fn find_proof_gap(new: &Version, old: &Version) -> Option<&'static str> {
+    let Some(new_invariant) = new.find_invariant() else { return Some("it is rejected") };
+    let Some(old_invariant) = old.find_invariant() else { return Some("the base is rejected") };
+    let is_shared = |owner: &Version, invariant| {
+        [new, old].iter().all(|version| version.is_safe_for_any_members(invariant, owner.policy))
+    };
+    let is_proved = new.format_key(&new_invariant) == old.format_key(&old_invariant)
+        || is_shared(old, &old_invariant)
+        || is_shared(new, &new_invariant);
+    (!is_proved).then_some("one version may yield a weight that the other's proof excludes")
+}
+
+struct Version<'a> {
+    policy: &'a Policy,
+    layout: Layout<'a>,
+}
+
+impl<'a> Version<'a> {
+    fn new(policy: &'a Policy, cancellation: &'a Cancellation) -> Self {
+        Self { policy, layout: Layout::new(&policy.program, &policy.algebra, cancellation) }
+    }
+
+    /// Returns `None` if the policy is rejected.
+    fn find_invariant(&self) -> Option<Invariant> {
+        let ([_, strictly_monotonic], invariant) = decide_verdict(&self.layout, self.policy);
+        matches!(strictly_monotonic, Finding::Holds).then(|| invariant.unwrap_or_default())
+    }
+
+    /// Whether `invariant`, from the proof of `owner`, proves this policy even if another version adds members to
+    /// its sets that are outside their declared domains.
+    fn is_safe_for_any_members(&self, invariant: &Invariant, owner: &Policy) -> bool {
+        let Policy { program, algebra, .. } = self.policy;
+        if invariant.is_empty() && derive_effect(program, algebra) == Effect::Worsens {
+            return true;
+        }
+        let mut program = program.clone();
+        let invariant = invariant.translate_symbols(&owner.program, &mut program);
+        for component in &mut program.components {
+            if let ComponentKind::Tags { members, .. } | ComponentKind::Sequence { members, .. } = &mut component.kind {
+                *members = MemberDomain { domain: Domain::Integer { min: 0, max: MAX_INTEGER }, attribute: None };
+            }
+        }
+        let layout = Layout::new(&program, algebra, self.layout.cancellation);
+        Verifier::new(&layout, algebra).verify_invariant(&invariant).is_ok()
+    }
+
+    fn format_key(&self, invariant: &Invariant) -> String {
+        let (program, ids) = (&self.policy.program, self.policy.algebra.components.clone());
+        let mut lines = ids.clone().map(|id| self.format_order(id)).collect_vec();
+        lines.extend(invariant.format_with_names(program, |id| id.to_string()));
+        if !self.is_safe_for_any_members(invariant, self.policy) {
+            lines.extend(ids.filter_map(|id| self.format_members(id)));
+        }
+        lines.join("\n")
+    }
+
+    fn format_value(&self, id: ComponentId, value: Value) -> String {
+        let program = &self.policy.program;
+        if program.components[id].kind.has_symbols() {
+            format!("\"{}\"", program.symbols[value as usize])
+        } else {
+            value.to_string()
+        }
+    }
+
+    /// The weights of component `id` and their order, and the arms of unions outside which it holds its reset weight.
+    fn format_order(&self, id: ComponentId) -> String {
+        let component = &self.policy.program.components[id];
+        let member_type = if component.kind.has_symbols() { "symbols" } else { "integers" };
+        let kind = match &component.kind {
+            ComponentKind::Ranked(values) => values.iter().map(|&value| self.format_value(id, value)).join(" < "),
+            ComponentKind::Number { max, preference: Preference::Smaller } => format!("0 to {max}"),
+            ComponentKind::Number { max, preference: Preference::Larger } => format!("{max} to 0"),
+            ComponentKind::Tags { costs, default_cost, .. } => {
+                let exceptions = costs.iter().filter(|(_, cost)| cost != default_cost);
+                let rows = exceptions.map(|&(member, cost)| format!(" {}: {cost}", self.format_value(id, member)));
+                format!("set of {member_type}{} _: {default_cost}", rows.sorted().join(""))
+            }
+            ComponentKind::Sequence { max_length, .. } => format!("sequence of {max_length} {member_type}"),
+        };
+        let absent =
+            component.absent.map(|rank| format!("absent {}", if rank == AbsentRank::Best { "best" } else { "worst" }));
+        let arms = self.layout.activations[id]
+            .iter()
+            .map(|&(selector, arm)| format!("arm {} of {selector}", self.format_value(selector, arm)));
+        [kind].into_iter().chain(absent).chain(arms).join(", ")
+    }
+
+    /// The members that the proof admits in component `id`, if it is a set or sequence.
+    fn format_members(&self, id: ComponentId) -> Option<String> {
+        let program = &self.policy.program;
+        let (ComponentKind::Tags { members, .. } | ComponentKind::Sequence { members, .. }) =
+            &program.components[id].kind
+        else {
+            return None;
+        };
+        let (domain, values) = match &members.domain {
+            Domain::Integer { min, max } => (format!("{min}..{max}"), Vec::new()),
+            Domain::Enum(values) => ("enum".to_owned(), values.clone()),
+            Domain::Symbol { capacity } => {
+                let quoted = self.layout.insertions.iter().filter_map(|&(owner, operand)| match operand {
+                    Operand::Constant(symbol) if owner == id => Some(symbol),
+                    _ => None,
+                });
+                (format!("{capacity} of {}", program.attributes[members.attribute?]), quoted.collect())
+            }
+        };
+        Some(format!(
+            "members of {id}: {domain} {}",
+            values.into_iter().map(|value| self.format_value(id, value)).sorted().join(" ")
+        ))
+    }
+}
