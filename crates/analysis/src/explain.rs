@@ -4,7 +4,7 @@ use crate::error::{AnalysisError, Result};
 use crate::groups::get_table;
 use crate::path::{Path, list_names};
 use crate::prefix_tree::{find_covering_destinations, find_prefixes_within};
-use crate::replay::{evaluate_path, locate_source};
+use crate::replay::{PathEvaluator, locate_source};
 use crate::routes::trace_packet;
 use crate::slice::list_origin_routers;
 use crate::{Candidate, CandidateOutcome, ExplainQuery, Explanation, ForwardingMatch, Lookup, RouteStatus};
@@ -60,7 +60,12 @@ pub(crate) fn explain_route(model: &Arc<Model>, query: &ExplainQuery, progress: 
         stops: Vec::new(),
     };
     if let Some(destination) = found.destination {
-        let routes = Routes { model, destination, table: get_table(&simulation, destination) };
+        let routes = Routes {
+            model,
+            evaluator: PathEvaluator::new(model),
+            destination,
+            table: get_table(&simulation, destination),
+        };
         let origins = list_origin_routers(network, destination).filter(|&origin| network.is_router_live(origin));
         explanation.origins = origins.map(get_name).collect();
         explanation.path = list_names(routes.trace_path(router).as_ref(), network);
@@ -86,6 +91,7 @@ fn find_uncovered_address(block: IpNet, sorted_prefixes: &[IpNet]) -> Option<IpA
 /// The converged routes to one destination.
 struct Routes<'a> {
     model: &'a Model,
+    evaluator: PathEvaluator<'a>,
     destination: DestinationId,
     table: &'a Table,
 }
@@ -119,7 +125,7 @@ impl Routes<'_> {
             (_, Some(path)) if path.list_routers(network).skip(1).contains(&router) => {
                 (CandidateOutcome::Loop, "the neighbor's path contains this router".into())
             }
-            (_, Some(path)) => match evaluate_path(self.model, self.destination, path) {
+            (_, Some(path)) => match self.evaluator.evaluate_path(self.destination, path) {
                 Ok(value) => {
                     weight = Some(value);
                     (CandidateOutcome::Selected, "selected".into())

@@ -29,9 +29,10 @@ mod scenario;
 mod selector;
 mod slice;
 mod sweep;
+mod traffic;
 
 pub use assertions::Assertions;
-pub use comparison::{Base, Comparison, ComparisonOutput, compare_simulations};
+pub use comparison::{Base, Comparison, ComparisonOutput, compare_simulations, compute_link_loads};
 pub use diff::{DIFF_CSV_HEADER, DiffRows};
 pub use dry_run::{BaseVersion, DryRun, validate_new_assertions};
 pub use error::AnalysisError;
@@ -48,3 +49,4 @@ pub use report::*;
 pub use routes::{Lookup, list_routes, parse_lookups, parse_routes_csv, write_routes_csv};
 pub use scenario::Scenario;
 pub use slice::{Slice, list_base_destinations};
+pub use traffic::write_loads_csv;

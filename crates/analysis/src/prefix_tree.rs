@@ -7,6 +7,8 @@ use metaroute_network::{DestinationId, Network};
 /// The nesting of distinct prefixes. `parents` and `has_packets` are in the order of the input.
 pub(crate) struct PrefixTree {
     pub(crate) sorted_prefixes: Vec<IpNet>,
+    /// The index of each of `sorted_prefixes`.
+    order: Vec<usize>,
     /// The index of the longest prefix that covers each one.
     pub(crate) parents: Vec<Option<u32>>,
     /// Whether each prefix has an address that no longer one contains.
@@ -32,7 +34,21 @@ impl PrefixTree {
             }
             ancestors.push((index, host_mask));
         }
-        Self { sorted_prefixes: order.into_iter().map(|index| prefixes[index]).collect(), parents, has_packets }
+        Self { sorted_prefixes: order.iter().map(|&index| prefixes[index]).collect(), order, parents, has_packets }
+    }
+
+    /// Returns the index of the longest prefix that is equal to `target` or covers it.
+    pub(crate) fn find_longest_match(&self, target: IpNet) -> Option<usize> {
+        // Every match precedes `target`, and covers the prefixes between them.
+        let mut block = target;
+        loop {
+            let position = self.sorted_prefixes.partition_point(|prefix| *prefix <= block).checked_sub(1)?;
+            let previous = self.sorted_prefixes[position];
+            if previous.contains(&target) {
+                return Some(self.order[position]);
+            }
+            block = std::iter::successors(block.supernet(), IpNet::supernet).find(|block| block.contains(&previous))?;
+        }
     }
 }
 

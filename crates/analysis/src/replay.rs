@@ -4,22 +4,47 @@ use crate::SourceLine;
 use crate::path::Path;
 use crate::render::abbreviate_text;
 use metaroute_engine::Model;
-use metaroute_network::{ArcContext, DestinationId, OriginContext};
-use metaroute_policy::{Prohibition, Span, Weight};
+use metaroute_network::{ArcContext, ArcId, DestinationId, OriginContext};
+use metaroute_policy::{GuardIndex, Prohibition, Span, Weight};
+use std::sync::OnceLock;
 
-/// Returns the weight of `path`, or the first prohibition on it. Its last router must originate `destination`.
-pub(crate) fn evaluate_path(model: &Model, destination: DestinationId, path: &Path) -> Result<Weight, Prohibition> {
-    let (network, bindings, program) = (model.network(), model.bindings(), &model.policy().program);
-    let prefix = network.get_prefix(destination);
-    let origin = path.list_routers(network).next_back();
-    let originations = network.get_originations(destination);
-    // Only a table that fails the audit has a path with no origination.
-    let origination = *(originations.iter().find(|origination| Some(origination.router) == origin))
-        .ok_or(Prohibition { span: model.policy().body_span })?;
-    let weight = program.originate(&OriginContext { program, bindings, origination, prefix })?;
-    path.arcs.iter().try_rfold(weight, |weight, &arc| {
-        program.extend(&weight, &ArcContext { program, network, bindings, arc, prefix })
-    })
+pub(crate) struct PathEvaluator<'a> {
+    model: &'a Model,
+    guards: OnceLock<GuardIndex<'a>>,
+}
+
+impl<'a> PathEvaluator<'a> {
+    pub(crate) fn new(model: &'a Model) -> Self {
+        Self { model, guards: OnceLock::new() }
+    }
+
+    fn load_guards(&self) -> &GuardIndex<'a> {
+        self.guards.get_or_init(|| GuardIndex::new(&self.model.policy().program))
+    }
+
+    /// Returns the weight of `path`, or the first prohibition on it. Its last router must originate `destination`.
+    pub(crate) fn evaluate_path(&self, destination: DestinationId, path: &Path) -> Result<Weight, Prohibition> {
+        let (network, bindings, program) = (self.model.network(), self.model.bindings(), &self.model.policy().program);
+        let origin = path.list_routers(network).next_back();
+        let originations = network.get_originations(destination);
+        // Only a table that fails the audit has a path with no origination.
+        let origination = *(originations.iter().find(|origination| Some(origination.router) == origin))
+            .ok_or(Prohibition { span: self.model.policy().body_span })?;
+        let context = OriginContext { program, bindings, origination, prefix: network.get_prefix(destination) };
+        let weight = self.load_guards().originate(&context)?;
+        path.arcs.iter().try_rfold(weight, |weight, &arc| self.extend_weight(destination, &weight, arc))
+    }
+
+    pub(crate) fn extend_weight(
+        &self,
+        destination: DestinationId,
+        weight: &Weight,
+        arc: ArcId,
+    ) -> Result<Weight, Prohibition> {
+        let (network, bindings, program) = (self.model.network(), self.model.bindings(), &self.model.policy().program);
+        self.load_guards()
+            .extend(weight, &ArcContext { program, network, bindings, arc, prefix: network.get_prefix(destination) })
+    }
 }
 
 pub(crate) fn locate_source(model: &Model, span: Span) -> SourceLine {

@@ -5,6 +5,7 @@ mod diff;
 mod routes;
 mod states;
 mod sweep;
+mod traffic;
 
 pub use assertions::*;
 pub use diff::*;
@@ -12,6 +13,7 @@ pub use routes::*;
 use serde::{Deserialize, Serialize};
 pub use states::*;
 pub use sweep::*;
+pub use traffic::*;
 use utoipa::ToSchema;
 
 /// The state of the network at the end of a phase. Counts are of (prefix, live router) pairs.
@@ -30,6 +32,8 @@ pub struct PhaseReport {
     pub forwarding_digest: String,
     /// Descriptions of the first audit violations.
     pub violations: Vec<String>,
+    /// Null if the network has no demands, or if no dry run computed the phase.
+    pub traffic: Option<Traffic>,
 }
 
 impl PhaseReport {

@@ -203,6 +203,11 @@ impl Table {
         words
     }
 
+    /// Returns whether [`Self::for_each_difference`] with `other` reads only the patches of the two tables.
+    pub fn shares_words_with(&self, other: &Table) -> bool {
+        Arc::ptr_eq(&self.words, &other.words)
+    }
+
     /// Returns the number of routers that have a route.
     pub fn routed_count(&self) -> u64 {
         self.findings.routed_count

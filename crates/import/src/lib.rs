@@ -45,8 +45,6 @@ pub struct ImportOptions<'a> {
 pub struct ImportedNetwork {
     pub format: Format,
     pub files: NetworkFiles,
-    /// The text of `demands.csv`, if the input has demands.
-    pub demands: Option<String>,
     pub region_count: usize,
     pub assumptions: Assumptions,
 }
@@ -79,8 +77,9 @@ pub fn import_network(options: ImportOptions) -> Result<ImportedNetwork, ImportE
         routers: format_routers(&graph, &names, &regions, &mut assumptions),
         links,
         destinations: destinations::format_destinations(&originations, &names, &mut assumptions),
+        demands,
     };
-    Ok(ImportedNetwork { format, files, demands, region_count: regions.iter().unique().count(), assumptions })
+    Ok(ImportedNetwork { format, files, region_count: regions.iter().unique().count(), assumptions })
 }
 
 fn format_routers(graph: &graph::Graph, names: &[String], regions: &[String], assumptions: &mut Assumptions) -> String {

@@ -28,6 +28,8 @@ pub struct InventoryDiff {
     pub routers: TableDiff,
     pub links: TableDiff,
     pub destinations: TableDiff,
+    #[serde(default)]
+    pub demands: TableDiff,
 }
 
 impl TableDiff {
@@ -59,6 +61,20 @@ impl TableDiff {
         }
         diff
     }
+
+    /// Has no samples, since a new traffic matrix differs in most rows.
+    fn compare_demands(old: &Network, new: &Network) -> Self {
+        let mut diff = Self::default();
+        for pair in old.list_demands().merge_join_by(new.list_demands(), |old, new| (old.0, old.1).cmp(&(new.0, new.1)))
+        {
+            match pair {
+                Left(_) => diff.removed_count += 1,
+                Right(_) => diff.added_count += 1,
+                Both(old, new) => diff.changed_count += usize::from(old != new),
+            }
+        }
+        diff
+    }
 }
 
 fn describe_difference(pair: EitherOrBoth<&InventoryRow>) -> String {
@@ -77,17 +93,19 @@ fn describe_difference(pair: EitherOrBoth<&InventoryRow>) -> String {
 impl InventoryDiff {
     /// Compares `new` with `old`. The order of rows and columns is ignored, except among parallel links.
     pub fn compute(old: &Network, new: &Network) -> Self {
+        let demands = TableDiff::compare_demands(old, new);
         let (old, new) = (old.to_tables(), new.to_tables());
         let [routers, links, destinations] = std::array::from_fn(|index| TableDiff::compute(&old[index], &new[index]));
-        Self { routers, links, destinations }
+        Self { routers, links, destinations, demands }
     }
 
     /// Describes the first inventory of a cluster, all of whose rows are added.
     pub fn from_initial(network: &Network) -> Self {
         let origination_count = network.list_destinations().map(|id| network.get_originations(id).len()).sum();
-        let [routers, links, destinations] = [network.router_count(), network.link_count(), origination_count]
-            .map(|added_count| TableDiff { added_count, ..TableDiff::default() });
-        Self { routers, links, destinations }
+        let [routers, links, destinations, demands] =
+            [network.router_count(), network.link_count(), origination_count, network.list_demands().count()]
+                .map(|added_count| TableDiff { added_count, ..TableDiff::default() });
+        Self { routers, links, destinations, demands }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -101,7 +119,12 @@ impl fmt::Display for InventoryDiff {
         if self.is_empty() {
             return formatter.write_str("unchanged");
         }
-        let tables = [("routers", &self.routers), ("links", &self.links), ("destinations", &self.destinations)];
+        let tables = [
+            ("routers", &self.routers),
+            ("links", &self.links),
+            ("destinations", &self.destinations),
+            ("demands", &self.demands),
+        ];
         let parts = tables.into_iter().filter(|(_, table)| **table != TableDiff::default()).map(|(name, table)| {
             let counts =
                 [(table.added_count, "added"), (table.removed_count, "removed"), (table.changed_count, "changed")];

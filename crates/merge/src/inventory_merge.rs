@@ -5,7 +5,7 @@ use crate::source_diff::abbreviate_text;
 use crate::{Conflict, Excerpt, Merge};
 use foldhash::HashMap;
 use itertools::Itertools;
-use metaroute_network::{InventoryRow, Network, NetworkFiles, Table};
+use metaroute_network::{DEMANDS_FILE, InventoryRow, Network, NetworkFiles, Table};
 use std::borrow::Cow;
 
 /// The rows of one table for a router, for an origination, or for the parallel links between two routers.
@@ -17,7 +17,18 @@ pub fn merge_inventories(base: &Network, local: &Network, deployed: &Network) ->
     let (tables, mut conflicts) = ([base, local, deployed].map(Network::to_tables), Vec::new());
     let merged =
         std::array::from_fn(|index| merge_table(tables.each_ref().map(|tables| &tables[index]), &mut conflicts));
-    Merge { result: NetworkFiles::from_tables(&merged), conflicts }
+    // A traffic matrix is one measurement, so the rows of two are never mixed.
+    let demands = merge_value([base, local, deployed].map(Network::format_demands)).unwrap_or_else(|| {
+        let [local_excerpt, deployed] = [local, deployed].map(|network| {
+            network.demands().map(|_| Excerpt {
+                line: None,
+                text: format!("a matrix of {} demands", network.list_demands().count()),
+            })
+        });
+        conflicts.push(Conflict { file: DEMANDS_FILE.to_owned(), local: local_excerpt, deployed });
+        local.format_demands()
+    });
+    Merge { result: NetworkFiles { demands, ..NetworkFiles::from_tables(&merged) }, conflicts }
 }
 
 /// Groups the corresponding rows of `tables`, in the order of the last table and then of the earlier ones.

@@ -54,3 +54,24 @@ fn a_diff_counts_rows_and_a_reversal_names_them() {
     let expected = ["removes links.csv: b c cost=1 delay=4", "restores links.csv: b c cost=7 delay=1"];
     assert_eq!(Comparison::from_inventories(&new, &later).take_reversals(&earlier), expected);
 }
+
+#[test]
+fn demands_merge_as_a_whole_file() {
+    let create_network = |cost, mbps: Option<u32>| {
+        let files = metaroute_network::NetworkFiles {
+            routers: "name\na\nb".into(),
+            links: format!("router,neighbor,cost\na,b,{cost}"),
+            destinations: "prefix,router".into(),
+            demands: mbps.map(|mbps| format!("router,destination,mbps\na,::/0,{mbps}")),
+        };
+        files.parse().unwrap()
+    };
+    let (base, edited_link) = (create_network(1, Some(1)), create_network(2, Some(1)));
+    for (mbps, expected) in [(Some(2), "demands: 1 changed"), (None, "demands: 1 removed")] {
+        let merge = merge_inventories(&base, &edited_link, &create_network(1, mbps));
+        assert!(merge.conflicts.is_empty());
+        assert_eq!(InventoryDiff::compute(&edited_link, &merge.result.parse().unwrap()).to_string(), expected);
+        let conflicts = merge_inventories(&base, &create_network(1, Some(3)), &create_network(1, mbps)).conflicts;
+        assert_eq!(conflicts[0].file, "demands.csv");
+    }
+}

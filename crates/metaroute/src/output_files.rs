@@ -1,6 +1,7 @@
 //! The files that commands write: none is left incomplete or outdated, or replaced by accident.
 
 use anyhow::{Context, ensure};
+use metaroute_network::DEMANDS_FILE;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
@@ -60,8 +61,15 @@ pub(crate) struct OutputDirectory {
 impl OutputDirectory {
     /// Writes the (name, text) pairs, or none of them if one would replace other content without `--force`.
     pub(crate) fn write_files<T: AsRef<str>>(&self, files: impl Iterator<Item = (T, T)> + Clone) -> anyhow::Result<()> {
+        let help = "choose another --out, or pass --force to replace it";
         if !self.force {
-            check_replacement(&self.path, files.clone(), "choose another --out, or pass --force to replace it")?;
+            check_replacement(&self.path, files.clone(), help)?;
+        }
+        let has_file = |expected| files.clone().any(|(name, _)| name.as_ref() == expected);
+        let demands = self.path.join(DEMANDS_FILE);
+        if has_file("routers.csv") && !has_file(DEMANDS_FILE) && demands.exists() {
+            ensure!(self.force, "{} belongs to another network; {help}", demands.display());
+            fs::remove_file(&demands).with_context(|| format!("cannot remove {}", demands.display()))?;
         }
         Ok(metaroute_network::write_files(&self.path, files)?)
     }

@@ -1,5 +1,6 @@
 //! Errors in network, events and prefixes files.
 
+use crate::demands::MAX_MBPS;
 use ipnet::IpNet;
 use std::{fmt, io, path::PathBuf};
 
@@ -77,6 +78,10 @@ pub enum Problem {
     HostBits { text: String, network: IpNet },
     #[error("duplicate origination of {prefix} at router {router:?}, first on line {first_line}")]
     DuplicateOrigination { prefix: IpNet, router: String, first_line: u32 },
+    #[error("{column} is {text:?}; expected a number of Mb/s from 0 to {MAX_MBPS:e}, such as 2500 or 0.5")]
+    InvalidRate { column: &'static str, text: String },
+    #[error("the demands sum to more than {MAX_MBPS:e} Mb/s")]
+    TotalRateTooHigh,
     #[error("no column {column:?}; the attribute columns are [{columns}]")]
     UnknownColumn { column: String, columns: String },
     #[error("{attribute} has no value, and the policy does not declare it optional")]

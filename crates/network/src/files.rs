@@ -1,4 +1,4 @@
-//! Conversion between a [`Network`] and its three CSV files.
+//! Conversion between a [`Network`] and its CSV files.
 
 use crate::links::parse_links;
 use crate::load_destinations::parse_destinations;
@@ -6,7 +6,7 @@ use crate::network::Faults;
 use crate::overlay::Overlay;
 use crate::routers::Routers;
 use crate::text::{normalize_file, read_text};
-use crate::{Network, NetworkError};
+use crate::{DEMANDS_FILE, Network, NetworkError};
 use serde::{Deserialize, Serialize};
 use std::{fs, path::Path, sync::Arc};
 
@@ -20,16 +20,18 @@ pub struct NetworkFiles {
     pub routers: String,
     pub links: String,
     pub destinations: String,
+    pub demands: Option<String>,
 }
 
 impl NetworkFiles {
-    /// Reads the three files from `directory`, without parsing them.
+    /// Reads the files from `directory`, without parsing them.
     pub fn read(directory: &Path) -> Result<Self, NetworkError> {
         let read_file = |name| read_text(&directory.join(name));
         Ok(Self {
             routers: read_file(ROUTERS_FILE)?,
             links: read_file(LINKS_FILE)?,
             destinations: read_file(DESTINATIONS_FILE)?,
+            demands: read_demands(directory)?,
         })
     }
 
@@ -41,12 +43,14 @@ impl NetworkFiles {
 
     /// Returns the name and text of each file.
     pub fn list_files(&self) -> Vec<(&'static str, &str)> {
-        vec![(ROUTERS_FILE, &self.routers), (LINKS_FILE, &self.links), (DESTINATIONS_FILE, &self.destinations)]
+        let required =
+            [(ROUTERS_FILE, &*self.routers), (LINKS_FILE, &self.links), (DESTINATIONS_FILE, &self.destinations)];
+        required.into_iter().chain(self.demands.as_deref().map(|text| (DEMANDS_FILE, text))).collect()
     }
 
     /// Parses and validates the texts.
     pub fn parse(&self) -> Result<Network, NetworkError> {
-        Network::from_csv(&self.routers, &self.links, &self.destinations)
+        Network::from_csv(&self.routers, &self.links, &self.destinations)?.with_demands(self.demands.as_deref())
     }
 }
 
@@ -63,7 +67,7 @@ pub fn write_files<T: AsRef<str>>(
 }
 
 impl Network {
-    /// Reads `routers.csv`, `links.csv` and `destinations.csv` from `directory`, on the current rayon pool.
+    /// Reads the files of `directory`, on the current rayon pool.
     pub fn load(directory: impl AsRef<Path>) -> Result<Self, NetworkError> {
         let directory = directory.as_ref();
         let read_file = |name| read_text(&directory.join(name));
@@ -71,7 +75,7 @@ impl Network {
             || read_file(DESTINATIONS_FILE),
             || (read_file(ROUTERS_FILE).and_then(|text| parse_routers(&text)), read_file(LINKS_FILE)),
         );
-        Self::from_routers(routers?, &links?, &destinations?)
+        Self::from_routers(routers?, &links?, &destinations?)?.with_demands(read_demands(directory)?.as_deref())
     }
 
     /// Parses the texts of the three files.
@@ -101,8 +105,15 @@ impl Network {
             prefixes: Overlay::new(prefixes),
             origins: Overlay::new(origins),
             faults: Overlay::new(faults),
+            demands: None,
         })
     }
+}
+
+/// A symbolic link whose target is missing is an error, not a network without demands.
+fn read_demands(directory: &Path) -> Result<Option<String>, NetworkError> {
+    let path = directory.join(DEMANDS_FILE);
+    path.symlink_metadata().is_ok().then(|| read_text(&path)).transpose()
 }
 
 fn parse_routers(text: &str) -> Result<Routers, NetworkError> {

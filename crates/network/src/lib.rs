@@ -1,6 +1,6 @@
 //! Routers, links, destinations and events.
 //!
-//! A [`Network`] holds the three CSV files and the events applied to them. It is independent of any policy:
+//! A [`Network`] holds the CSV files and the events applied to them. It is independent of any policy:
 //! [`Network::bind`] checks its attributes against the declarations of one.
 //!
 //! ```
@@ -18,6 +18,7 @@ mod bindings;
 mod context;
 mod csv_file;
 mod declaration;
+mod demands;
 mod destinations;
 mod error;
 mod event;
@@ -40,6 +41,7 @@ pub use bindings::Bindings;
 pub use context::{ArcContext, OriginContext};
 pub use csv_file::{TableRow, parse_table};
 pub use declaration::parse_integer;
+pub use demands::{DEMANDS_FILE, Demand, Demands, Rate, format_target, to_mbps};
 pub use destinations::Origination;
 pub use error::{Location, NetworkError, Problem};
 pub use event::Event;

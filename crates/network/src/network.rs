@@ -4,12 +4,12 @@ use crate::destinations::{OriginTable, Origination, PrefixTable};
 use crate::links::{ArcAttributes, Graph};
 use crate::overlay::Overlay;
 use crate::routers::Routers;
-use crate::{ArcId, DestinationId, Event, OriginSetId, RouterId};
+use crate::{ArcId, Demands, DestinationId, Event, OriginSetId, RouterId};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use std::{net::IpAddr, sync::Arc};
 
-/// The three CSV files plus the events applied to them. A clone shares all parts until an event changes one.
+/// The CSV files plus the events applied to them. A clone shares all parts until an event changes one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Network {
     pub(crate) routers: Arc<Routers>,
@@ -18,6 +18,8 @@ pub struct Network {
     pub(crate) prefixes: Overlay<PrefixTable>,
     pub(crate) origins: Overlay<OriginTable>,
     pub(crate) faults: Overlay<Faults>,
+    #[serde(with = "crate::demands::trailer", skip_serializing_if = "Option::is_none")]
+    pub(crate) demands: Option<Arc<Demands>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

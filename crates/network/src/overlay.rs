@@ -40,12 +40,13 @@ impl<T: Clone> Overlay<T> {
 impl Network {
     /// Returns true if `other` is a clone of this network and no event has changed either since. It compares no data.
     pub fn shares_state_with(&self, other: &Self) -> bool {
-        let Self { routers, graph, arcs, prefixes, origins, faults } = self;
+        let Self { routers, graph, arcs, prefixes, origins, faults, demands } = self;
         Arc::ptr_eq(routers, &other.routers)
             && Arc::ptr_eq(graph, &other.graph)
             && arcs.shares_value_with(&other.arcs)
             && prefixes.shares_value_with(&other.prefixes)
             && origins.shares_value_with(&other.origins)
+            && demands.as_ref().map(Arc::as_ptr) == other.demands.as_ref().map(Arc::as_ptr)
             && faults.shares_value_with(&other.faults)
     }
 

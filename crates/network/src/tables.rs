@@ -76,14 +76,14 @@ impl NetworkFiles {
         let [routers, links, destinations] = tables.each_ref().map(|table| {
             String::from_utf8(table.write_csv().expect("a write to memory succeeds")).expect("cells are text")
         });
-        Self { routers, links, destinations }
+        Self { routers, links, destinations, demands: None }
     }
 }
 
 impl Network {
     /// Returns files that parse to this network, which must have no events.
     pub fn to_files(&self) -> NetworkFiles {
-        NetworkFiles::from_tables(&self.to_tables())
+        NetworkFiles { demands: self.format_demands(), ..NetworkFiles::from_tables(&self.to_tables()) }
     }
 
     /// Returns the tables of routers, links and destinations. Only links keep their order.

@@ -2,7 +2,7 @@
 
 use crate::{
     ABSENT, Action, Component, ComponentId, ComponentKind, ComponentValue, Condition, Operand, Operation, PrefixListId,
-    Program, Span, Value, Weight,
+    Program, RuleIndexes, Span, Value, Weight,
 };
 
 /// The attribute values and the prefix of one origination or extension.
@@ -11,6 +11,10 @@ pub trait Context {
     fn get_value(&self, operand: Operand) -> Value;
     /// Whether the prefix list contains the destination.
     fn is_prefix_in(&self, list: PrefixListId) -> bool;
+    /// The rules whose conditions can hold, in the list that starts with `first_condition`; `None` for all.
+    fn select_rules(&self, _first_condition: &Condition) -> Option<RuleIndexes> {
+        None
+    }
 }
 
 /// The result of an origination or extension that yields no route.
@@ -43,9 +47,7 @@ impl Program {
 
     /// The weight of the neighbor's route `weight` after it crosses a link.
     pub fn extend(&self, weight: &Weight, context: &(impl Context + ?Sized)) -> Result<Weight, Prohibition> {
-        if let Some(denial) =
-            self.denials.iter().find(|denial| self.evaluate_condition(&denial.condition, weight, context))
-        {
+        if let Some(denial) = self.find_rule(&self.denials, |denial| &denial.condition, weight, context) {
             return Err(Prohibition { span: denial.span });
         }
         let values = (0..self.components.len()).map(|id| Ok(self.extend_component(id, weight, context)?.0));
@@ -64,6 +66,21 @@ impl Program {
         let mut value = weight.0[id].clone();
         let (span, _) = self.run_action(&component.extend, component, &mut value, weight, context)?;
         Ok((value, span))
+    }
+
+    /// The first of `rules` whose condition holds.
+    fn find_rule<'r, Rule>(
+        &self,
+        rules: &'r [Rule],
+        get_condition: impl Fn(&Rule) -> &Condition,
+        weight: &Weight,
+        context: &(impl Context + ?Sized),
+    ) -> Option<&'r Rule> {
+        let holds = |rule: &&Rule| self.evaluate_condition(get_condition(rule), weight, context);
+        match context.select_rules(get_condition(rules.first()?)) {
+            Some(indexes) => indexes.iter().map(|&index| &rules[index as usize]).find(holds),
+            None => rules.iter().find(holds),
+        }
     }
 
     /// Whether `condition` holds for the route `weight` before extension.
@@ -103,7 +120,7 @@ impl Program {
         let mut run = |action: &Action| self.run_action(action, component, value, route, context);
         match action {
             Action::If { branches, otherwise } => {
-                let branch = branches.iter().find(|(condition, _)| self.evaluate_condition(condition, route, context));
+                let branch = self.find_rule(branches, |(condition, _)| condition, route, context);
                 run(branch.map_or(otherwise, |(_, action)| action))
             }
             Action::Match { operand, arms, default } => {

@@ -12,6 +12,6 @@ pub(crate) fn load_policy(name: &str) -> Arc<Policy> {
 }
 
 pub(crate) fn create_network(router_count: usize, destination_count: usize) -> Network {
-    let options = GeneratorOptions { router_count, region_count: 4, destination_count, seed: 1 };
+    let options = GeneratorOptions { router_count, region_count: 4, destination_count, demand_count: 0, seed: 1 };
     generate_network(options).unwrap().files.parse().unwrap()
 }

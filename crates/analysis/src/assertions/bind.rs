@@ -1,21 +1,26 @@
 //! Resolves the names in assertions on one state of the network.
 
 use super::alternatives::AlternativeGraph;
-use super::check::{Check, Checks, Test};
+use super::check::{BoundSet, Check, Checks, Test};
 use super::measure::{Measure, SEQUENCE_LIMIT, Triggers, list_transit_triggers, read_costs, read_valley_triggers};
 use super::{Assertion, Assertions, Rule};
 use crate::prefix_tree::PrefixTree;
 use crate::selector::{PrefixItem, RouterSelector, select_routers};
 use foldhash::HashMap;
 use ipnet::IpNet;
-use metaroute_network::{Network, RouterId};
+use itertools::Itertools;
+use metaroute_network::{DEMANDS_FILE, Network, RouterId};
 use std::sync::Arc;
+
+const DELAY_COLUMN: &str = "delay_us";
 
 /// What an assertion names and the network lacks. Its checks apply to the rest.
 pub(super) struct Binding {
     /// Describes an unknown value of a router selector, or a link that lacks a column.
     pub(super) error: Option<String>,
     pub(super) unmatched_items: Vec<PrefixItem>,
+    /// The items that select only destinations without packets.
+    pub(super) shadowed_items: Vec<PrefixItem>,
     /// A destination that the assertion names, and that has no packets to judge.
     pub(super) shadowed_prefix: Option<IpNet>,
 }
@@ -44,7 +49,7 @@ struct Binder<'a> {
 
 impl Checks {
     pub(crate) fn new(assertions: &Assertions, network: &Network) -> Self {
-        let (items, measures, unmeasured_indexes, bindings) = Default::default();
+        let (items, measures, delay_index, increase_limits, unmeasured_indexes, bindings) = Default::default();
         let leak_assertion = Assertion {
             line: 0,
             text: String::new(),
@@ -54,7 +59,15 @@ impl Checks {
         };
         let mut binder = Binder {
             network,
-            checks: Self { tree: PrefixTree::new(network.prefixes()), items, measures, unmeasured_indexes, bindings },
+            checks: Self {
+                tree: PrefixTree::new(network.prefixes()),
+                items,
+                measures,
+                delay_index,
+                increase_limits,
+                unmeasured_indexes,
+                bindings,
+            },
             valley_triggers: read_valley_triggers(network),
             router_sets: HashMap::default(),
             measure_indexes: HashMap::default(),
@@ -62,8 +75,16 @@ impl Checks {
         };
         binder.bind_assertion(&leak_assertion);
         binder.checks.bindings = assertions.items.iter().map(|assertion| binder.bind_assertion(assertion)).collect();
-        binder.checks.measures.iter_mut().for_each(|(_, bounds)| bounds.sort_unstable());
-        binder.checks
+        let index = binder.add_sum(DELAY_COLUMN);
+        let mut checks = binder.checks;
+        let has_delays = matches!(&checks.measures[index].0, Measure::Sum(costs) if costs.iter().any(|&cost| cost > 0));
+        checks.delay_index = has_delays.then_some(index);
+        checks.increase_limits.sort_by_key(|&(measure_index, ..)| measure_index);
+        for (_, sets) in &mut checks.measures {
+            sets.iter_mut().for_each(|set| set.bounds.sort_unstable());
+            sets.sort_by_key(|set| set.bounds[0]);
+        }
+        checks
     }
 }
 
@@ -85,10 +106,24 @@ impl<'a> Binder<'a> {
         let Checks { tree, items, measures, unmeasured_indexes, .. } = &mut self.checks;
         for test in tests {
             match (&test, measure_index) {
-                (Test::Unchanged(_), _) => {}
+                (Test::Unchanged(_) | Test::Deferred, _) => {}
                 (_, None) => unmeasured_indexes.push(items.len()),
-                (Test::Sum(limit), Some(index)) => measures[index].1.push((*limit, items.len())),
-                (_, Some(index)) => measures[index].1.push((SEQUENCE_LIMIT, items.len())),
+                (_, Some(index)) => {
+                    let bound = (if let Test::Sum(limit) = test { limit } else { SEQUENCE_LIMIT }, items.len());
+                    let has_same_routers = |set: &&mut BoundSet| {
+                        Arc::ptr_eq(&items[set.bounds[0].1].is_router_checked, &is_router_checked)
+                    };
+                    let sets = &mut measures[index].1;
+                    if let Some(set) = sets.iter_mut().find(has_same_routers) {
+                        set.bounds.push(bound);
+                    } else {
+                        let routers = is_router_checked
+                            .iter()
+                            .positions(|&is_checked| is_checked)
+                            .map(|router| router as RouterId);
+                        sets.push(BoundSet { routers: routers.collect(), bounds: vec![bound] });
+                    }
+                }
             }
             let (is_router_checked, prefixes) = (is_router_checked.clone(), prefixes.clone());
             let judges_packets = judges_packets || test == Test::UnreachableWithoutRoute;
@@ -100,6 +135,9 @@ impl<'a> Binder<'a> {
         let items = assertion.prefixes.iter().filter(|_| judges_packets).flat_map(|selector| selector.items());
         Binding {
             shadowed_prefix: items.map(|item| item.get_prefix()).find(is_shadowed),
+            shadowed_items: (assertion.prefixes.iter().filter(|_| judges_packets))
+                .flat_map(|selector| selector.list_shadowed_items(self.network, tree))
+                .collect(),
             unmatched_items: assertion.list_unmatched_items(self.network, tree),
             error: self.error.take(),
         }
@@ -124,11 +162,22 @@ impl<'a> Binder<'a> {
                 let triggers = self.valley_triggers.clone();
                 (vec![Test::Sequence], Some(self.add_measure(MeasureKey::Valley, Measure::Sequence, || triggers)))
             }
-            Rule::Maximum { column, limit } => {
-                let index = self.add_measure(MeasureKey::Sum(column), Measure::Sum, || read_costs(network, column));
-                (vec![Test::Sum(*limit)], Some(index))
+            Rule::Maximum { column, limit } => (vec![Test::Sum(*limit)], Some(self.add_sum(column))),
+            Rule::MaximumIncrease { column, limit } => {
+                let entry = (self.add_sum(column), self.checks.items.len(), *limit);
+                self.checks.increase_limits.push(entry);
+                (vec![Test::Deferred], None)
+            }
+            Rule::Utilization(_) => {
+                let error = network.demands().is_none().then(|| format!("the network has no {DEMANDS_FILE}"));
+                self.record_error(((vec![Test::Deferred], None), error))
             }
         }
+    }
+
+    fn add_sum(&mut self, column: &'a str) -> usize {
+        let network = self.network;
+        self.add_measure(MeasureKey::Sum(column), Measure::Sum, || read_costs(network, column))
     }
 
     fn select_routers(&mut self, selector: &'a RouterSelector) -> Arc<[bool]> {

@@ -1,5 +1,6 @@
 //! Tests the paths of one prefix against the assertions.
 
+use super::IncreaseLimit;
 use super::alternatives::AlternativeGraph;
 use super::bind::Binding;
 use super::measure::{Measure, SEQUENCE_LIMIT};
@@ -10,17 +11,32 @@ use metaroute_network::{DestinationId, Network, RouterId};
 use metaroute_policy::PrefixList;
 use std::{cmp::Reverse, sync::Arc};
 
+/// Computing a measure is cheaper than asking more checks than this whether they apply.
+const MAX_SELECTION_TEST_COUNT: usize = 8;
+
 /// The assertions and the gate's test for leaks, bound to one state of the network.
 pub(crate) struct Checks {
     pub(crate) tree: PrefixTree,
     /// The same assertions have the same indexes on every network.
     pub(crate) items: Vec<Check>,
-    /// Each measure, with the limit and the index of each check that bounds it, lowest limit first.
-    pub(super) measures: Vec<(Measure, Vec<(u64, usize)>)>,
+    /// Each measure with its bounds, lowest limit first. The same assertions give the same indexes on every network.
+    pub(super) measures: Vec<(Measure, Vec<BoundSet>)>,
+    /// The index of the measure of `delay_us`, if a link has a delay.
+    pub(crate) delay_index: Option<usize>,
+    /// The index of the measure, the index of the check and the limit of each `max-increase`, sorted by measure.
+    pub(crate) increase_limits: Vec<(usize, usize, IncreaseLimit)>,
     /// The indexes of the checks that read one state and no measure.
     pub(super) unmeasured_indexes: Vec<usize>,
     /// One for each assertion.
     pub(super) bindings: Vec<Binding>,
+}
+
+/// The bounds on one measure that are about the same routers.
+#[derive(PartialEq)]
+pub(super) struct BoundSet {
+    pub(super) routers: Vec<RouterId>,
+    /// The limit and the index of each check, lowest limit first. Not empty.
+    pub(super) bounds: Vec<(u64, usize)>,
 }
 
 /// A condition on (prefix, router) pairs.
@@ -52,6 +68,8 @@ pub(super) enum Test {
     UnavoidableSequence(AlternativeGraph),
     /// Routes equal those of the base, except to these prefixes.
     Unchanged(PrefixList),
+    /// Decided from the sums of both sides, or from link loads.
+    Deferred,
 }
 
 /// A router that violates a check. The worst violation is the lowest.
@@ -97,7 +115,7 @@ impl Check {
                 let has_alternative = graph.find_alternatives(forwarding.list_effective_origins());
                 list_routers(&|router| has_sequence(router) && !has_alternative(router))
             }
-            Test::Unchanged(_) => Vec::new(),
+            Test::Unchanged(_) | Test::Deferred => Vec::new(),
         }
     }
 }
@@ -109,6 +127,11 @@ impl Checks {
     /// Returns whether a path that is the same in both networks has the same violations under `other`.
     pub(crate) fn has_same_tests(&self, other: &Self) -> bool {
         std::ptr::eq(self, other) || (self.items == other.items && self.measures == other.measures)
+    }
+
+    /// Sets the value of each path of `forest` to that of the measure at `index`.
+    pub(crate) fn measure_paths(&self, index: usize, forest: &mut PathForest) {
+        self.measures[index].0.measure_paths(forest);
     }
 
     /// Returns whether the check at `index` applies to `destination`.
@@ -135,10 +158,18 @@ impl Checks {
             }
         };
         self.unmeasured_indexes.iter().for_each(|&index| run_check(index, forest));
-        for (measure, bounds) in &self.measures {
-            if bounds.iter().any(|&(_, index)| is_selected(index)) {
-                let maximum = measure.measure_paths(forest);
-                let exceeded = bounds.iter().take_while(|&&(limit, _)| limit < maximum);
+        for (measure, sets) in &self.measures {
+            let mut bounds = sets.iter().flat_map(|set| &set.bounds);
+            if bounds.clone().nth(MAX_SELECTION_TEST_COUNT).is_none() && !bounds.any(|&(_, index)| is_selected(index)) {
+                continue;
+            }
+            let maximum = measure.measure_paths(forest);
+            for set in sets.iter().take_while(|set| set.bounds[0].0 < maximum) {
+                let is_checked = &self.items[set.bounds[0].1].is_router_checked;
+                let candidates = if routers.len() == is_checked.len() { &set.routers } else { routers };
+                let checked = candidates.iter().filter(|&&router| is_checked[router as usize]);
+                let set_maximum = checked.map(|&router| forest.get_value(router)).max().unwrap_or(0);
+                let exceeded = set.bounds.iter().take_while(|&&(limit, _)| limit < set_maximum);
                 exceeded.for_each(|&(_, index)| run_check(index, forest));
             }
         }

@@ -22,8 +22,8 @@ impl Measure {
     /// Sets the value of each path of `forest`, and returns the highest.
     pub(super) fn measure_paths(&self, forest: &mut PathForest) -> u64 {
         match self {
-            Self::Sum(costs) => forest.fold_paths(|value, arc| value.saturating_add(costs[arc])),
-            Self::Sequence(triggers) => forest.fold_paths(|value, arc| advance_sequence(value, triggers[arc])),
+            Self::Sum(costs) => forest.fold_paths(costs, u64::saturating_add),
+            Self::Sequence(triggers) => forest.fold_paths(triggers, advance_sequence),
         }
     }
 }

@@ -6,6 +6,7 @@ mod check;
 mod measure;
 mod parse;
 mod results;
+mod utilization;
 
 use crate::error::{AnalysisError, Result};
 use crate::prefix_tree::PrefixTree;
@@ -55,6 +56,13 @@ enum Rule {
         column: String,
         limit: u64,
     },
+    /// The sum of a link column over a packet's path exceeds that in the base by at most `limit`.
+    MaximumIncrease {
+        column: String,
+        limit: IncreaseLimit,
+    },
+    /// No link's load exceeds this fraction of its capacity.
+    Utilization(f64),
     /// There is no route.
     Prohibited,
     /// No route from a peer or provider passes to a peer or provider.
@@ -63,9 +71,24 @@ enum Rule {
     OnlyChange(PrefixSelector),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum IncreaseLimit {
+    Absolute(u64),
+    Percent(f64),
+}
+
+impl IncreaseLimit {
+    pub(crate) fn is_exceeded(self, [old, new]: [u64; 2]) -> bool {
+        match (self, new.saturating_sub(old)) {
+            (Self::Absolute(limit), increase) => increase > limit,
+            (Self::Percent(limit), increase) => 100.0 * increase as f64 > limit * old as f64,
+        }
+    }
+}
+
 impl Assertion {
     fn needs_base(&self) -> bool {
-        matches!(self.rule, Rule::OnlyChange(_))
+        matches!(self.rule, Rule::OnlyChange(_) | Rule::MaximumIncrease { .. })
     }
 
     fn judges_packets(&self) -> bool {
@@ -139,7 +162,8 @@ impl Assertions {
     pub(crate) fn list_missing_base_warnings(&self) -> impl Iterator<Item = String> {
         let assertions = self.items.iter().filter(|assertion| assertion.needs_base());
         assertions.map(|assertion| {
-            format!("{}:{}: `only-change` has no effect without a base policy", self.file_name, assertion.line)
+            let name = if assertion.judges_packets() { "max-increase" } else { "only-change" };
+            format!("{}:{}: `{name}` has no effect without a base policy", self.file_name, assertion.line)
         })
     }
 }

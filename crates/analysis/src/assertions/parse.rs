@@ -1,11 +1,12 @@
 //! Parses one line of an assertions file.
 
-use super::{Assertion, Rule};
+use super::{Assertion, IncreaseLimit, Rule};
 use crate::render::abbreviate_text;
 use itertools::Itertools;
 
 const USAGE: &str = "expected `reachable`, `unreachable`, `origin ROUTERS`, `avoid ROUTERS`, `max COLUMN NUMBER`, \
-    `prohibited`, `valley-free` or `only-change PREFIXES`, then optionally `from ROUTERS` and `to PREFIXES`";
+    `max-increase COLUMN NUMBER`, `max utilization NUMBER%`, `prohibited`, `valley-free` or `only-change PREFIXES`, \
+    then optionally `from ROUTERS` and `to PREFIXES`";
 
 pub(super) fn parse_assertion(line: u32, text: &str) -> Result<Assertion, String> {
     let words = text.split_whitespace().collect_vec();
@@ -19,9 +20,16 @@ pub(super) fn parse_assertion(line: u32, text: &str) -> Result<Assertion, String
         ("unreachable", []) => Rule::Unreachable,
         ("origin", _) => Rule::Origin(arguments.join(" ").parse()?),
         ("avoid", _) => Rule::Avoid(arguments.join(" ").parse()?),
-        ("max", [column, limit]) => Rule::Maximum {
+        ("max", [column, limit]) if column.eq_ignore_ascii_case("utilization") && limit.ends_with('%') => {
+            Rule::Utilization(parse_percentage(limit)? / 100.0)
+        }
+        ("max", [column, limit]) => Rule::Maximum { column: column.to_lowercase(), limit: parse_limit(limit)? },
+        ("max-increase", [column, limit]) => Rule::MaximumIncrease {
             column: column.to_lowercase(),
-            limit: limit.replace('_', "").parse().map_err(|_| format!("expected an integer, found `{limit}`"))?,
+            limit: match limit.ends_with('%') {
+                true => IncreaseLimit::Percent(parse_percentage(limit)?),
+                false => IncreaseLimit::Absolute(parse_limit(limit)?),
+            },
         },
         ("prohibited", []) => Rule::Prohibited,
         ("valley-free", []) => Rule::ValleyFree,
@@ -38,5 +46,19 @@ pub(super) fn parse_assertion(line: u32, text: &str) -> Result<Assertion, String
             return Err(format!("`{keyword}` appears twice; separate its values with commas"));
         }
     }
+    if matches!(rule, Rule::Utilization(_)) && prefixes.is_some() {
+        return Err("`max utilization` takes no `to`, because a link's load includes every destination".into());
+    }
     Ok(Assertion { line, text, rule, routers: routers.unwrap_or_default(), prefixes })
+}
+
+fn parse_limit(text: &str) -> Result<u64, String> {
+    text.replace('_', "").parse().map_err(|_| format!("expected an integer, found `{text}`"))
+}
+
+fn parse_percentage(text: &str) -> Result<f64, String> {
+    let value = text.strip_suffix('%').and_then(|number| number.parse().ok());
+    value
+        .filter(|value| (0.0..f64::INFINITY).contains(value))
+        .ok_or_else(|| format!("expected a percentage such as `80%`, found `{text}`"))
 }

@@ -113,6 +113,7 @@ impl AssertionOutputs {
             no_alternative_count,
             measured_value: counter.get_measured_value(),
             example: counter.finish().example,
+            link: None,
             error,
             warning,
         }
@@ -139,6 +140,14 @@ impl NameFindings {
         let shadowing = (binding.shadowed_prefix).map(|prefix| {
             format!("no packet takes the route to {prefix}: longer destinations contain all of its addresses")
         });
+        let is_new = |item: &&PrefixItem| base.is_some_and(|base| base.shadowed_items.binary_search(item).is_err());
+        let capture = binding.shadowed_items.iter().find(is_new).map(|item| {
+            format!(
+                "longer destinations, which the assertion does not select, now take all packets of {}",
+                item.get_prefix()
+            )
+        });
+        findings.error = findings.error.or(capture);
         findings.warning = findings.warning.or(mismatch).or(shadowing);
         if assertion.rule == Rule::Reachable && !binding.unmatched_items.is_empty() {
             findings.violations = count_missing_destinations(network, check, binding, base);

@@ -1,33 +1,42 @@
 //! The comparison on which the gate rests: what a change makes worse in one state of the network.
 
+mod base;
 mod group;
+mod latency;
+mod moved_demands;
 mod paths;
 mod side;
+mod side_traffic;
+mod traffic;
 
 use crate::assertions::{AssertionOutputs, Checks};
 use crate::diff::{DiffOutput, NEW, OLD, PrefixPair, SimulationPair, count_changes};
 use crate::error::{AnalysisError, Result, check_cancellation};
 use crate::prefix_tree::find_covering_destinations;
-use crate::{AssertionResult, Assertions, Diff, RouteCount};
+use crate::{AssertionResult, Assertions, Diff, LinkCount, LinkLoad, RouteCount, Traffic};
+pub use base::Base;
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::{Progress, Simulation};
 use metaroute_network::{DestinationId, Network};
 use paths::{PathComparison, PathCounts};
 use serde::{Deserialize, Serialize};
-pub use side::Base;
 use side::Side;
+pub(crate) use traffic::TrafficComparison;
+use traffic::TrafficOutput;
 
 /// The comparison of some slices.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ComparisonOutput {
     diff: Option<DiffOutput>,
     counts: PathCounts,
-    /// Equal in every slice.
+    traffic: Option<TrafficOutput>,
+    /// Equal in every slice, like the next field.
+    has_delays: bool,
     removed_routers: Vec<String>,
 }
 
-/// A state of the network after a change, relative to its base. Without a base, only `assertions` has content.
+/// A state of the network after a change, relative to its base. Without a base, only `assertions` and `traffic` have content.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Comparison {
     pub diff: Option<Diff>,
@@ -39,6 +48,9 @@ pub struct Comparison {
     pub base_leak_count: u64,
     pub removed_routers: Vec<String>,
     pub assertions: Vec<AssertionResult>,
+    pub traffic: Option<Traffic>,
+    /// The links that the change pushes over their capacity, or further over it.
+    pub overloads: LinkCount,
 }
 
 /// Judges the destinations that `changed` holds, and the removed ones that `base` holds.
@@ -54,8 +66,10 @@ pub fn compare_simulations(
 ) -> Result<ComparisonOutput> {
     check_cancellation(progress)?;
     let Some(base) = base else {
-        let counts = PathCounts { violations: check_assertions(changed, assertions, progress)?, ..Default::default() };
-        return Ok(ComparisonOutput { diff: None, counts, removed_routers: Vec::new() });
+        let side = Side::new(changed, assertions, &[], progress);
+        let counts = PathCounts { violations: check_side(&side, assertions)?, ..Default::default() };
+        let traffic = TrafficOutput::from_side(&side);
+        return Ok(ComparisonOutput { diff: None, counts, traffic, has_delays: false, removed_routers: Vec::new() });
     };
     let pair = SimulationPair::new(&base.simulation, changed);
     let ([base_network, network], prefixes) = (pair.networks, pair.list_prefixes());
@@ -64,18 +78,20 @@ pub fn compare_simulations(
     if let Some(missing) = prefixes.iter().find(|prefix| prefix.destinations[OLD].is_some_and(is_missing)) {
         return Err(AnalysisError::Internal(format!("the base simulation does not hold {}", missing.prefix)));
     }
-    let base_destination_count = base.simulation.classes().iter().map(<[_]>::len).sum::<usize>();
-    let new = match network.shares_state_with(base_network) && base_destination_count == prefixes.len() {
+    let new = match base.differs_only_in_policy(changed) {
         true => old.apply_policy(changed, progress),
         false => Side::new(changed, assertions, &list_longest_matches(&pair, NEW, &prefixes), progress),
     };
     check_cancellation(progress)?;
 
-    let mut counts = PathComparison::new(&pair, [&old, &new], allowed_loss).compare_prefixes(&prefixes);
-    counts.violations.merge(AssertionOutputs::new(assertions, network, &new.checks, Some(&old.checks)));
+    let comparison = PathComparison::new(&pair, [&old, &new], allowed_loss);
+    let (mut counts, demand_changes) = comparison.compare_prefixes(&prefixes);
+    let (traffic, has_delays) =
+        (TrafficOutput::from_changes(&pair, [&old, &new], demand_changes), comparison.delay_index.is_some());
+    counts.violations.merge(AssertionOutputs::new(assertions, network, &new.state.checks, Some(&old.state.checks)));
     let removed_routers = pair.routers.iter().filter_map(|ids| ids[OLD].filter(|_| ids[NEW].is_none()));
     let removed_routers = removed_routers.map(|router| base_network.get_router_name(router).to_owned()).collect();
-    Ok(ComparisonOutput { diff: Some(count_changes(&pair, &prefixes)), counts, removed_routers })
+    Ok(ComparisonOutput { diff: Some(count_changes(&pair, &prefixes)), counts, traffic, has_delays, removed_routers })
 }
 
 /// Counts the violations among the destinations that `simulation` holds.
@@ -84,12 +100,24 @@ pub(crate) fn check_assertions(
     assertions: &Assertions,
     progress: &Progress,
 ) -> Result<AssertionOutputs> {
+    match assertions.is_empty() {
+        true => Ok(AssertionOutputs::default()),
+        false => check_side(&Side::new(simulation, assertions, &[], progress), assertions),
+    }
+}
+
+/// Returns the load of each link direction that carries traffic. `simulation` must hold every destination.
+pub fn compute_link_loads(simulation: &Simulation) -> Vec<LinkLoad> {
+    let output = TrafficOutput::from_side(&Side::new(simulation, &Assertions::default(), &[], &Progress::default()));
+    output.map(|output| output.finish(simulation.model().network()).list_links()).unwrap_or_default()
+}
+
+fn check_side(side: &Side, assertions: &Assertions) -> Result<AssertionOutputs> {
     if assertions.is_empty() {
         return Ok(AssertionOutputs::default());
     }
-    let side = Side::new(simulation, assertions, &[], progress);
-    assertions.validate_names(&side.checks)?;
-    let mut outputs = AssertionOutputs::new(assertions, simulation.model().network(), &side.checks, None);
+    assertions.validate_names(&side.state.checks)?;
+    let mut outputs = AssertionOutputs::new(assertions, side.classes.network(), &side.state.checks, None);
     outputs.merge(side.count_violations());
     outputs.take_counters(Checks::LEAK_INDEX);
     Ok(outputs)
@@ -113,19 +141,38 @@ impl ComparisonOutput {
         if let (Some(diff), Some(other)) = (&mut self.diff, other.diff) {
             diff.merge(other);
         }
+        if let Some((traffic, other)) = self.traffic.as_mut().zip(other.traffic) {
+            traffic.merge(other);
+        }
         self.counts.merge(other.counts);
     }
 
     /// Ranks the merged output. `network` is the changed inventory, with or without events.
     pub fn finish(self, assertions: &Assertions, network: &Network) -> Comparison {
-        let PathCounts { mut violations, lost, base_leak_count, origin_changed_count, unreachable_count } = self.counts;
+        let PathCounts { mut violations, lost, base_leak_count, origin_changed_count, unreachable_count, latency } =
+            self.counts;
+        let traffic = self.traffic.as_ref().map(|output| output.finish(network));
+        let leaks = violations.take_counters(Checks::LEAK_INDEX).new.finish();
+        let mut results = violations.finish(assertions, self.diff.is_some());
+        traffic.iter().for_each(|traffic| assertions.check_utilization(traffic, &mut results));
+        let overloads =
+            traffic.as_ref().filter(|_| self.diff.is_some()).map(|traffic| traffic.count_links_over(1.0, |_| true));
+        let [overloads, _] = overloads.unwrap_or_default();
         Comparison {
             lost: lost.finish(),
-            leaks: violations.take_counters(Checks::LEAK_INDEX).new.finish(),
+            leaks,
             base_leak_count,
             removed_routers: self.removed_routers,
-            assertions: violations.finish(assertions, self.diff.is_some()),
-            diff: self.diff.map(|diff| Diff { origin_changed_count, unreachable_count, ..diff.finish(network) }),
+            assertions: results,
+            traffic: traffic.as_ref().map(TrafficComparison::summarize_traffic),
+            overloads,
+            diff: self.diff.map(|diff| Diff {
+                origin_changed_count,
+                unreachable_count,
+                traffic: traffic.as_ref().map(TrafficComparison::describe_change),
+                latency: self.has_delays.then(|| latency.finish(traffic.is_some())),
+                ..diff.finish(network)
+            }),
         }
     }
 }

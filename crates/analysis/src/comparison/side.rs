@@ -1,62 +1,53 @@
 //! One side of a comparison: a simulation with its packet classes, its checks and their cached results.
 
+use super::latency::list_region_ids;
 use crate::Assertions;
 use crate::assertions::{AssertionOutputs, Checks, Violation};
-use crate::cache::get_or_compute;
-use crate::error::Result;
 use crate::forwarding::{PacketClassId, PacketClasses, PathForest};
 use crate::groups::Groups;
 use crate::path::list_names;
+use crate::traffic::{DemandIndex, Flows, Loads, ParallelLinks};
 use itertools::Itertools;
 use metaroute_engine::{Progress, Simulation};
-use metaroute_network::{DestinationId, RouterId};
-use quick_cache::sync::Cache;
+use metaroute_network::{ArcId, DestinationId, Network, Rate, RouterId};
 use rayon::prelude::*;
 use std::sync::{Arc, OnceLock};
 
-/// The number of assertions files whose results a base keeps.
-const CACHE_ENTRY_COUNT: usize = 3;
-
-/// A converged base, with the cached results of its assertions. Clones share the cache.
-#[derive(Clone)]
-pub struct Base {
-    pub(crate) simulation: Simulation,
-    sides: Arc<Cache<SideKey, Arc<Side>>>,
-}
-
-/// The hash of the assertions, and the extra destinations.
-type SideKey = (u64, Vec<DestinationId>);
-
-impl Base {
-    pub fn new(simulation: Simulation) -> Self {
-        Self { simulation, sides: Arc::new(Cache::new(CACHE_ENTRY_COUNT)) }
-    }
-
-    pub(super) fn load_side(
-        &self,
-        assertions: &Assertions,
-        extra_destinations: &[DestinationId],
-        progress: &Progress,
-    ) -> Result<Arc<Side>> {
-        get_or_compute(&self.sides, (assertions.text_hash, extra_destinations.to_vec()), || {
-            Ok(Arc::new(Side::new(&self.simulation, assertions, extra_destinations, progress)))
-        })
-    }
-}
-
 /// The violations of one check in one packet class.
+#[derive(Clone)]
 pub(super) struct ViolationSummary {
     pub(super) check_index: usize,
     pub(super) count: usize,
     pub(super) worst: Violation,
 }
 
+/// What depends on the network and the assertions, and not on the policy.
+pub(super) struct BoundState {
+    pub(super) checks: Checks,
+    pub(super) region_ids: Vec<RouterId>,
+    pub(super) demand_index: Option<DemandIndex>,
+    /// By arc; empty if there are no demands.
+    pub(super) capacities: Vec<Option<Rate>>,
+}
+
+impl BoundState {
+    fn new(assertions: &Assertions, network: &Network) -> Self {
+        let checks = Checks::new(assertions, network);
+        let demand_index = network.demands().map(|demands| DemandIndex::new(demands, &checks.tree));
+        let arcs = demand_index.iter().flat_map(|_| 0..network.arc_count() as ArcId);
+        let capacities = arcs.map(|arc| network.get_capacity(arc)).collect();
+        Self { checks, region_ids: list_region_ids(network), demand_index, capacities }
+    }
+}
+
 pub(super) struct Side {
-    pub(super) checks: Arc<Checks>,
+    pub(super) state: Arc<BoundState>,
     pub(super) classes: PacketClasses,
     pub(super) all_routers: Vec<RouterId>,
     /// By packet class, computed on first use.
     summaries: Vec<OnceLock<Vec<ViolationSummary>>>,
+    pub(super) parallel_links: OnceLock<ParallelLinks>,
+    pub(super) traffic: OnceLock<(Flows, Loads)>,
 }
 
 impl Side {
@@ -67,10 +58,10 @@ impl Side {
         extra_destinations: &[DestinationId],
         progress: &Progress,
     ) -> Self {
-        let checks = Arc::new(Checks::new(assertions, simulation.model().network()));
-        let missing = PacketClasses::list_missing_destinations(simulation, &checks.tree, extra_destinations);
+        let state = Arc::new(BoundState::new(assertions, simulation.model().network()));
+        let missing = PacketClasses::list_missing_destinations(simulation, &state.checks.tree, extra_destinations);
         let covering = Simulation::converge(simulation.model().clone(), &missing, progress);
-        Self::from_simulations([simulation.clone(), covering], checks)
+        Self::from_simulations([simulation.clone(), covering], state)
     }
 
     /// Returns the side of `simulation`, which has another policy on the same network and destinations.
@@ -78,20 +69,20 @@ impl Side {
         let covering = &self.classes.simulations[1];
         let destinations = covering.classes().iter().flatten().copied().sorted_unstable().collect_vec();
         let covering = covering.apply_model(simulation.model().clone(), &destinations, progress);
-        Self::from_simulations([simulation.clone(), covering], self.checks.clone())
+        Self::from_simulations([simulation.clone(), covering], self.state.clone())
     }
 
-    fn from_simulations(simulations: [Simulation; 2], checks: Arc<Checks>) -> Self {
+    fn from_simulations(simulations: [Simulation; 2], state: Arc<BoundState>) -> Self {
         let network = simulations[0].model().network();
         let all_routers = (0..network.router_count() as RouterId).collect_vec();
         let live_count = all_routers.iter().filter(|&&router| network.is_router_live(router)).count() as u64;
-        let classes = PacketClasses::new(simulations, &checks.tree, |table| table.routed_count() < live_count);
+        let classes = PacketClasses::new(simulations, &state.checks.tree, |table| table.routed_count() < live_count);
         let summaries = std::iter::repeat_with(OnceLock::new).take(classes.len()).collect();
-        Self { checks, classes, all_routers, summaries }
+        Self { state, classes, all_routers, summaries, parallel_links: OnceLock::new(), traffic: OnceLock::new() }
     }
 
     pub(super) fn is_checked(&self, check_index: usize, destination: DestinationId) -> bool {
-        self.checks.applies_to(check_index, self.classes.network(), destination)
+        self.state.checks.applies_to(check_index, self.classes.network(), destination)
     }
 
     fn get_class(&self, destination: DestinationId) -> PacketClassId {
@@ -101,26 +92,74 @@ impl Side {
     /// Returns a summary for each check that the packet class of `destination` violates, at least if the check
     /// applies to a destination of that class. `forest` is a buffer.
     pub(super) fn load_summaries(&self, destination: DestinationId, forest: &mut PathForest) -> &[ViolationSummary] {
-        let class = self.get_class(destination);
-        self.summaries[class as usize].get_or_init(|| {
-            let route_classes = self.classes.simulations[0].classes();
-            let members = route_classes.get_class(destination).map_or(&[][..], |id| route_classes.get_destinations(id));
-            let is_selected = |index| members.iter().any(|&member| self.is_checked(index, member));
-            let forwarding = self.classes.get_forwarding(Some(class), true);
-            forest.load_paths(&forwarding, &self.all_routers);
-            let results = self.checks.find_violations(&forwarding, forest, &self.all_routers, is_selected);
-            let summaries = results.into_iter().filter_map(|(check_index, violations)| {
-                Some(ViolationSummary { check_index, count: violations.len(), worst: *violations.iter().min()? })
-            });
-            summaries.collect()
-        })
+        self.summaries[self.get_class(destination) as usize]
+            .get_or_init(|| self.summarize_routers(destination, &self.all_routers, forest))
+    }
+
+    /// Returns the destinations that have the same routes as `destination`.
+    fn get_route_class(&self, destination: DestinationId) -> &[DestinationId] {
+        let classes = self.classes.simulations[0].classes();
+        classes.get_class(destination).map_or(&[], |id| classes.get_destinations(id))
+    }
+
+    fn summarize_routers(
+        &self,
+        destination: DestinationId,
+        routers: &[RouterId],
+        forest: &mut PathForest,
+    ) -> Vec<ViolationSummary> {
+        let is_selected =
+            |index| self.get_route_class(destination).iter().any(|&member| self.is_checked(index, member));
+        let forwarding = self.classes.get_forwarding(Some(self.get_class(destination)), true);
+        forest.load_paths(&forwarding, routers);
+        let results = self.state.checks.find_violations(&forwarding, forest, routers, is_selected);
+        let summaries = results.into_iter().filter_map(|(check_index, violations)| {
+            Some(ViolationSummary { check_index, count: violations.len(), worst: *violations.iter().min()? })
+        });
+        summaries.collect()
+    }
+
+    /// Copies the summaries of `old` that still hold. This side must be a result of its [`Self::apply_policy`].
+    pub(super) fn inherit_summaries(&self, old: &Self) {
+        let create_forest = || PathForest::new(self.classes.network());
+        self.group_destinations().par_iter().for_each_init(create_forest, |forest, group| {
+            if let Some(summaries) = self.find_valid_summaries(old, group[0], forest) {
+                self.summaries[self.get_class(group[0]) as usize].get_or_init(|| summaries.to_vec());
+            }
+        });
+    }
+
+    fn find_valid_summaries<'a>(
+        &self,
+        old: &'a Self,
+        destination: DestinationId,
+        forest: &mut PathForest,
+    ) -> Option<&'a [ViolationSummary]> {
+        let summaries = old.summaries[old.get_class(destination) as usize].get()?;
+        let [old_forwarding, forwarding] =
+            [old, self].map(|side| side.classes.get_forwarding(Some(side.get_class(destination)), true));
+        let routers = forwarding.list_affected_routers(&old_forwarding, self.get_affected_limit())?;
+        let is_valid = self.get_route_class(destination) == old.get_route_class(destination)
+            && (routers.is_empty()
+                || (summaries.is_empty() && self.summarize_routers(destination, &routers, forest).is_empty()));
+        is_valid.then_some(summaries)
+    }
+
+    /// Returns the number of affected routers beyond which visiting all routers is cheaper than searching for them.
+    pub(super) fn get_affected_limit(&self) -> usize {
+        (self.all_routers.len() / 8).max(4)
+    }
+
+    /// Returns the destinations of the slice by packet class.
+    pub(super) fn group_destinations(&self) -> Groups<DestinationId> {
+        let destinations = self.classes.simulations[0].classes().iter().flatten().copied().collect_vec();
+        Groups::new(&destinations, |&destination| self.get_class(destination))
     }
 
     /// Counts every violation as new, for a simulation that has no base.
     pub(super) fn count_violations(&self) -> AssertionOutputs {
         let network = self.classes.network();
-        let destinations = self.classes.simulations[0].classes().iter().flatten().copied().collect_vec();
-        let groups = Groups::new(&destinations, |&destination| self.get_class(destination));
+        let groups = self.group_destinations();
         let create_state = || (AssertionOutputs::default(), PathForest::new(network));
         let states = groups.par_iter().fold(create_state, |(mut outputs, mut forest), group| {
             let summaries = self.load_summaries(group[0], &mut forest);
@@ -140,7 +179,7 @@ impl Side {
         let Some(&prefix) = prefixes.iter().min() else { return };
         let list_paths = || {
             let forwarding = self.classes.get_forwarding(Some(self.get_class(group[0])), true);
-            let path = forwarding.trace_path(worst.router, self.checks.items[check_index].judges_packets);
+            let path = forwarding.trace_path(worst.router, self.state.checks.items[check_index].judges_packets);
             [Vec::new(), list_names(path.as_ref(), network)]
         };
         let route = (prefix, network.get_router_name(worst.router));

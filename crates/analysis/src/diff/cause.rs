@@ -2,12 +2,14 @@
 
 use super::sample::SampledChange;
 use super::{NEW, OLD, SimulationPair};
+use crate::forwarding::PacketClasses;
 use crate::path::{Path, list_names};
-use crate::replay::{evaluate_path, locate_source};
+use crate::replay::{PathEvaluator, locate_source};
 use crate::slice::list_origin_routers;
 use crate::{ChangeKind, DiffSample};
 use foldhash::HashMap;
-use metaroute_engine::{Model, Selection};
+use ipnet::IpNet;
+use metaroute_engine::{Model, Selection, Table};
 use metaroute_network::{DestinationId, RouterId};
 use metaroute_policy::{ComponentId, Span, Weight};
 
@@ -29,14 +31,44 @@ enum Cause {
     Unknown,
 }
 
-pub(super) struct CauseFinder<'a> {
+pub(crate) struct CauseFinder<'a> {
     pair: &'a SimulationPair<'a>,
+    evaluators: [PathEvaluator<'a>; 2],
     descriptions: HashMap<Cause, String>,
 }
 
 impl<'a> CauseFinder<'a> {
-    pub(super) fn new(pair: &'a SimulationPair<'a>) -> Self {
-        Self { pair, descriptions: HashMap::default() }
+    pub(crate) fn new(pair: &'a SimulationPair<'a>) -> Self {
+        let evaluators = pair.simulations.map(|simulation| PathEvaluator::new(simulation.model()));
+        Self { pair, evaluators, descriptions: HashMap::default() }
+    }
+
+    fn find_routes(&self, prefix: IpNet) -> Routes<'_, 'a> {
+        let destinations = self.pair.networks.map(|network| network.find_destination(&prefix));
+        let tables =
+            [OLD, NEW].map(|side| self.pair.simulations[side].find_table(destinations[side]?).map(|table| &**table));
+        Routes { pair: self.pair, evaluators: &self.evaluators, destinations, tables }
+    }
+
+    fn load_description(&mut self, cause: Option<Cause>) -> String {
+        let (cause, models) =
+            (cause.unwrap_or(Cause::Unknown), self.pair.simulations.map(|simulation| &**simulation.model()));
+        self.descriptions.entry(cause).or_insert_with(|| describe_cause(cause, models)).clone()
+    }
+
+    /// Returns why `router` forwards the packets of `prefix` differently: the cause of its longest match that changed.
+    pub(crate) fn explain_diversion(
+        &mut self,
+        classes: [&PacketClasses; 2],
+        prefix: IpNet,
+        router: RouterId,
+    ) -> String {
+        let mut matches = std::iter::successors(Some(prefix), IpNet::supernet).map(|prefix| {
+            let routes = self.find_routes(prefix);
+            Routes { tables: [OLD, NEW].map(|side| classes[side].find_table(routes.destinations[side]?)), ..routes }
+        });
+        let cause = matches.find(|routes| routes.has_changed(router)).and_then(|routes| routes.find_cause(router));
+        self.load_description(cause)
     }
 
     pub(super) fn explain_change(
@@ -45,27 +77,25 @@ impl<'a> CauseFinder<'a> {
         SampledChange { prefix, router, .. }: SampledChange,
     ) -> DiffSample {
         let networks = self.pair.networks;
-        let routes =
-            Routes { pair: self.pair, destinations: networks.map(|network| network.find_destination(&prefix)) };
-        let cause = routes.find_cause(router).unwrap_or(Cause::Unknown);
-        let describe = || describe_cause(cause, self.pair.simulations.map(|simulation| &**simulation.model()));
-        let cause = self.descriptions.entry(cause).or_insert_with(describe).clone();
-        let paths = routes.trace_paths(router);
+        let routes = self.find_routes(prefix);
+        let (cause, paths) = (routes.find_cause(router), routes.trace_paths(router));
+        let cause = self.load_description(cause);
         let [old_path, new_path] = [OLD, NEW].map(|side| list_names(paths[side].as_ref(), networks[side]));
         DiffSample { kind, prefix, router: networks[NEW].get_router_name(router).to_owned(), old_path, new_path, cause }
     }
 }
 
 /// The routes to one prefix on both sides. A `router` with no `side` is an id in the changed network.
-struct Routes<'a> {
+struct Routes<'r, 'a> {
     pair: &'a SimulationPair<'a>,
+    evaluators: &'r [PathEvaluator<'a>; 2],
     destinations: [Option<DestinationId>; 2],
+    tables: [Option<&'r Table>; 2],
 }
 
-impl Routes<'_> {
+impl Routes<'_, '_> {
     fn get_selection(&self, side: usize, router: RouterId) -> Selection {
-        let get_selection = |destination| self.pair.simulations[side].get_selection(router, destination);
-        self.destinations[side].map_or(Selection::Prohibited, get_selection)
+        self.tables[side].map_or(Selection::Prohibited, |table| table.get_selection(router))
     }
 
     fn trace_paths(&self, router: RouterId) -> [Option<Path>; 2] {
@@ -115,7 +145,8 @@ impl Routes<'_> {
         if !list_origin_routers(network, destination).any(|router| Some(router) == origin) {
             return Err(Cause::MissingOrigination(side));
         }
-        evaluate_path(self.pair.simulations[side].model(), destination, &path)
+        self.evaluators[side]
+            .evaluate_path(destination, &path)
             .map_err(|prohibition| Cause::Prohibited(side, prohibition.span))
     }
 
@@ -130,7 +161,7 @@ impl Routes<'_> {
         }
         let compare_paths = |side: usize| {
             let (model, other_weight) = (self.pair.simulations[side].model(), other_weights[side].as_ref()?);
-            let weight = evaluate_path(model, self.destinations[side]?, paths[side].as_ref()?).ok()?;
+            let weight = self.evaluators[side].evaluate_path(self.destinations[side]?, paths[side].as_ref()?).ok()?;
             let program = &model.policy().program;
             // If a policy prefers the path that it does not select, then no neighbor offers that path.
             program

@@ -11,6 +11,7 @@ mod summary;
 use crate::ChangeKind;
 use crate::groups::get_table;
 use crate::path::get_next_hop;
+pub(crate) use cause::CauseFinder;
 pub(crate) use count::count_changes;
 use metaroute_engine::{Selection, Simulation, Table};
 use metaroute_network::{DestinationId, Network, RouterId};

@@ -42,7 +42,10 @@ impl<'a> SimulationPair<'a> {
         let has_same_ids = old.has_same_topology(new)
             && new_routers.clone().all(|router| old.is_router_live(router) == new.is_router_live(router));
         let routers = old_routers
-            .merge_join_by(new_routers, |&left, &right| old.get_router_name(left).cmp(new.get_router_name(right)))
+            .merge_join_by(new_routers, |&left, &right| match has_same_ids {
+                true => left.cmp(&right),
+                false => old.get_router_name(left).cmp(new.get_router_name(right)),
+            })
             .map(|ids| RouterPair::from(ids.left_and_right()))
             .collect_vec();
         let counterparts =
@@ -73,8 +76,18 @@ impl<'a> SimulationPair<'a> {
         self.counterparts[side][router as usize]
     }
 
-    /// Returns the id on the other side of `arc` of `side`. Parallel links match in row order, as far as there are any.
-    pub(super) fn match_arc(&self, side: usize, arc: ArcId) -> Option<ArcId> {
+    /// Returns the id on the other side of `arc` of `side`, or of a parallel arc if that side has fewer of them.
+    #[inline]
+    pub(crate) fn match_arc(&self, side: usize, arc: ArcId) -> Option<ArcId> {
+        if self.has_same_ids { Some(arc) } else { self.find_parallel_arc(side, arc) }
+    }
+
+    /// Returns the id on the other side of `arc` of `side`. Parallel links match in row order.
+    pub(crate) fn match_link(&self, side: usize, arc: ArcId) -> Option<ArcId> {
+        self.match_arc(side, arc).filter(|&other| self.match_arc(1 - side, other) == Some(arc))
+    }
+
+    fn find_parallel_arc(&self, side: usize, arc: ArcId) -> Option<ArcId> {
         let [receiver, sender] = [arc, arc ^ 1].map(|arc| self.networks[side].get_receiver(arc));
         let index = self.networks[side].find_arcs(receiver, sender).partition_point(|&other| other < arc);
         let arcs =

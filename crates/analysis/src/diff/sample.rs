@@ -75,6 +75,11 @@ impl Sampler {
         }
     }
 
+    /// Offers one change, whose `hash` is that of its prefix plus that of its router.
+    pub(super) fn offer_change(&mut self, prefix: IpNet, weight: u64, hash: u64, router: RouterId) {
+        self.offer_changes(prefix, weight, std::iter::once((hash, router)), |_| true);
+    }
+
     fn insert_change(&mut self, change: SampledChange) {
         self.changes.push(change);
         if self.changes.len() > SAMPLE_SIZE

@@ -65,9 +65,6 @@ impl<'a> SlotCounters<'a> {
     /// Counts each change between `tables` `weight` times. Returns the number of routers with each kind of change.
     pub(super) fn add_tables(&mut self, tables: &TablePair, weight: u64) -> ChangeCounts {
         let mut counts = ChangeCounts::default();
-        if std::ptr::eq(tables.old, tables.new) {
-            return counts;
-        }
         let words = [tables.old, tables.new].map(|table| table.slot_words());
         let [old, new] = words.each_ref().map(|words| words.chunks(CHUNK_SIZE / 8));
         let (offsets, routers) = (self.layout.offsets.chunks(CHUNK_SIZE), self.counters.routers.chunks_mut(CHUNK_SIZE));
@@ -134,7 +131,7 @@ impl<'a> SlotCounters<'a> {
         counts
     }
 
-    fn add_change(&mut self, router: RouterId, kind: ChangeKind, arcs: [Option<ArcId>; 2], weight: u64) {
+    pub(super) fn add_change(&mut self, router: RouterId, kind: ChangeKind, arcs: [Option<ArcId>; 2], weight: u64) {
         self.change_masks[router as usize / CHUNK_SIZE][kind as usize] |= 1 << (router as usize % CHUNK_SIZE);
         self.counters.add_change(router, kind, arcs, weight);
     }

@@ -52,9 +52,9 @@ impl DryRun<'_> {
         Ok((output.finish(self.assertions, network), simulation))
     }
 
-    /// Returns the report of [`Self::run`], and keeps the routes only if a diff, an event or an assertion needs them.
+    /// Returns the report of [`Self::run`], and keeps the routes only if a diff, an event, an assertion or a demand needs them.
     pub fn compute_report(self) -> Result<DryRunReport> {
-        if self.base.is_some() || !self.events.phases.is_empty() || !self.assertions.is_empty() {
+        if self.base.is_some() || !self.events.phases.is_empty() || self.needs_paths() {
             return Ok(self.run()?.0);
         }
         let network = self.model.network();
@@ -92,6 +92,10 @@ impl DryRun<'_> {
         let simulation = run.run_phases(base, simulation)?;
         run.output.shift_clock(-run.start.elapsed().as_secs_f64());
         Ok((run.output, simulation))
+    }
+
+    fn needs_paths(&self) -> bool {
+        !self.assertions.is_empty() || self.model.network().demands().is_some()
     }
 
     fn list_warnings(&self) -> Vec<String> {
@@ -215,7 +219,7 @@ impl<'a> SliceRun<'a> {
         let DryRun { assertions, allowed_loss, progress, .. } = *self.inputs;
         check_cancellation(progress)?;
         // A base that is missing from a later phase has already caused a refusal.
-        if base.is_none() && (assertions.is_empty() || self.inputs.base.is_some()) {
+        if base.is_none() && (!self.inputs.needs_paths() || self.inputs.base.is_some()) {
             return Ok(());
         }
         let mut comparison = compare_simulations(base, changed, assertions, allowed_loss, progress)?;

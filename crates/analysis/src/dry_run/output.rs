@@ -70,6 +70,9 @@ impl DryRunOutput {
             let comparison = comparison.finish(assertions, network);
             let set_phase = |result: AssertionResult| AssertionResult { phase: result.phase.and(phase), ..result };
             results.extend(comparison.assertions.into_iter().map(|result| (phase, set_phase(result))));
+            if let Some(index) = phase {
+                report.phases[index as usize].traffic = comparison.traffic;
+            }
             let Some(diff) = comparison.diff else { continue };
             let state = StateComparison {
                 phase,
@@ -81,6 +84,7 @@ impl DryRunOutput {
                 unexpected_losses: comparison.lost,
                 leaks: comparison.leaks,
                 base_leak_count: comparison.base_leak_count,
+                overloads: comparison.overloads,
             };
             comparisons.insert(phase, state);
             if phase == Some(0) {
@@ -134,6 +138,7 @@ impl PhaseReport {
             destination_class_count: totals.class_count,
             forwarding_digest: format!("{:016x}", totals.digest),
             violations: totals.violations.iter().map(|violation| describe_violation(violation, network)).collect(),
+            traffic: None,
         }
     }
 }

@@ -82,6 +82,10 @@ impl PacketClasses {
         self.ids[destination as usize]
     }
 
+    pub(crate) fn find_table(&self, destination: DestinationId) -> Option<&Table> {
+        self.simulations.iter().find_map(|simulation| Some(&**simulation.find_table(destination)?))
+    }
+
     /// Returns the index of each table that matches the packets of `class`, longest match first.
     pub(crate) fn list_table_indexes(&self, class: Option<PacketClassId>) -> impl Iterator<Item = u32> {
         let ids = std::iter::successors(class, |&id| self.classes[id as usize].parent);

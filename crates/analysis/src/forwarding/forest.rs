@@ -1,71 +1,142 @@
 //! The paths of the packets from some routers, which share their tails.
 
 use super::Forwarding;
+use itertools::{Itertools, izip};
 use metaroute_engine::Selection;
 use metaroute_network::{ArcId, Network, RouterId};
 
-#[derive(Clone, Copy, Default)]
-struct Node {
-    is_loaded: bool,
-    has_route: bool,
-    /// The router that delivers the packets; `None` if they are dropped.
-    endpoint: Option<RouterId>,
-}
+/// Values of an endpoint that are no router.
+const NOT_LOADED: RouterId = RouterId::MAX;
+const DROPPED: RouterId = RouterId::MAX - 1;
+/// Values of [`Edge::arc`] that are no arc.
+const PROHIBITED: ArcId = ArcId::MAX;
+const ORIGINATED: ArcId = ArcId::MAX - 1;
 
-#[derive(Clone, Copy)]
-struct Hop {
+/// A selection with its sender, which is the router itself if the selection is not learned.
+#[derive(Clone, Copy, Default)]
+struct Edge {
     arc: ArcId,
-    receiver: RouterId,
     sender: RouterId,
 }
 
-/// A reusable buffer in which a function of whole paths costs one step for each router.
+impl Edge {
+    #[inline]
+    fn new(network: &Network, router: RouterId, selection: Selection) -> Self {
+        match selection {
+            Selection::Prohibited => Self { arc: PROHIBITED, sender: router },
+            Selection::Originated => Self { arc: ORIGINATED, sender: router },
+            Selection::Learned(arc) => Self { arc, sender: network.get_sender(arc) },
+        }
+    }
+}
+
+/// Converts the slots of a whole table to edges without a branch.
+struct SlotDecoder {
+    /// The index in `edges` of slot 0 of each router.
+    offsets: Vec<u32>,
+    edges: Vec<Edge>,
+    /// The routers whose slots exceed one byte.
+    hubs: Vec<RouterId>,
+}
+
+impl SlotDecoder {
+    fn new(network: &Network) -> Self {
+        let mut decoder = Self { offsets: Vec::new(), edges: Vec::new(), hubs: Vec::new() };
+        for router in 0..network.router_count() as RouterId {
+            let start = decoder.edges.len();
+            let learned = network.get_incoming_arcs(router).iter().map(|&arc| Selection::Learned(arc));
+            let selections = [Selection::Prohibited, Selection::Originated].into_iter().chain(learned);
+            decoder.offsets.push(start as u32);
+            decoder.edges.extend(selections.map(|selection| Edge::new(network, router, selection)));
+            decoder.hubs.extend((decoder.edges.len() - start > 256).then_some(router));
+        }
+        decoder
+    }
+}
+
+/// A reusable buffer for one network, in which a function of whole paths costs one step for each router.
 pub(crate) struct PathForest {
-    nodes: Vec<Node>,
-    loaded_routers: Vec<RouterId>,
-    /// The hops of the loaded paths, each after that of its sender.
-    hops: Vec<Hop>,
+    /// By router, like the next three fields: the router that delivers its packets.
+    endpoints: Vec<RouterId>,
+    edges: Vec<Edge>,
+    has_route: Vec<bool>,
     values: Vec<u64>,
+    /// The loaded routers, each after its sender.
+    order: Vec<RouterId>,
+    /// The `order` of the last whole table. That of a table with nearby origins is almost the same.
+    order_hint: Vec<RouterId>,
+    decoder: Option<SlotDecoder>,
 }
 
 impl PathForest {
     pub(crate) fn new(network: &Network) -> Self {
-        let (nodes, values) = (vec![Node::default(); network.router_count()], vec![0; network.router_count()]);
-        Self { nodes, loaded_routers: Vec::new(), hops: Vec::new(), values }
+        let router_count = network.router_count();
+        Self {
+            endpoints: vec![NOT_LOADED; router_count],
+            edges: vec![Edge::default(); router_count],
+            has_route: vec![false; router_count],
+            values: vec![0; router_count],
+            order: Vec::new(),
+            order_hint: (0..router_count as RouterId).collect(),
+            decoder: None,
+        }
     }
 
     /// Replaces the loaded paths with those of `routers`.
     pub(crate) fn load_paths(&mut self, forwarding: &Forwarding, routers: &[RouterId]) {
-        self.loaded_routers.drain(..).for_each(|router| self.nodes[router as usize].is_loaded = false);
-        self.hops.clear();
-        for mut receiver in routers.iter().copied() {
-            let start = self.hops.len();
-            while !self.nodes[receiver as usize].is_loaded {
-                let (selection, has_route) = forwarding.find_match(receiver);
-                let endpoint = (selection == Selection::Originated).then_some(receiver);
-                self.nodes[receiver as usize] = Node { is_loaded: true, has_route, endpoint };
-                self.values[receiver as usize] = 0;
-                self.loaded_routers.push(receiver);
-                if let Selection::Learned(arc) = selection {
-                    let sender = forwarding.network.get_sender(arc);
-                    self.hops.push(Hop { arc, receiver, sender });
-                    receiver = sender;
-                }
-            }
-            let endpoint = self.get_endpoint(receiver);
-            self.hops[start..].iter().for_each(|hop| self.nodes[hop.receiver as usize].endpoint = endpoint);
-            self.hops[start..].reverse();
+        if routers.len() == self.endpoints.len() && !forwarding.tables.is_empty() {
+            self.decode_table(forwarding);
+            self.endpoints.fill(NOT_LOADED);
+            sort_routers(&self.order_hint, &mut self.endpoints, &mut self.order, |router| self.edges[router as usize]);
+            return self.order_hint.copy_from_slice(&self.order);
+        }
+        self.order.iter().for_each(|&router| self.endpoints[router as usize] = NOT_LOADED);
+        sort_routers(routers, &mut self.endpoints, &mut self.order, |router| {
+            let (selection, has_route) = forwarding.find_match(router);
+            self.has_route[router as usize] = has_route;
+            self.edges[router as usize] = Edge::new(forwarding.network, router, selection);
+            self.edges[router as usize]
+        });
+    }
+
+    /// Sets `edges` and `has_route` for every router.
+    fn decode_table(&mut self, forwarding: &Forwarding) {
+        let (network, view) = (forwarding.network, &forwarding.tables[0]);
+        let decoder = self.decoder.get_or_insert_with(|| SlotDecoder::new(network));
+        let bytes = view.table.slot_words().iter().map(|word| word.to_le_bytes()).collect_vec();
+        let slots = &bytes.as_flattened()[..self.edges.len()];
+        for (edge, &offset, &slot) in izip!(&mut self.edges, &decoder.offsets, slots) {
+            *edge = decoder.edges[offset as usize + usize::from(slot)];
+        }
+        for (has_route, &slot) in self.has_route.iter_mut().zip(slots) {
+            *has_route = (slot != 0) & forwarding.is_destination;
+        }
+        let covered_slots = if forwarding.tables.len() > 1 { slots } else { &[] };
+        let covered = covered_slots.iter().positions(|&slot| slot == 0).map(|router| router as RouterId);
+        let overridden = view.overrides.iter().map(|&(router, _)| router);
+        for router in covered.chain(overridden).chain(decoder.hubs.iter().copied()) {
+            let (selection, has_route) = forwarding.find_match(router);
+            self.has_route[router as usize] = has_route;
+            self.edges[router as usize] = Edge::new(network, router, selection);
         }
     }
 
     /// Returns whether a loaded router has a route to the prefix itself.
+    #[inline]
     pub(crate) fn has_route(&self, router: RouterId) -> bool {
-        self.nodes[router as usize].has_route
+        self.has_route[router as usize]
     }
 
-    /// Returns the router that delivers the packets of a loaded router.
+    /// Returns the router that delivers the packets of a loaded router; `None` if they are dropped.
+    #[inline]
     pub(crate) fn get_endpoint(&self, router: RouterId) -> Option<RouterId> {
-        self.nodes[router as usize].endpoint
+        Some(self.endpoints[router as usize]).filter(|&endpoint| endpoint < DROPPED)
+    }
+
+    /// Returns whether `router` is one of those that were loaded, or on one of their paths.
+    #[inline]
+    pub(crate) fn is_loaded(&self, router: RouterId) -> bool {
+        self.endpoints[router as usize] != NOT_LOADED
     }
 
     /// Returns whether the packets of a loaded router are delivered at an origin of their destination.
@@ -73,17 +144,65 @@ impl PathForest {
         self.get_endpoint(router).is_some_and(|endpoint| forwarding.is_origin(endpoint))
     }
 
-    /// Folds the arcs of each loaded path from its endpoint outward, starting with 0. Returns the highest value.
-    pub(crate) fn fold_paths(&mut self, extend_value: impl Fn(u64, usize) -> u64) -> u64 {
-        self.hops.iter().fold(0, |maximum, hop| {
-            let value = extend_value(self.values[hop.sender as usize], hop.arc as usize);
-            self.values[hop.receiver as usize] = value;
+    /// Returns the arcs of the path of a loaded router.
+    #[inline]
+    pub(crate) fn list_arcs(&self, router: RouterId) -> impl Iterator<Item = ArcId> + Clone {
+        let first = self.get_endpoint(router).map(|_| self.edges[router as usize]);
+        let edges = std::iter::successors(first, |edge| Some(self.edges[edge.sender as usize]));
+        edges.map(|edge| edge.arc).take_while(|&arc| arc < ORIGINATED)
+    }
+
+    /// Folds the `inputs` of the arcs of each loaded path, from 0 at its endpoint. Returns the highest value.
+    #[inline]
+    pub(crate) fn fold_paths<T: Copy>(&mut self, inputs: &[T], extend_value: impl Fn(u64, T) -> u64) -> u64 {
+        let (edges, values) = (&self.edges[..], &mut self.values[..self.edges.len()]);
+        self.order.iter().fold(0, |maximum, &router| {
+            let Edge { arc, sender } = edges[router as usize];
+            let value = inputs.get(arc as usize).map_or(0, |&input| extend_value(values[sender as usize], input));
+            values[router as usize] = value;
             maximum.max(value)
         })
     }
 
     /// Returns the result of the last [`Self::fold_paths`] for a loaded router.
+    #[inline]
     pub(crate) fn get_value(&self, router: RouterId) -> u64 {
         self.values[router as usize]
+    }
+}
+
+/// Sets `order` to the routers on the paths of `routers`, each after its sender, and sets their `endpoints`.
+#[inline]
+fn sort_routers(
+    routers: &[RouterId],
+    endpoints: &mut [RouterId],
+    order: &mut Vec<RouterId>,
+    mut get_edge: impl FnMut(RouterId) -> Edge,
+) {
+    order.clear();
+    for mut router in routers.iter().copied() {
+        if endpoints[router as usize] != NOT_LOADED {
+            continue;
+        }
+        let mut edge = get_edge(router);
+        let mut endpoint = endpoints[edge.sender as usize];
+        order.push(router);
+        if endpoint != NOT_LOADED {
+            endpoints[router as usize] = endpoint;
+            continue;
+        }
+        let start = order.len() - 1;
+        loop {
+            // The provisional `DROPPED` also ends a loop, which only a table that fails the audit has.
+            endpoints[router as usize] = if edge.arc == ORIGINATED { router } else { DROPPED };
+            (router, endpoint) = (edge.sender, endpoints[edge.sender as usize]);
+            if endpoint != NOT_LOADED {
+                break;
+            }
+            edge = get_edge(router);
+            order.push(router);
+        }
+        order[start..].iter().for_each(|&router| endpoints[router as usize] = endpoint);
+        order[start..].reverse();
     }
 }

@@ -7,12 +7,14 @@
 mod classes;
 mod forest;
 
+use crate::groups::has_many_differences;
 use crate::path::Path;
 pub(crate) use classes::{PacketClassId, PacketClasses};
 pub(crate) use forest::PathForest;
 use itertools::Itertools;
 use metaroute_engine::{Selection, Table};
 use metaroute_network::{Network, Origination, RouterId};
+use smallvec::SmallVec;
 
 /// The routes to one destination.
 #[derive(Clone, Copy)]
@@ -32,6 +34,11 @@ impl TableView<'_> {
         }
     }
 
+    fn has_same_origins(&self, other: &Self, network: &Network) -> bool {
+        std::ptr::eq(self.originations, other.originations)
+            || self.list_live_origins(network).eq(other.list_live_origins(network))
+    }
+
     fn list_live_origins(&self, network: &Network) -> impl Iterator<Item = RouterId> {
         self.originations.iter().map(|origination| origination.router).filter(|&router| network.is_router_live(router))
     }
@@ -42,7 +49,7 @@ impl TableView<'_> {
 pub(crate) struct Forwarding<'a> {
     pub(crate) network: &'a Network,
     /// The tables that match, longest first.
-    pub(crate) tables: Vec<TableView<'a>>,
+    pub(crate) tables: SmallVec<[TableView<'a>; 2]>,
     /// Whether the prefix is a destination, so that the first table is its own.
     is_destination: bool,
 }
@@ -75,6 +82,11 @@ impl Forwarding<'_> {
             && self.tables[0].originations.binary_search_by_key(&router, |origination| origination.router).is_ok()
     }
 
+    /// Returns whether the prefix is a destination with the same live origins in `other`, whose router ids are equal.
+    pub(crate) fn has_same_origins(&self, other: &Self) -> bool {
+        self.is_destination && other.is_destination && self.tables[0].has_same_origins(&other.tables[0], self.network)
+    }
+
     /// Returns the live origins of the longest match that has any.
     pub(crate) fn list_effective_origins(&self) -> Vec<RouterId> {
         let mut origin_lists = self.tables.iter().map(|table| table.list_live_origins(self.network).collect_vec());
@@ -82,12 +94,16 @@ impl Forwarding<'_> {
     }
 
     /// Returns, in ascending order, the routers from which the path of the packets or of the route differs from that
-    /// in `old`, which has the same topology. Returns `None` if they exceed `limit` or if the origins differ.
+    /// in `old`, which has the same topology and live routers.
+    /// Returns `None` if they exceed `limit` or if the origins differ.
     pub(crate) fn list_affected_routers(&self, old: &Self, limit: usize) -> Option<Vec<RouterId>> {
         let mut routers = Vec::new();
         for tables in old.tables.iter().zip_longest(&self.tables) {
             let (old_view, view) = tables.both()?;
-            if old_view.list_live_origins(old.network).ne(view.list_live_origins(self.network)) {
+            if !view.has_same_origins(old_view, self.network) {
+                return None;
+            }
+            if has_many_differences(old_view.table, view.table, limit) {
                 return None;
             }
             old_view.table.for_each_difference(view.table, |router, _, _| routers.push(router));

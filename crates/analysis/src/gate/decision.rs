@@ -1,6 +1,7 @@
 //! Decides from the report of a dry run whether the change passes.
 
 use super::{Allowance, Overrides, Verdict, VerdictState};
+use crate::render::format_link;
 use crate::{DryRunReport, RouteExample, StateComparison};
 use itertools::Itertools;
 use thousands::Separable;
@@ -35,6 +36,7 @@ impl DryRunReport {
             reasons.extend(self.describe_loss());
         }
         reasons.extend(self.describe_leak().filter(|_| is_refused(Allowance::Leak)));
+        reasons.extend(self.describe_overload().filter(|_| is_refused(Allowance::Overload)));
         reasons.extend(self.describe_unknown_names().filter(|_| is_refused(Allowance::UnknownName)));
         (!reasons.is_empty()).then(|| reasons.join("; "))
     }
@@ -75,6 +77,16 @@ impl DryRunReport {
             format_count(state.leaks.count, "route"),
             qualify_state(state.phase),
             format_example(state.leaks.example.as_ref()),
+        ))
+    }
+
+    fn describe_overload(&self) -> Option<String> {
+        let state = self.find_worst_state(|state| state.overloads.count)?;
+        Some(format!(
+            "the change overloads {}{}, such as {} (--allow overload accepts that)",
+            format_count(state.overloads.count, "link"),
+            qualify_state(state.phase),
+            format_link(state.overloads.example.as_ref()?),
         ))
     }
 

@@ -33,6 +33,8 @@ pub enum Allowance {
     UnknownName,
     /// A new violation of an assertion. Only a rollback can accept it.
     Assertion,
+    /// A link that is pushed over its capacity, or further over it.
+    Overload,
 }
 
 /// The harm that one request accepts.

@@ -1,7 +1,7 @@
 //! Renders the results of assertions.
 
 use super::document::{Column::Left, Document, Format};
-use super::{format_counts, format_path};
+use super::{format_counts, format_link, format_path};
 use crate::gate::qualify_state;
 use crate::report::*;
 use thousands::Separable;
@@ -39,6 +39,14 @@ fn list_rows(result: &AssertionResult) -> Vec<(&'static str, String)> {
         }
         rows.push(("  path", format_path(&example.path)));
         rows.extend(result.measured_value.map(|value| ("  measured", value.separate_with_commas())));
+    }
+    if let Some(link) = &result.link {
+        let [total, preexisting] = format_counts([result.violation_count, result.preexisting_count]);
+        rows.push(("  links", format!("{total}{}, such as {}", qualify_state(result.phase), format_link(link))));
+        rows.extend(
+            (result.preexisting_count > 0)
+                .then(|| ("  in the base", format!("{preexisting} of them are at least as busy without the change"))),
+        );
     }
     rows.extend(result.warning.clone().map(|warning| ("  warning", warning)));
     rows

@@ -4,6 +4,7 @@ use super::document::{
     Column::{Left, Right},
     Document, Format,
 };
+use super::traffic::{add_latency_change, add_traffic_change};
 use super::{format_counts, format_path};
 use crate::report::*;
 use thousands::Separable;
@@ -34,6 +35,8 @@ pub(super) fn render_diff(diff: &Diff, format: Format) -> String {
             false => "By cause",
         };
         document.add_table(heading, [Right("routes"), Left("change"), Left("cause")], causes);
+        diff.traffic.iter().for_each(|change| add_traffic_change(document, change));
+        diff.latency.iter().for_each(|latency| add_latency_change(document, latency));
         add_groups(document, "region", &diff.regions);
         add_groups(document, "prefix group", &diff.prefix_groups);
         add_links(document, "Links that gain the most routes", &diff.links_gaining);

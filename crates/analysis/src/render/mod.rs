@@ -5,6 +5,7 @@ mod diff;
 mod document;
 mod explanation;
 mod sweep;
+mod traffic;
 mod verdict;
 
 use crate::report::*;
@@ -18,6 +19,7 @@ pub use explanation::render_explanation;
 use itertools::Itertools;
 pub use sweep::render_sweep;
 use thousands::Separable;
+pub(crate) use traffic::format_link;
 pub use verdict::{render_dry_run, render_outcome, render_simulation, render_verdict};
 
 /// The most candidates, origins or failures of one kind that a rendering lists. JSON has all of them.
@@ -42,6 +44,7 @@ pub fn render_phases(phases: &[PhaseReport], format: Format) -> String {
             ]
         });
         document.add_table("Convergence", columns.map(Right), rows);
+        traffic::add_phase_traffic(document, phases);
         let violations = phases.iter().enumerate().flat_map(|(index, phase)| {
             phase.violations.iter().map(move |violation| [index.to_string(), violation.clone()])
         });

@@ -6,6 +6,7 @@ use super::document::{
     Column::{Left, Right},
     Document, Format,
 };
+use super::traffic::{summarize_latency, summarize_traffic};
 use super::{format_counts, render_phases};
 use crate::gate::{format_count, qualify_state, summarize_names};
 use crate::{DryRunReport, Verdict, VerdictState};
@@ -76,6 +77,8 @@ fn summarize_change(verdict: &Verdict) -> Vec<String> {
 
 fn summarize_effect(report: &DryRunReport) -> Vec<String> {
     let mut lines = report.diff.as_ref().map(summarize_diff).unwrap_or_default();
+    lines.extend(summarize_traffic(report));
+    lines.extend(report.diff.as_ref().and_then(|diff| diff.latency.as_ref()).map(summarize_latency));
     if let Some(state) = report.find_worst_state(|state| state.lost_count).filter(|state| state.phase != Some(0)) {
         lines.push(format!(
             "The change loses {}{}.",

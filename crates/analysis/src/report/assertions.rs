@@ -1,5 +1,6 @@
 //! The report of an assertion.
 
+use crate::LinkLoad;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -21,8 +22,10 @@ pub struct AssertionResult {
     pub no_alternative_count: u64,
     /// A new violation if there is one. For `max`, it is the one with the highest sum.
     pub example: Option<RouteExample>,
-    /// For `max`: the sum over the path of `example`.
+    /// For `max`: the sum over the path of `example`. For `max-increase`: its increase.
     pub measured_value: Option<u64>,
+    /// For `max utilization`, whose counts are of link directions: the busiest one that violates it, a new one if any.
+    pub link: Option<LinkLoad>,
     /// A router or column that the assertion names and that the change removes. The assertion then fails.
     pub error: Option<String>,
     /// Why the assertion checks less than it seems to.

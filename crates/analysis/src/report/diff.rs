@@ -1,5 +1,6 @@
 //! The report of a diff.
 
+use crate::{LatencyChange, TrafficChange};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -34,6 +35,10 @@ pub struct Diff {
     /// The pairs whose packets were delivered at an origin of their destination, and no longer are.
     #[serde(default)]
     pub unreachable_count: u64,
+    /// Null if the changed network has no demands.
+    pub traffic: Option<TrafficChange>,
+    /// Null unless both networks have `delay_us`.
+    pub latency: Option<LatencyChange>,
     /// By the `region` of the selecting router. Empty if `routers.csv` has no such column.
     pub regions: Vec<DiffGroup>,
     /// By covering /16 (IPv4) or /32 (IPv6).

@@ -1,6 +1,6 @@
 //! The comparison of a change with its base in one state of the network.
 
-use crate::RouteCount;
+use crate::{LinkCount, RouteCount};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -24,4 +24,6 @@ pub struct StateComparison {
     pub leaks: RouteCount,
     /// The routes of the base that are not valley-free.
     pub base_leak_count: u64,
+    /// The link directions that the change pushes over their capacity, or further over it.
+    pub overloads: LinkCount,
 }

@@ -102,6 +102,18 @@ impl PrefixSelector {
         PrefixList::new(String::new(), self.0.iter().filter_map(|item| item.resolve_range(network)).collect())
     }
 
+    /// Returns the items that select only destinations without packets, sorted.
+    pub(crate) fn list_shadowed_items(&self, network: &Network, tree: &PrefixTree) -> Vec<PrefixItem> {
+        let is_shadowed = |range: PrefixRange| {
+            let prefixes = find_prefixes_within(&tree.sorted_prefixes, range.prefix).iter();
+            let selected =
+                prefixes.filter(|prefix| (range.min_length..=range.max_length).contains(&prefix.prefix_len()));
+            let mut destinations = selected.filter_map(|prefix| network.find_destination(prefix)).peekable();
+            destinations.peek().is_some() && destinations.all(|destination| !tree.has_packets[destination as usize])
+        };
+        self.0.iter().copied().filter(|item| item.resolve_range(network).is_some_and(is_shadowed)).collect()
+    }
+
     /// Returns the items that select no destination, sorted. `tree` is that of `network`.
     pub(crate) fn list_unmatched_items(&self, network: &Network, tree: &PrefixTree) -> Vec<PrefixItem> {
         let has_match = |range: PrefixRange| {

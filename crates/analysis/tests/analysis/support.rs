@@ -36,7 +36,14 @@ pub(crate) fn create_triangle() -> Network {
 }
 
 pub(crate) fn generate_files(seed: u64) -> GeneratedNetwork {
-    generate_network(GeneratorOptions { router_count: 72, region_count: 8, destination_count: 100, seed }).unwrap()
+    generate_network(GeneratorOptions {
+        router_count: 72,
+        region_count: 8,
+        destination_count: 100,
+        demand_count: 0,
+        seed,
+    })
+    .unwrap()
 }
 
 pub(crate) fn create_dry_run(

@@ -2,7 +2,7 @@
 
 use super::{Controller, service::expect_variant};
 use crate::leader::{Request, Response, RunningState};
-use metaroute_analysis::{AssertionResult, ExplainQuery, Explanation, JobReport, Task};
+use metaroute_analysis::{AssertionResult, ExplainQuery, Explanation, JobReport, Task, Traffic};
 use metaroute_api::{ApiError, ApiResult, Caller, run_computation};
 use metaroute_network::EventScript;
 use metaroute_protocol::{Query, ReadError, Timeout};
@@ -30,14 +30,14 @@ impl Controller {
         expect_variant!(JobReport::Explain, self.run_job(caller, plan).await?)
     }
 
-    /// Checks the stored assertions in `state`. They need whole paths, which no worker's tables have, so a job
+    /// Checks the stored assertions and sums the traffic in `state`. Both need whole paths, which no worker's tables have, so a job
     /// recomputes the routes, and the digest shows that they are the audited ones.
-    pub(super) async fn audit_assertions(&self, state: RunningState) -> ApiResult<Vec<AssertionResult>> {
+    pub(super) async fn audit_paths(&self, state: RunningState) -> ApiResult<(Vec<AssertionResult>, Option<Traffic>)> {
         let audited = state.local.report.to_phase_report(&state.local.network);
         let plan = run_computation(move || {
             let intent = state.to_intent()?;
             let (version, assertions) = (intent.version, intent.parse_assertions(None)?);
-            let task = (!assertions.is_empty()).then(|| Task::DryRun {
+            let task = (!assertions.is_empty() || intent.network.demands().is_some()).then(|| Task::DryRun {
                 overrides: Default::default(),
                 version,
                 base: None,
@@ -46,7 +46,7 @@ impl Controller {
             });
             Ok(task.map(|task| intent.plan_job(intent.policy.clone(), task)))
         });
-        let Some(plan) = plan.await? else { return Ok(Vec::new()) };
+        let Some(plan) = plan.await? else { return Ok(Default::default()) };
         let report = expect_variant!(JobReport::DryRun, self.run_job(&Caller::default(), plan).await?)?;
         let (actual, expected) = (&audited.forwarding_digest, &report.phases[0].forwarding_digest);
         if actual != expected {
@@ -54,6 +54,6 @@ impl Controller {
                 "the running tables have digest {actual}, but a dry run of the same network has {expected}"
             )));
         }
-        Ok(report.assertions)
+        Ok((report.assertions, report.phases[0].traffic.clone()))
     }
 }

@@ -74,7 +74,8 @@ impl NetworkReader for Service {
         let result = self.0.read_network(Query::Audit, request.timeout).await?;
         let mut report = to_audit_report(result.clone().map(|state| state.local), true)?;
         if let Some(state) = result.ok().filter(|_| report.phase.is_successful()) {
-            report.assertions = Some(limit_time(request.timeout.to_duration(), self.0.audit_assertions(state)).await?);
+            let (assertions, traffic) = limit_time(request.timeout.to_duration(), self.0.audit_paths(state)).await?;
+            (report.assertions, report.phase.traffic) = (Some(assertions), traffic);
         }
         Ok(report)
     }

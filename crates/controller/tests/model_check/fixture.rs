@@ -61,6 +61,7 @@ fn create_submission(number: u32, expect_version: Option<u64>) -> Submission {
     let request = RolloutRequest {
         policy: Some(Sources::from_text("policy.mr", &text)),
         network: (number == 0).then(|| NetworkFiles {
+            demands: None,
             routers: "name\na\nb\nc\n".into(),
             links: "router,neighbor\na,b\nb,c\nc,a\n".into(),
             destinations: "prefix,router\n10.0.0.0/8,a\n".into(),

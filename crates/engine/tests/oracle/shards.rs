@@ -81,7 +81,8 @@ fn shards_match_the_oracle_after_edits() {
 /// Only a large network has several groups. The oracle is too slow for it, so the reference is a `Simulation`.
 #[test]
 fn interleaved_groups_match_a_simulation() {
-    let options = GeneratorOptions { router_count: 2_000, region_count: 12, destination_count: 30_000, seed: 1 };
+    let options =
+        GeneratorOptions { router_count: 2_000, region_count: 12, destination_count: 30_000, demand_count: 0, seed: 1 };
     let mut network = generate_network(options).unwrap().files.parse().unwrap();
     let (policy, rng) = (Arc::new(compile_policy(RASMARK)), &mut create_rng(0));
     let owners = (0..2_000).map(|router| if router % 10 == 0 { 1 + router / 1_000 } else { 0 }).collect();

@@ -23,7 +23,7 @@ const DEMANDS: &str = "DEMANDS 2\nlabel src dest bw\ndemand_0 1 0 1500\ndemand_1
 fn both_sndlib_syntaxes_give_the_same_network() {
     for imported in [NATIVE, XML].map(import_text) {
         assert_eq!(list_rows(&imported.files.links), ["a,b,internal,556,,2500,", "b,c,internal,556,,10000,"]);
-        assert_eq!(imported.demands.unwrap(), "router,destination,mbps\na,10.0.1.0/24,500.5\n");
+        assert_eq!(imported.files.demands.unwrap(), "router,destination,mbps\na,10.0.1.0/24,500.5\n");
     }
     assert!(import_text(&XML.replace("geographical", "pixel")).files.links.contains("a,b,internal,1000,"));
     let directed = import_text(&NATIVE.replace("( b c )", "( b a )"));
@@ -35,7 +35,7 @@ fn a_separate_matrix_replaces_the_demands_and_keeps_its_prefixes() {
     let matrix = XML.replace("0.5005", "1");
     let imported =
         import_files(&[("topology", NATIVE), ("demands", &matrix), ("destinations", "192.0.2.0/24 1")], false).unwrap();
-    assert_eq!(list_rows(&imported.demands.unwrap()), ["a,10.0.1.0/24,1000"]);
+    assert_eq!(list_rows(&imported.files.demands.unwrap()), ["a,10.0.1.0/24,1000"]);
     assert!(imported.files.destinations.contains("10.0.1.0/24,b,"));
 }
 
@@ -43,7 +43,7 @@ fn a_separate_matrix_replaces_the_demands_and_keeps_its_prefixes() {
 fn repetita_rates_and_delays_are_converted() {
     let imported = import_files(&[("topology", GRAPH), ("demands", DEMANDS)], false).unwrap();
     assert_eq!(list_rows(&imported.files.links), ["a,b,internal,5,,1000,2000,10,20"]);
-    assert_eq!(list_rows(&imported.demands.unwrap()), ["b,10.0.0.0/24,1.5"]);
+    assert_eq!(list_rows(&imported.files.demands.unwrap()), ["b,10.0.0.0/24,1.5"]);
     assert!(import_text(&GRAPH.replace("edge_", "Link_")).files.links.contains("a,b,internal,5000,"));
 }
 

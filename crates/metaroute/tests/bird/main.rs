@@ -46,7 +46,8 @@ fn bird_agrees_on_the_example_policies() {
     if !can_run_bird() {
         return;
     }
-    let options = GeneratorOptions { router_count: 36, region_count: 12, destination_count: 64, seed: 1 };
+    let options =
+        GeneratorOptions { router_count: 36, region_count: 12, destination_count: 64, demand_count: 0, seed: 1 };
     let generated = generate_network(options).unwrap();
     let directory = TempDir::new().unwrap();
     generated.write(&directory).unwrap();

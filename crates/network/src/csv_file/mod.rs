@@ -102,7 +102,9 @@ impl<'a> CsvFile<'a> {
             let records = create_reader(file.body.text, b',').into_byte_records().flatten();
             let rows =
                 records.filter(|record| file.is_ignored(&Row::new(0, record, &file.required_indexes)) == Ok(false));
-            file.number_layout = Some(NumberLayout::new(&file.columns, &file.required_indexes, rows));
+            // `mbps` is the only required column that holds a number.
+            let key_indexes = file.required_indexes.iter().copied().filter(|&index| file.columns[index] != "mbps");
+            file.number_layout = Some(NumberLayout::new(&file.columns, &key_indexes.collect_vec(), rows));
         }
         Ok(file)
     }

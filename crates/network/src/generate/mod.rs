@@ -1,5 +1,6 @@
 //! A seeded generator of carrier-like networks.
 
+mod demands;
 mod destinations;
 mod events;
 mod topology;
@@ -16,24 +17,28 @@ pub struct GeneratorOptions {
     pub router_count: usize,
     pub region_count: usize,
     pub destination_count: usize,
+    /// With 0 the network has no `demands.csv`.
+    pub demand_count: usize,
     pub seed: u64,
 }
 
 impl Default for GeneratorOptions {
     fn default() -> Self {
-        Self { router_count: 6_000, region_count: 40, destination_count: 80_000, seed: 1 }
+        Self { router_count: 6_000, region_count: 40, destination_count: 80_000, demand_count: 0, seed: 1 }
     }
 }
 
 impl GeneratorOptions {
     /// A size for tests and tutorials.
-    pub const SMALL: Self = Self { router_count: 240, region_count: 12, destination_count: 1_000, seed: 1 };
+    pub const SMALL: Self =
+        Self { router_count: 240, region_count: 12, destination_count: 1_000, demand_count: 0, seed: 1 };
 
     fn validate(self) -> Result<(), GeneratorError> {
         let limits = [
             ("routers", self.router_count, 2..=1_000_000),
             ("regions", self.region_count, 1..=self.router_count.min(1_000)),
             ("destinations", self.destination_count, 1..=4_000_000),
+            ("demands", self.demand_count, 0..=4_000_000),
         ];
         match limits.into_iter().find(|(_, count, range)| !range.contains(count)) {
             Some((name, count, range)) => Err(GeneratorError { name, count, range }),
@@ -77,13 +82,16 @@ pub fn generate_network(options: GeneratorOptions) -> Result<GeneratedNetwork, G
     let random = &mut ChaCha8Rng::seed_from_u64(options.seed);
     let topology = topology::generate_topology(options, random);
     let customers = destinations::generate_customers(&topology, options.destination_count, random);
+    let events = events::generate_events(&topology, &customers, random);
     Ok(GeneratedNetwork {
         files: NetworkFiles {
             routers: topology.format_routers(),
             links: topology.format_links(),
             destinations: destinations::format_destinations(&customers),
+            demands: (options.demand_count > 0)
+                .then(|| demands::generate_demands(&topology, &customers, options.demand_count, random)),
         },
-        events: events::generate_events(&topology, &customers, random),
+        events,
         prefixes: customers.iter().take(20).map(|customer| format!("{}\n", customer.prefixes[0])).collect(),
     })
 }

@@ -1,5 +1,6 @@
 //! Tests of the public interface.
 
+mod demands;
 mod events;
 mod loading;
 mod spreadsheets;

@@ -135,6 +135,7 @@ impl Draft<'_> {
         let origin_cells = self.candidates.choose_cells(Scope::Origin, End::Router, 0.0, rng);
         let router_rows = self.routers.iter().map(|(name, cells)| [std::slice::from_ref(name), cells].concat());
         NetworkFiles {
+            demands: None,
             routers: format_csv(&["name"], self.candidates.list_columns(Scope::Router), router_rows),
             links: self.format_links(),
             destinations: format_csv(

@@ -46,10 +46,12 @@ fn assertions_judge_deflected_packets() {
 
 #[test]
 fn longer_prefixes_that_capture_a_destination_are_reported() {
-    let assertions = "origin name=owner to 198.51.100.0/24\nreachable to 198.51.100.0/24";
+    let assertions =
+        "origin name=owner to 198.51.100.0/24\nreachable to 198.51.100.0/24\nreachable to 198.51.100.0/24 exact";
     let comparison = compare_inventories(&create_network("198.51.100.0/24,owner"), &create_network(HIJACK), assertions);
-    let [origin, reachable] = comparison.assertions.try_into().unwrap();
+    let [origin, reachable, exact] = comparison.assertions.try_into().unwrap();
     assert_eq!((comparison.diff.unwrap().origin_changed_count, origin.new_violation_count()), (10, 10));
+    assert!(exact.is_regression() && !reachable.is_regression());
     assert!(reachable.warning.unwrap().contains("no packet takes the route to 198.51.100.0/24"));
 }
 

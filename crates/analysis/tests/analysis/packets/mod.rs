@@ -1,8 +1,10 @@
 //! Forwarding by longest match, and the comparison of two states.
 
 mod cases;
+mod edits;
 mod properties;
 mod random;
+mod traffic;
 mod walker;
 
 use crate::support::run_job;
@@ -16,6 +18,11 @@ use std::sync::Arc;
 
 type State<'a> = (&'a Network, &'a Arc<Sources>);
 
+fn converge_state((network, sources): State, destinations: &[u32]) -> Simulation {
+    let model = Model::new(Arc::new(compile(sources).unwrap()), network.clone()).unwrap();
+    Simulation::converge(Arc::new(model), destinations, &Progress::default())
+}
+
 /// Compares in `count` slices that separate neighboring prefixes. Each base has judged other input before, so a
 /// result that is wrongly cached shows.
 fn compare_states(
@@ -26,10 +33,6 @@ fn compare_states(
     count: u32,
 ) -> Comparison {
     let (assertions, progress) = (Assertions::parse("intent.txt", assertions).unwrap(), &Progress::default());
-    let converge_state = |(network, sources): State, destinations: &[u32]| {
-        let model = Model::new(Arc::new(compile(sources).unwrap()), network.clone()).unwrap();
-        Simulation::converge(Arc::new(model), destinations, progress)
-    };
     let mut outputs = (0..count).map(|index| {
         let destinations = changed.0.list_destinations().filter(|id| id % count == index).collect_vec();
         let base = base.map(|base| {

@@ -3,7 +3,7 @@
 use crate::support::create_policy;
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_network::Network;
+use metaroute_network::{Network, NetworkFiles};
 use metaroute_policy::Sources;
 use metaroute_testing::TestRng;
 use rand::Rng;
@@ -102,14 +102,17 @@ impl Configuration {
     /// The routers from 10 on are named `m10` and so on, so that adding or removing one changes the ids of others.
     pub(super) fn build_network(&self) -> Network {
         let mut routers = (0..self.router_count).map(|router| format!("n{router:02},{}", ["x", "y", "z"][router % 3]));
-        let mut links = self.links.iter().map(|((high, low), cells)| format!("n{high:02},n{low:02},{cells}"));
+        let mut links = self.links.iter().map(|((high, low), cells)| format!("n{high:02},n{low:02},{cells},50"));
         let mut originations = self.originations.iter().map(|(prefix, router)| format!("{prefix},n{router:02}"));
-        let mut network = Network::from_csv(
-            &rename_routers(&format!("name,region\n{}", routers.join("\n"))),
-            &rename_routers(&format!("router,neighbor,relation,delay_us\n{}", links.join("\n"))),
-            &rename_routers(&format!("prefix,router\n{}", originations.join("\n"))),
-        )
-        .unwrap();
+        let pairs = (0..self.router_count).cartesian_product(0..17).step_by(3);
+        let mut demands = pairs.map(|(router, host)| format!("n{router:02},10.0.0.{host},{}", 1 + (router + host) % 9));
+        let files = NetworkFiles {
+            routers: rename_routers(&format!("name,region\n{}", routers.join("\n"))),
+            links: rename_routers(&format!("router,neighbor,relation,delay_us,bandwidth_mbps\n{}", links.join("\n"))),
+            destinations: rename_routers(&format!("prefix,router\n{}", originations.join("\n"))),
+            demands: Some(rename_routers(&format!("router,destination,mbps\n{}", demands.join("\n")))),
+        };
+        let mut network = files.parse().unwrap();
         // An edit may have removed the prefix that an event withdraws.
         self.events.iter().for_each(|event| _ = network.apply(&event.parse().unwrap()));
         network

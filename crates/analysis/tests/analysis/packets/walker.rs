@@ -65,6 +65,10 @@ impl Walker {
         arcs.map(|arc| self.network.get_link_attribute(arc, column).unwrap()).collect()
     }
 
+    pub(super) fn sum_delays(&self, path: &[String]) -> u64 {
+        self.list_cells(path, "delay_us").iter().map(|cell| cell.parse::<u64>().unwrap()).sum()
+    }
+
     fn has_valley(&self, path: &[String]) -> bool {
         let mut pairs = self.list_cells(path, "relation").into_iter().tuple_combinations();
         pairs.any(|pair| matches!(pair, ("customer" | "peer", "provider" | "peer")))
@@ -105,7 +109,7 @@ impl Walker {
             let path = if line <= 7 { self.walk_packet(addresses[prefix]?, router) } else { route.clone() };
             let region = get_region(&self.network, router);
             let value: Option<u64> = match line {
-                5 | 6 => Some(self.list_cells(&path, "delay_us").iter().map(|cell| cell.parse::<u64>().unwrap()).sum()),
+                5 | 6 => Some(self.sum_delays(&path)),
                 7 => Some(path.len().saturating_sub(1) as u64),
                 _ => None,
             };

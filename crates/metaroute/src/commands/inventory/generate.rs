@@ -25,6 +25,9 @@ pub(crate) struct SizeArguments {
     /// The number of prefixes
     #[arg(long, value_name = "N", default_value_t = GeneratorOptions::default().destination_count)]
     destinations: usize,
+    /// The number of traffic demands; 0 omits demands.csv [default: 10 for each router]
+    #[arg(long, value_name = "N")]
+    demands: Option<usize>,
     /// The same seed and sizes give the same files
     #[arg(long, value_name = "N", default_value_t = GeneratorOptions::default().seed)]
     seed: u64,
@@ -32,9 +35,10 @@ pub(crate) struct SizeArguments {
 
 impl SizeArguments {
     pub(crate) fn to_options(&self) -> GeneratorOptions {
-        let Self { routers: router_count, regions, destinations: destination_count, seed } = *self;
+        let Self { routers: router_count, regions, destinations: destination_count, demands, seed } = *self;
+        let demand_count = demands.unwrap_or(10 * router_count.min(100_000));
         let region_count = regions.unwrap_or((router_count / 3).clamp(1, GeneratorOptions::default().region_count));
-        GeneratorOptions { router_count, region_count, destination_count, seed }
+        GeneratorOptions { router_count, region_count, destination_count, demand_count, seed }
     }
 }
 

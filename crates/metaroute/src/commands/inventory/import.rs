@@ -8,7 +8,6 @@ use metaroute_import::{AssumptionSummary, Format, ImportOptions, import_network}
 use std::path::PathBuf;
 
 const ASSUMPTIONS_FILE: &str = "assumptions.csv";
-const DEMANDS_FILE: &str = "demands.csv";
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -51,7 +50,7 @@ impl Arguments {
         let summary = NetworkSummary::new(&self.output_directory.path, &imported.files, imported.region_count)?;
         let assumptions_csv = imported.assumptions.format_csv();
         let files = imported.files.list_files().into_iter().chain([(ASSUMPTIONS_FILE, assumptions_csv.as_str())]);
-        self.output_directory.write_files(files.chain(imported.demands.as_deref().map(|text| (DEMANDS_FILE, text))))?;
+        self.output_directory.write_files(files)?;
         drop(progress);
         let report = Report { format: imported.format, summary, assumptions: imported.assumptions.list_summaries() };
         output.print_report(&report, || render_report(&report))

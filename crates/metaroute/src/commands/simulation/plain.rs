@@ -60,6 +60,7 @@ pub(super) fn run_phases(
     let has_timed_out = !simulation.is_converged() && simulation.dispute_wheel().is_none();
     let warnings = options.timeout.filter(|_| has_timed_out).map(describe_timeout).into_iter().collect();
     Ok(Outcome {
+        loads: None,
         report: DryRunReport {
             phases,
             warnings,

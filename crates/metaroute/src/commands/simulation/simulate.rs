@@ -53,6 +53,9 @@ pub(crate) struct Arguments {
     /// Write the final routes to --prefixes
     #[arg(long, value_name = "CSV", requires = "prefixes")]
     routes_out: Option<PathBuf>,
+    /// Write the final load of each link; the network must have demands.csv
+    #[arg(long, value_name = "CSV")]
+    loads_out: Option<PathBuf>,
     #[command(flatten)]
     markdown: MarkdownFile,
     #[command(flatten)]
@@ -87,6 +90,7 @@ pub(super) struct Inputs {
     base: Option<BaseVersion>,
     assertions: Assertions,
     overrides: Overrides,
+    needs_loads: bool,
 }
 
 #[derive(Default)]
@@ -96,6 +100,8 @@ pub(super) struct Outcome {
     pub(super) dispute_wheel: Option<DisputeWheel>,
     /// `None` if the last phase did not converge, or if the routes were not kept.
     pub(super) routes: Option<FinalRoutes>,
+    /// `None` if the last phase did not converge, or if the loads were not requested.
+    pub(super) loads: Option<Vec<analysis::LinkLoad>>,
 }
 
 pub(super) struct FinalRoutes {
@@ -133,11 +139,14 @@ impl Arguments {
             let rows = analysis::list_routes(network, &lookups, get_version, get_selection);
             write_output_file(path, |file| Ok(analysis::write_routes_csv(rows, file)?))?;
         }
+        if let Some((path, loads)) = self.loads_out.as_ref().zip(outcome.loads.as_ref()) {
+            write_output_file(path, |file| Ok(analysis::write_loads_csv(loads, file)?))?;
+        }
         let mut overrides = self.overrides.to_overrides();
         let gate_reason = outcome.report.find_refusal_reason(&overrides).filter(|_| outcome.report.diff.is_some());
         if !self.gate {
             overrides.allow_loss = true;
-            overrides.allow.extend([Allowance::Leak, Allowance::UnknownName]);
+            overrides.allow.extend([Allowance::Leak, Allowance::UnknownName, Allowance::Overload]);
         }
         let reason = outcome.report.find_refusal_reason(&overrides);
         self.write_verdict(if reason.is_some() { "failed" } else { "passed" }, reason.as_deref(), &outcome.report)?;
@@ -165,7 +174,13 @@ impl Arguments {
             policy: base.unwrap_or_else(|| policy.clone()),
             network: base_network.unwrap_or_else(|| network.clone()),
         });
+        ensure!(
+            self.loads_out.is_none() || network.demands().is_some(),
+            "--loads-out requires demands.csv in {}",
+            self.network.display()
+        );
         Ok(Inputs {
+            needs_loads: self.loads_out.is_some(),
             model: Arc::new(Model::new(policy, network)?),
             base,
             overrides: self.overrides.to_overrides(),
@@ -184,8 +199,8 @@ impl Arguments {
             });
         }
         ensure!(
-            inputs.base.is_none() && self.assertions.is_none(),
-            "--base, --base-network and --assertions require accepted policies and the default protocol"
+            inputs.base.is_none() && self.assertions.is_none() && !inputs.needs_loads,
+            "--base, --base-network, --assertions and --loads-out require accepted policies and the default protocol"
         );
         // The plain protocol applies the timeout itself, and keeps its counts and any dispute wheel.
         let options = Options { seed: self.seed, timeout };
@@ -230,16 +245,17 @@ fn run_phases(
     progress: &Progress,
     on_phase: &dyn Fn(PhaseReport),
 ) -> anyhow::Result<Outcome> {
-    let Inputs { model, base, ref events, ref assertions, overrides } = inputs;
+    let Inputs { model, base, ref events, ref assertions, overrides, needs_loads } = inputs;
     let allowed_loss = &overrides.allow_loss_to;
     let dry_run = DryRun { model, version: 1, base, events, assertions, allowed_loss, progress, on_phase };
-    if !keeps_routes {
+    if !keeps_routes && !needs_loads {
         return Ok(Outcome { report: dry_run.compute_report()?, ..Outcome::default() });
     }
     let (report, simulation) = dry_run.run()?;
+    let loads = needs_loads.then(|| analysis::compute_link_loads(&simulation));
     let routes = FinalRoutes {
         network: simulation.model().network().clone(),
         get_selection: Box::new(move |router, destination| simulation.get_selection(router, destination)),
     };
-    Ok(Outcome { report, dispute_wheel: None, routes: Some(routes) })
+    Ok(Outcome { report, dispute_wheel: None, routes: Some(routes), loads })
 }

@@ -2,6 +2,7 @@
 
 use super::Plan;
 use anyhow::{Context, ensure};
+use itertools::Itertools;
 use metaroute_merge::{InventoryDiff, merge_inventories};
 use metaroute_network::NetworkFiles;
 use std::path::Path;
@@ -35,13 +36,15 @@ impl Plan {
         let merge = merge_inventories(&base.parse()?, &local, &target.parse()?);
         self.conflicts.extend(merge.conflicts);
         let canonical = local.to_files();
-        for ((name, merged), (_, canonical), (_, written)) in
-            itertools::izip!(merge.result.list_files(), canonical.list_files(), local_files.list_files())
+        for (name, _) in
+            [merge.result.list_files(), canonical.list_files()].concat().into_iter().unique_by(|&(name, _)| name)
         {
+            let [merged, canonical, written] = [&merge.result, &canonical, &local_files]
+                .map(|files| files.list_files().into_iter().find_map(|(other, text)| (other == name).then_some(text)));
             if merged != canonical {
                 // The merged file has no comments, and its own order of rows.
                 self.backups.extend((written != canonical).then(|| directory.join(name)));
-                self.files.insert(directory.join(name), Some(merged.to_owned()));
+                self.files.insert(directory.join(name), merged.map(str::to_owned));
             }
         }
         Ok(())

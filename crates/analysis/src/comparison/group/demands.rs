@@ -1,0 +1,67 @@
+//! Follows the demands of one group from their old paths to their new ones.
+
+use super::GroupComparison;
+use crate::comparison::moved_demands::Move;
+use crate::comparison::paths::Accumulator;
+use crate::diff::{NEW, OLD, PrefixPair};
+use metaroute_network::Demand;
+use std::cmp::Reverse;
+
+impl GroupComparison<'_> {
+    /// Compares the demands whose routers are loaded on both sides. No other demand has changed its path.
+    pub(super) fn compare_demands(&self, accumulator: &mut Accumulator) {
+        let Some((index, demands)) = self.context.get_demand_index().zip(self.context.pair.networks[NEW].demands())
+        else {
+            return;
+        };
+        for member in self.members {
+            let Some(tree_index) = self.context.find_tree_index(member) else { continue };
+            index.list_demands(demands, tree_index).for_each(|(target_index, demand)| {
+                if accumulator.forests[NEW].is_loaded(demand.router) {
+                    self.compare_demand(member, target_index, demand, accumulator);
+                }
+            });
+        }
+    }
+
+    fn compare_demand(&self, member: &PrefixPair, target_index: u32, demand: Demand, accumulator: &mut Accumulator) {
+        let (pair, Demand { router, rate }) = (self.context.pair, demand);
+        let Accumulator { forests: [old, new], counts, demand_changes: changes } = accumulator;
+        let old_router = pair.match_router(NEW, router);
+        if old_router.is_some_and(|router| !old.is_loaded(router)) {
+            return;
+        }
+        let old_arcs =
+            old_router.into_iter().flat_map(|router| old.list_arcs(router)).map(|arc| pair.match_arc(OLD, arc));
+        match (old_router.filter(|&router| old.get_endpoint(router).is_some()), new.get_endpoint(router)) {
+            (None, None) => return,
+            (None, Some(_)) => changes.rates.newly_delivered += rate,
+            (Some(_), None) => changes.rates.newly_dropped += rate,
+            (Some(old_router), Some(_)) => {
+                if self.context.delay_index.is_some() {
+                    counts.latency.by_rate.add_change([old.get_value(old_router), new.get_value(router)], rate);
+                }
+                if old_arcs.clone().eq(new.list_arcs(router).map(Some)) {
+                    return;
+                }
+                changes.rates.moved += rate;
+            }
+        }
+        if let Some(destination) = member.destinations[NEW].filter(|_| self.context.has_comparable_flows) {
+            let links = self.context.sides[NEW].load_parallel_links();
+            changes.flows.add_demand(links, old, destination, Demand { router, rate: -rate });
+            changes.flows.add_demand(links, new, destination, demand);
+        }
+        let old_arcs: smallvec::SmallVec<[_; 32]> = old_arcs.flatten().collect();
+        let mut diversion = None;
+        for arc in new.list_arcs(router) {
+            if old_arcs.contains(&arc) {
+                diversion = None;
+                continue;
+            }
+            let diverting_router = *diversion.get_or_insert(pair.networks[NEW].get_receiver(arc));
+            let added = Move { rate: Reverse(rate), target_index, router, prefix: member.prefix, diverting_router };
+            changes.largest_moves.add_move(arc, added);
+        }
+    }
+}

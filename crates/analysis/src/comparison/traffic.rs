@@ -1,0 +1,188 @@
+//! Compares the link loads of two sides.
+
+use super::moved_demands::{ExplainedMoves, LargestMoves};
+use super::side::Side;
+use crate::diff::{NEW, OLD, SimulationPair};
+use crate::traffic::{Flows, LinkStates, Loads};
+use crate::{LinkCount, LinkLoad, Traffic, TrafficChange, UtilizationIncrease};
+use itertools::Itertools;
+use metaroute_network::{ArcId, Network, Rate, to_mbps};
+use serde::{Deserialize, Serialize};
+
+const LINK_LIMIT: usize = 5;
+/// A smaller difference of utilizations is an error of rounding, such as that of a division among parallel links.
+const UTILIZATION_TOLERANCE: f64 = 1e-7;
+
+/// The sums of the demands by what a change does to them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct RateChanges {
+    pub(super) moved: Rate,
+    pub(super) newly_dropped: Rate,
+    pub(super) newly_delivered: Rate,
+}
+
+impl RateChanges {
+    fn merge(&mut self, other: Self) {
+        self.moved += other.moved;
+        self.newly_dropped += other.newly_dropped;
+        self.newly_delivered += other.newly_delivered;
+    }
+}
+
+/// What the comparison of paths finds about the demands.
+#[derive(Default)]
+pub(super) struct DemandChanges {
+    pub(super) rates: RateChanges,
+    pub(super) largest_moves: LargestMoves,
+    /// The new flows minus the old ones, if [`Side::has_comparable_flows`].
+    pub(super) flows: Flows,
+}
+
+impl DemandChanges {
+    pub(super) fn merge(&mut self, other: Self) {
+        self.rates.merge(other.rates);
+        self.largest_moves.merge(other.largest_moves);
+        self.flows.merge(&other.flows);
+    }
+}
+
+/// The loads of one side, with the capacity of each arc.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct SideLoads {
+    loads: Loads,
+    capacities: Vec<Option<Rate>>,
+}
+
+/// The traffic of some slices. Both sides are in the arc ids of the changed network, and removed arcs follow those.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct TrafficOutput {
+    /// The sum of the demands of the changed network.
+    total_rate: Rate,
+    old: Option<SideLoads>,
+    new: SideLoads,
+    changes: RateChanges,
+    moves: ExplainedMoves,
+}
+
+impl TrafficOutput {
+    /// Returns the traffic of a side that has no base, if it has demands.
+    pub(super) fn from_side(side: &Side) -> Option<Self> {
+        Self::from_loads(side, side.load_traffic()?.1.clone())
+    }
+
+    fn from_loads(side: &Side, loads: Loads) -> Option<Self> {
+        Some(Self {
+            total_rate: side.state.demand_index.as_ref()?.total_rate,
+            old: None,
+            new: SideLoads { loads, capacities: side.state.capacities.clone() },
+            changes: RateChanges::default(),
+            moves: ExplainedMoves::default(),
+        })
+    }
+
+    /// Returns `None` if the changed network has no demands.
+    pub(super) fn from_changes(pair: &SimulationPair, [old, new]: [&Side; 2], changes: DemandChanges) -> Option<Self> {
+        new.state.demand_index.as_ref()?;
+        let old_traffic = old.load_traffic();
+        let mut output = match old_traffic.filter(|_| new.has_comparable_flows(old)) {
+            Some((old_flows, _)) => {
+                let mut flows = old_flows.clone();
+                flows.merge(&changes.flows);
+                Self::from_loads(new, new.compute_loads(&flows))?
+            }
+            None => Self::from_side(new)?,
+        };
+        if let Some((_, loads)) = old_traffic {
+            let [old_arcs, arcs] = pair.networks.map(|network| 0..network.arc_count() as ArcId);
+            let removed_arcs = old_arcs.filter(|&arc| pair.match_link(OLD, arc).is_none());
+            let old_arcs = arcs.map(|arc| pair.match_link(NEW, arc)).chain(removed_arcs.map(Some)).collect_vec();
+            let capacities = old_arcs.iter().map(|&arc| old.state.capacities[arc? as usize]).collect();
+            output.old = Some(SideLoads { loads: loads.select_arcs(&old_arcs), capacities });
+        }
+        Some(Self { changes: changes.rates, moves: changes.largest_moves.explain_moves(pair, [old, new]), ..output })
+    }
+
+    pub(super) fn merge(&mut self, other: Self) {
+        if let Some((old, other)) = self.old.as_mut().zip(other.old) {
+            old.loads.merge(other.loads);
+        }
+        self.new.loads.merge(other.new.loads);
+        self.changes.merge(other.changes);
+        self.moves.merge(other.moves);
+    }
+
+    pub(super) fn finish<'a>(&'a self, network: &'a Network) -> TrafficComparison<'a> {
+        let finish_side = |side: &'a SideLoads| side.loads.clone().finish(&side.capacities);
+        TrafficComparison {
+            output: self,
+            network,
+            old: self.old.as_ref().map(finish_side),
+            new: finish_side(&self.new),
+        }
+    }
+}
+
+/// The traffic of all slices.
+pub(crate) struct TrafficComparison<'a> {
+    output: &'a TrafficOutput,
+    pub(crate) network: &'a Network,
+    old: Option<LinkStates<'a>>,
+    new: LinkStates<'a>,
+}
+
+impl TrafficComparison<'_> {
+    pub(super) fn summarize_traffic(&self) -> Traffic {
+        self.new.summarize_traffic(self.network, self.output.total_rate)
+    }
+
+    /// Returns the links that carry traffic, by router, then by neighbor, then in row order.
+    pub(super) fn list_links(&self) -> Vec<LinkLoad> {
+        let get_routers = |&arc: &ArcId| (self.network.get_receiver(arc), self.network.get_sender(arc));
+        self.new
+            .list_loaded_arcs()
+            .sorted_by_key(get_routers)
+            .map(|arc| self.new.describe_link(self.network, arc))
+            .collect()
+    }
+
+    fn get_old_utilization(&self, arc: ArcId) -> f64 {
+        self.old.as_ref().and_then(|old| old.get_utilization(arc)).unwrap_or(0.0)
+    }
+
+    fn get_increase(&self, arc: ArcId) -> Option<f64> {
+        Some(self.new.get_utilization(arc)? - self.get_old_utilization(arc))
+            .filter(|&change| change > UTILIZATION_TOLERANCE)
+    }
+
+    /// Returns the selected links whose utilization exceeds `limit`: those on which it has risen, then the others.
+    pub(crate) fn count_links_over(&self, limit: f64, is_selected: impl Fn(ArcId) -> bool) -> [LinkCount; 2] {
+        let arcs =
+            self.new.list_loaded_arcs().filter(|&arc| self.new.get_utilization(arc) > Some(limit) && is_selected(arc));
+        let (risen, others): (Vec<_>, Vec<_>) =
+            arcs.partition(|&arc| self.get_increase(arc).is_some() || self.get_old_utilization(arc) <= limit);
+        [risen, others].map(|arcs| LinkCount {
+            count: arcs.len() as u64,
+            example: self.new.find_busiest_arc(arcs.into_iter()).map(|arc| self.new.describe_link(self.network, arc)),
+        })
+    }
+
+    pub(super) fn describe_change(&self) -> TrafficChange {
+        let increases = self.new.list_loaded_arcs().filter_map(|arc| Some((self.get_increase(arc)?, arc)));
+        let largest =
+            increases.k_smallest_by(LINK_LIMIT, |left, right| right.0.total_cmp(&left.0).then(left.1.cmp(&right.1)));
+        let links = largest.map(|(_, arc)| UtilizationIncrease {
+            link: self.new.describe_link(self.network, arc),
+            old_load_mbps: self.old.as_ref().map_or(0.0, |old| old.get_mbps(arc)),
+            old_utilization: self.get_old_utilization(arc),
+            demands: self.output.moves.list_demands(self.network, arc),
+        });
+        let base_arc = self.old.as_ref().and_then(|old| old.find_busiest_arc(old.list_loaded_arcs()));
+        TrafficChange {
+            moved_mbps: to_mbps(self.output.changes.moved),
+            newly_dropped_mbps: to_mbps(self.output.changes.newly_dropped),
+            newly_delivered_mbps: to_mbps(self.output.changes.newly_delivered),
+            base_max_utilization: base_arc.map_or(0.0, |arc| self.get_old_utilization(arc)),
+            links: links.collect(),
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The traffic on the arcs that routers select, and its division among parallel links.
+
+use super::Loads;
+use crate::forwarding::{PacketClasses, PathForest};
+use crate::path::Path;
+use crate::prefix_tree::PrefixTree;
+use crate::replay::PathEvaluator;
+use foldhash::HashMap;
+use itertools::Itertools;
+use metaroute_engine::{Model, Selection};
+use metaroute_network::{ArcId, Demand, DestinationId, Network, Rate, RouterId};
+use metaroute_policy::Scope;
+use rayon::prelude::*;
+
+/// For each arc: how it shares traffic with the other links to its sender that are up.
+#[derive(PartialEq)]
+pub(crate) struct ParallelLinks(Vec<Sharing>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Sharing {
+    None,
+    /// The links have the same value for every attribute of the policy, so they rank equal for every route.
+    Always,
+    /// Which links rank equal depends on the route.
+    ByWeight,
+}
+
+fn list_parallel_arcs(network: &Network, arc: ArcId) -> impl Iterator<Item = ArcId> + Clone {
+    let arcs = network.find_arcs(network.get_receiver(arc), network.get_sender(arc));
+    arcs.iter().copied().filter(|&arc| network.is_arc_up(arc))
+}
+
+impl ParallelLinks {
+    pub(crate) fn new(model: &Model) -> Self {
+        let (network, attributes) = (model.network(), &model.policy().program.attributes);
+        let list_values = |arc| {
+            let ids = attributes.iter().positions(|attribute| attribute.scope == Scope::Link);
+            ids.map(|id| model.bindings().get_link_value(id, arc)).collect_vec()
+        };
+        let mut sharings = vec![Sharing::None; network.arc_count()];
+        let bundles = (0..network.router_count() as RouterId).flat_map(|router| {
+            network
+                .get_incoming_arcs(router)
+                .chunk_by(|&left, &right| network.get_sender(left) == network.get_sender(right))
+        });
+        for bundle in bundles.filter(|bundle| bundle.len() > 1) {
+            let arcs = list_parallel_arcs(network, bundle[0]);
+            let sharing = if arcs.clone().map(list_values).all_equal() { Sharing::Always } else { Sharing::ByWeight };
+            arcs.for_each(|arc| sharings[arc as usize] = sharing);
+        }
+        Self(sharings)
+    }
+}
+
+/// A sum of demands along their paths, or the difference of two such sums.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Flows {
+    /// By arc, except for those of `weighted_rates`. Empty until a demand is added.
+    rates: Vec<Rate>,
+    /// The rates on the arcs with [`Sharing::ByWeight`].
+    weighted_rates: HashMap<(DestinationId, ArcId), Rate>,
+    delivered_rate: Rate,
+}
+
+impl Flows {
+    /// Adds `demand`, whose rate may be negative, along its path to `destination`. `forest` must hold that path.
+    #[inline]
+    pub(crate) fn add_demand(
+        &mut self,
+        links: &ParallelLinks,
+        forest: &PathForest,
+        destination: DestinationId,
+        demand: Demand,
+    ) {
+        self.rates.resize(links.0.len(), 0);
+        self.delivered_rate += forest.get_endpoint(demand.router).map_or(0, |_| demand.rate);
+        for arc in forest.list_arcs(demand.router) {
+            *match links.0[arc as usize] {
+                Sharing::ByWeight => self.weighted_rates.entry((destination, arc)).or_default(),
+                _ => &mut self.rates[arc as usize],
+            } += demand.rate;
+        }
+    }
+
+    pub(crate) fn merge(&mut self, other: &Self) {
+        self.rates.resize(self.rates.len().max(other.rates.len()), 0);
+        self.rates.iter_mut().zip(&other.rates).for_each(|(rate, other)| *rate += other);
+        other.weighted_rates.iter().for_each(|(&key, rate)| *self.weighted_rates.entry(key).or_default() += rate);
+        self.delivered_rate += other.delivered_rate;
+    }
+
+    /// Divides each rate equally among the parallel links that rank equal to the selected one.
+    pub(crate) fn to_loads(&self, links: &ParallelLinks, classes: &PacketClasses, tree: &PrefixTree) -> Loads {
+        let network = classes.network();
+        let mut loads = Loads::new(network, self.delivered_rate);
+        for (arc, &rate) in (0..).zip(&self.rates).filter(|&(_, &rate)| rate != 0) {
+            match links.0[arc as usize] {
+                Sharing::Always => loads.add_rate(&list_parallel_arcs(network, arc).collect_vec(), rate),
+                _ => loads.add_rate(&[arc], rate),
+            }
+        }
+        // The destinations of a packet class have equal weights, so any one represents it.
+        let mut class_rates = HashMap::<_, (DestinationId, Rate)>::default();
+        for (&(destination, arc), &rate) in self.weighted_rates.iter().filter(|&(_, &rate)| rate != 0) {
+            class_rates.entry((classes.get_class(destination), arc)).or_insert((destination, 0)).1 += rate;
+        }
+        let evaluator = PathEvaluator::new(classes.simulations[0].model());
+        let shares = (class_rates.into_par_iter()).map(|((_, arc), (destination, rate))| {
+            (find_equal_arcs(&evaluator, classes, tree, destination, arc), arc, rate)
+        });
+        for (arcs, arc, rate) in shares.collect::<Vec<_>>() {
+            loads.add_rate(arcs.as_deref().unwrap_or(&[arc]), rate);
+        }
+        loads
+    }
+}
+
+/// Returns the arcs that rank equal to `arc` for the route by which its receiver forwards the packets of `destination`.
+/// Only a table that fails the audit gives `None`.
+fn find_equal_arcs(
+    evaluator: &PathEvaluator,
+    classes: &PacketClasses,
+    tree: &PrefixTree,
+    destination: DestinationId,
+    arc: ArcId,
+) -> Option<Vec<ArcId>> {
+    let network = classes.network();
+    let (destination, table) = std::iter::successors(Some(destination), |&id| tree.parents[id as usize])
+        .filter_map(|id| Some((id, classes.find_table(id)?)))
+        .find(|(_, table)| table.get_selection(network.get_receiver(arc)) != Selection::Prohibited)?;
+    let tail = Path::trace(network, network.get_sender(arc), |router| table.get_selection(router))?;
+    let offer = evaluator.evaluate_path(destination, &tail).ok()?;
+    let selected = evaluator.extend_weight(destination, &offer, arc).ok()?;
+    let program = &classes.simulations[0].model().policy().program;
+    let ranks_equal = |&other: &ArcId| {
+        other == arc
+            || evaluator
+                .extend_weight(destination, &offer, other)
+                .is_ok_and(|weight| program.compare(&weight, &selected).is_eq())
+    };
+    Some(list_parallel_arcs(network, arc).filter(ranks_equal).collect())
+}
