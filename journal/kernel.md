@@ -116,3 +116,21 @@ Each change by itself, in CPU milliseconds of one thread on a busy machine, the 
   assertions or route output now keeps none.
 
 Not built: 32-bit lanes. The key of `rasmark.mr` needs over 32 bits even with bounds taken from the network.
+
+## Tags as operands
+
+On a transit network a router has neighbors in many regions, and `insert router.region` gave each of those links its own
+steps: 2.31 runs of the interpreter for each link and block, against 0.10 on `carrier`. The insertion is now applied in
+registers for each link, after steps that links share by relation. Milliseconds for a block of `rasmark.mr`, the minimum of 7
+runs on a busy machine, in two alternating rounds:
+
+| network | interpreter runs for each link | before | after |
+|---|---|---|---|
+| `transit` | 2.31 to 1.08 | 7.75; 10.35 | 6.04; 7.94 |
+| AS graph | 2.42 to 1.75 | 83.7; 92.9 | 81.2; 94.0 |
+| `carrier` | 0.10 to 0.06 | 1.81; 2.32 | 2.12; 2.14 |
+
+Wrong guess: that the interpreter was half of the time on `transit`. After the change it is 7%, the audit 15% and the loop over
+links 66%. That loop takes 44 ns for a link on `transit` and 94 ns on the AS graph, whose rows (3 and 21 MB) are read in no
+order that a 1 MB cache can follow. Prefetching eight links ahead gained 11 to 16% on the AS graph and nothing measurable
+elsewhere. Skipping the stores of a refused offer gained nothing. Neither is kept.

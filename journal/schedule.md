@@ -94,6 +94,24 @@ The second threshold replaced the rule that transit routers join a large neighbo
 a group of their own (`carrier` 2.20 to 3.30), merging small groups up to 256 routers (2.56), ordering a group by load (2.23),
 ordering the groups of an area by depth or load (no change), and groups along links in 1 or 6 trees (1.99 to 2.23 and 2.01).
 
+## Transit networks
+
+A transit network needs 3.2 passes and the AS graph 3.3, where `carrier` needs 1.75. On the AS graph, reselections add 1.14
+passes: provider routes spread first, and get worse when the provider later finds a longer customer route.
+
+The trial was BGP's own order. Links that set the first component, as one from a provider does, carry nothing until all
+others have settled. Passes, then those of reselections:
+
+| | `carrier` | `transit` | AS graph |
+|---|---|---|---|
+| the current schedule | 1.75 + 0.06 | 3.22 + 0.12 | 3.29 + 1.14 |
+| provider links last | 2.55 + 0.01 | 3.14 + 0.02 | 2.35 + 0.88 |
+| the same with one group | | 4.43 + 0.04 | |
+| the current schedule, groups along links in 12 trees | 1.81 + 0.06 | 3.83 + 0.36 | 3.22 + 1.31 |
+
+The wrong guess was that it would help `transit`. Its core has provider links between regions, so the core settles twice. It
+saved 27% of the time on the AS graph and cost 49% on `carrier`, and is not kept.
+
 ## Left
 
 A grid and a random mesh are the worst cases: their trees point in every direction, so no single order suits 32 lanes.

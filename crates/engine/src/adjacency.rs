@@ -1,7 +1,7 @@
 //! The edges of each node, in flat arrays.
 
 use crate::Model;
-use crate::compile::ExtensionId;
+use crate::compile::{ExtensionId, Insertion};
 use crate::graph::NodeIndex;
 use itertools::Itertools;
 use metaroute_network::ArcId;
@@ -41,6 +41,7 @@ pub(crate) struct Adjacency {
     pub(crate) edges: Vec<Edge>,
     /// For each edge, the operands of the key words before the last.
     pub(crate) leading_operands: Vec<u64>,
+    pub(crate) insertions: Vec<Insertion>,
     /// The arc of each edge.
     pub(crate) arcs: Vec<ArcId>,
 }
@@ -66,7 +67,15 @@ impl Adjacency {
         }
         let (edges, arcs): (_, Vec<_>) = sorted.into_iter().unzip();
         let get_leading_operands = |&arc| &model.get_operands(arc)[..model.layout.key_word_count - 1];
-        Self { offsets, edges, leading_operands: arcs.iter().flat_map(get_leading_operands).copied().collect(), arcs }
+        let insertions =
+            arcs.iter().map(|&arc| model.extensions.get_insertion(model.functions.arcs.ids[arc as usize])).collect();
+        Self {
+            offsets,
+            edges,
+            insertions,
+            leading_operands: arcs.iter().flat_map(get_leading_operands).copied().collect(),
+            arcs,
+        }
     }
 
     /// Returns the indexes of the edges of `node`.

@@ -4,7 +4,7 @@ use super::interpreter::Interpreter;
 use super::kernel::{Kernel, Variant};
 use super::offer::Offer;
 use crate::adjacency::{Adjacency, Edge};
-use crate::compile::{ExtensionId, Extensions, MAX_KEY_WORD_COUNT, PROHIBITED_KEY, Step};
+use crate::compile::{ExtensionId, Extensions, Insertion, MAX_KEY_WORD_COUNT, PROHIBITED_KEY, Step};
 use crate::graph::NodeIndex;
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
 use crate::table::ORIGINATED_SLOT;
@@ -33,19 +33,27 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
             let mut offer = self.run_steps(extension, source, lanes, scratch);
             offer.leading_operands = &self.model.extensions.operand_bounds;
             offer.last_operand = self.graph.properties[sender as usize].operand_bound;
-            // Near a maximum, each edge has its own prohibited lanes, and so cannot share the offer with the next.
-            let may_overflow = self.find_overflow_lanes(&offer) != 0;
-            if may_overflow {
-                self.complete_offer(&mut offer, adjacency, index);
-                offer.is_isotonic = false;
+            let get_edge = |index| edges.get(index).filter(|edge: &&Edge| edge.extension == extension);
+            // With an insertion or near a maximum, each edge has its own first keys.
+            if self.has_insertion(extension) && offer.lanes != 0 || self.find_overflow_lanes(&offer) != 0 {
+                while let Some(edge) = get_edge(index) {
+                    let mut offer = Offer { is_isotonic: false, ..offer };
+                    self.complete_offer(&mut offer, adjacency, index);
+                    visit(index, edge, &offer);
+                    index += 1;
+                }
             }
-            let end = if may_overflow { index + 1 } else { edges.len() };
-            while let Some(edge) = edges[..end].get(index).filter(|edge| edge.extension == extension) {
+            while let Some(edge) = get_edge(index) {
                 self.set_operands(&mut offer, adjacency, index, edge);
                 visit(index, edge, &offer);
                 index += 1;
             }
         }
+    }
+
+    #[inline(always)]
+    fn has_insertion(self, extension: ExtensionId) -> bool {
+        self.word_count() > self.key_word_count() && self.model.extensions.has_insertion[extension as usize]
     }
 
     /// Extends `lanes` of `source`, which must be routed, over edge `index` of `adjacency`.
@@ -121,15 +129,21 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
             operand_masks: &operand_masks[..self.key_word_count()],
             leading_operands: &NO_OPERANDS,
             last_operand: 0,
+            inserted_bits: 0,
             lanes,
             is_isotonic: false,
         }
     }
 
-    /// Sets the operands of an edge, and prohibits the lanes in which they overflow.
+    /// Applies the insertion and the operands of an edge, and prohibits the lanes in which they overflow.
     #[inline(always)]
     fn complete_offer(self, offer: &mut Offer<'a>, adjacency: &'a Adjacency, index: usize) {
         self.set_operands(offer, adjacency, index, &adjacency.edges[index]);
+        if self.has_insertion(adjacency.edges[index].extension) {
+            let Insertion { bit, cost } = adjacency.insertions[index];
+            self.simd.add_where_clear(&mut offer.first_keys, cost, &offer.words[self.key_word_count()], bit);
+            offer.inserted_bits = bit;
+        }
         let overflows = self.find_overflow_lanes(offer);
         if overflows != 0 {
             self.simd.copy_lanes(&mut offer.first_keys, overflows, &NO_OFFERS);

@@ -9,6 +9,8 @@ pub(super) struct Offer<'a> {
     /// Replaces the first word. It has no slot, and loses to every route outside `lanes`.
     pub(super) first_keys: Word,
     pub(super) words: &'a [Word],
+    /// Bits to set in the first payload word.
+    pub(super) inserted_bits: u64,
     /// For each key word, the bits of the operand that apply in each lane.
     pub(super) operand_masks: &'a [Word],
     /// The operands of the key words before the last.
@@ -99,6 +101,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         let (simd, last_index) = (self.simd, self.last_key_index());
         let word = if index == 0 { simd.load(&offer.first_keys, lane) } else { simd.load(&offer.words[index], lane) };
         let (word, operand) = match index {
+            _ if index == last_index + 1 => return simd.or(word, simd.broadcast(offer.inserted_bits)),
             _ if index > last_index => return word,
             _ if index < last_index => (word, offer.leading_operands[index]),
             0 => (word, offer.last_operand),

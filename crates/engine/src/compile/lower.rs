@@ -1,8 +1,8 @@
 //! Lowering of statements to steps.
 
-use super::field::Field;
+use super::field::{Field, SetEncoding};
 use super::rule_lists::{RuleListId, RuleLists, TestId};
-use super::{Bits, Layout, PredicateLowering, SetTable, Stage, Step, Test};
+use super::{Bits, Insertion, Layout, PredicateLowering, SetTable, Stage, Step, Test};
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_policy::ComponentId;
@@ -67,6 +67,20 @@ impl<'a> Lowering<'a> {
             }
             _ => None,
         }
+    }
+
+    /// Returns `statement` as an [`Insertion`], if it has that form.
+    pub(super) fn find_insertion(&self, register: ComponentId, statement: &Statement) -> Option<Insertion> {
+        let field = self.get_field(register);
+        let (Statement::Update(Update::Insert { member, cost }), SetEncoding::Bitset(first_bit)) =
+            (statement, field.set)
+        else {
+            return None;
+        };
+        let bits = Bits::from_index(first_bit + field.find_member(member)? as usize);
+        let has_first_words = (field.word, bits.word) == (0, self.predicates.layout.key_word_count);
+        (has_first_words && field.absent_code.is_none())
+            .then_some(Insertion { bit: bits.mask, cost: cost << field.shift })
     }
 
     pub(super) fn lower_statement(&mut self, statement: &Statement, target: Target) -> Vec<Step> {

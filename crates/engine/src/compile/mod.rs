@@ -12,7 +12,7 @@ mod set_table;
 mod steps;
 mod update;
 
-pub(crate) use extensions::{ExtensionId, Extensions};
+pub(crate) use extensions::{ExtensionId, Extensions, Insertion};
 pub(crate) use functions::{Function, FunctionId, Functions};
 pub(crate) use layout::{KeyMasks, Layout, MAX_KEY_WORD_COUNT, PROHIBITED_KEY};
 pub(crate) use predicate::{PredicateLowering, PrefixSets};

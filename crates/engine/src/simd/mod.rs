@@ -88,6 +88,16 @@ pub(crate) trait Simd: Copy {
         collect!(registers: self, lane => self.add(self.and(self.load(word, lane), bit_mask), addend))
     }
 
+    /// Adds `addend` to the lanes of `sums` in which `word & bit_mask == 0`.
+    #[inline(always)]
+    fn add_where_clear(self, sums: &mut Word, addend: u64, word: &Word, bit_mask: u64) {
+        let (bit_mask, addend, zero) = (self.broadcast(bit_mask), self.broadcast(addend), self.broadcast(0));
+        *sums = collect!(registers: self, lane => {
+            let is_clear = self.is_equal(self.and(self.load(word, lane), bit_mask), zero);
+            self.add(self.load(sums, lane), self.blend(is_clear, addend, zero))
+        });
+    }
+
     /// Replaces the bits of `bit_mask` by `minimum` where they are smaller.
     #[inline(always)]
     fn raise_register(self, old: Self::Register, bit_mask: u64, minimum: Self::Register) -> Self::Register {
