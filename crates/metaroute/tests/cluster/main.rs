@@ -17,5 +17,6 @@ mod retries;
 mod rollouts;
 mod teamwork;
 mod tokens;
+mod traffic;
 mod verdicts;
 mod workflow;
