@@ -35,6 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let assertions = Assertions::parse("assertions", assertions).expect("the assertions are valid");
         Task::DryRun {
             version: 2,
+            sweep: None,
             base: base.cloned(),
             events: EventScript::default(),
             assertions,
@@ -44,7 +45,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let explain =
         ExplainQuery { router: network.get_router_name(0).into(), destination: network.get_prefix(0).to_string() };
-    let sweep = SweepQuery { kinds: vec![FailureKind::Link] };
+    let sweep = SweepQuery { kinds: vec![FailureKind::Link], ..Default::default() };
     for (name, policy, task) in [
         ("dry run, no diff", &proposed, create_dry_run(None, "")),
         ("dry run with diff", &proposed, create_dry_run(Some(&base), "")),

@@ -2,14 +2,14 @@
 
 use crate::base_cache::BaseCache;
 use crate::cache::get_or_compute;
-use crate::derivation::build_model;
+use crate::derivation::{build_model, derive_simulation};
 use crate::error::{AnalysisError, Result, check_cancellation};
 use crate::explain::explain_route;
 use crate::job::TaskOutput;
 use crate::selector::list_destinations_within;
-use crate::slice::{SliceLayout, count_dry_run_slices};
-use crate::sweep::{split_sweep_slice, sweep_slice};
-use crate::{BaseVersion, DiffRows, DryRun, Job, JobOutput, Slice, Task};
+use crate::slice::{SliceLayout, count_dry_run_slices, list_base_destinations};
+use crate::sweep::{SweepOutput, split_sweep_slice, sweep_slice};
+use crate::{Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, Slice, SweepQuery, Task, compare_simulations};
 use ipnet::IpNet;
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{DestinationId, Network};
@@ -69,7 +69,7 @@ impl Executor {
         self.run_slice_against(state, &state.network, job, slice, progress)
     }
 
-    /// As [`Self::run_slice`], but the base policy of a dry run runs on `base_network`.
+    /// As [`Self::run_slice`], but the base policy of a dry run or sweep runs on `base_network`.
     pub fn run_slice_against(
         &self,
         state: &NetworkState,
@@ -84,7 +84,7 @@ impl Executor {
         }
         let model = self.load_model(state, &job.policy)?;
         let output = match &job.task {
-            Task::DryRun { version, base, events, assertions, overrides } => {
+            Task::DryRun { version, base, events, assertions, overrides, sweep } => {
                 let destinations = self.list_destinations(state, &[], slice)?;
                 // A cached model may hold an older copy of the same network.
                 let network =
@@ -94,17 +94,43 @@ impl Executor {
                 let (version, allowed_loss) = (*version, &overrides.allow_loss_to);
                 let dry_run =
                     DryRun { model, version, base, events, assertions, allowed_loss, progress, on_phase: &drop };
-                TaskOutput::DryRun(dry_run.run_slice(slice, destinations, &self.bases)?.0)
+                let sweep =
+                    sweep.as_ref().map(|query| self.sweep_change(&dry_run, query, slice, &destinations)).transpose()?;
+                let (mut output, _) = dry_run.run_slice(slice, destinations, &self.bases)?;
+                output.sweep = sweep;
+                TaskOutput::DryRun(output)
             }
             Task::Explain(query) => TaskOutput::Explain(explain_route(&model, query, progress)?),
             Task::Sweep { query, base, assertions } => {
                 let (destination_slice, failure_slice) = split_sweep_slice(&state.network, slice);
                 let destinations = self.list_destinations(state, &[], destination_slice)?;
-                let base = base.as_ref().filter(|_| assertions.needs_base());
-                let base = base.map(|base| self.converge_affected(state, base, &model, &destinations, progress));
-                let (base, _) = base.transpose()?.unzip();
                 let simulation = Simulation::converge(model, &destinations, progress);
-                TaskOutput::Sweep(sweep_slice(&simulation, base.as_ref(), failure_slice, query, assertions)?)
+                let converge_base = |sources| {
+                    let base_model = match base_network.shares_state_with(&state.network) {
+                        true => self.load_model(state, sources)?,
+                        false => build_model(self.load_policy(sources)?, base_network)?,
+                    };
+                    let destinations =
+                        list_base_destinations(base_network, &state.network, &destinations, destination_slice);
+                    Ok(Base::new(derive_simulation(Some(&simulation), base_model, &destinations, progress).0))
+                };
+                let base: Result<_> =
+                    base.as_ref().filter(|_| query.compare || assertions.needs_base()).map(converge_base).transpose();
+                let base = base?;
+                let base_simulation = base.as_ref().map(|base| &base.simulation);
+                let mut output =
+                    sweep_slice(&simulation, base_simulation, failure_slice, (query, assertions), progress)?;
+                if failure_slice.index == 0 && !assertions.is_empty() {
+                    let intact = output.intact.insert(compare_simulations(
+                        base.as_ref(),
+                        &simulation,
+                        assertions,
+                        &[],
+                        progress,
+                    )?);
+                    intact.discard_diff_details();
+                }
+                TaskOutput::Sweep(output)
             }
             Task::FullDiff { base, filter } => {
                 let destinations = self.list_destinations(state, &filter.prefixes, slice)?;
@@ -141,6 +167,27 @@ impl Executor {
             self.bases.load_base(&version, &version.network, slice, &destinations, progress)?;
         }
         Ok(())
+    }
+
+    /// Compares the failures of `query` in the initial state of `dry_run`.
+    fn sweep_change(
+        &self,
+        dry_run: &DryRun,
+        query: &SweepQuery,
+        slice: Slice,
+        destinations: &[DestinationId],
+    ) -> Result<SweepOutput> {
+        let DryRun { model, assertions, progress, .. } = dry_run;
+        let load_base = |base| self.bases.load_base(base, model.network(), slice, destinations, progress);
+        let base = dry_run.base.as_ref().map(load_base).transpose()?.map(|base| base.simulation);
+        let (simulation, _) = derive_simulation(base.as_ref(), model.clone(), destinations, progress);
+        sweep_slice(
+            &simulation,
+            base.as_ref(),
+            Slice::WHOLE,
+            (&SweepQuery { compare: true, ..query.clone() }, assertions),
+            progress,
+        )
     }
 
     /// Converges `base` for those of `destinations` that it treats differently from `model`, and returns them too.

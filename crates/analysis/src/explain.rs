@@ -20,6 +20,19 @@ const STOP_LIMIT: usize = 10;
 const STOP_SEARCH_LIMIT: usize = 500;
 
 pub(crate) fn explain_route(model: &Arc<Model>, query: &ExplainQuery, progress: &Progress) -> Result<Explanation> {
+    build_explanation(model, query, |destinations| Simulation::converge(model.clone(), destinations, progress))
+}
+
+/// Explains a route of `simulation`, which must hold every destination.
+pub fn explain_simulated_route(simulation: &Simulation, query: &ExplainQuery) -> Result<Explanation> {
+    build_explanation(simulation.model(), query, |_| simulation.clone())
+}
+
+fn build_explanation(
+    model: &Model,
+    query: &ExplainQuery,
+    converge: impl FnOnce(&[DestinationId]) -> Simulation,
+) -> Result<Explanation> {
     let network = model.network();
     let router = (network.find_router(&query.router))
         .ok_or_else(|| AnalysisError::Input(format!("unknown router `{}`", query.router)))?;
@@ -37,7 +50,7 @@ pub(crate) fn explain_route(model: &Arc<Model>, query: &ExplainQuery, progress: 
     };
     let packet_matches = network.find_matching_destinations(forwarding_address).collect_vec();
     let destinations = packet_matches.iter().copied().sorted().collect_vec();
-    let simulation = Simulation::converge(model.clone(), &destinations, progress);
+    let simulation = converge(&destinations);
     let hops = trace_packet(network, router, &packet_matches, |router, id| simulation.get_selection(router, id));
     let get_name = |router| network.get_router_name(router).to_owned();
     let forwarding_matches = hops.iter().dedup_by(|left, right| left.1 == right.1).filter_map(|&(router, found)| {

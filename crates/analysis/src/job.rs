@@ -34,10 +34,12 @@ pub enum Task {
         events: EventScript,
         assertions: Assertions,
         overrides: Overrides,
+        /// The failures to compare with `base`, with the events in force.
+        sweep: Option<SweepQuery>,
     },
     /// Lists the candidates of one route.
     Explain(ExplainQuery),
-    /// Simulates single failures. `only-change` compares with `base` under the same failure.
+    /// Simulates failures. A comparison and `only-change` need `base`, which has the same failures.
     Sweep { query: SweepQuery, base: Option<Arc<Sources>>, assertions: Assertions },
     /// Lists every route that differs from `base`.
     FullDiff { base: Arc<Sources>, filter: DiffFilter },
@@ -103,12 +105,17 @@ impl JobOutput {
     /// Ranks the merged output and resolves its names. `job` and `network` are those that the slices ran on.
     pub fn finish(self, job: &Job, network: &Network) -> Result<JobReport> {
         Ok(match (*self.0, &job.task) {
-            (TaskOutput::DryRun(output), Task::DryRun { assertions, .. }) => {
-                JobReport::DryRun(output.finish(assertions, network))
+            (TaskOutput::DryRun(mut output), Task::DryRun { assertions, sweep, .. }) => {
+                let sweep = output
+                    .sweep
+                    .take()
+                    .zip(sweep.as_ref())
+                    .map(|(output, query)| output.finish(query, assertions, network));
+                JobReport::DryRun(DryRunReport { sweep: sweep.transpose()?, ..output.finish(assertions, network) })
             }
             (TaskOutput::Explain(explanation), Task::Explain(_)) => JobReport::Explain(explanation),
             (TaskOutput::Sweep(output), Task::Sweep { query, assertions, .. }) => {
-                JobReport::Sweep(output.finish(query, assertions, network))
+                JobReport::Sweep(output.finish(query, assertions, network)?)
             }
             (TaskOutput::FullDiff(rows), Task::FullDiff { .. }) => JobReport::FullDiff(rows),
             _ => return Err(AnalysisError::Internal("the output belongs to another kind of job".into())),

@@ -19,6 +19,11 @@ pub struct ExplainQuery {
 pub struct SweepQuery {
     /// Empty for all kinds.
     pub kinds: Vec<FailureKind>,
+    /// Also fails each two links of a selection, and then no other kind by default. `COLUMN` selects the links whose
+    /// routers differ in that column, and `COLUMN=VALUE,...` those with a value in a column of `links.csv`.
+    pub pairs: Option<String>,
+    /// Lists only the failures that are worse or better than in the base.
+    pub compare: bool,
 }
 
 /// Selects rows of the full diff. An empty field selects everything.

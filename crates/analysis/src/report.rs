@@ -59,6 +59,9 @@ pub struct DryRunReport {
     #[serde(default)]
     pub unknown_names: Vec<String>,
     pub assertions: Vec<AssertionResult>,
+    /// The failures that the change makes worse or better, if the request asked for them.
+    #[serde(default)]
+    pub sweep: Option<SweepReport>,
     /// One message for each `rollout` event that was refused.
     pub refused_rollouts: Vec<String>,
     pub warnings: Vec<String>,

@@ -37,9 +37,14 @@ impl RouteCounter {
         self.count += count as u64;
         if self.example.as_ref().is_none_or(|example| (Reverse(measured_value), prefix, router) < example.get_rank()) {
             let [old_path, path] = list_paths();
-            let route = RouteExample { prefix, router: router.to_owned(), path, old_path };
+            let route = RouteExample { prefix, router: router.to_owned(), path, old_path, failure: None };
             self.example = Some(Box::new(Example { measured_value, route }));
         }
+    }
+
+    /// Names the failure under which the example occurs.
+    pub(crate) fn set_failure(&mut self, failure: String) {
+        self.example.iter_mut().for_each(|example| example.route.failure = Some(failure.clone()));
     }
 
     pub(crate) fn merge(&mut self, other: Self) {

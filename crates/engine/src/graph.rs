@@ -46,9 +46,14 @@ pub(crate) struct NodeProperties {
 impl Graph {
     /// Builds the graph that hosts every router, and learns its schedule.
     pub(crate) fn new_full(model: &Model) -> Self {
-        let graph = Self::build(model, vec![order_by_topology(model.network())], |_| true);
+        let graph = Self::new_unscheduled(model);
         let groups = learn_groups(model.network(), &graph.routers, &graph.converge_samples(model));
         Self::build(model, groups, |_| true)
+    }
+
+    /// Builds the graph that hosts every router, without running the policy.
+    pub(crate) fn new_unscheduled(model: &Model) -> Self {
+        Self::build(model, vec![order_by_topology(model.network())], |_| true)
     }
 
     /// Builds the graph that hosts every router, with the schedule of `other`, which has the same routers.

@@ -26,6 +26,7 @@ mod block;
 mod classes;
 mod compile;
 mod difference;
+mod external;
 mod graph;
 mod merge;
 mod model;
@@ -48,7 +49,7 @@ pub use progress::Progress;
 pub use shard::{Shard, ShardAudit, ShardPlan, ShardRun, ShardSetup, UpdateError, WorkerIndex, Workload};
 pub use simd::LANE_COUNT;
 pub use simulation::Simulation;
-pub use sweep::{Failure, FailureOutcome, RouteChange};
+pub use sweep::{Failure, FailureSweeper};
 pub use table::{FIRST_ARC_SLOT, Findings, Selection, Table};
 pub use totals::{Totals, Violation, ViolationKind};
 

@@ -16,7 +16,7 @@ pub struct Model {
     pub(crate) layout: Layout,
     pub(crate) extensions: Extensions,
     prefix_index: OnceLock<PrefixIndex>,
-    full_graph: OnceLock<Arc<Graph>>,
+    pub(crate) full_graph: OnceLock<Arc<Graph>>,
 }
 
 impl Model {

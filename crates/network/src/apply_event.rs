@@ -108,7 +108,8 @@ impl Network {
         Ok(())
     }
 
-    fn isolate_routers(&mut self, event: &Event, attribute: &str, values: &[String]) -> Result<(), Problem> {
+    /// Returns whether the `attribute` of each router has one of `values`. Refuses a value that no router has.
+    pub fn match_routers(&self, attribute: &str, values: &[String]) -> Result<Vec<bool>, Problem> {
         let attributes = &self.routers.attributes;
         let column = attributes.require_column(attribute)?;
         let listed: BTreeSet<_> = values.iter().map(|value| normalize_unicode(value)).collect();
@@ -118,7 +119,11 @@ impl Network {
         if let Some(value) = listed.difference(&matched).next() {
             return Err(Problem::NoMatchingRouter { column: attribute.to_owned(), value: value.to_string() });
         }
-        let is_inside: Vec<_> = texts.map(|text| listed.contains(&text)).collect();
+        Ok(texts.map(|text| listed.contains(&text)).collect())
+    }
+
+    fn isolate_routers(&mut self, event: &Event, attribute: &str, values: &[String]) -> Result<(), Problem> {
+        let is_inside = self.match_routers(attribute, values)?;
         let faults = self.faults.make_mut();
         let mut has_effect = faults.isolates.is_empty();
         for (is_cut, ends) in faults.is_link_cut.iter_mut().zip(self.graph.receivers.chunks(2)) {

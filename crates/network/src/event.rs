@@ -29,7 +29,8 @@ pub enum Event {
     Heal,
 }
 
-const USAGES: [&str; 11] = [
+pub(crate) const CANARY_USAGE: &str = "canary POLICY_FILE at ATTRIBUTE=VALUE[,VALUE...]";
+const USAGES: [&str; 12] = [
     "link-down ROUTER NEIGHBOR",
     "link-up ROUTER NEIGHBOR",
     "link-set ROUTER NEIGHBOR ATTRIBUTE=VALUE...",
@@ -40,6 +41,7 @@ const USAGES: [&str; 11] = [
     "isolate ATTRIBUTE=VALUE[,VALUE...]",
     "heal",
     "rollout POLICY_FILE",
+    CANARY_USAGE,
     "wait",
 ];
 

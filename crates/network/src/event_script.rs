@@ -1,7 +1,7 @@
 //! Events files.
 
 use crate::declaration::parse_value;
-use crate::event::split_word;
+use crate::event::{CANARY_USAGE, split_word};
 use crate::text::{list_content_lines, read_text};
 use crate::{Event, Network, NetworkError, Problem};
 use metaroute_policy::{Policy, Program, Scope, Sources};
@@ -37,6 +37,22 @@ pub struct Step {
 pub enum StepKind {
     Event(Event),
     Rollout(Sources),
+    /// The routers whose `attribute` has one of `values` switch to another version.
+    Canary {
+        sources: Sources,
+        attribute: String,
+        values: Vec<String>,
+    },
+}
+
+impl StepKind {
+    /// Returns the policy that the step deploys, to all routers or to some.
+    pub fn get_sources(&self) -> Option<&Sources> {
+        match self {
+            Self::Event(_) => None,
+            Self::Rollout(sources) | Self::Canary { sources, .. } => Some(sources),
+        }
+    }
 }
 
 impl EventScript {
@@ -99,10 +115,18 @@ fn create_rollout_error(path: &str, error: impl Display) -> Problem {
 }
 
 fn parse_step(script_path: &Path, content: &str) -> Result<StepKind, Problem> {
+    let load_sources =
+        |path| Sources::load(&script_path.with_file_name(path)).map_err(|error| create_rollout_error(path, error));
     match split_word(content) {
         (name, path) if name.eq_ignore_ascii_case("rollout") && !path.is_empty() => {
-            let sources = Sources::load(&script_path.with_file_name(path));
-            sources.map(StepKind::Rollout).map_err(|error| create_rollout_error(path, error))
+            load_sources(path).map(StepKind::Rollout)
+        }
+        (name, arguments) if name.eq_ignore_ascii_case("canary") => {
+            let (path, (attribute, values)) = (arguments.split_once(" at "))
+                .and_then(|(path, selector)| Some((path.trim(), selector.split_once('=')?)))
+                .ok_or_else(|| Problem::EventSyntax { text: content.to_owned(), usage: CANARY_USAGE })?;
+            let values = values.split(',').map(|value| value.trim().to_owned()).collect();
+            Ok(StepKind::Canary { sources: load_sources(path)?, attribute: attribute.trim().to_lowercase(), values })
         }
         _ => content.parse().map(StepKind::Event),
     }
@@ -124,11 +148,14 @@ fn validate_step(
 ) -> Result<(), Problem> {
     match step {
         StepKind::Event(event) => network.apply(event)?,
-        StepKind::Rollout(sources) => {
+        StepKind::Rollout(sources) | StepKind::Canary { sources, .. } => {
             let policy =
                 metaroute_policy::compile(sources).map_err(|error| create_rollout_error(&sources.root, error))?;
             network.bind(&policy.program).map_err(|error| create_rollout_error(&sources.root, error))?;
-            if !network.is_isolated() && is_accepted(&policy) {
+            if let StepKind::Canary { attribute, values, .. } = step {
+                network.match_routers(attribute, values)?;
+                programs.push(Cow::Owned(policy.program));
+            } else if !network.is_isolated() && is_accepted(&policy) {
                 *programs = vec![Cow::Owned(policy.program)];
             }
         }

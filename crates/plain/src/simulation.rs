@@ -85,6 +85,12 @@ impl Simulation {
         self.find_table(destination).map_or(Selection::Prohibited, |table| table.selections[router as usize])
     }
 
+    /// Returns whether every router has the same selection for all of `destinations`.
+    pub fn has_same_routes(&self, destinations: &[DestinationId]) -> bool {
+        let tables = destinations.iter().filter_map(|&destination| self.find_table(destination));
+        tables.dedup_by(|left, right| Arc::ptr_eq(left, right)).map(|table| &table.selections).all_equal()
+    }
+
     fn find_table(&self, destination: DestinationId) -> Option<&Arc<Table>> {
         self.tables.get(destination as usize)?.as_ref()
     }

@@ -43,6 +43,7 @@ mod guard_index;
 pub mod ir;
 pub mod limits;
 mod load;
+mod mixed;
 mod prefix_list;
 mod program;
 mod registry;

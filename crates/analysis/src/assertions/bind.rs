@@ -4,8 +4,10 @@ use super::alternatives::AlternativeGraph;
 use super::check::{BoundSet, Check, Checks, Test};
 use super::measure::{Measure, SEQUENCE_LIMIT, Triggers, list_transit_triggers, read_costs, read_valley_triggers};
 use super::{Assertion, Assertions, Rule};
+use crate::FailureKind;
 use crate::prefix_tree::PrefixTree;
 use crate::selector::{PrefixItem, RouterSelector, select_routers};
+use crate::sweep::{NO_GROUP_MESSAGE, has_shared_risk_groups};
 use foldhash::HashMap;
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -147,6 +149,10 @@ impl<'a> Binder<'a> {
     fn bind_rule(&mut self, rule: &'a Rule) -> (Vec<Test>, Option<usize>) {
         let network = self.network;
         match rule {
+            Rule::Survives(kinds) => {
+                let lacks_groups = kinds.contains(&FailureKind::Srlg) && !has_shared_risk_groups(network);
+                self.record_error(((vec![Test::Deferred], None), lacks_groups.then(|| NO_GROUP_MESSAGE.to_owned())))
+            }
             Rule::Reachable => (vec![Test::Reachable { is_expected: true }], None),
             Rule::Unreachable => (vec![Test::Reachable { is_expected: false }], None),
             Rule::Origin(selector) => (vec![Test::Origin(self.select_routers(selector))], None),

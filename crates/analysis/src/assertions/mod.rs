@@ -3,6 +3,7 @@
 mod alternatives;
 mod bind;
 mod check;
+mod failures;
 mod measure;
 mod parse;
 mod results;
@@ -12,6 +13,7 @@ use crate::error::{AnalysisError, Result};
 use crate::prefix_tree::PrefixTree;
 use crate::selector::{PrefixItem, PrefixSelector, RouterSelector};
 pub(crate) use check::{Check, Checks, Violation};
+pub(crate) use failures::UtilizationLimit;
 use metaroute_network::{Network, hash_text, list_content_lines};
 pub(crate) use results::AssertionOutputs;
 use serde::{Deserialize, Serialize};
@@ -63,6 +65,8 @@ enum Rule {
     },
     /// No link's load exceeds this fraction of its capacity.
     Utilization(f64),
+    /// Packets that reach an origin still do after any single failure of these kinds.
+    Survives(Vec<crate::FailureKind>),
     /// There is no route.
     Prohibited,
     /// No route from a peer or provider passes to a peer or provider.

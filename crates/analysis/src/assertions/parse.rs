@@ -1,11 +1,13 @@
 //! Parses one line of an assertions file.
 
 use super::{Assertion, IncreaseLimit, Rule};
+use crate::FailureKind;
 use crate::render::abbreviate_text;
 use itertools::Itertools;
 
 const USAGE: &str = "expected `reachable`, `unreachable`, `origin ROUTERS`, `avoid ROUTERS`, `max COLUMN NUMBER`, \
-    `max-increase COLUMN NUMBER`, `max utilization NUMBER%`, `prohibited`, `valley-free` or `only-change PREFIXES`, \
+    `max-increase COLUMN NUMBER`, `max utilization NUMBER%`, `survives KINDS`, `prohibited`, \
+    `valley-free` or `only-change PREFIXES`, \
     then optionally `from ROUTERS` and `to PREFIXES`";
 
 pub(super) fn parse_assertion(line: u32, text: &str) -> Result<Assertion, String> {
@@ -31,6 +33,7 @@ pub(super) fn parse_assertion(line: u32, text: &str) -> Result<Assertion, String
                 false => IncreaseLimit::Absolute(parse_limit(limit)?),
             },
         },
+        ("survives", [_, ..]) => Rule::Survives(parse_failure_kinds(&arguments.join(","))?),
         ("prohibited", []) => Rule::Prohibited,
         ("valley-free", []) => Rule::ValleyFree,
         ("only-change", _) => Rule::OnlyChange(arguments.join(" ").parse()?),
@@ -61,4 +64,12 @@ fn parse_percentage(text: &str) -> Result<f64, String> {
     value
         .filter(|value| (0.0..f64::INFINITY).contains(value))
         .ok_or_else(|| format!("expected a percentage such as `80%`, found `{text}`"))
+}
+
+fn parse_failure_kinds(text: &str) -> Result<Vec<FailureKind>, String> {
+    let describe_error = || format!("expected `link`, `router`, `region` or `srlg` after `survives`, found `{text}`");
+    let find_kind = |name: &str| FailureKind::ALL.into_iter().find(|kind| name.eq_ignore_ascii_case(kind.as_str()));
+    let kinds: Option<Vec<_>> =
+        text.split([',', '|']).filter(|name| !name.is_empty()).map(find_kind).sorted().dedup().collect();
+    kinds.filter(|kinds| !kinds.is_empty()).ok_or_else(describe_error)
 }

@@ -42,6 +42,8 @@ pub(crate) struct AssertionOutputs {
     counters: BTreeMap<usize, ViolationCounters>,
     /// One for each assertion, or none. They are equal in all slices that have them.
     name_findings: Vec<NameFindings>,
+    /// Whether `survives` skipped prefixes that are routed as in the base.
+    pub(crate) is_survival_partial: bool,
 }
 
 impl AssertionOutputs {
@@ -52,7 +54,7 @@ impl AssertionOutputs {
             let base = base.map(|base| &base.bindings[index]);
             NameFindings::new(assertion, network, &checks.items[check_index], &checks.bindings[index], base)
         });
-        Self { counters: BTreeMap::new(), name_findings: name_findings.collect() }
+        Self { counters: BTreeMap::new(), name_findings: name_findings.collect(), is_survival_partial: false }
     }
 
     pub(crate) fn has_violations(&self) -> bool {
@@ -69,6 +71,7 @@ impl AssertionOutputs {
 
     pub(crate) fn merge(&mut self, other: Self) {
         other.counters.into_iter().for_each(|(index, counters)| self.get_counters(index).merge(counters));
+        self.is_survival_partial |= other.is_survival_partial;
         if self.name_findings.is_empty() {
             self.name_findings = other.name_findings;
         }
@@ -100,6 +103,9 @@ impl AssertionOutputs {
         match assertion.rule {
             Rule::Avoid(_) => no_alternative_count = take_auxiliary_counter().count,
             Rule::Prohibited => warning = warning.or(describe_covered_packets(take_auxiliary_counter())),
+            Rule::Survives(_) if self.is_survival_partial => {
+                warning = warning.or(Some("only the prefixes that the change can affect were checked".to_owned()));
+            }
             _ => {}
         }
         let counter = if new.count > 0 { new } else { preexisting };

@@ -13,6 +13,7 @@ use crate::assertions::{AssertionOutputs, Checks};
 use crate::diff::{DiffOutput, NEW, OLD, PrefixPair, SimulationPair, count_changes};
 use crate::error::{AnalysisError, Result, check_cancellation};
 use crate::prefix_tree::find_covering_destinations;
+use crate::sweep::check_survival;
 use crate::{AssertionResult, Assertions, Diff, LinkCount, LinkLoad, RouteCount, Traffic};
 pub use base::Base;
 use ipnet::IpNet;
@@ -67,7 +68,8 @@ pub fn compare_simulations(
     check_cancellation(progress)?;
     let Some(base) = base else {
         let side = Side::new(changed, assertions, &[], progress);
-        let counts = PathCounts { violations: check_side(&side, assertions)?, ..Default::default() };
+        let mut counts = PathCounts { violations: check_side(&side, assertions)?, ..Default::default() };
+        counts.violations.merge(check_survival(None, changed, assertions, progress)?);
         let traffic = TrafficOutput::from_side(&side);
         return Ok(ComparisonOutput { diff: None, counts, traffic, has_delays: false, removed_routers: Vec::new() });
     };
@@ -89,21 +91,10 @@ pub fn compare_simulations(
     let (traffic, has_delays) =
         (TrafficOutput::from_changes(&pair, [&old, &new], demand_changes), comparison.delay_index.is_some());
     counts.violations.merge(AssertionOutputs::new(assertions, network, &new.state.checks, Some(&old.state.checks)));
+    counts.violations.merge(check_survival(Some(&base.simulation), changed, assertions, progress)?);
     let removed_routers = pair.routers.iter().filter_map(|ids| ids[OLD].filter(|_| ids[NEW].is_none()));
     let removed_routers = removed_routers.map(|router| base_network.get_router_name(router).to_owned()).collect();
     Ok(ComparisonOutput { diff: Some(count_changes(&pair, &prefixes)), counts, traffic, has_delays, removed_routers })
-}
-
-/// Counts the violations among the destinations that `simulation` holds.
-pub(crate) fn check_assertions(
-    simulation: &Simulation,
-    assertions: &Assertions,
-    progress: &Progress,
-) -> Result<AssertionOutputs> {
-    match assertions.is_empty() {
-        true => Ok(AssertionOutputs::default()),
-        false => check_side(&Side::new(simulation, assertions, &[], progress), assertions),
-    }
 }
 
 /// Returns the load of each link direction that carries traffic. `simulation` must hold every destination.

@@ -46,7 +46,7 @@ impl DiffFilter {
 
 impl DiffRows {
     /// Lists the changes of the routes to `destinations` that pass the filters of kinds and routers.
-    pub(crate) fn new(
+    pub fn new(
         base: &Simulation,
         proposed: &Simulation,
         destinations: &[DestinationId],

@@ -1,5 +1,6 @@
 //! The dry run: converge, audit and compare with the base, in each state of the network.
 
+mod external;
 mod output;
 mod validation;
 

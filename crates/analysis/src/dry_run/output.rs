@@ -15,6 +15,7 @@ pub(crate) struct DryRunOutput {
     pub(super) states: BTreeMap<Option<u32>, StateOutput>,
     /// Why a state cannot be compared.
     pub(super) errors: BTreeMap<Option<u32>, String>,
+    pub(crate) sweep: Option<crate::sweep::SweepOutput>,
     /// The same in every slice, as are the following.
     pub(super) unknown_names: Vec<String>,
     pub(super) refused_rollouts: Vec<String>,
@@ -56,10 +57,13 @@ impl DryRunOutput {
             }
         }
         self.errors.extend(other.errors);
+        if let Some((sweep, other)) = self.sweep.as_mut().zip(other.sweep) {
+            sweep.merge(other);
+        }
     }
 
     pub(crate) fn finish(self, assertions: &Assertions, network: &Network) -> DryRunReport {
-        let Self { phases, states, errors, unknown_names, refused_rollouts, warnings } = self;
+        let Self { phases, states, errors, unknown_names, refused_rollouts, warnings, .. } = self;
         let phases = phases.into_iter().map(|phase| {
             PhaseReport::from_totals(&phase.totals, phase.version, measure_union(phase.intervals), network)
         });

@@ -37,6 +37,7 @@ fn list_rows(result: &AssertionResult) -> Vec<(&'static str, String)> {
         if !example.old_path.is_empty() && example.old_path != example.path {
             rows.push(("  before", format_path(&example.old_path)));
         }
+        rows.extend(example.failure.clone().map(|failure| ("  failure", failure)));
         rows.push(("  path", format_path(&example.path)));
         rows.extend(result.measured_value.map(|value| ("  measured", value.separate_with_commas())));
     }

@@ -121,7 +121,7 @@ pub(super) fn add_latency_change(document: &mut Document, latency: &LatencyChang
     document.add_table("Changes of path delay", columns, buckets);
 
     let increases = latency.worst_increases.iter().flat_map(|worst| {
-        let RouteExample { prefix, router, path, old_path } = &worst.example;
+        let RouteExample { prefix, router, path, old_path, .. } = &worst.example;
         let [old, new] = [worst.old_delay_us, worst.delay_us].map(|delay| format_milliseconds(delay as f64));
         [
             [

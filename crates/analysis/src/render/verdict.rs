@@ -6,6 +6,7 @@ use super::document::{
     Column::{Left, Right},
     Document, Format,
 };
+use super::sweep::{add_failures, summarize_sweep};
 use super::traffic::{summarize_latency, summarize_traffic};
 use super::{format_counts, render_phases};
 use crate::gate::{format_count, qualify_state, summarize_names};
@@ -98,6 +99,7 @@ fn summarize_effect(report: &DryRunReport) -> Vec<String> {
             (format_counts([state.leaks.count, state.base_leak_count]), qualify_state(state.phase));
         lines.push(format!("Paths that are not valley-free{qualifier}: {new} new, {old} in the base."));
     }
+    lines.extend(report.sweep.as_ref().map(summarize_sweep));
     if !report.assertions.is_empty() {
         let counts = report.assertions.iter().counts_by(|result| (result.holds, result.is_regression()));
         let [failed, already_failing, ok] =
@@ -128,6 +130,7 @@ fn add_change(document: &mut Document, verdict: &Verdict) {
 fn render_details(report: &DryRunReport, format: Format) -> String {
     let head = Document::render(format, |document| {
         report.warnings.iter().for_each(|warning| document.add_paragraph(&format!("Warning: {warning}")));
+        report.sweep.iter().for_each(|sweep| add_failures(document, sweep));
         if report.comparisons.len() > 1 {
             add_states(document, report);
         }

@@ -61,4 +61,7 @@ pub struct RouteExample {
     pub path: Vec<String>,
     /// The path before the policy change, events or failure; empty if there was none.
     pub old_path: Vec<String>,
+    /// For `survives`: the failure that stops the packets, such as `link ams-1 fra-2`.
+    #[serde(default)]
+    pub failure: Option<String>,
 }

@@ -1,23 +1,28 @@
 //! The report of a failure sweep.
 
-use super::{AssertionResult, RouteExample};
+use super::{AssertionResult, LinkLoad, RouteExample};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// What fails in one case of a sweep.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum FailureKind {
     Link,
     Router,
     Region,
+    /// The links of one shared-risk group.
+    Srlg,
+    /// Two links.
+    Pair,
 }
 
 impl FailureKind {
-    pub const ALL: [Self; 3] = [Self::Link, Self::Router, Self::Region];
+    /// The kinds of single failure.
+    pub const ALL: [Self; 4] = [Self::Link, Self::Router, Self::Region, Self::Srlg];
 
     pub fn as_str(self) -> &'static str {
-        ["link", "router", "region"][self as usize]
+        ["link", "router", "region", "srlg", "pair"][self as usize]
     }
 }
 
@@ -26,7 +31,10 @@ impl FailureKind {
 pub struct SweepReport {
     /// The number of failures that were simulated.
     pub failure_count: u64,
-    /// The failures that lose routes or break an assertion, worst first.
+    /// If true, `failures` describes only what differs from the base under the same failure.
+    #[serde(default)]
+    pub is_comparison: bool,
+    /// The failures that lose routes, drop traffic, overload a link or break an assertion, worst first.
     pub failures: Vec<FailureImpact>,
     /// The assertions, checked with no failure.
     pub assertions: Vec<AssertionResult>,
@@ -36,7 +44,7 @@ pub struct SweepReport {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FailureImpact {
     pub kind: FailureKind,
-    /// The region, the router, or the two ends of the link.
+    /// The region, the router, the shared-risk group, or the two ends of each link.
     pub name: String,
     pub lost_count: u64,
     /// The part of `lost_count` for prefixes whose every origin is among the failed routers.
@@ -45,4 +53,43 @@ pub struct FailureImpact {
     pub lost_example: Option<RouteExample>,
     /// Counts only the routes that satisfy the assertion with no failure.
     pub broken_assertions: Vec<AssertionResult>,
+    /// In a comparison: the routes that the base loses and the change keeps.
+    #[serde(default)]
+    pub kept_count: u64,
+    /// In a comparison: the violations that the failure causes only in the base.
+    #[serde(default)]
+    pub prevented_violation_count: u64,
+    /// Null if the network has no demands.
+    pub traffic: Option<FailureTraffic>,
+    pub base_traffic: Option<FailureTraffic>,
+}
+
+/// What one failure adds to the dropped traffic and to the overload of the intact network.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FailureTraffic {
+    pub dropped_mbps: f64,
+    /// The sum over all links of the increase of the load above capacity.
+    pub overload_mbps: f64,
+    /// The link with the highest utilization under the failure. Null for the base.
+    pub busiest_link: Option<LinkLoad>,
+}
+
+impl FailureImpact {
+    /// Returns the dropped traffic and the overload, each less that of the base, in whole kbit/s.
+    pub(crate) fn compare_traffic(&self) -> [i64; 2] {
+        let [new, old] = [&self.traffic, &self.base_traffic]
+            .map(|traffic| traffic.as_ref().map_or([0.0; 2], |traffic| [traffic.dropped_mbps, traffic.overload_mbps]));
+        [0, 1].map(|index| (1e3 * (new[index] - old[index])).round() as i64)
+    }
+
+    /// Returns whether the failure does harm; in a comparison, harm that it does not do in the base.
+    pub fn is_worse(&self) -> bool {
+        self.lost_count > 0 || !self.broken_assertions.is_empty() || self.compare_traffic().iter().any(|&kbps| kbps > 0)
+    }
+
+    /// Returns whether the change prevents harm that the failure does in the base.
+    pub fn is_better(&self) -> bool {
+        self.kept_count + self.prevented_violation_count > 0
+            || (self.base_traffic.is_some() && self.compare_traffic().iter().any(|&kbps| kbps < 0))
+    }
 }

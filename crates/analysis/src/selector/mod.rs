@@ -3,7 +3,8 @@
 mod prefixes;
 mod routers;
 
-pub(crate) use prefixes::{PrefixItem, PrefixSelector, build_block_list, list_destinations_within};
+pub use prefixes::list_destinations_within;
+pub(crate) use prefixes::{PrefixItem, PrefixSelector, build_block_list};
 pub(crate) use routers::{RouterSelector, select_routers};
 
 /// The column of `routers.csv` by which diffs are summarized and regions fail.

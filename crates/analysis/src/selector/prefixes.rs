@@ -135,7 +135,7 @@ pub(crate) fn build_block_list(blocks: &[IpNet]) -> PrefixList {
 }
 
 /// Returns the destinations that are equal to one of `blocks` or more specific, or all if `blocks` is empty.
-pub(crate) fn list_destinations_within(network: &Network, blocks: &[IpNet]) -> impl Iterator<Item = DestinationId> {
+pub fn list_destinations_within(network: &Network, blocks: &[IpNet]) -> impl Iterator<Item = DestinationId> {
     let list = build_block_list(blocks);
     let destinations = network.list_destinations();
     destinations.filter(move |&destination| blocks.is_empty() || list.contains(&network.get_prefix(destination)))

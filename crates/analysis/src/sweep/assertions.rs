@@ -1,134 +1,91 @@
-//! Checks assertions under each failure, on only the paths that it changes.
+//! Checks assertions under a failure, on only the paths that it changes.
 
-use crate::assertions::{AssertionOutputs, Checks};
-use crate::forwarding::{Forwarding, PacketClassId, PacketClasses, PathForest};
-use crate::path::list_names;
-use crate::{Assertions, Progress};
-use foldhash::HashMap;
+use super::groups::Group;
+use super::output::FailureOutput;
+use super::routes::list_paths;
+use super::side::{CHANGE, FailedSide, Side};
+use crate::assertions::{Checks, Violation};
+use crate::forwarding::{Forwarding, PathForest};
 use itertools::Itertools;
-use metaroute_engine::{Failure, FailureOutcome, Selection, Simulation};
-use metaroute_network::{DestinationId, RouterId};
+use metaroute_network::RouterId;
 
-/// The selections that one failure changes, by table index and sorted by router. The engine converges one block of
-/// tables at a time, and a packet can use tables of several blocks, so they are collected before they are checked.
-#[derive(Clone, Default)]
-pub(super) struct FailureChanges(HashMap<u32, Vec<(RouterId, Selection)>>);
+pub(super) struct PathChecker<'a> {
+    /// The checks that judge one state, in ascending order.
+    check_indexes: &'a [usize],
+    /// A buffer for each side.
+    forests: Vec<PathForest>,
+    routers: Vec<RouterId>,
+}
 
-impl FailureChanges {
-    pub(super) fn get_changes(&self, table_index: u32) -> &[(RouterId, Selection)] {
-        self.0.get(&table_index).map_or(&[], Vec::as_slice)
+impl<'a> PathChecker<'a> {
+    pub(super) fn new(sides: &[Side], check_indexes: &'a [usize]) -> Self {
+        let forests = sides.iter().map(|side| PathForest::new(side.network())).collect();
+        Self { check_indexes, forests, routers: Vec::new() }
     }
 
-    /// `first_table_index` is the index of class 0 of the simulation of `outcome`.
-    pub(super) fn add_outcome(&mut self, first_table_index: u32, outcome: &FailureOutcome) {
-        for change in outcome.changes().sorted_unstable_by_key(|change| change.router) {
-            self.0.entry(first_table_index + change.class).or_default().push((change.router, change.new));
+    /// Counts the pairs that violate a check with the failure and not without it. With two `sides`, counts only those
+    /// that violate it on one of them.
+    pub(super) fn check_group(&mut self, sides: &[FailedSide], group: &Group, output: &mut FailureOutput) {
+        let is_selected = |index: usize| group.checked_prefixes[index].is_some();
+        if !self.check_indexes.iter().copied().any(is_selected) {
+            return;
         }
-    }
-}
-
-pub(super) struct FailureChecker {
-    checks: Checks,
-    classes: PacketClasses,
-    groups: Vec<Group>,
-    /// By table index: the indexes of the groups whose packets can match that table.
-    dependent_groups: HashMap<u32, Vec<usize>>,
-}
-
-/// The destinations of the slice that are in one packet class.
-struct Group {
-    class: Option<PacketClassId>,
-    /// For each check: the number of destinations that it applies to, and the one with the lowest prefix.
-    checked_destinations: Vec<Option<(usize, DestinationId)>>,
-}
-
-impl FailureChecker {
-    pub(super) fn new(simulation: &Simulation, assertions: &Assertions) -> Self {
-        let network = simulation.model().network();
-        let checks = Checks::new(assertions, network);
-        let missing = PacketClasses::list_missing_destinations(simulation, &checks.tree, &[]);
-        let covering = Simulation::converge(simulation.model().clone(), &missing, &Progress::default());
-        let classes = PacketClasses::new([simulation.clone(), covering], &checks.tree, |_| true);
-
-        let create_group = |(class, members): (_, Vec<DestinationId>)| {
-            let mut checked_destinations = vec![None; checks.items.len()];
-            for index in assertions.list_check_indexes() {
-                let checked = members.iter().copied().filter(|&member| checks.applies_to(index, network, member));
-                let lowest = checked.clone().min_by_key(|&member| network.get_prefix(member));
-                checked_destinations[index] = lowest.map(|lowest| (checked.count(), lowest));
-            }
-            checked_destinations.iter().any(Option::is_some).then_some(Group { class, checked_destinations })
-        };
-        let destinations = simulation.classes().iter().flatten().copied();
-        let groups = destinations.into_group_map_by(|&destination| classes.get_class(destination));
-        let groups = groups.into_iter().filter_map(create_group).collect_vec();
-        let mut dependent_groups = HashMap::<_, Vec<_>>::default();
-        for (index, group) in groups.iter().enumerate() {
-            classes
-                .list_table_indexes(group.class)
-                .for_each(|table| dependent_groups.entry(table).or_default().push(index));
-        }
-        Self { checks, classes, groups, dependent_groups }
-    }
-
-    /// Returns, for each of `failures`, the pairs that violate an assertion with it and not without it. `changes`
-    /// has the changes of the slice's own tables.
-    pub(super) fn check_failures(
-        &self,
-        failures: &[Failure],
-        mut changes: Vec<FailureChanges>,
-    ) -> Vec<AssertionOutputs> {
-        let [simulation, covering] = &self.classes.simulations;
-        let first_table_index = simulation.classes().len() as u32;
-        covering.sweep_failures(failures, |index, outcome| changes[index].add_outcome(first_table_index, outcome));
-
-        let mut forest = PathForest::new(self.classes.network());
-        let check_failure = |(failure, changes): (&Failure, FailureChanges)| {
-            let mut outputs = AssertionOutputs::default();
-            let indexes = changes.0.keys().filter_map(|table_index| self.dependent_groups.get(table_index)).flatten();
-            for group in indexes.sorted_unstable().dedup().map(|&index| &self.groups[index]) {
-                let old = self.classes.get_forwarding(group.class, true);
-                let mut new = old.clone();
-                for (view, table_index) in new.tables.iter_mut().zip(self.classes.list_table_indexes(group.class)) {
-                    view.overrides = changes.get_changes(table_index);
+        for (side_index, side) in sides.iter().enumerate() {
+            let Some(class) = group.get_class(side_index) else { continue };
+            let (old, new, checks) =
+                (side.intact.get_forwarding(class), side.get_forwarding(class), &side.intact.checks);
+            side.list_affected_routers(class, &mut self.routers);
+            self.routers.retain(|&router| side.is_router_live(router));
+            self.forests[side_index].load_paths(&new, &self.routers);
+            for (index, mut violations) in
+                checks.find_violations(&new, &mut self.forests[side_index], &self.routers, is_selected)
+            {
+                let prefixes = group.checked_prefixes[index].expect("the check is selected");
+                remove_shared(&mut violations, (checks, index), &old, &mut self.forests[side_index], Some);
+                if let Some(other) = sides.get(1 - side_index) {
+                    let other_class = group.get_class(1 - side_index);
+                    let find_counterpart = |router| other_class.and(side.intact.find_counterpart(router));
+                    // A violation does not count as prevented if the change removes its router.
+                    violations.retain(|violation| side_index == CHANGE || find_counterpart(violation.router).is_some());
+                    if let Some(forwarding) = other_class.map(|class| other.get_forwarding(class)) {
+                        let forest = &mut self.forests[1 - side_index];
+                        remove_shared(
+                            &mut violations,
+                            (&other.intact.checks, index),
+                            &forwarding,
+                            forest,
+                            find_counterpart,
+                        );
+                    }
                 }
-                self.check_group(group, failure, [&old, &new], &mut forest, &mut outputs);
+                let (Some(worst), count) = (violations.iter().min(), violations.len() * prefixes.count) else {
+                    continue;
+                };
+                if side_index == CHANGE {
+                    let route = (prefixes.lowest, new.network.get_router_name(worst.router));
+                    let list_paths = || list_paths([&old, &new], worst.router, checks.items[index].judges_packets);
+                    output.violations.get_counters(index).new.add_routes(count, worst.value.0, route, list_paths);
+                } else {
+                    output.prevented_violation_count += count as u64;
+                }
             }
-            outputs
-        };
-        failures.iter().zip(changes).map(check_failure).collect()
-    }
-
-    fn check_group(
-        &self,
-        group: &Group,
-        failure: &Failure,
-        [old, new]: [&Forwarding; 2],
-        forest: &mut PathForest,
-        outputs: &mut AssertionOutputs,
-    ) {
-        let network = self.classes.network();
-        let mut routers = new.list_affected_routers(old, usize::MAX).expect("both sides have the same origins");
-        routers.retain(|router| failure.routers.binary_search(router).is_err());
-        forest.load_paths(new, &routers);
-        let is_selected = |index: usize| group.checked_destinations[index].is_some();
-        for (index, mut violations) in self.checks.find_violations(new, forest, &routers, is_selected) {
-            let violators = violations.iter().map(|violation| violation.router).collect_vec();
-            forest.load_paths(old, &violators);
-            for (_, preexisting) in self.checks.find_violations(old, forest, &violators, |other| other == index) {
-                violations.retain(|new| preexisting.binary_search_by_key(&new.router, |old| old.router).is_err());
-            }
-            let Some((worst, (prefix_count, lowest))) = violations.iter().min().zip(group.checked_destinations[index])
-            else {
-                continue;
-            };
-            let trace_path = |side: &Forwarding| side.trace_path(worst.router, self.checks.items[index].judges_packets);
-            outputs.get_counters(index).new.add_routes(
-                violations.len() * prefix_count,
-                worst.value.0,
-                (network.get_prefix(lowest), network.get_router_name(worst.router)),
-                || [old, new].map(|side| list_names(trace_path(side).as_ref(), network)),
-            );
         }
+    }
+}
+
+/// Removes the violations whose router, as `map_router` names it, violates the check at `index` in `forwarding` too.
+fn remove_shared(
+    violations: &mut Vec<Violation>,
+    (checks, index): (&Checks, usize),
+    forwarding: &Forwarding,
+    forest: &mut PathForest,
+    map_router: impl Fn(RouterId) -> Option<RouterId>,
+) {
+    let routers =
+        violations.iter().filter_map(|violation| map_router(violation.router)).sorted_unstable().collect_vec();
+    forest.load_paths(forwarding, &routers);
+    for (_, shared) in checks.find_violations(forwarding, forest, &routers, |other| other == index) {
+        let is_shared = |router| shared.binary_search_by_key(&router, |violation| violation.router).is_ok();
+        violations.retain(|violation| !map_router(violation.router).is_some_and(is_shared));
     }
 }

@@ -1,190 +1,161 @@
-//! Failure sweeps: which single failure loses routes or breaks an assertion.
+//! Failure sweeps: which failures lose routes, drop traffic, overload a link or break an assertion.
+//!
+//! The destinations are divided into batches whose weights fit in memory. Each failure is applied to one batch, on the
+//! change and on its base together, and is judged before it is undone.
 
 mod assertions;
 mod failures;
-mod only_change;
+mod groups;
+mod loads;
+mod output;
+mod routes;
+mod side;
+mod survival;
+mod traffic;
 
-use crate::assertions::AssertionOutputs;
-use crate::comparison::check_assertions;
-use crate::diff::classify_change;
-use crate::error::Result;
-use crate::path::{Path, list_names};
-use crate::route_counter::RouteCounter;
-use crate::slice::list_origin_routers;
-use crate::{Assertions, ChangeKind, FailureImpact, Progress, Slice, SweepQuery, SweepReport};
-use assertions::{FailureChanges, FailureChecker};
-pub(crate) use failures::{count_sweep_slices, split_sweep_slice};
-use failures::{format_failure_name, list_failures};
-use ipnet::IpNet;
+use crate::error::{Result, check_cancellation};
+use crate::{Assertions, Progress, Slice, SweepQuery};
+use assertions::PathChecker;
+pub(crate) use failures::{NO_GROUP_MESSAGE, count_sweep_slices, has_shared_risk_groups, split_sweep_slice};
+use failures::{list_cases, match_arc, match_failures};
+use groups::{Group, build_batches, list_affected_destinations, list_destinations, load_batch};
 use itertools::Itertools;
-use metaroute_engine::{ClassId, Failure, FailureOutcome, RouteChange, Simulation};
-use metaroute_network::{DestinationId, Network, RouterId};
-use only_change::OnlyChangeChecker;
-use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
+use loads::IntactLoads;
+use metaroute_engine::{Failure, Simulation};
+use metaroute_network::ArcId;
+use output::FailureOutput;
+pub(crate) use output::SweepOutput;
+use rayon::prelude::*;
+use side::{CHANGE, FailedSide, Side};
+pub(crate) use survival::check_survival;
+use traffic::{BatchTraffic, TrafficInputs};
 
-/// The result of some slices of a sweep.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct SweepOutput {
-    /// The failures that change a route, by their index in [`list_failures`].
-    failures: foldhash::HashMap<usize, FailureOutput>,
-    /// The routes that violate each assertion with no failure.
-    violations: AssertionOutputs,
-    has_base: bool,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct FailureOutput {
-    lost: RouteCounter,
-    lost_with_origin_count: u64,
-    changed_count: u64,
-    /// The routes that newly violate each assertion.
-    violations: AssertionOutputs,
-}
-
-/// The prefixes of a class that a count is about.
-#[derive(Clone, Copy)]
-struct ClassPrefixes {
-    count: u64,
-    lowest: IpNet,
-}
-
-impl ClassPrefixes {
-    fn new(network: &Network, destinations: &[DestinationId]) -> Self {
-        let lowest = destinations.iter().map(|&destination| network.get_prefix(destination)).min();
-        Self { count: destinations.len() as u64, lowest: lowest.unwrap_or_default() }
-    }
-}
-
-/// Simulates each failure of `failure_slice` on `simulation`. `only-change` needs a `base`.
+/// Simulates each failure of `failure_slice` on `simulation`. A comparison and `only-change` need a `base`.
 pub(crate) fn sweep_slice(
     simulation: &Simulation,
     base: Option<&Simulation>,
     failure_slice: Slice,
-    query: &SweepQuery,
-    assertions: &Assertions,
+    (query, assertions): (&SweepQuery, &Assertions),
+    progress: &Progress,
 ) -> Result<SweepOutput> {
     let network = simulation.model().network();
-    let mut violations = match failure_slice.index {
-        0 => check_assertions(simulation, assertions, &Progress::default())?,
-        _ => AssertionOutputs::default(),
+    let cases = list_cases(network, query)?.into_iter().enumerate();
+    let (indexes, cases): (Vec<_>, Vec<_>) =
+        cases.skip(failure_slice.index as usize).step_by(failure_slice.count as usize).unzip();
+    let (path_checks, has_demands) = (assertions.list_path_checks(), network.demands().is_some());
+    let follows_packets = has_demands || !path_checks.is_empty();
+    let sides = Side::create_sides(simulation, base, assertions, follows_packets, progress);
+    // A link's load depends on the destinations that a change does not affect too.
+    let destinations = if query.compare && !has_demands {
+        list_affected_destinations(&sides)
+    } else {
+        list_destinations(&sides[CHANGE])
     };
-    let failures = list_failures(network, query).1.into_iter().enumerate();
-    let (indexes, failures): (Vec<_>, Vec<_>) =
-        failures.skip(failure_slice.index as usize).step_by(failure_slice.count as usize).unzip();
-    let classes = simulation.classes().iter().map(|members| ClassPrefixes::new(network, members)).collect_vec();
-    let mut outputs = foldhash::HashMap::<_, FailureOutput>::default();
-    let mut changes = vec![FailureChanges::default(); failures.len()];
-    simulation.sweep_failures(&failures, |index, outcome| {
-        let case = FailureCase { simulation, failure: &failures[index], outcome };
-        outputs.entry(indexes[index]).or_default().count_changes(&case, &classes);
-        if !assertions.is_empty() {
-            changes[index].add_outcome(0, outcome);
-        }
-    });
-    let mut add_results = |results: Vec<AssertionOutputs>| {
-        for (&index, violations) in indexes.iter().zip(results).filter(|(_, result)| result.has_violations()) {
-            outputs.entry(index).or_default().violations.merge(violations);
-        }
+    let batches = build_batches(&sides, destinations, &assertions.list_check_indexes().collect_vec());
+    let judged_sides = if query.compare { &sides[..] } else { &sides[..=CHANGE] };
+    let sweep = Sweep {
+        sides: &sides,
+        judged_side_count: judged_sides.len(),
+        failures: sides.iter().map(|side| match_failures(&cases, network, side.network())).collect(),
+        traffic: judged_sides.iter().filter(|_| has_demands).map_while(TrafficInputs::new).collect(),
+        indexes,
+        path_checks,
+        follows_packets,
+        progress,
     };
-    if let Some(base) = base {
-        let checker = OnlyChangeChecker::new(base, simulation, assertions);
-        if failure_slice.index == 0 {
-            violations.merge(checker.check_without_failure());
+    // If the failures are divided among slices, the other threads have slices of their own.
+    let thread_count = if failure_slice == Slice::WHOLE { rayon::current_num_threads() } else { 1 };
+    let count = thread_count.div_ceil(batches.len().max(1)) as u32;
+    let parts = batches.iter().cartesian_product((0..count).map(|index| Slice { index, count })).collect_vec();
+    let outputs = parts.into_par_iter().with_max_len(1).map(|(batch, part)| sweep.run_batch(batch, part));
+    let mut output = SweepOutput { is_comparison: judged_sides.len() > 1, ..sweep.create_output() };
+    output.merge(outputs.try_reduce(SweepOutput::default, |mut output, other| {
+        output.merge(other);
+        Ok(output)
+    })?);
+    Ok(output)
+}
+
+struct Sweep<'a> {
+    sides: &'a [Side],
+    /// 1 if the base serves only `only-change`.
+    judged_side_count: usize,
+    /// For each side: its version of each failure.
+    failures: Vec<Vec<Failure>>,
+    /// The index of each failure in the whole sweep.
+    indexes: Vec<usize>,
+    /// For the first sides.
+    traffic: Vec<TrafficInputs>,
+    path_checks: Vec<usize>,
+    follows_packets: bool,
+    progress: &'a Progress,
+}
+
+impl Sweep<'_> {
+    /// Returns an output with the capacities and no results.
+    fn create_output(&self) -> SweepOutput {
+        let (mut output, network) = (SweepOutput::default(), self.sides[CHANGE].network());
+        for (loads, side) in output.loads.iter_mut().zip(&self.sides[..self.traffic.len()]) {
+            *loads = Some(IntactLoads {
+                loads: Default::default(),
+                capacities: (0..side.network().arc_count() as ArcId)
+                    .map(|arc| side.network().get_capacity(arc))
+                    .collect(),
+                own_arcs: (0..network.arc_count() as ArcId)
+                    .map(|arc| match_arc(network, arc, side.network()))
+                    .collect(),
+            });
         }
-        add_results(checker.check_failures(&failures, &changes));
-    }
-    if !assertions.is_empty() {
-        add_results(FailureChecker::new(simulation, assertions).check_failures(&failures, changes));
-    }
-    Ok(SweepOutput { failures: outputs, violations, has_base: base.is_some() })
-}
-
-/// The routes of some classes with and without one failure.
-struct FailureCase<'a> {
-    simulation: &'a Simulation,
-    failure: &'a Failure,
-    outcome: &'a FailureOutcome<'a>,
-}
-
-impl FailureCase<'_> {
-    fn is_router_live(&self, router: RouterId) -> bool {
-        self.simulation.model().network().is_router_live(router) && self.failure.routers.binary_search(&router).is_err()
+        output
     }
 
-    fn list_changes(&self) -> impl Iterator<Item = RouteChange> {
-        self.outcome.changes().filter(|change| self.is_router_live(change.router))
-    }
-
-    fn list_paths(&self, router: RouterId, class: ClassId) -> [Vec<String>; 2] {
-        let (network, table) = (self.simulation.model().network(), self.simulation.get_table(class));
-        let old = Path::trace(network, router, |router| table.get_selection(router));
-        let new = Path::trace(network, router, |router| self.outcome.get_selection(router, class));
-        [old, new].map(|path| list_names(path.as_ref(), network))
-    }
-}
-
-impl FailureOutput {
-    fn count_changes(&mut self, case: &FailureCase, classes: &[ClassPrefixes]) {
-        let network = case.simulation.model().network();
-        case.list_changes().for_each(|RouteChange { router, class, old, new }| {
-            let prefixes = classes[class as usize];
-            match classify_change(network, router, old, new) {
-                Some(ChangeKind::Lost) => {
-                    let route = (prefixes.lowest, network.get_router_name(router));
-                    self.lost.add_routes(prefixes.count as usize, None, route, || case.list_paths(router, class));
-                    let mut origins =
-                        list_origin_routers(network, case.simulation.classes().get_destinations(class)[0]);
-                    if !origins.any(|origin| case.is_router_live(origin)) {
-                        self.lost_with_origin_count += prefixes.count;
-                    }
-                }
-                Some(ChangeKind::Changed) => self.changed_count += prefixes.count,
-                Some(ChangeKind::Gained) | None => {}
+    /// Runs `part` of the failures on `batch`.
+    fn run_batch(&self, batch: &[Group], part: Slice) -> Result<SweepOutput> {
+        let load_side =
+            |index| load_batch(self.sides, index, batch, self.follows_packets && index < self.judged_side_count);
+        let mut sides = (0..self.sides.len()).map(load_side).collect_vec();
+        let (mut output, mut traffic) = (SweepOutput::default(), Vec::new());
+        for (index, inputs) in self.traffic.iter().enumerate() {
+            traffic.push(BatchTraffic::new(inputs, &mut sides[index], index, batch, self.sides[CHANGE].network()));
+            // The part that has the first failure of the sweep counts the intact loads.
+            if self.indexes.get(part.index as usize) == Some(&0) {
+                output.loads[index] = Some(IntactLoads { loads: traffic[index].sum_loads(), ..Default::default() });
             }
-        });
-    }
-}
-
-impl SweepOutput {
-    pub(crate) fn merge(&mut self, other: Self) {
-        for (index, other) in other.failures {
-            let failure = self.failures.entry(index).or_default();
-            failure.lost.merge(other.lost);
-            failure.lost_with_origin_count += other.lost_with_origin_count;
-            failure.changed_count += other.changed_count;
-            failure.violations.merge(other.violations);
         }
-        self.violations.merge(other.violations);
+        let mut checker = PathChecker::new(self.sides, &self.path_checks);
+        for (index, &sweep_index) in
+            self.indexes.iter().enumerate().skip(part.index as usize).step_by(part.count as usize)
+        {
+            check_cancellation(self.progress)?;
+            let results =
+                sides.iter_mut().zip(&self.failures).map(|(side, failures)| side.set_failure(&failures[index]));
+            if results.fold(false, |has_effect, other| has_effect | other) {
+                let mut failure = self.judge_routes(&sides, batch, &mut checker);
+                for (index, traffic) in traffic.iter_mut().enumerate() {
+                    failure.loads[index] = traffic.move_flows(&mut sides[index]);
+                }
+                output.failures.insert(sweep_index, failure);
+            }
+        }
+        Ok(output)
     }
 
-    pub(crate) fn finish(self, query: &SweepQuery, assertions: &Assertions, network: &Network) -> SweepReport {
-        let (kinds, failures) = list_failures(network, query);
-        let mut impacts = (self.failures.into_iter())
-            .filter(|(.., output)| output.lost.count > 0 || output.violations.has_violations())
-            .sorted_by_key(|&(index, _)| index)
-            .map(|(index, output)| {
-                let results = output.violations.finish(assertions, self.has_base);
-                FailureImpact {
-                    kind: kinds[index],
-                    name: format_failure_name(kinds[index], &failures[index], network),
-                    lost_count: output.lost.count,
-                    lost_with_origin_count: output.lost_with_origin_count,
-                    changed_count: output.changed_count,
-                    lost_example: output.lost.finish().example,
-                    broken_assertions: results.into_iter().filter(|result| !result.holds).collect(),
-                }
-            })
-            .collect_vec();
-        // No policy can keep a route whose origins have all failed, so such losses rank last.
-        impacts.sort_by_key(|impact| {
-            Reverse((
-                impact.broken_assertions.len(),
-                impact.lost_count - impact.lost_with_origin_count,
-                impact.lost_count,
-            ))
-        });
-        let assertions = self.violations.finish(assertions, self.has_base);
-        SweepReport { failure_count: failures.len() as u64, failures: impacts, assertions }
+    fn judge_routes(&self, sides: &[FailedSide], batch: &[Group], checker: &mut PathChecker) -> FailureOutput {
+        let (mut output, judged_sides) = (FailureOutput::default(), &sides[..self.judged_side_count]);
+        let is_affected =
+            |group: &&Group| sides.iter().enumerate().any(|(index, side)| side.affects_class(group.get_class(index)));
+        for group in batch.iter().filter(is_affected) {
+            routes::count_losses(judged_sides, group, &mut output);
+            let difference_count = match sides {
+                [side, base] => routes::count_differences([side, base], group, &mut output),
+                _ => 0,
+            };
+            match judged_sides {
+                [side] => routes::count_changes(side, group, &mut output),
+                _ => output.changed_count += difference_count,
+            }
+            checker.check_group(judged_sides, group, &mut output);
+        }
+        output
     }
 }

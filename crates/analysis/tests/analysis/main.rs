@@ -1,9 +1,11 @@
 //! Compares each kind of job with a brute-force computation over the rows of whole simulations.
 
 mod assertions;
+mod canary;
 mod diff;
 mod dry_run;
 mod explain;
 mod packets;
 mod support;
 mod sweep;
+mod sweep_comparison;

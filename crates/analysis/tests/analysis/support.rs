@@ -54,6 +54,7 @@ pub(crate) fn create_dry_run(
 ) -> Job {
     let task = Task::DryRun {
         version: 1,
+        sweep: None,
         base: base.cloned(),
         events: EventScript::parse("events.txt", events).unwrap(),
         assertions: Assertions::parse("intent.txt", assertions).unwrap(),

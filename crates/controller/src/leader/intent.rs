@@ -133,7 +133,14 @@ impl Intent {
         let base = (self.version > 0).then(|| self.policy.clone());
         self.plan_job(
             policy,
-            Task::DryRun { version: self.version + 1, base, events, assertions, overrides: overrides.clone() },
+            Task::DryRun {
+                version: self.version + 1,
+                sweep: None,
+                base,
+                events,
+                assertions,
+                overrides: overrides.clone(),
+            },
         )
     }
 }

@@ -38,6 +38,7 @@ impl Controller {
             let intent = state.to_intent()?;
             let (version, assertions) = (intent.version, intent.parse_assertions(None)?);
             let task = (!assertions.is_empty() || intent.network.demands().is_some()).then(|| Task::DryRun {
+                sweep: None,
                 overrides: Default::default(),
                 version,
                 base: None,

@@ -5,8 +5,8 @@ use crate::history::HistoryReader;
 use crate::leader::Intent;
 use crate::resolution::{Edit, Resolution};
 use crate::state::{Change, Command, compress_verdict};
+use metaroute_analysis::Task;
 use metaroute_api::{ApiError, ApiResult, Caller, Validate, check_policy, run_computation};
-use metaroute_network::StepKind;
 use metaroute_protocol::{Blob, Verdict, VerdictState, VerifyRequest, generate_request_id};
 use std::sync::Arc;
 
@@ -26,7 +26,7 @@ impl Controller {
     }
 
     async fn compute_verdict(self: &Arc<Self>, caller: &Caller, request: VerifyRequest) -> ApiResult<Verdict> {
-        let VerifyRequest { policy, network, events, assertions, base, overrides, .. } = request;
+        let VerifyRequest { policy, network, events, assertions, base, overrides, sweep, .. } = request;
         let (mut intent, state) = (self.fetch_intent().await?, self.get_state());
         let (controller, author) = (self.clone(), caller.name.clone());
         let plan_dry_run = move || {
@@ -40,7 +40,7 @@ impl Controller {
                 return Ok((check, None));
             }
             for step in events.phases.iter().flat_map(|phase| &phase.steps) {
-                if let StepKind::Rollout(sources) = &step.kind
+                if let Some(sources) = step.kind.get_sources()
                     && let (_, rejection @ Verdict { state: VerdictState::Rejected, .. }) = check_policy(sources)?
                 {
                     let Verdict { base_version, source_diff, inventory_diff, .. } = check;
@@ -54,7 +54,11 @@ impl Controller {
                 Some(text) => intent.parse_new_assertions(&text, &events)?,
                 None => intent.parse_assertions(None)?,
             };
-            Ok((check, Some(intent.plan_dry_run(policy, events, assertions, &overrides))))
+            let mut plan = intent.plan_dry_run(policy, events, assertions, &overrides);
+            if let Task::DryRun { sweep: query, .. } = &mut plan.job.task {
+                *query = sweep;
+            }
+            Ok((check, Some(plan)))
         };
         let (check, plan) = run_computation(plan_dry_run).await?;
         let Some(plan) = plan else { return Ok(check) };

@@ -100,6 +100,7 @@ pub(crate) fn compute_digest(configuration: &Configuration, fetch_blobs: impl Fn
         let (events, assertions) = Default::default();
         let task = metaroute_analysis::Task::DryRun {
             version: configuration.version,
+            sweep: None,
             base: None,
             events,
             assertions,

@@ -168,10 +168,6 @@ impl NodeLanes {
         Self { lanes: vec![0; node_count], nodes: vec![0; (node_count + 1).next_power_of_two()], indexes: 0..0 }
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.indexes.is_empty()
-    }
-
     #[inline(always)]
     pub(super) fn insert(&mut self, node: NodeIndex, lanes: LaneMask) {
         let (old_lanes, index) = (&mut self.lanes[node as usize], self.indexes.end & (self.nodes.len() - 1));

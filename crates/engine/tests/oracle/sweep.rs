@@ -1,8 +1,8 @@
-//! `Simulation::sweep_failures` against solving each failure alone.
+//! `FailureSweeper` against solving each failure alone.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 
-use metaroute_engine::Failure;
+use metaroute_engine::{Failure, FailureSweeper, Selection};
 use metaroute_network::{Event, RouterId};
 use metaroute_testing::{Oracle, RandomCase, for_each_seed};
 use rand::Rng;
@@ -36,28 +36,23 @@ fn each_outcome_matches_the_oracle() {
         let oracles: Vec<_> = failures.iter().map(|failure| solve_failure(&case, failure)).collect();
         let simulation = converge_simulation(&case.policy, &case.network);
 
-        let mut changes = HashMap::new();
-        simulation.sweep_failures(&failures, |index, outcome| {
-            for (&class, router) in itertools::iproduct!(outcome.classes(), 0..case.network.router_count() as RouterId)
-            {
-                let expected = oracles[index].get_selection(router, simulation.classes().get_destinations(class)[0]);
-                assert_eq!(
-                    outcome.get_selection(router, class),
-                    expected,
-                    "router {router} after {:?}",
-                    failures[index]
-                );
-            }
-            for change in outcome.changes() {
-                assert_ne!(change.old, change.new);
-                assert_eq!(changes.insert((index, change.router, change.class), change.new), None);
-            }
-        });
-        for (index, oracle) in oracles.iter().enumerate() {
+        let classes: Vec<_> = (0..simulation.classes().len() as u32).rev().collect();
+        let mut sweeper = FailureSweeper::new(&simulation, &classes);
+        for (failure, oracle) in failures.iter().zip(oracles) {
+            sweeper.set_failure(failure);
             oracle.assert_selections(|router, destination| {
-                let change = changes.get(&(index, router, simulation.get_class(destination).unwrap()));
-                change.copied().unwrap_or(simulation.get_selection(router, destination))
+                sweeper.get_selection(router, simulation.get_class(destination).unwrap())
             });
+            let (mut changes, mut path_changes) = (HashSet::new(), HashSet::new());
+            sweeper.for_each_change(|router, class| assert!(changes.insert((router, class))));
+            sweeper.for_each_path_change(|router, class| assert!(path_changes.insert((router, class))));
+            for (&class, router) in itertools::iproduct!(&classes, 0..case.network.router_count() as RouterId) {
+                let selection = sweeper.get_selection(router, class);
+                let is_changed = selection != simulation.get_table(class).get_selection(router);
+                assert_eq!(changes.contains(&(router, class)), is_changed);
+                let has_changed_tail = matches!(selection, Selection::Learned(arc) if path_changes.contains(&(case.network.get_sender(arc), class)));
+                assert!(path_changes.contains(&(router, class)) || !(is_changed || has_changed_tail));
+            }
         }
     });
 }

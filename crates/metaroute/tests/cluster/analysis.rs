@@ -28,6 +28,13 @@ fn cluster_gives_the_same_output_as_files() {
         assert!(expected.len() > 500, "{expected}");
         assert_eq!(cluster.run_command(command).assert_status(0).stdout, expected);
     }
+    let files: Arguments =
+        &[&"sweep", &proposed, &"--base", &deployed, &"--network", &cluster.network.path(), &"--events", &events];
+    let expected = crate::common::run_json(0, files);
+    assert!(!expected["failures"].as_array().unwrap().is_empty());
+    let verdict: Value =
+        serde_json::from_str(&cluster.run_command(&[&"verify", &proposed, &"--sweep", &"--json"]).stdout).unwrap();
+    assert_eq!(verdict["sweep"], expected);
 }
 
 #[test]

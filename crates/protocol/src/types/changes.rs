@@ -42,6 +42,8 @@ pub struct VerifyRequest {
     #[serde(default)]
     #[schema(value_type = Object)]
     pub events: EventScript,
+    /// Also compares these failures with the newest version.
+    pub sweep: Option<metaroute_analysis::SweepQuery>,
     /// The text of an assertions file to check instead of the stored one.
     pub assertions: Option<String>,
     #[serde(flatten)]

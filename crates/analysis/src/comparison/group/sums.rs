@@ -81,7 +81,7 @@ impl GroupComparison<'_> {
                     let [from_region, to_region] = ends.map(|end| get_region(pair.networks[NEW], end).to_owned());
                     let [old_path, path] = self.list_paths([pair.match_router(NEW, router), Some(router)], true);
                     let router = pair.networks[NEW].get_router_name(router).to_owned();
-                    let example = RouteExample { prefix, router, path, old_path };
+                    let example = RouteExample { failure: None, prefix, router, path, old_path };
                     LatencyIncrease { from_region, to_region, old_delay_us, delay_us, example }
                 },
             );

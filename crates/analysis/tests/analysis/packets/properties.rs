@@ -107,7 +107,7 @@ fn sweep_equals_walking_every_packet_after_each_failure() {
         let mut configuration = Configuration::generate(&mut create_rng(seed), min_length, prefix_count);
         configuration.add_named_destinations();
         let (network, policy) = (configuration.build_network(), configuration.build_policy());
-        let query = SweepQuery { kinds: vec![FailureKind::Router] };
+        let query = SweepQuery { kinds: vec![FailureKind::Router], ..Default::default() };
         let task = Task::Sweep { base: None, query, assertions: Assertions::parse("intent.txt", ASSERTIONS).unwrap() };
         let report = run_job(&network, &Job { policy: policy.clone(), task }, 1 + seed as u32 % 3).unwrap();
         let JobReport::Sweep(report) = report else { panic!("expected a sweep") };

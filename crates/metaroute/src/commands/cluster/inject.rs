@@ -63,6 +63,14 @@ impl Arguments {
             report.send_batch(&client, &InjectRequest { reset: true, ..self.create_batch() })?;
             return Ok(report);
         };
+        let mut steps = script.phases.iter().flat_map(|phase| &phase.steps);
+        if let Some(step) = steps.find(|step| matches!(step.kind, StepKind::Canary { .. })) {
+            anyhow::bail!(
+                "{}:{}: a cluster runs one version; use `canary` with `simulate` or `verify`",
+                script.file,
+                step.line
+            );
+        }
         client.validate_events(&script)?;
         let phase_count = script.phases.len();
         for (index, phase) in script.phases.into_iter().enumerate() {
@@ -85,6 +93,7 @@ impl Arguments {
         for step in phase.steps {
             match step.kind {
                 StepKind::Event(event) => events.push(event),
+                StepKind::Canary { .. } => unreachable!("a file with a canary was refused"),
                 StepKind::Rollout(sources) => {
                     if !events.is_empty() {
                         let events = std::mem::take(&mut events);

@@ -20,6 +20,9 @@ pub(crate) struct Arguments {
     /// Check these assertions instead of the stored ones
     #[arg(long, value_name = "FILE")]
     assertions: Option<PathBuf>,
+    /// Also list the single failures that the change makes worse or better
+    #[arg(long)]
+    sweep: bool,
     #[command(flatten)]
     base: BaseArguments,
     #[command(flatten)]
@@ -37,6 +40,7 @@ impl Arguments {
                 base: self.base.find_base(&self.cluster, Some(&self.policy), self.network.as_deref())?,
                 events: self.events.map(EventScript::load).transpose()?.unwrap_or_default(),
                 assertions: self.assertions.as_deref().map(super::assertions::read_assertions).transpose()?,
+                sweep: self.sweep.then(Default::default),
                 overrides: self.gate.overrides.to_overrides(),
                 timeout: self.cluster.timeout,
             };

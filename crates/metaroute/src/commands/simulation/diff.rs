@@ -1,14 +1,18 @@
 //! `metaroute diff`.
 
-use super::input::{build_kind_parser, load_accepted_sources, load_base_policy};
+use super::input::{build_kind_parser, load_accepted_sources, load_base_policy, load_policy};
+use super::plain::converge_policy;
 use super::target::{LocalRunner, Target, TargetArguments};
 use crate::output::{ExitStatus, Output, start_progress};
 use crate::output_files::write_output_file;
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use ipnet::IpNet;
-use metaroute_analysis::{ChangeKind, DIFF_CSV_HEADER, DiffFilter, Job, JobReport, Task};
+use metaroute_analysis::{
+    ChangeKind, DIFF_CSV_HEADER, DiffFilter, DiffRows, Job, JobReport, Task, list_destinations_within,
+};
 use metaroute_api::DiffRequest;
+use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::parse_prefix;
 use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
@@ -33,6 +37,9 @@ pub(crate) struct Arguments {
     /// Write to this file instead of standard output
     #[arg(long, value_name = "CSV")]
     out: Option<PathBuf>,
+    /// With --network: run a policy that `check` rejects, with the plain protocol
+    #[arg(long, requires = "network")]
+    allow_unsafe: bool,
     #[command(flatten)]
     target: TargetArguments,
 }
@@ -54,7 +61,11 @@ impl Arguments {
     }
 
     fn write_csv(&self, writer: &mut dyn Write) -> anyhow::Result<()> {
-        let policy = load_accepted_sources(&self.policy)?;
+        let policy = if self.allow_unsafe {
+            load_policy(&self.policy)?.sources.clone()
+        } else {
+            load_accepted_sources(&self.policy)?
+        };
         let filter =
             DiffFilter { kinds: self.kind.clone(), prefixes: self.prefixes.clone(), routers: self.routers.clone() };
         match self.target.open_target()? {
@@ -62,10 +73,21 @@ impl Arguments {
                 cluster.connect("Comparing")?.write_diff(&DiffRequest { policy, filter }, writer)
             }
             Target::Files(runner) => {
-                let base = load_base_policy(self.base.as_deref().context("--network requires --base")?)?
-                    .sources
-                    .clone()
-                    .into();
+                let base = load_base_policy(self.base.as_deref().context("--network requires --base")?)?;
+                if self.allow_unsafe {
+                    let (network, destinations) =
+                        (runner.network(), Vec::from_iter(runner.network().list_destinations()));
+                    let base = Simulation::converge(
+                        Model::new(base, network.clone())?.into(),
+                        &destinations,
+                        &Progress::default(),
+                    );
+                    let destinations = Vec::from_iter(list_destinations_within(network, &filter.prefixes));
+                    let rows = DiffRows::new(&base, &converge_policy(&self.policy, network)?, &destinations, &filter)?;
+                    writer.write_all(DIFF_CSV_HEADER.as_bytes())?;
+                    return Ok(rows.into_csv_chunks(network.clone()).try_for_each(|chunk| writer.write_all(&chunk))?);
+                }
+                let base = base.sources.clone().into();
                 self.write_local_csv(
                     &runner,
                     &Job { policy: policy.into(), task: Task::FullDiff { base, filter } },

@@ -1,11 +1,12 @@
 //! `metaroute explain`.
 
 use super::input::load_accepted_sources;
+use super::plain::converge_policy;
 use super::target::{Target, TargetArguments};
 use crate::output::{ExitStatus, Output};
 use anyhow::Context;
 use indicatif::ProgressBar;
-use metaroute_analysis::{ExplainQuery, Format, Job, JobReport, Task, render_explanation};
+use metaroute_analysis::{ExplainQuery, Format, Job, JobReport, Task, explain_simulated_route, render_explanation};
 use metaroute_api::ExplainRequest;
 use std::path::PathBuf;
 
@@ -19,13 +20,16 @@ pub(crate) struct Arguments {
     /// The policy file [default on a cluster: the newest committed version]
     #[arg(long, value_name = "POLICY")]
     policy: Option<PathBuf>,
+    /// With --network: run a policy that `check` rejects, with the plain protocol
+    #[arg(long, requires = "network")]
+    allow_unsafe: bool,
     #[command(flatten)]
     target: TargetArguments,
 }
 
 impl Arguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
-        let policy = self.policy.as_deref().map(load_accepted_sources).transpose()?;
+        let policy = self.policy.as_deref().filter(|_| !self.allow_unsafe).map(load_accepted_sources).transpose()?;
         let query = ExplainQuery { router: self.router, destination: self.destination };
         let explanation = match self.target.open_target()? {
             Target::Cluster(cluster) => cluster.connect("Explaining")?.explain_route(&ExplainRequest {
@@ -33,6 +37,11 @@ impl Arguments {
                 query,
                 timeout: cluster.timeout,
             })?,
+            Target::Files(runner) if self.allow_unsafe => {
+                let simulation =
+                    converge_policy(&self.policy.context("--network requires --policy")?, runner.network())?;
+                explain_simulated_route(&simulation, &query)?
+            }
             Target::Files(runner) => {
                 let job =
                     Job { policy: policy.context("--network requires --policy")?.into(), task: Task::Explain(query) };

@@ -73,8 +73,8 @@ pub(super) fn load_assertions(path: Option<&Path>) -> anyhow::Result<Assertions>
 }
 
 /// Returns a parser for an option whose value is the name of one of `kinds`.
-pub(super) fn build_kind_parser<T: Copy + Send + Sync + 'static>(
-    kinds: [T; 3],
+pub(super) fn build_kind_parser<T: Copy + Send + Sync + 'static, const N: usize>(
+    kinds: [T; N],
     get_name: fn(T) -> &'static str,
 ) -> impl TypedValueParser<Value = T> {
     PossibleValuesParser::new(kinds.map(get_name))

@@ -1,28 +1,52 @@
 //! Runs the phases of `simulate` with ordinary path-vector, which also runs rejected policies.
 
+use super::input::load_policy;
 use super::simulate::{FinalRoutes, Inputs, Outcome};
 use super::supervisor::describe_timeout;
-use metaroute_analysis::{DryRunReport, PhaseReport, Scenario};
-use metaroute_engine::{Model, Progress};
-use metaroute_network::StepKind;
+use anyhow::{bail, ensure};
+use metaroute_analysis::{DryRun, DryRunReport, PhaseReport, Scenario, compute_link_loads};
+use metaroute_api::Timeout;
+use metaroute_engine::{self as engine, Model, Progress};
+use metaroute_network::{Network, StepKind};
 use metaroute_plain::{Options, Simulation};
 use metaroute_policy::compile;
 use metaroute_prover::is_accepted;
-use std::{sync::Arc, time::Instant};
+use std::{path::Path, sync::Arc, time::Instant};
 
 /// Returns whether the prover rejects the policy, or that of a `rollout` event.
 pub(super) fn has_rejected_policy(inputs: &Inputs) -> bool {
     let mut steps = inputs.events.phases.iter().flat_map(|phase| &phase.steps);
     !is_accepted(inputs.model.policy())
-        || steps.any(|step| match &step.kind {
-            StepKind::Rollout(sources) => compile(sources).is_ok_and(|policy| !is_accepted(&policy)),
-            StepKind::Event(_) => false,
-        })
+        || steps.any(|step| matches!(&step.kind, StepKind::Rollout(sources) if compile(sources).is_ok_and(|policy| !is_accepted(&policy))))
+}
+
+/// Returns the stable state that the policy at `path`, which may be rejected, reaches in synchronous rounds.
+pub(super) fn converge_policy(path: &Path, network: &Network) -> anyhow::Result<engine::Simulation> {
+    let (model, timeout) = (Model::new(load_policy(path)?, network.clone())?, Timeout::default().to_duration());
+    let simulation =
+        Simulation::converge(model.into(), Options { seed: 0, timeout: Some(timeout) }, &Progress::default());
+    match simulation.dispute_wheel() {
+        _ if simulation.is_converged() => convert_routes(&simulation),
+        Some(wheel) => bail!("the policy does not converge on this network\n{wheel}"),
+        None => bail!(describe_timeout(timeout)),
+    }
+}
+
+/// Returns the converged routes in the form that the analyses read.
+fn convert_routes(simulation: &Simulation) -> anyhow::Result<engine::Simulation> {
+    let routes = engine::Simulation::from_selections(simulation.model().clone(), |router, id| {
+        simulation.get_selection(router, id)
+    });
+    ensure!(
+        routes.classes().iter().all(|class| simulation.has_same_routes(class)),
+        "the events leave equivalent prefixes in different stable states, which cannot be analyzed"
+    );
+    Ok(routes)
 }
 
 /// Runs the phases up to the first that does not converge.
 pub(super) fn run_phases(
-    Inputs { model, events, .. }: Inputs,
+    Inputs { model, events, base, assertions, overrides, needs_loads }: Inputs,
     options: Options,
     allows_unsafe: bool,
     progress: &Progress,
@@ -31,9 +55,11 @@ pub(super) fn run_phases(
     events.validate(model.network(), &[&model.policy().program], |policy| {
         allows_unsafe || metaroute_prover::is_accepted(policy)
     })?;
-    let mut scenario = Scenario { allows_unsafe, ..Scenario::new(model.network().clone(), model.policy().clone(), 1) };
+    let mut scenario = Scenario::new(model.network().clone(), model.policy().clone(), 1);
+    scenario.allows_unsafe = allows_unsafe;
     let converge_model = |model| Simulation::converge(model, options, progress);
-    let mut phases = Vec::new();
+    let needs_analysis = base.is_some() || !assertions.is_empty() || model.network().demands().is_some();
+    let (mut phases, mut routes) = (Vec::new(), Vec::new());
     let mut run_phase = |scenario: &Scenario, converge: &dyn Fn() -> Simulation| {
         let (start, simulation) = (Instant::now(), converge());
         let seconds = start.elapsed().as_secs_f64();
@@ -41,6 +67,7 @@ pub(super) fn run_phases(
         phase.converged = simulation.is_converged();
         phases.push(phase.clone());
         on_phase(phase);
+        routes.extend((needs_analysis && simulation.is_converged()).then(|| convert_routes(&simulation)));
         simulation
     };
 
@@ -49,24 +76,24 @@ pub(super) fn run_phases(
         if !simulation.is_converged() {
             break;
         }
-        let version = scenario.version;
+        let policy = scenario.policy.clone();
         scenario.apply_phase(&events.file, phase)?;
         let model = Arc::new(Model::new(scenario.policy.clone(), scenario.network.clone())?);
-        simulation = run_phase(&scenario, &|| match scenario.version == version {
+        simulation = run_phase(&scenario, &|| match Arc::ptr_eq(&scenario.policy, &policy) {
             true => simulation.apply_network(model.clone(), progress),
             false => converge_model(model.clone()),
         });
     }
     let has_timed_out = !simulation.is_converged() && simulation.dispute_wheel().is_none();
-    let warnings = options.timeout.filter(|_| has_timed_out).map(describe_timeout).into_iter().collect();
+    let routes = routes.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
+    let (events, assertions, allowed_loss) = (&events, &assertions, &overrides.allow_loss_to);
+    let mut report = DryRun { model, version: 1, base, events, assertions, allowed_loss, progress, on_phase: &drop }
+        .judge_routes(&routes)?;
+    phases.iter_mut().zip(report.phases).for_each(|(phase, judged)| phase.traffic = judged.traffic);
+    report.warnings.extend(options.timeout.filter(|_| has_timed_out).map(describe_timeout));
     Ok(Outcome {
-        loads: None,
-        report: DryRunReport {
-            phases,
-            warnings,
-            refused_rollouts: scenario.refused_rollouts,
-            ..DryRunReport::default()
-        },
+        report: DryRunReport { phases, refused_rollouts: scenario.refused_rollouts, ..report },
+        loads: routes.last().filter(|_| needs_loads && simulation.is_converged()).map(compute_link_loads),
         dispute_wheel: simulation.dispute_wheel().cloned(),
         routes: simulation.is_converged().then(|| FinalRoutes {
             network: scenario.network,

@@ -87,10 +87,10 @@ enum Protocol {
 pub(super) struct Inputs {
     pub(super) model: Arc<Model>,
     pub(super) events: EventScript,
-    base: Option<BaseVersion>,
-    assertions: Assertions,
-    overrides: Overrides,
-    needs_loads: bool,
+    pub(super) base: Option<BaseVersion>,
+    pub(super) assertions: Assertions,
+    pub(super) overrides: Overrides,
+    pub(super) needs_loads: bool,
 }
 
 #[derive(Default)]
@@ -198,10 +198,6 @@ impl Arguments {
                 run_phases(inputs, keeps_routes, progress, on_phase)
             });
         }
-        ensure!(
-            inputs.base.is_none() && self.assertions.is_none() && !inputs.needs_loads,
-            "--base, --base-network, --assertions and --loads-out require accepted policies and the default protocol"
-        );
         // The plain protocol applies the timeout itself, and keeps its counts and any dispute wheel.
         let options = Options { seed: self.seed, timeout };
         supervise_run(None, move |progress, on_phase| plain::run_phases(inputs, options, is_unsafe, progress, on_phase))

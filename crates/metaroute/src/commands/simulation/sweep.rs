@@ -8,16 +8,22 @@ use anyhow::{Context, ensure};
 use metaroute_analysis::{FailureKind, Format, Job, JobReport, SweepQuery, Task, render_sweep};
 use metaroute_api::SweepRequest;
 use metaroute_network::read_text;
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::Arc};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The policy file [default on a cluster: the newest committed version]
     policy: Option<PathBuf>,
-    /// With --network: the policy that `only-change` compares with. On a cluster that is the newest committed version
-    #[arg(long, value_name = "OLD_POLICY", requires_all = ["network", "assertions"])]
+    /// With --network: list only the failures that are worse or better than under this policy
+    #[arg(long, value_name = "OLD_POLICY", requires = "network")]
     base: Option<PathBuf>,
-    /// The kinds of failure, separated by commas [default: all]
+    /// With --network: compare with this inventory, which runs --base or else POLICY
+    #[arg(long, value_name = "DIR", requires = "network")]
+    base_network: Option<PathBuf>,
+    /// Fail each two of these links: those whose routers differ in COLUMN, or that have a value in links.csv
+    #[arg(long, value_name = "COLUMN[=VALUES]", num_args = 0..=1, default_missing_value = "region")]
+    pairs: Option<String>,
+    /// The kinds of failure, separated by commas [default: all, or none with --pairs]
     #[arg(long, value_name = "KINDS", value_delimiter = ',')]
     #[arg(value_parser = build_kind_parser(FailureKind::ALL, FailureKind::as_str))]
     failures: Vec<FailureKind>,
@@ -35,19 +41,23 @@ impl Arguments {
         self.markdown.clear_report()?;
         let policy = self.policy.as_deref().map(load_accepted_sources).transpose()?;
         let assertions = load_assertions(self.assertions.as_deref())?;
-        let query = SweepQuery { kinds: self.failures };
+        let compare = self.base.is_some() || self.base_network.is_some();
+        let query = SweepQuery { kinds: self.failures, pairs: self.pairs, compare };
         let report = match self.target.open_target()? {
             Target::Cluster(cluster) => {
                 let assertions = self.assertions.as_deref().map(read_text).transpose()?;
                 cluster.connect("Sweeping")?.sweep_failures(&SweepRequest { policy, query, assertions })?
             }
-            Target::Files(runner) => {
+            Target::Files(mut runner) => {
                 let progress_bar = start_progress("Sweeping", Some(1));
-                let policy = policy.context("--network requires a POLICY")?.into();
+                let policy = Arc::new(policy.context("--network requires a POLICY")?);
+                if let Some(directory) = &self.base_network {
+                    runner.base_network = self.target.load_network(directory)?;
+                }
                 assertions.validate(runner.network())?;
-                ensure!(self.base.is_some() || !assertions.needs_base(), "an `only-change` assertion requires --base");
+                ensure!(compare || !assertions.needs_base(), "an `only-change` assertion requires --base");
                 let base = self.base.as_deref().map(load_base_policy).transpose()?;
-                let base = base.map(|base| base.sources.clone().into());
+                let base = base.map(|base| base.sources.clone().into()).or(compare.then(|| policy.clone()));
                 let job = Job { policy, task: Task::Sweep { query, base, assertions } };
                 let JobReport::Sweep(report) = runner.run_job(&job, &progress_bar)? else {
                     unreachable!("a report has the kind of its job")
@@ -59,6 +69,10 @@ impl Arguments {
         output.print_report(&report, || render_sweep(&report, Format::Text))?;
         let mut results =
             report.assertions.iter().chain(report.failures.iter().flat_map(|failure| &failure.broken_assertions));
-        Ok(if results.all(|result| result.holds) { ExitStatus::Success } else { ExitStatus::NegativeVerdict })
+        Ok(if results.all(|result| result.holds || (compare && !result.is_regression())) {
+            ExitStatus::Success
+        } else {
+            ExitStatus::NegativeVerdict
+        })
     }
 }

@@ -32,14 +32,19 @@ pub(super) enum Target<'a> {
 }
 
 impl TargetArguments {
+    /// Loads the network in `directory`, and applies `--events`.
+    pub(super) fn load_network(&self, directory: &Path) -> anyhow::Result<Network> {
+        load_network(directory, self.events.as_deref())
+    }
+
     pub(super) fn open_target(&self) -> anyhow::Result<Target<'_>> {
         let Some(directory) = &self.network else {
             ensure!(self.cluster.cluster.is_some(), "pass --network DIR or --cluster FILE, or set METAROUTE_CLUSTER");
             return Ok(Target::Cluster(&self.cluster));
         };
         self.threads.start_thread_pool()?;
-        let network = load_network(directory, self.events.as_deref())?;
-        Ok(Target::Files(LocalRunner { state: NetworkState { epoch: 0, network } }))
+        let network = self.load_network(directory)?;
+        Ok(Target::Files(LocalRunner { base_network: network.clone(), state: NetworkState { epoch: 0, network } }))
     }
 }
 
@@ -49,8 +54,8 @@ fn load_network(directory: &Path, events_path: Option<&Path>) -> anyhow::Result<
         let format_location = || format!("{}:{}", events.file, step.line);
         match &step.kind {
             StepKind::Event(event) => network.apply(event).with_context(format_location)?,
-            StepKind::Rollout(_) => {
-                bail!("{}: this command takes its policy as an argument, not from `rollout`", format_location())
+            StepKind::Rollout(_) | StepKind::Canary { .. } => {
+                bail!("{}: this command takes its policy as an argument, not from an event", format_location())
             }
         }
     }
@@ -60,6 +65,8 @@ fn load_network(directory: &Path, events_path: Option<&Path>) -> anyhow::Result<
 /// Runs jobs in this process.
 pub(super) struct LocalRunner {
     state: NetworkState,
+    /// The network of a job's base policy.
+    pub(super) base_network: Network,
 }
 
 impl LocalRunner {
@@ -77,7 +84,9 @@ impl LocalRunner {
         let (executor, slices) = (Executor::new(), job.plan_slices(self.network(), 1));
         progress_bar.set_length(slices.len() as u64);
         let run_slice = |&slice: &_| {
-            executor.run_slice(&self.state, job, slice, &Progress::default()).inspect(|_| progress_bar.inc(1))
+            executor
+                .run_slice_against(&self.state, &self.base_network, job, slice, &Progress::default())
+                .inspect(|_| progress_bar.inc(1))
         };
         // The first slice runs alone, so that the others find the executor's caches filled.
         let (first, others) = slices.split_at(1);

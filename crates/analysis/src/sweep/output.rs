@@ -1,0 +1,143 @@
+//! The mergeable result of some slices of a sweep, and its conversion to the report.
+
+use super::failures::{Case, list_cases};
+use super::loads::{IntactLoads, LoadChange, LoadEvaluator};
+use super::side::{BASE, CHANGE};
+use crate::assertions::{AssertionOutputs, UtilizationLimit};
+use crate::error::Result;
+use crate::route_counter::RouteCounter;
+use crate::{AssertionResult, Assertions, ComparisonOutput, FailureImpact, SweepQuery, SweepReport};
+use itertools::Itertools;
+use metaroute_network::Network;
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SweepOutput {
+    /// The failures that have an effect, by their index in [`list_cases`].
+    pub(super) failures: foldhash::HashMap<usize, FailureOutput>,
+    /// For each side that has demands.
+    pub(super) loads: [Option<IntactLoads>; 2],
+    pub(super) is_comparison: bool,
+    /// The assertions with no failure.
+    pub(crate) intact: Option<ComparisonOutput>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct FailureOutput {
+    pub(super) lost: RouteCounter,
+    pub(super) lost_with_origin_count: u64,
+    pub(super) changed_count: u64,
+    pub(super) kept_count: u64,
+    /// The routes that newly violate each assertion.
+    pub(super) violations: AssertionOutputs,
+    pub(super) prevented_violation_count: u64,
+    /// For each side.
+    pub(super) loads: [LoadChange; 2],
+}
+
+impl FailureOutput {
+    fn merge(&mut self, other: Self) {
+        self.lost.merge(other.lost);
+        self.lost_with_origin_count += other.lost_with_origin_count;
+        self.changed_count += other.changed_count;
+        self.kept_count += other.kept_count;
+        self.violations.merge(other.violations);
+        self.prevented_violation_count += other.prevented_violation_count;
+        self.loads.iter_mut().zip(other.loads).for_each(|(loads, other)| loads.merge(other));
+    }
+}
+
+impl SweepOutput {
+    pub(crate) fn merge(&mut self, other: Self) {
+        other.failures.into_iter().for_each(|(index, other)| self.failures.entry(index).or_default().merge(other));
+        for (loads, other) in self.loads.iter_mut().zip(other.loads) {
+            merge_option(loads, other, |loads, other| loads.loads.merge(other.loads));
+        }
+        merge_option(&mut self.intact, other.intact, ComparisonOutput::merge);
+    }
+
+    pub(crate) fn finish(self, query: &SweepQuery, assertions: &Assertions, network: &Network) -> Result<SweepReport> {
+        let (cases, limits) = (list_cases(network, query)?, assertions.list_utilization_limits(network));
+        let reporter =
+            Reporter { assertions, network, limits, evaluators: self.loads.map(|loads| loads.map(LoadEvaluator::new)) };
+        let mut impacts = (self.failures.into_iter().sorted_unstable_by_key(|&(index, _)| index))
+            .map(|(index, output)| reporter.describe_failure(&cases[index], output))
+            .filter(|impact| impact.is_worse() || impact.is_better())
+            .collect_vec();
+        // No policy can keep a route whose origins have all failed, so such losses rank last.
+        impacts.sort_by_key(|impact| {
+            let ([dropped_kbps, overload_kbps], avoidable_count) =
+                (impact.compare_traffic(), impact.lost_count - impact.lost_with_origin_count);
+            let severity =
+                (impact.broken_assertions.len(), avoidable_count, overload_kbps, dropped_kbps, impact.lost_count);
+            Reverse((impact.is_worse(), severity, impact.kept_count))
+        });
+        let assertions = self.intact.map(|intact| intact.finish(assertions, network).assertions).unwrap_or_default();
+        Ok(SweepReport {
+            failure_count: cases.len() as u64,
+            is_comparison: self.is_comparison,
+            failures: impacts,
+            assertions,
+        })
+    }
+}
+
+fn merge_option<T>(target: &mut Option<T>, other: Option<T>, merge: impl FnOnce(&mut T, T)) {
+    match (target.as_mut(), other) {
+        (Some(target), Some(other)) => merge(target, other),
+        (None, other) => *target = other,
+        (_, None) => {}
+    }
+}
+
+struct Reporter<'a> {
+    assertions: &'a Assertions,
+    network: &'a Network,
+    limits: Vec<UtilizationLimit>,
+    evaluators: [Option<LoadEvaluator>; 2],
+}
+
+impl Reporter<'_> {
+    fn describe_failure(&self, case: &Case, output: FailureOutput) -> FailureImpact {
+        let summarize_side = |index: usize, network| {
+            Some(self.evaluators[index].as_ref()?.summarize_change(&output.loads[index], network))
+        };
+        let has_results = output.violations.has_violations() || !self.limits.is_empty();
+        let mut results = if has_results { output.violations.finish(self.assertions, true) } else { Vec::new() };
+        self.check_utilization(&output.loads, &mut results);
+        FailureImpact {
+            kind: case.kind,
+            name: case.format_name(self.network),
+            lost_count: output.lost.count,
+            lost_with_origin_count: output.lost_with_origin_count,
+            changed_count: output.changed_count,
+            lost_example: output.lost.finish().example,
+            broken_assertions: results.into_iter().filter(|result| !result.holds).collect(),
+            kept_count: output.kept_count,
+            prevented_violation_count: output.prevented_violation_count,
+            traffic: summarize_side(CHANGE, Some(self.network)),
+            base_traffic: summarize_side(BASE, None),
+        }
+    }
+
+    /// Counts the links that the failure loads further, to more than a limit and more than it does in the base.
+    fn check_utilization(&self, changes: &[LoadChange; 2], results: &mut [AssertionResult]) {
+        let [Some(evaluator), base] = &self.evaluators else { return };
+        for limit in &self.limits {
+            let Some(result) = results.iter_mut().find(|result| result.line == limit.line) else { continue };
+            let arcs = changes[CHANGE].rates.iter().filter(|&&(arc, rate)| {
+                let utilization = evaluator.get_utilization(&changes[CHANGE], arc);
+                rate > 0
+                    && utilization > Some(limit.fraction)
+                    && limit.is_router_checked[self.network.get_receiver(arc) as usize]
+                    && utilization
+                        > base.as_ref().and_then(|base| base.get_utilization(&changes[BASE], base.find_own_arc(arc)?))
+            });
+            result.violation_count = arcs.clone().count() as u64;
+            result.link = evaluator.find_busiest_link(&changes[CHANGE], arcs.map(|&(arc, _)| arc), self.network);
+            result.holds = result.violation_count == 0;
+            result.phase = (!result.holds).then_some(0);
+        }
+    }
+}

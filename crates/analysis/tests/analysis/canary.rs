@@ -1,0 +1,81 @@
+//! Networks in which some routers run another version.
+
+use crate::support::*;
+use metaroute_analysis::*;
+use metaroute_network::{Phase, Step, StepKind};
+use metaroute_policy::Sources;
+use std::sync::Arc;
+
+/// Returns the report of one phase for each (version, regions) pair.
+fn run_canaries(policy: &Arc<Sources>, canaries: &[(&Arc<Sources>, &str)]) -> DryRunReport {
+    let mut job = create_dry_run(policy, Some(policy), "", "");
+    let Task::DryRun { events, .. } = &mut job.task else { panic!("expected a dry run") };
+    events.phases.extend(canaries.iter().map(|&(sources, regions)| {
+        let values = regions.split(',').map(str::to_owned).collect();
+        let kind = StepKind::Canary { sources: Sources::clone(sources), attribute: "region".into(), values };
+        Phase { steps: vec![Step { line: 1, kind }] }
+    }));
+    run_dry_run(&generate_files(2).files.parse().unwrap(), &job, 2)
+}
+
+fn compute_digest(policy: &Arc<Sources>) -> String {
+    run_canaries(policy, &[]).phases.remove(0).forwarding_digest
+}
+
+#[test]
+fn three_versions_equal_one_policy_with_guarded_rules() {
+    let rules = [
+        r#"neighbor.region == "r03" and route.hops > 2"#,
+        r#"neighbor.region in ["r00", "r01"] and prefix in [10.0.0.0/9]"#,
+        "prefix in [2001:db8::/32]",
+    ];
+    let [old, first, second] = &rules.map(|rule| create_policy("delay, hops", &format!("deny {rule}")));
+    let report = run_canaries(old, &[(first, "r01"), (first, "r02,r04"), (second, "r04")]);
+    let guards = [
+        r#"not (router.region in ["r01", "r02", "r04"])"#,
+        r#"router.region in ["r01", "r02"]"#,
+        r#"router.region == "r04""#,
+    ];
+    let guarded: String = guards.iter().zip(rules).map(|(guard, rule)| format!("deny {guard} and {rule}\n")).collect();
+    assert_eq!(report.phases[3].forwarding_digest, compute_digest(&create_policy("delay, hops", &guarded)));
+    assert!(
+        report.comparisons[1].lost_count > 0
+            && report.comparisons[1] != StateComparison { phase: Some(1), ..report.comparisons[2].clone() }
+    );
+}
+
+#[test]
+fn renumbering_a_version_changes_no_route() {
+    let network = generate_files(2).files.parse().unwrap();
+    let names: Vec<_> = (0..network.router_count() as u32).map(|router| network.get_router_name(router)).collect();
+    let (destinations, mut policy_count) = (Vec::from_iter(network.list_destinations()), 0);
+    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/policies/accepted")).unwrap() {
+        let Some(path) = Some(entry.unwrap().path()).filter(|path| path.extension().is_some_and(|text| text == "mr"))
+        else {
+            continue;
+        };
+        let mut sources = Sources::load(&path).unwrap();
+        let policy = metaroute_policy::compile(&sources).unwrap();
+        // The extra declaration shifts the ids of attributes and symbols.
+        sources
+            .files
+            .get_mut(&sources.root)
+            .unwrap()
+            .insert_str(0, "attribute link.unused: optional enum(one, two, three)\n");
+        let mixed = metaroute_policy::compile(&sources).unwrap().mix_version(&policy, &names[20..50]).unwrap();
+        let [expected, actual] = [policy, mixed].map(|policy| {
+            let model = metaroute_engine::Model::new(policy.into(), network.clone()).ok()?;
+            Some(metaroute_engine::Simulation::compute_totals(&model, &destinations, &Progress::default()).digest)
+        });
+        assert_eq!(actual, expected, "{path:?}");
+        policy_count += usize::from(expected.is_some());
+    }
+    assert!(policy_count >= 5);
+}
+
+#[test]
+fn an_incompatible_canary_is_refused() {
+    let report = run_canaries(&create_policy("delay, hops", ""), &[(&create_policy("hops, delay", ""), "r01")]);
+    assert!(report.refused_rollouts[0].contains("not proved compatible"));
+    assert_eq!(report.phases[1].forwarding_digest, report.phases[0].forwarding_digest);
+}

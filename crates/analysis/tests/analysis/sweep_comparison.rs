@@ -1,0 +1,143 @@
+//! Comparisons, `survives`, shared risks, pairs and loads, against simulating each failure alone.
+
+use crate::support::*;
+use itertools::Itertools;
+use metaroute_analysis::*;
+use metaroute_network::{GeneratorOptions, Network, NetworkFiles, generate_network};
+use metaroute_policy::Sources;
+use std::{collections::BTreeSet, sync::Arc};
+
+fn run_sweep(
+    network: &Network,
+    policy: &Arc<Sources>,
+    base: Option<&Arc<Sources>>,
+    query: SweepQuery,
+    assertions: &str,
+) -> SweepReport {
+    let assertions = Assertions::parse("intent.txt", assertions).unwrap();
+    let job = Job {
+        policy: policy.clone(),
+        task: Task::Sweep { query: SweepQuery { compare: base.is_some(), ..query }, base: base.cloned(), assertions },
+    };
+    let report = run_job(network, &job, 1).unwrap();
+    assert_eq!(run_job(network, &job, 3).unwrap(), report);
+    let JobReport::Sweep(report) = report else { panic!("expected a sweep") };
+    report
+}
+
+fn select_kind(kind: FailureKind) -> SweepQuery {
+    SweepQuery { kinds: vec![kind], ..Default::default() }
+}
+
+/// Returns the network without the links at `indexes`.
+fn remove_links(files: &NetworkFiles, indexes: &[usize]) -> Network {
+    let mut rows = files
+        .links
+        .lines()
+        .enumerate()
+        .filter(|&(line, _)| line == 0 || !indexes.contains(&(line - 1)))
+        .map(|(_, row)| row);
+    NetworkFiles { links: rows.join("\n"), ..files.clone() }.parse().unwrap()
+}
+
+#[test]
+fn comparison_and_survives_equal_simulating_each_link_failure() {
+    let files = NetworkFiles { demands: None, ..generate_files(6).files };
+    let network = files.parse().unwrap();
+    let rules =
+        ["deny route.hops > 7 and prefix in [10.0.0.0/8]", "deny route.delay > 30000 and prefix in [10.0.0.0/8]"];
+    let [base, policy] = &rules.map(|rule| create_policy("delay, hops", rule));
+    let intact = [base, policy].map(|policy| compute_routes(&network, policy));
+    let (mut expected, mut fragile) = (Vec::new(), [BTreeSet::new(), BTreeSet::new()]);
+    for link in 0..network.link_count() {
+        let failed = [base, policy].map(|policy| compute_routes(&remove_links(&files, &[link]), policy));
+        let count_only_on = |side: usize, is_bad: fn(&[String]) -> bool| {
+            let keys = intact[side].keys().filter(|&key| !is_bad(&intact[side][key]) && is_bad(&failed[side][key]));
+            keys.filter(|&key| !is_bad(&failed[1 - side][key])).count() as u64
+        };
+        let counts = [<[_]>::is_empty, |path: &[String]| path.len() > 7]
+            .map(|is_bad| [1, 0].map(|side| count_only_on(side, is_bad)));
+        expected.extend((counts != [[0; 2]; 2]).then_some(counts));
+        for (fragile, routes) in fragile.iter_mut().zip(failed) {
+            fragile.extend(routes.into_iter().filter(|(_, path)| path.is_empty()).map(|(key, _)| key));
+        }
+    }
+    assert!((0..4).all(|index| expected.iter().any(|counts| counts.as_flattened()[index] > 0)));
+    let report = run_sweep(&network, policy, Some(base), select_kind(FailureKind::Link), "max hops 6");
+    let actual = report.failures.iter().map(|failure| {
+        let violation_count = failure.broken_assertions.iter().map(|result| result.violation_count).sum();
+        [[failure.lost_count, failure.kept_count], [violation_count, failure.prevented_violation_count]]
+    });
+    itertools::assert_equal(actual.sorted(), expected.into_iter().sorted());
+
+    let mut job = create_dry_run(policy, Some(base), "", "max hops 6\nsurvives link");
+    let Task::DryRun { sweep, .. } = &mut job.task else { panic!("expected a dry run") };
+    *sweep = Some(select_kind(FailureKind::Link));
+    let verdict = run_dry_run(&network, &job, 3);
+    assert_eq!(verdict.sweep.unwrap().failures, report.failures);
+    let new_count = fragile[1].difference(&fragile[0]).filter(|&key| !intact[1][key].is_empty()).count();
+    assert!(new_count > 0);
+    assert_eq!(verdict.assertions[1].new_violation_count(), new_count as u64);
+}
+
+#[test]
+fn survives_follows_a_covering_route_that_the_change_removes() {
+    let links = "router,neighbor,delay_us\na,b,1\nb,c,1\na,c,1";
+    let network =
+        Network::from_csv("name,region\na,x\nb,x\nc,x", links, "prefix,router\n10.0.0.0/8,b\n10.1.0.0/16,c").unwrap();
+    let rule = r#"deny router.name == "a" and neighbor.name == "b""#;
+    let [base, policy] =
+        [&format!("{rule} and prefix in [10.1.0.0/16]"), rule].map(|rule| create_policy("delay, hops", rule));
+    let check = |policy, base| {
+        run_dry_run(&network, &create_dry_run(policy, base, "", "survives link from name=a to 10.1.0.0/16"), 2)
+            .assertions
+            .remove(0)
+    };
+    assert!(check(&base, None).holds);
+    let result = check(&policy, Some(&base));
+    assert_eq!((result.new_violation_count(), result.example.unwrap().failure.unwrap().as_str()), (1, "link a c"));
+}
+
+#[test]
+fn loads_under_links_groups_and_pairs_equal_simulating_each_alone() {
+    let options =
+        GeneratorOptions { router_count: 72, region_count: 8, destination_count: 100, demand_count: 2000, seed: 3 };
+    let mut files = generate_network(options).unwrap().files;
+    let rows = files.links.lines().collect_vec();
+    // Equal parallel links share traffic. Every 40th link is in group `x`, and every 80th in `y` too.
+    let links = rows[1..].iter().chain(rows[1..].iter().step_by(9)).enumerate();
+    let links = links
+        .map(|(index, row)| format!("\n{row},{}", if index % 40 == 0 { ["x;y", "x"][index / 40 % 2] } else { "" }));
+    files.links = format!("{},srlg{}", rows[0], links.format(""));
+    let (network, policy) = (files.parse().unwrap(), load_example("rasmark"));
+    let simulate_traffic = |indexes: &[usize]| {
+        run_dry_run(&remove_links(&files, indexes), &create_dry_run(&policy, None, "", ""), 1)
+            .phases
+            .remove(0)
+            .traffic
+            .unwrap()
+    };
+    let (intact, links) = (simulate_traffic(&[]), 0..network.link_count());
+    assert!(intact.max_utilization < 1.0);
+    let groups = [40, 80].map(|step| links.clone().step_by(step).collect_vec());
+    let failures = links
+        .map(|link| vec![link])
+        .chain(groups.clone())
+        .chain(groups[0].iter().copied().combinations(2))
+        .collect_vec();
+    let round_values = |values: [f64; 2]| values.map(|value| (value * 1e3).round() as i64);
+    let query =
+        SweepQuery { kinds: vec![FailureKind::Link, FailureKind::Srlg], pairs: Some("srlg=x".into()), compare: false };
+    let report = run_sweep(&network, &policy, None, query, "");
+    assert_eq!(report.failure_count, failures.len() as u64);
+    let is_harmful = |&[dropped, utilization]: &[i64; 2]| dropped > 0 || utilization > 1000;
+    let expected = failures.iter().map(|indexes| simulate_traffic(indexes));
+    let expected =
+        expected.map(|traffic| round_values([traffic.dropped_mbps - intact.dropped_mbps, traffic.max_utilization]));
+    let expected = expected.filter(is_harmful).sorted().collect_vec();
+    assert!(expected.iter().any(|values| values[1] > 1000));
+    let actual = report.failures.into_iter().map(|failure| failure.traffic.unwrap());
+    let actual =
+        actual.map(|traffic| round_values([traffic.dropped_mbps, traffic.busiest_link.unwrap().utilization.unwrap()]));
+    itertools::assert_equal(actual.filter(is_harmful).sorted(), expected);
+}

@@ -1,0 +1,36 @@
+//! Routes that another protocol has converged.
+
+use crate::graph::Graph;
+use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT};
+use crate::{Classes, Findings, Model, Selection, Simulation, Table};
+use itertools::Itertools;
+use metaroute_network::{DestinationId, RouterId};
+use std::sync::Arc;
+
+impl Simulation {
+    /// Holds the given routes to all destinations, without running or auditing the policy, which may be a rejected one.
+    /// Nothing may then be derived from the result. `get_selection` is called for the first destination of each class.
+    pub fn from_selections(model: Arc<Model>, get_selection: impl Fn(RouterId, DestinationId) -> Selection) -> Self {
+        let (network, graph) =
+            (model.network(), model.full_graph.get_or_init(|| Arc::new(Graph::new_unscheduled(&model))));
+        let classes = Classes::new(&model, &network.list_destinations().collect_vec());
+        let empty =
+            Table::new(graph.format.clone(), vec![0; graph.format.bytes.len().div_ceil(8)], Findings::default());
+        let build_table = |destinations: &[DestinationId]| {
+            let slots = (0..network.router_count() as RouterId).filter_map(|router| {
+                match get_selection(router, destinations[0]) {
+                    Selection::Prohibited => None,
+                    Selection::Originated => Some((router, ORIGINATED_SLOT)),
+                    Selection::Learned(arc) => Some((
+                        router,
+                        FIRST_ARC_SLOT
+                            + network.get_incoming_arcs(router).iter().position(|&other| other == arc)? as u32,
+                    )),
+                }
+            });
+            (Arc::new(empty.apply_patch(slots.collect(), Vec::new())), 0)
+        };
+        let results = classes.iter().map(build_table).collect();
+        Self::from_results(model.clone(), graph.clone(), classes, results)
+    }
+}

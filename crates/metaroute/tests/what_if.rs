@@ -1,0 +1,94 @@
+//! Fragility, canaries and rejected policies, through the command line.
+
+mod common;
+
+use common::{get_policy, run_json, write_file};
+use serde_json::json;
+use tempfile::TempDir;
+
+const LEAK: &str = r#"attribute link.relation: enum(customer, peer, provider, internal)
+let class = ranked(customer, peer, provider) {
+  originate customer
+  extend match link.relation {
+    customer => if neighbor.name == "site" then set customer else map { customer -> customer },
+    peer => map { customer -> peer }, provider => set provider, internal => keep,
+  }
+}
+let hops = distance(max = 255) { originate 0  extend add 1 }
+policy leak = lex(class, hops)"#;
+
+/// `site` is a customer of the peers `east` and `west`, unless it is single-homed.
+fn write_network(is_single_homed: bool) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    let backup = if is_single_homed { "" } else { "west,site,customer,1" };
+    write_file(&directory, "routers.csv", "name,region\neast,x\nwest,x\nsite,x");
+    write_file(
+        &directory,
+        "links.csv",
+        &format!("router,neighbor,relation,delay_us\n{backup}\neast,west,peer,1\neast,site,customer,1"),
+    );
+    write_file(&directory, "destinations.csv", "prefix,router,class\n10.0.0.0/8,east,customer");
+    directory
+}
+
+#[test]
+fn an_inventory_that_leaves_a_customer_single_homed_is_refused() {
+    let ([old, new], policy) = ([false, true].map(write_network), get_policy("rasmark"));
+    let intent = write_file(&old, "intent.txt", "survives link from name=site");
+    let simulate = |status, network: &TempDir, base: &TempDir| {
+        run_json(
+            status,
+            &[
+                &"simulate",
+                &policy,
+                &"--network",
+                &network.path(),
+                &"--base-network",
+                &base.path(),
+                &"--assertions",
+                &intent,
+            ],
+        )
+    };
+    assert_eq!(simulate(1, &new, &old)["assertions"][0]["example"]["failure"], "link east site");
+    assert_eq!(simulate(0, &new, &new)["assertions"][0]["preexisting_count"], 1);
+    for (network, base, field) in [(&new, &old, "lost_count"), (&old, &new, "kept_count")] {
+        let report = run_json(0, &[&"sweep", &policy, &"--network", &network.path(), &"--base-network", &base.path()]);
+        let [failure] = &report["failures"].as_array().unwrap()[..] else { panic!("{report}") };
+        assert_eq!((&failure["name"], &failure[field]), (&json!("east site"), &json!(1)));
+    }
+}
+
+#[test]
+fn a_leak_that_converges_can_be_asserted_compared_and_explained() {
+    let directory = write_network(false);
+    let (network, base) = (directory.path(), get_policy("rasmark"));
+    let [policy, intent, csv] = [("leak.mr", LEAK), ("intent.txt", "valley-free"), ("diff.csv", "")]
+        .map(|(name, text)| write_file(&directory, name, text));
+    let report = run_json(
+        1,
+        &[&"simulate", &policy, &"--network", &network, &"--allow-unsafe", &"--assertions", &intent, &"--base", &base],
+    );
+    let path = json!(["west", "site", "east"]);
+    assert_eq!((&report["assertions"][0]["example"]["path"], &report["diff"]["changed_count"]), (&path, &json!(1)));
+    assert_eq!(
+        run_json(
+            0,
+            &[&"explain", &"west", &"10.0.0.1", &"--policy", &policy, &"--network", &network, &"--allow-unsafe"]
+        )["path"],
+        path
+    );
+    run_json(0, &[&"diff", &policy, &"--base", &base, &"--network", &network, &"--allow-unsafe", &"--out", &csv]);
+    assert_eq!(std::fs::read_to_string(csv).unwrap().matches("10.0.0.0/8").count(), 1);
+}
+
+#[test]
+fn a_canary_changes_only_its_routers() {
+    let directory = write_network(false);
+    let hops = "distance(max = 9) { originate 0  extend add 1 }";
+    let old = write_file(&directory, "old.mr", &format!("policy old = {hops}"));
+    write_file(&directory, "new.mr", &format!("policy new = filter({hops}) {{ deny prefix in [10.0.0.0/8] }}"));
+    let events = write_file(&directory, "events.txt", "canary new.mr at name=site\nwait\nrollout new.mr");
+    let report = run_json(0, &[&"simulate", &old, &"--network", &directory.path(), &"--events", &events]);
+    assert_eq!([0, 1, 2].map(|index| report["phases"][index]["routed_count"].clone()), [3, 2, 1]);
+}

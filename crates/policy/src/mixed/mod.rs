@@ -1,0 +1,114 @@
+//! The policy of a network in which some routers run another version.
+
+mod mapping;
+
+use crate::{Action, Attribute, ComponentKind, Condition, Denial, Domain, Operand, Policy, Scope, Value};
+use itertools::Itertools;
+use mapping::Mapping;
+use std::collections::{HashMap, HashSet};
+
+impl Policy {
+    /// Returns the policy in which `routers` run `other` and the rest run this one. The two must be compatible, and the
+    /// network must fit the declarations of both. The result can run; its `sources` and `algebra` do not describe it.
+    pub fn mix_version(&self, other: &Self, routers: &[&str]) -> Result<Self, String> {
+        let mut mixed = self.clone();
+        let (program, files) = (&mut mixed.program, &mut mixed.sources.files);
+        let mut symbol_ids: HashMap<_, _> = self.program.symbols.iter().cloned().zip(0..).collect();
+        let mut intern_symbol = |text: &str| {
+            *symbol_ids.entry(text.to_owned()).or_insert_with(|| {
+                program.symbols.push(text.to_owned());
+                program.symbols.len() as Value - 1
+            })
+        };
+        let router_values = routers.iter().map(|name| intern_symbol(name)).sorted().dedup().collect();
+        let mut mapping = Mapping {
+            source: &other.program,
+            symbols: other.program.symbols.iter().map(|text| intern_symbol(text)).collect(),
+            attributes: Vec::new(),
+            prefix_lists: other
+                .program
+                .prefix_lists
+                .iter()
+                .map(|list| intern_item(&mut program.prefix_lists, list.clone(), PartialEq::eq))
+                .collect(),
+            first_file: files.len() as u32,
+        };
+        // A span refers to its file by index, so the new names sort after every existing one.
+        let last_name = files.keys().next_back().map_or("", String::as_str);
+        let directory = if last_name < "~" { "~canary".to_owned() } else { format!("{last_name}~") };
+        files.extend(other.sources.files.iter().map(|(name, text)| (format!("{directory}/{name}"), text.clone())));
+        // Equal sources stand for equal policies.
+        files.insert(format!("{directory}~"), routers.join("\n"));
+
+        let mut intern_attribute = |attribute| {
+            intern_item(&mut program.attributes, attribute, |left, right| {
+                (left.scope, &left.name) == (right.scope, &right.name)
+            })
+        };
+        mapping.attributes = other
+            .program
+            .attributes
+            .iter()
+            .map(|attribute| intern_attribute(mapping.map_attribute(attribute)))
+            .collect();
+        let name_attribute = intern_attribute(Attribute {
+            scope: Scope::Router,
+            name: "name".to_owned(),
+            domain: Domain::Symbol { capacity: u32::MAX.into() },
+            is_optional: false,
+            span: self.body_span,
+            quoted_symbols: Vec::new(),
+        });
+        let runs_other = Condition::In(Operand::Router(name_attribute), router_values);
+        for (component, added) in program.components.iter_mut().zip(&other.program.components) {
+            if let ComponentKind::Tags { members, .. } | ComponentKind::Sequence { members, .. } = &mut component.kind
+                && let ComponentKind::Tags { members: added, .. } | ComponentKind::Sequence { members: added, .. } =
+                    &added.kind
+            {
+                *members = (mapping.join_members(members, added)).ok_or_else(|| {
+                    format!("the versions take the members of `{}` from different attributes", component.name)
+                })?;
+            }
+            for (action, added_action) in
+                [(&mut component.originate, &added.originate), (&mut component.extend, &added.extend)]
+            {
+                let mut branch = (runs_other.clone(), added_action.clone());
+                mapping.map_action(&mut branch.1, added.kind.has_symbols());
+                match action {
+                    Action::If { branches, .. } => branches.insert(0, branch),
+                    _ => *action = Action::If { branches: vec![branch], otherwise: Box::new(action.clone()) },
+                }
+            }
+        }
+        program.denials = mix_denials(&self.program.denials, &mapping, runs_other);
+        Ok(mixed)
+    }
+}
+
+/// A rule that both versions have applies to every router.
+fn mix_denials(own: &[Denial], mapping: &Mapping, runs_other: Condition) -> Vec<Denial> {
+    let mut added = mapping.source.denials.clone();
+    for denial in &mut added {
+        mapping.map_condition(&mut denial.condition);
+        denial.span = mapping.map_span(denial.span);
+    }
+    let [own_conditions, added_conditions] =
+        [own, &added].map(|denials| denials.iter().map(|denial| &denial.condition).collect::<HashSet<_>>());
+    let restrict_denial = |denial: &Denial, guard: &Condition| Denial {
+        condition: Condition::All(vec![denial.condition.clone(), guard.clone()]),
+        span: denial.span,
+    };
+    let runs_own = Condition::Not(Box::new(runs_other.clone()));
+    let own = own.iter().map(|denial| {
+        if added_conditions.contains(&denial.condition) { denial.clone() } else { restrict_denial(denial, &runs_own) }
+    });
+    let added = added.iter().filter(|denial| !own_conditions.contains(&denial.condition));
+    own.chain(added.map(|denial| restrict_denial(denial, &runs_other))).collect()
+}
+
+fn intern_item<T>(items: &mut Vec<T>, item: T, is_same: impl Fn(&T, &T) -> bool) -> usize {
+    items.iter().position(|other| is_same(other, &item)).unwrap_or_else(|| {
+        items.push(item);
+        items.len() - 1
+    })
+}
