@@ -2,37 +2,38 @@
 
 use crate::ExportError;
 use ipnet::IpNet;
+use itertools::Itertools;
 use metaroute_network::{ArcId, Network};
 use std::net::{IpAddr, Ipv4Addr};
 
 /// The columns of `links.csv` that hold the addresses of the two ends.
 const ADDRESS_COLUMNS: [&str; 2] = ["router_address", "neighbor_address"];
-/// Without those columns, link N gets the Nth /31 of the shared address space (RFC 6598).
+/// Without those columns, link number N gets the Nth /31 of the shared address space (RFC 6598).
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 0);
 /// BIRD ignores a route whose address is in one of these blocks, unless the address is all zeros.
 const UNROUTABLE_BLOCKS: [&str; 7] =
     ["0.0.0.0/8", "127.0.0.0/8", "224.0.0.0/4", "255.255.255.255/32", "::/64", "fe80::/10", "ff00::/8"];
 
 /// Returns the address of the receiver of each arc.
-pub(crate) fn assign_addresses(network: &Network) -> Result<Vec<IpAddr>, ExportError> {
+pub(crate) fn assign_addresses(network: &Network, link_numbers: &[u32]) -> Result<Vec<IpAddr>, ExportError> {
     let arcs = 0..network.arc_count() as ArcId;
-    let read_link =
-        |arc| read_link_addresses(network, arc).map_err(|message| create_link_error(network, arc, &message));
-    let addresses = arcs.clone().step_by(2).map(read_link).collect::<Result<Vec<_>, _>>()?.into_flattened();
-    for arc in arcs {
-        let parallel_arcs = network.find_arcs(network.get_receiver(arc), network.get_sender(arc));
-        let is_ascending = |&first: &ArcId, &second: &ArcId| addresses[first as usize] < addresses[second as usize];
-        if parallel_arcs[0] == arc && !parallel_arcs.is_sorted_by(is_ascending) {
-            let message =
-                "the addresses of parallel links must ascend in row order, because BIRD breaks ties by address";
-            return Err(create_link_error(network, arc, message));
+    let read_link = |(arc, &number)| {
+        read_link_addresses(network, arc, number).map_err(|message| create_link_error(network, arc, &message))
+    };
+    let addresses =
+        arcs.clone().step_by(2).zip(link_numbers).map(read_link).collect::<Result<Vec<_>, _>>()?.into_flattened();
+    let duplicate = arcs.duplicates_by(|&arc| (network.get_receiver(arc), addresses[arc as usize ^ 1])).next();
+    match duplicate {
+        Some(arc) => {
+            let (router, address) = (network.get_router_name(network.get_receiver(arc)), addresses[arc as usize ^ 1]);
+            Err(create_link_error(network, arc, &format!("{router} already has a session with {address}")))
         }
+        None => Ok(addresses),
     }
-    Ok(addresses)
 }
 
 /// Returns the addresses of `router` and `neighbor` of the link whose first arc is `arc`.
-fn read_link_addresses(network: &Network, arc: ArcId) -> Result<[IpAddr; 2], String> {
+fn read_link_addresses(network: &Network, arc: ArcId, number: u32) -> Result<[IpAddr; 2], String> {
     let [router, neighbor] = ADDRESS_COLUMNS.map(|column| {
         let parse_address =
             |text: &str| text.parse::<IpAddr>().map_err(|_| format!("{column} {text:?} is not an IP address"));
@@ -40,7 +41,9 @@ fn read_link_addresses(network: &Network, arc: ArcId) -> Result<[IpAddr; 2], Str
     });
     let is_link_local = |address| matches!(address, IpAddr::V6(address) if address.is_unicast_link_local());
     let requirement = match (router?, neighbor?) {
-        (None, None) => return Ok([arc, arc + 1].map(|arc| Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + arc).into())),
+        (None, None) => {
+            return Ok([0, 1].map(|end| Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + 2 * number + end).into()));
+        }
         (None, _) | (_, None) => "must both be given or both be empty",
         (Some(router), Some(neighbor)) if router == neighbor || router.is_ipv4() != neighbor.is_ipv4() => {
             "must be two different addresses of one family"

@@ -1,157 +1,126 @@
-//! The import filter of a session: `extend`, partially evaluated for one direction of a link.
+//! The import filter of a session, from the core IR of one direction of a link.
 
-use crate::condition::Residual;
-use crate::encoding::{encode_measure, get_member_field};
-use crate::{Export, render_block};
+use crate::encoding::{Encoding, encode_rank, render_member};
+use crate::prefix_sets::PrefixSets;
+use crate::render_block;
 use itertools::Itertools;
-use metaroute_network::{ArcContext, ArcId};
-use metaroute_policy::{ABSENT, Action, ComponentId, ComponentKind, ComponentValue, Operand, Operation, Value};
+use metaroute_network::{ArcContext, ArcId, Bindings, Network};
+use metaroute_policy::ir::{Part, Shared, Specializer, Statement, Translator, Update};
+use metaroute_policy::{ComponentId, Context, Program};
 
 const REJECT: &str = "reject;";
 
+/// What a policy does to a route over one arc.
+pub(crate) struct Extension {
+    denials: Shared<Statement>,
+    registers: Vec<Shared<Statement>>,
+}
+
+/// Returns the extension of each arc.
+pub(crate) fn list_extensions(
+    program: &Program,
+    translator: &Translator,
+    network: &Network,
+    bindings: &Bindings,
+) -> Vec<Extension> {
+    let mut denials = Specializer::new(translator, Part::Denials);
+    // The neighbor can run another version of the policy.
+    let parts = (0..program.components.len()).map(Part::ExactExtend);
+    let mut registers = parts.map(|part| Specializer::new(translator, part)).collect_vec();
+    let specialize_arc = |arc| {
+        let context = ArcContext { program, network, bindings, arc, prefix: Default::default() };
+        let specialize = |specializer: &mut Specializer| {
+            let id = specializer.specialize(&|operand| context.get_value(operand));
+            specializer.get_statement(id).clone()
+        };
+        Extension { denials: specialize(&mut denials), registers: registers.iter_mut().map(specialize).collect() }
+    };
+    (0..network.arc_count() as ArcId).map(specialize_arc).collect()
+}
+
+/// Renders the filters of one router.
 pub(crate) struct FilterWriter<'a> {
-    pub(crate) export: &'a Export<'a>,
-    /// Its prefix is never read: conditions on the prefix remain in the filter.
-    pub(crate) context: ArcContext<'a>,
+    pub(crate) encoding: &'a Encoding,
+    pub(crate) prefix_sets: PrefixSets<'a>,
 }
 
 impl<'a> FilterWriter<'a> {
-    pub(crate) fn new(export: &'a Export, arc: ArcId) -> Self {
-        let Export { policy, network, bindings, .. } = export;
-        Self {
-            export,
-            context: ArcContext { program: &policy.program, network, bindings, arc, prefix: Default::default() },
-        }
+    pub(crate) fn new(encoding: &'a Encoding) -> Self {
+        Self { encoding, prefix_sets: PrefixSets::new(&encoding.scope) }
     }
 
-    pub(crate) fn read_operand(&self, operand: &Operand) -> Value {
-        operand.evaluate(&self.context)
-    }
-
-    pub(crate) fn render_filter(&self, name: &str) -> String {
-        let (program, encoding) = (self.context.program, &self.export.encoding);
-        let mut declarations = "lclist old_communities; int measure; bool is_matched;".to_owned();
+    /// Returns a filter's variables and body. Of two routes of equal rank, that with the lower `tie_index` wins.
+    pub(crate) fn render_filter(&mut self, extension: &Extension, tie_index: usize) -> String {
+        let (encoding, scope) = (self.encoding, &self.encoding.scope);
+        let mut declarations = "lclist old_communities; int rank; bool is_matched;".to_owned();
         let mut statements =
-            vec!["if read_field(0) != POLICY_VERSION then reject;\nold_communities = bgp_large_community;".to_owned()];
-        for id in 0..program.components.len() {
+            vec![format!("if read_field(0) != {scope}_TAG then reject;\nold_communities = bgp_large_community;")];
+        for id in 0..extension.registers.len() {
             let old = encoding.get_old_variable(id);
             declarations += &format!("\nint {old};");
             statements.push(format!("{old} = read_field({});", encoding.get_field_constant(id)));
         }
-        statements.extend(program.denials.iter().filter_map(|denial| match self.reduce_condition(&denial.condition) {
-            Residual::Constant(is_denied) => is_denied.then(|| REJECT.to_owned()),
-            Residual::Expression(expression) => Some(format!("if {expression} then reject;")),
-        }));
-        for (id, component) in program.components.iter().enumerate() {
-            let updates = self.render_action(id, &component.extend);
-            if !updates.is_empty() {
-                statements.push(format!("measure = {};", encoding.get_old_variable(id)));
-                statements.extend(updates);
-                statements.push(encoding.render_write(id, "measure"));
-            }
+        statements.extend(self.render_statement(0, &extension.denials));
+        for (id, statement) in extension.registers.iter().enumerate().filter(|(_, statement)| !statement.is_keep()) {
+            statements.push(format!("rank = {};", encoding.get_old_variable(id)));
+            statements.extend(self.render_statement(id, statement));
+            statements.push(encoding.render_write(id, "rank"));
         }
-        statements.push("store_rank(compare_with_own());\naccept;".to_owned());
-        format!("filter {name}\n{declarations}\n{}", render_block(statements))
+        statements.push(format!("{scope}_store_rank({scope}_compare_with_own(), {tie_index});\naccept;"));
+        format!("{declarations}\n{}", render_block(statements))
     }
 
-    fn render_action(&self, id: ComponentId, action: &Action) -> Vec<String> {
-        match action {
-            Action::If { branches, otherwise } => {
-                let (mut remaining, mut last) = (Vec::new(), &**otherwise);
-                for (condition, action) in branches {
-                    match self.reduce_condition(condition) {
-                        Residual::Constant(false) => {}
-                        Residual::Constant(true) => {
-                            last = action;
-                            break;
-                        }
-                        Residual::Expression(expression) => {
-                            remaining.push((expression, self.render_action(id, action)))
-                        }
-                    }
-                }
-                render_branches(remaining, self.render_action(id, last))
+    fn render_statement(&mut self, id: ComponentId, statement: &Statement) -> Vec<String> {
+        let rules = statement.list_rules();
+        let branches = rules
+            .map(|rule| (self.render_predicate(&rule.predicate), self.render_statement(id, &rule.statement)))
+            .collect_vec();
+        let render_if = |(expression, body)| format!("if {expression} then {}", render_block(body));
+        match statement {
+            Statement::Sequence(steps) => steps.iter().flat_map(|step| self.render_statement(id, step)).collect(),
+            Statement::FirstMatch { otherwise, .. } if branches.iter().all(|(_, body)| *body == [REJECT]) => {
+                branches.into_iter().map(render_if).chain(self.render_statement(id, otherwise)).collect()
             }
-            Action::Match { operand, arms, default } => {
-                let arm = arms.iter().find(|(value, _)| *value == self.read_operand(operand)).map(|(_, arm)| arm);
-                self.render_action(id, arm.or(default.as_deref()).expect("a match is exhaustive"))
+            Statement::FirstMatch { otherwise, .. } => render_branches(branches, self.render_statement(id, otherwise)),
+            Statement::EveryMatch { .. } => branches.into_iter().map(render_if).collect(),
+            Statement::Prohibit => vec![REJECT.to_owned()],
+            Statement::Assign { rank, members } => {
+                let assignment = format!("rank = {};", encode_rank(*rank));
+                std::iter::once(assignment).chain(self.encoding.render_member_assignment(id, members)).collect()
             }
-            Action::Steps(steps) => steps.iter().flat_map(|step| self.render_action(id, step)).collect(),
-            Action::Apply(operation, _) => self.render_operation(id, operation),
+            Statement::Update(update) => {
+                let register = self.encoding.registers[id];
+                let body = vec![render_update(id, update, register.max_rank)];
+                if register.absent.is_some() { vec![render_if(("rank != ABSENT".to_owned(), body))] } else { body }
+            }
         }
     }
+}
 
-    fn render_operation(&self, id: ComponentId, operation: &Operation) -> Vec<String> {
-        let component = &self.context.program.components[id];
-        let read = |operand| self.read_operand(operand);
-        let value = match (operation, &component.kind) {
-            (Operation::Keep, _) => return Vec::new(),
-            (Operation::Prohibit, _) => return vec![REJECT.to_owned()],
-            (Operation::Set(operand), _) if read(operand) != ABSENT => ComponentValue::Scalar(read(operand)),
-            (Operation::Set(_) | Operation::Clear, _) => ComponentValue::Absent,
-            (Operation::SetMembers(members), ComponentKind::Tags { .. }) => {
-                ComponentValue::Set(members.iter().map(read).collect())
-            }
-            (Operation::SetMembers(members), _) => ComponentValue::Sequence(members.iter().map(read).collect()),
-            _ if component.absent.is_none() => return vec![self.render_update(id, operation)],
-            _ => {
-                return vec![format!(
-                    "if measure != ABSENT then {}",
-                    render_block([self.render_update(id, operation)])
-                )];
-            }
-        };
-        let mut statements = vec![format!("measure = {};", encode_measure(component, &value))];
-        if let ComponentKind::Tags { .. } | ComponentKind::Sequence { .. } = component.kind {
-            statements.push(format!("bgp_large_community.delete([(MARK, {}, *)]);", get_member_field(id)));
-            statements.extend(self.export.render_members(id, &value));
+fn render_update(id: ComponentId, update: &Update, max_rank: Option<u64>) -> String {
+    let get_max_rank = || max_rank.expect("only insertions and removals update a sum of costs");
+    match *update {
+        Update::Map(ref pairs) => {
+            let arms = pairs.iter().map(|(from, to)| format!("{from}: rank = {to}; "));
+            format!("case rank {{ {}else: reject; }}", arms.format(""))
         }
-        statements
-    }
-
-    /// Renders an operation that depends on the weight, which is present.
-    fn render_update(&self, id: ComponentId, operation: &Operation) -> String {
-        let component = &self.context.program.components[id];
-        let read = |operand| self.read_operand(operand);
-        let render_member = |operand| self.export.render_member(id, read(operand));
-        match (operation, &component.kind) {
-            (Operation::Map(pairs), _) => {
-                let encode = |value| encode_measure(component, &ComponentValue::Scalar(value));
-                let arms = pairs.iter().map(|&(from, to)| format!("{}: measure = {}; ", encode(from), encode(to)));
-                format!("case measure {{ {}else: reject; }}", arms.format(""))
-            }
-            (Operation::Add { operand, saturates }, &ComponentKind::Number { max, .. }) => {
-                render_addition(read(operand), max, *saturates)
-            }
-            (Operation::Minimum(operand), &ComponentKind::Number { max, .. }) => {
-                format!("if measure > {limit} then measure = {limit};", limit = read(operand).min(max))
-            }
-            (Operation::Maximum(operand), _) => {
-                format!("if measure < {limit} then measure = {limit};", limit = read(operand))
-            }
-            (Operation::Multiply { operand, scale }, _) => {
-                format!("measure = multiply_ratio(measure, {}, {scale});", read(operand))
-            }
-            (Operation::Insert(operand), kind) => {
-                let (member, cost) = (render_member(operand), kind.get_member_cost(read(operand)));
-                let body = render_block([format!("bgp_large_community.add({member});\nmeasure = measure + {cost};")]);
-                format!("if {member} !~ bgp_large_community then {body}")
-            }
-            (Operation::Remove(operand), kind) => {
-                let (member, cost) = (render_member(operand), kind.get_member_cost(read(operand)));
-                let body =
-                    render_block([format!("bgp_large_community.delete({member});\nmeasure = measure - {cost};")]);
-                format!("if {member} ~ bgp_large_community then {body}")
-            }
-            (Operation::Prepend { count, .. }, _) if read(count) == 0 => String::new(),
-            (Operation::Prepend { operand, count }, &ComponentKind::Sequence { max_length, is_simple, .. }) => {
-                let member = render_member(operand);
-                let guard = is_simple.then(|| format!("if {member} ~ bgp_large_community then reject;\n"));
-                let addition = render_addition(read(count), max_length, false);
-                format!("{}{addition}\nbgp_large_community.add({member});", guard.unwrap_or_default())
-            }
-            (_, kind) => unreachable!("the type checker rejects {operation:?} on {kind:?}"),
+        Update::Add { amount, saturates } => render_addition(amount, get_max_rank(), saturates),
+        Update::AtLeast(bound) => format!("if rank < {bound} then rank = {bound};"),
+        Update::AtMost(bound) => format!("if rank > {bound} then rank = {bound};"),
+        Update::Scale { factor, scale } => {
+            format!("rank = {max} - multiply_ratio({max} - rank, {factor}, {scale});", max = get_max_rank())
         }
+        Update::Insert { ref member, cost } => {
+            let member = render_member(id, member);
+            let body = render_block([format!("bgp_large_community.add({member});\nrank = rank + {cost};")]);
+            format!("if {member} !~ bgp_large_community then {body}")
+        }
+        Update::Remove { ref member, cost } => {
+            let member = render_member(id, member);
+            let body = render_block([format!("bgp_large_community.delete({member});\nrank = rank - {cost};")]);
+            format!("if {member} ~ bgp_large_community then {body}")
+        }
+        Update::Exclude(ref member) => format!("if {} ~ bgp_large_community then reject;", render_member(id, member)),
     }
 }
 
@@ -176,9 +145,9 @@ fn render_branches(branches: Vec<(String, Vec<String>)>, otherwise: Vec<String>)
 
 /// Tests before it adds, because BIRD's arithmetic wraps silently.
 fn render_addition(amount: u64, max: u64, saturates: bool) -> String {
-    let on_overflow = if saturates { format!("measure = {max};") } else { REJECT.to_owned() };
+    let on_overflow = if saturates { format!("rank = {max};") } else { REJECT.to_owned() };
     match max.checked_sub(amount) {
-        Some(limit) => format!("if measure > {limit} then {on_overflow} else measure = measure + {amount};"),
+        Some(limit) => format!("if rank > {limit} then {on_overflow} else rank = rank + {amount};"),
         None => on_overflow,
     }
 }

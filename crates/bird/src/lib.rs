@@ -1,28 +1,33 @@
 //! Export of a policy as configurations for BIRD 2 and 3.
 //!
 //! Each router is its own AS, with one eBGP session for each link. Large communities carry the weight. The import
-//! filter of a session is the policy's `extend`, partially evaluated for that link, and it stores the rank of the
-//! result in the attributes that BIRD compares.
+//! filter of a session is the core IR of that link, and it stores the rank of the result in the attributes that BIRD
+//! compares.
 
 mod addresses;
-mod condition;
+mod directory;
 mod encoding;
 mod filter;
+mod identities;
 mod library;
+mod limits;
+mod manifest;
+mod originations;
+mod predicate;
 mod prefix_sets;
 mod rank;
 mod router;
 mod stack;
 
-use encoding::Encoding;
-use metaroute_network::{Bindings, Network, NetworkError, RouterId};
-use metaroute_policy::{Diagnostics, Policy};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+pub use directory::{ExportDirectory, ExportReport};
 
-/// The file that every router's configuration includes.
-const LIBRARY_FILE: &str = "policy.inc";
-const MAX_FILE_NAME_BYTES: usize = 255;
-const ESCAPED_IN_FILE_NAMES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+use encoding::Encoding;
+use manifest::{Generation, Manifest};
+use metaroute_network::{Network, NetworkError, RouterId};
+use metaroute_policy::ir::Translator;
+use metaroute_policy::{Diagnostics, Policy};
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::PathBuf;
 
 /// The reason why nothing was exported.
 #[derive(Debug, thiserror::Error)]
@@ -34,55 +39,70 @@ pub enum ExportError {
     Network(#[from] NetworkError),
     #[error("{0}")]
     UnsupportedNetwork(String),
+    #[error(
+        "the directory holds two generations, and the policy is compatible with neither; \
+         install the last export on every router, then pass --finish"
+    )]
+    UnfinishedChange,
+    #[error("{}: {message}", path.display())]
+    File { path: PathBuf, message: String },
 }
 
-/// The configurations of all routers. The caller checks that the prover accepts the policy.
-pub struct Export<'a> {
-    policy: &'a Policy,
+/// One generation's part of the configurations of all routers.
+struct Export<'a> {
     network: &'a Network,
-    bindings: Bindings,
+    generation: Generation,
     encoding: Encoding,
-    own_routes: Vec<router::OwnRoutes>,
-    /// The name of the file of each router.
-    file_names: Vec<String>,
+    own_routes: Vec<originations::OwnRoutes>,
+    router_ids: Vec<Ipv4Addr>,
+    asns: Vec<u32>,
+    link_numbers: Vec<u32>,
     /// The address of the receiver of each arc.
-    addresses: Vec<std::net::IpAddr>,
+    addresses: Vec<IpAddr>,
+    extensions: Vec<filter::Extension>,
 }
 
 impl<'a> Export<'a> {
-    /// Checks that BIRD can run `policy` on `network` exactly.
-    pub fn new(policy: &'a Policy, network: &'a Network) -> Result<Self, ExportError> {
-        let bindings = network.bind(&policy.program)?;
-        let encoding = stack::check_nesting(&policy.program)
-            .and_then(|()| Encoding::new(&policy.program, bindings.symbols().len() as u64))
+    /// Checks that BIRD can run `policy` on `network` exactly, and adds new routers and links to `manifest`.
+    fn new(policy: &Policy, network: &'a Network, manifest: &mut Manifest) -> Result<Self, ExportError> {
+        let (program, generation) = (&policy.program, manifest.generation.clone());
+        let bindings = network.bind(program)?;
+        let (translator, symbol_count) =
+            (Translator::new(program, bindings.symbols()), bindings.symbols().len() as u64);
+        let encoding = stack::check_nesting(program)
+            .and_then(|()| Encoding::new(program, translator.list_registers(), symbol_count, generation.number))
             .map_err(|diagnostic| {
                 ExportError::Inexpressible(Diagnostics { items: vec![*diagnostic], sources: policy.sources.clone() })
             })?;
         encoding::check_symbol_codes(bindings.symbols())?;
         addresses::check_prefixes(network)?;
-        let own_routes = router::list_own_routes(&policy.program, network, &bindings);
-        let (file_names, addresses) = (list_file_names(network)?, addresses::assign_addresses(network)?);
-        Ok(Self { policy, network, bindings, encoding, own_routes, file_names, addresses })
-    }
-
-    /// Renders the name and text of `policy.inc` and of each `ROUTER.conf`, one at a time.
-    pub fn render_files(&self) -> impl Iterator<Item = (String, String)> + Clone {
-        let routers = (0..).zip(&self.file_names).map(|(router, name)| (name.clone(), self.render_router(router)));
-        std::iter::once((LIBRARY_FILE.to_owned(), self.render_library())).chain(routers)
+        check_session_counts(network, encoding.layout.max_session_count)?;
+        let (router_numbers, link_numbers) =
+            (manifest.assign_router_numbers(network), manifest.assign_link_numbers(network));
+        Ok(Self {
+            own_routes: originations::list_own_routes(program, &translator, network, &bindings),
+            router_ids: identities::assign_router_ids(network, &router_numbers)?,
+            asns: identities::assign_asns(network, &router_numbers)?,
+            addresses: addresses::assign_addresses(network, &link_numbers)?,
+            extensions: filter::list_extensions(program, &translator, network, &bindings),
+            network,
+            generation,
+            encoding,
+            link_numbers,
+        })
     }
 }
 
-fn list_file_names(network: &Network) -> Result<Vec<String>, ExportError> {
-    let format_file_name = |router| {
-        let name = network.get_router_name(router);
-        let file_name = format!("{}.conf", utf8_percent_encode(name, ESCAPED_IN_FILE_NAMES));
-        if file_name.len() > MAX_FILE_NAME_BYTES {
-            let message = format!("the file name of router {name:?} exceeds {MAX_FILE_NAME_BYTES} bytes");
-            return Err(ExportError::UnsupportedNetwork(message));
-        }
-        Ok(file_name)
-    };
-    (0..network.router_count() as RouterId).map(format_file_name).collect()
+fn check_session_counts(network: &Network, max_count: u64) -> Result<(), ExportError> {
+    let mut routers = 0..network.router_count() as RouterId;
+    match routers.find(|&router| network.get_incoming_arcs(router).len() as u64 > max_count) {
+        Some(router) => Err(ExportError::UnsupportedNetwork(format!(
+            "router {} has over {max_count} links, and the ranking leaves no bits to break ties among more; \
+             lower a `max` in the policy",
+            network.get_router_name(router)
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// Returns `{`, the indented statements and `}`, on separate lines.

@@ -1,10 +1,10 @@
-//! `policy.inc`: the definitions that are the same on every router.
+//! `policy.inc`: the definitions that depend on neither the policy nor the router.
 
-use crate::encoding::{ABSENT_MEASURE, encode_text, get_measure_field};
-use crate::prefix_sets::render_prefix_sets;
-use crate::{Export, render_block};
-use itertools::Itertools;
+use crate::encoding::ABSENT_RANK;
+use crate::render_block;
 
+/// The file that every router's configuration includes.
+pub(crate) const LIBRARY_FILE: &str = "policy.inc";
 /// The first private 4-byte AS number (RFC 6996). It marks the communities, and the routers take the next ones.
 pub(crate) const MARK_ASN: u32 = 4_200_000_000;
 
@@ -17,44 +17,18 @@ function read_field(int field)
   return ABSENT;
 }
 
-function write_field(int field; int measure)
+function write_field(int field; int number)
 {
   bgp_large_community.delete((MARK, field, read_field(field)));
-  bgp_large_community.add((MARK, field, measure));
+  bgp_large_community.add((MARK, field, number));
 }";
 
-impl Export<'_> {
-    pub(crate) fn render_library(&self) -> String {
-        let hash = self.policy.sources.compute_hash();
-        let header = format!(
-            "# Policy {name:?}, source hash {hash}.\n\
-             # Written by `metaroute export bird`. Needs BIRD 2.0.11 or later.\n\n\
-             define MARK = {MARK_ASN};\n\
-             define ABSENT = {ABSENT_MEASURE};\n\
-             define POLICY_VERSION = {version};",
-            name = self.policy.name,
-            version = encode_text(&hash) >> 1,
-        );
-        let lists = self.policy.program.prefix_lists.iter().enumerate().flat_map(render_prefix_sets);
-        let fields = (0..self.policy.program.components.len())
-            .map(|id| format!("define {} = {};", self.encoding.get_field_constant(id), get_measure_field(id)))
-            .join("\n");
-        let sections = [header, fields, FIELD_FUNCTIONS.to_owned(), self.render_store_rank(), render_multiplication()];
-        sections.into_iter().chain(lists).join("\n\n") + "\n"
-    }
-
-    fn render_store_rank(&self) -> String {
-        let keys = self.encoding.layout.render_keys(&self.policy.program.components, &self.encoding);
-        let attributes = "preference = 65535 - 3 * major_key - own_order;\n\
-                          bgp_local_pref = 4294967295 - middle_key;\n\
-                          bgp_med = minor_key;";
-        format!(
-            "# Stores the rank of the route's weight in the attributes that BIRD compares.\n\
-             # own_order is 1 for the router's own origination, 0 for a route that beats it, and otherwise 2.\n\
-             function store_rank(int own_order)\nint measure; int major_key; int middle_key; int minor_key;\n{}",
-            render_block(keys.into_iter().chain([attributes.to_owned()]))
-        )
-    }
+pub(crate) fn render_library() -> String {
+    format!(
+        "# Written by `metaroute export bird`. Needs BIRD 2.0.11 or later.\n\n\
+         define MARK = {MARK_ASN};\ndefine ABSENT = {ABSENT_RANK};\n\n{FIELD_FUNCTIONS}\n\n{}\n",
+        render_multiplication()
+    )
 }
 
 /// Binary long multiplication. `numerator <= denominator <= 10^9 < 2^30`, so `remainder < 3 * 10^9 < 2^32`.

@@ -1,11 +1,16 @@
 //! The order of weights, as mixed-radix numbers in the three attributes that BIRD compares.
 
 use crate::encoding::{Encoding, create_refusal};
-use metaroute_policy::{AbsentRank, Component, ComponentId, ComponentKind, Diagnostic, Preference};
+use crate::render_block;
+use itertools::{Itertools, iproduct};
+use metaroute_policy::{AbsentRank, Component, ComponentId, Diagnostic};
 
+/// A generation uses the upper half of the preferences. The lower half is for the routes of the one before.
+pub(crate) const PREFERENCES_PER_GENERATION: u64 = 1 << 15;
 /// The number of values in `preference`, `bgp_local_pref` and `bgp_med`. Each value of the first takes three
 /// preferences: BIRD compares a static route with a BGP route by nothing else, so it needs one in between.
-const CAPACITIES: [u64; 3] = [65_535 / 3, 1 << 32, 1 << 32];
+const CAPACITIES: [u64; 3] = [PREFERENCES_PER_GENERATION / 3, 1 << 32, 1 << 32];
+const MAX_TIE_BITS: u32 = 16;
 const KEY_VARIABLES: [&str; 3] = ["major_key", "middle_key", "minor_key"];
 
 /// `rank / divisor` of a component, which is less than `radix`. A later digit holds the remainder.
@@ -17,55 +22,79 @@ struct Digit {
 }
 
 pub(crate) struct RankLayout {
-    max_measures: Vec<u64>,
+    max_ranks: Vec<u64>,
+    /// The digits of each component, then those of the tie index, which BIRD would otherwise take from the router id.
     digits: Vec<Digit>,
+    /// The number of tie indexes.
+    pub(crate) max_session_count: u64,
 }
 
 impl RankLayout {
-    pub(crate) fn new(components: &[Component], max_measures: &[u64]) -> Result<Self, Box<Diagnostic>> {
+    pub(crate) fn new(components: &[Component], max_ranks: Vec<u64>) -> Result<Self, Box<Diagnostic>> {
         let count_ranks = |(component, max): (&Component, &u64)| max + 1 + u64::from(component.absent.is_some());
-        let rank_counts: Vec<_> = components.iter().zip(max_measures).map(count_ranks).collect();
+        let rank_counts = components.iter().zip(&max_ranks).map(count_ranks).collect_vec();
+        let mut id = 0;
         // A component that lies within one attribute is easier to read on a router.
-        match assign_digits(&rank_counts, false).or_else(|_| assign_digits(&rank_counts, true)) {
-            Ok(digits) => Ok(Self { max_measures: max_measures.to_vec(), digits }),
-            Err(id) => {
-                let count_bits = |counts: &[u64]| counts.iter().map(|&count| (count as f64).log2()).sum::<f64>();
-                let label = format!(
-                    "the ranking needs {:.1} bits up to here; preference, local preference and MED hold at most {:.1}",
-                    count_bits(&rank_counts[..=id]),
-                    count_bits(&CAPACITIES)
-                );
-                Err(Box::new(create_refusal(&components[id], label).with_help("lower a `max`, or remove a component")))
+        for (tie_bits, can_split) in iproduct!((1..=MAX_TIE_BITS).rev(), [false, true]) {
+            match assign_digits(&[&rank_counts[..], &[1 << tie_bits]].concat(), can_split) {
+                Ok(digits) => return Ok(Self { max_ranks, digits, max_session_count: 1 << tie_bits }),
+                Err(index) => id = index.min(components.len() - 1),
             }
         }
+        let count_bits = |counts: &[u64]| counts.iter().map(|&count| (count as f64).log2()).sum::<f64>();
+        let label = format!(
+            "the ranking needs {:.1} bits up to here; preference, local preference and MED hold at most {:.1}",
+            count_bits(&rank_counts[..=id]),
+            count_bits(&CAPACITIES) - 1.0
+        );
+        Err(Box::new(create_refusal(&components[id], label).with_help("lower a `max`, or remove a component")))
     }
 
-    /// Returns statements that compute the three keys from the route's weight. Smaller keys are better.
-    pub(crate) fn render_keys(&self, components: &[Component], encoding: &Encoding) -> Vec<String> {
+    /// Returns the function that computes the three keys from the route's weight. Smaller keys are better.
+    pub(crate) fn render_function(&self, encoding: &Encoding) -> String {
         let mut statements = Vec::from(KEY_VARIABLES.map(|key| format!("{key} = 0;")));
-        for (id, (component, max)) in components.iter().zip(&self.max_measures).enumerate() {
-            let rank = match component.kind {
-                ComponentKind::Number { preference: Preference::Larger, .. } => format!("{max} - measure"),
-                _ => "measure".to_owned(),
-            };
-            let if_absent = "if measure = ABSENT then measure";
+        for (id, (register, max)) in encoding.registers.iter().zip(&self.max_ranks).enumerate() {
             statements.push(encoding.render_read(id));
-            statements.extend(match component.absent {
-                Some(AbsentRank::Best) => Some(format!("{if_absent} = 0; else measure = {rank} + 1;")),
-                Some(AbsentRank::Worst) => Some(format!("{if_absent} = {max} + 1; else measure = {rank};")),
-                None => (rank != "measure").then(|| format!("measure = {rank};")),
-            });
-            for &Digit { key_index, radix, divisor, .. } in self.digits.iter().filter(|digit| digit.component == id) {
-                let key = KEY_VARIABLES[key_index];
-                if divisor == 1 {
-                    statements.push(format!("{key} = {key} * {radix} + measure;"));
-                } else {
-                    statements.push(format!("{key} = {key} * {radix} + measure / {divisor};"));
-                    statements.push(format!("measure = measure - measure / {divisor} * {divisor};"));
-                }
-            }
+            // Routers with another inventory or version can add members that this export does not know.
+            statements
+                .extend(register.max_rank.is_none().then(|| format!("if rank > {max} && rank != ABSENT then reject;")));
+            statements.extend(register.absent.map(|absent| match absent {
+                AbsentRank::Best => "if rank = ABSENT then rank = 0; else rank = rank + 1;".to_owned(),
+                AbsentRank::Worst => format!("if rank = ABSENT then rank = {max} + 1;"),
+            }));
+            statements.extend(self.render_digits(id));
         }
-        statements
+        statements.push("rank = tie_index;".to_owned());
+        statements.extend(self.render_digits(self.max_ranks.len()));
+        statements.push(
+            "preference = 65535 - 3 * major_key - own_order;\n\
+             bgp_local_pref = 4294967295 - middle_key;\n\
+             bgp_med = minor_key;"
+                .to_owned(),
+        );
+        format!(
+            "# Stores the rank of the route's weight in the attributes that BIRD compares.\n\
+             # own_order is 1 for the router's own origination, 0 for a route that beats it, and otherwise 2.\n\
+             function {}_store_rank(int own_order; int tie_index)\n\
+             int rank; int major_key; int middle_key; int minor_key;\n{}",
+            encoding.scope,
+            render_block(statements)
+        )
+    }
+
+    /// Returns the statements that append the variable `rank` to the keys.
+    fn render_digits(&self, id: ComponentId) -> impl Iterator<Item = String> {
+        self.digits.iter().filter(move |digit| digit.component == id).map(
+            |&Digit { key_index, radix, divisor, .. }| {
+                let key = KEY_VARIABLES[key_index];
+                match divisor {
+                    1 => format!("{key} = {key} * {radix} + rank;"),
+                    _ => format!(
+                        "{key} = {key} * {radix} + rank / {divisor};\nrank = rank - rank / {divisor} * {divisor};"
+                    ),
+                }
+            },
+        )
     }
 }
 

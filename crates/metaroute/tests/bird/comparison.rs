@@ -1,8 +1,9 @@
 //! Runs one policy and network on BIRD and on the simulator, and compares every route and the paths of packets.
 
-use crate::common::{run_json, write_file};
+use crate::common::{Arguments, run_json, write_file};
 use crate::daemons::{Daemon, Routes, can_run_bird, start_daemons};
 use crate::packets::{RouterSockets, trace_packet};
+use crate::traffic::Traffic;
 use crate::wiring::Wiring;
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -10,6 +11,7 @@ use metaroute_analysis::{Executor, ExplainQuery, Job, JobReport, NetworkState, S
 use metaroute_engine::{Model, Progress, Selection, Simulation};
 use metaroute_network::{ArcId, DestinationId, Event, Network, RouterId};
 use metaroute_policy::{Policy, Sources};
+use serde_json::Value;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -55,9 +57,9 @@ impl Comparison {
         for name in ["routers.csv", "links.csv", "destinations.csv"] {
             std::fs::copy(network_directory.join(name), directory.path().join(name)).unwrap();
         }
-        let policy = Arc::new(metaroute_policy::compile(&Sources::load(policy_path).unwrap()).unwrap());
+        let policy = load_policy(policy_path);
         let network = Network::load(&directory).unwrap();
-        export_configurations(policy_path, directory.path());
+        export_configurations(policy_path, directory.path(), &[]);
         let daemons = start_daemons(&network, directory.path(), wiring);
         let sockets = daemons.iter().map(RouterSockets::open).collect();
         Self { daemons, sockets, wiring, policy, policy_path: policy_path.to_owned(), network, directory }
@@ -65,6 +67,21 @@ impl Comparison {
 
     pub(crate) fn get_daemon(&self, router: &str) -> &Daemon {
         &self.daemons[self.network.find_router(router).unwrap() as usize]
+    }
+
+    pub(crate) fn open_traffic(&self) -> Traffic {
+        Traffic::open(&self.network, &self.daemons)
+    }
+
+    /// Exports `source` and compares with it from now on. No daemon reads its new file yet.
+    pub(crate) fn export_policy(&mut self, source: &str, options: Arguments) -> Value {
+        self.policy_path = write_file(&self.directory, "policy.mr", source);
+        self.policy = load_policy(&self.policy_path);
+        export_configurations(&self.policy_path, self.directory.path(), options)
+    }
+
+    pub(crate) fn remove_manifest(&self) {
+        std::fs::remove_file(self.directory.path().join("export.json")).unwrap();
     }
 
     /// Takes down the links between the ends of the link that carries the most routes.
@@ -95,8 +112,8 @@ impl Comparison {
         let rows = text.lines().map(|row| format!("{row},\n"));
         let remaining = rows.filter(|row| !row_starts.iter().any(|start| row.starts_with(start)));
         write_file(&self.directory, "destinations.csv", remaining.collect::<String>());
-        export_configurations(&self.policy_path, self.directory.path());
-        self.daemons.iter().for_each(|daemon| assert!(daemon.run_birdc("configure").contains("Reconfigur")));
+        export_configurations(&self.policy_path, self.directory.path(), &[]);
+        self.daemons.iter().for_each(Daemon::reload_configuration);
         for start in row_starts {
             self.network.apply(&format!("withdraw {}", start.replace(',', " ")).parse().unwrap()).unwrap();
         }
@@ -125,7 +142,7 @@ impl Comparison {
     }
 
     /// Waits for two consecutive readings without a difference.
-    fn wait_for_agreement(&self, stage: &str, find_difference: impl Fn() -> Option<String>) {
+    pub(crate) fn wait_for_agreement(&self, stage: &str, find_difference: impl Fn() -> Option<String>) {
         let deadline = Instant::now() + TIMEOUT + TIMEOUT_PER_ROUTER * self.daemons.len() as u32;
         while let Some(difference) = find_difference().or_else(&find_difference) {
             assert!(Instant::now() < deadline, "{}, {stage}: {difference}", self.policy.name);
@@ -190,8 +207,13 @@ impl Comparison {
     }
 }
 
-fn export_configurations(policy: &Path, directory: &Path) {
-    run_json(0, &[&"export", &"bird", &policy, &"--network", &directory, &"--out", &directory, &"--force"]);
+fn load_policy(path: &Path) -> Arc<Policy> {
+    Arc::new(metaroute_policy::compile(&Sources::load(path).unwrap()).unwrap())
+}
+
+fn export_configurations(policy: &Path, directory: &Path, options: Arguments) -> Value {
+    let command: Arguments = &[&"export", &"bird", &policy, &"--network", &directory, &"--out", &directory];
+    run_json(0, &[command, options].concat())
 }
 
 fn describe_difference(table_name: &str, actual: &Routes, expected: &Routes) -> Option<String> {

@@ -111,12 +111,17 @@ impl Daemon {
         self.run_in_namespace(|| run_tool(Command::new("ip").arg("-batch").arg(batch)))
     }
 
+    pub(crate) fn reload_configuration(&self) {
+        let reply = self.run_birdc("configure");
+        assert!(reply.contains("Reconfigur"), "{reply}");
+    }
+
     pub(crate) fn run_birdc(&self, command: &str) -> String {
         run_tool(Command::new("birdc").arg("-s").arg(&self.socket).arg(command))
     }
 
     pub(crate) fn read_routes(&self) -> Routes {
-        let parse_route = |line: &str| Some((line.split(' ').next()?.parse().ok()?, parse_link(line, "[link")));
+        let parse_route = |line: &str| Some((line.split(' ').next()?.parse().ok()?, parse_link(line, "_link")));
         self.run_birdc("show route primary").lines().filter_map(parse_route).collect()
     }
 

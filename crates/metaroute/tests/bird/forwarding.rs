@@ -63,3 +63,17 @@ fn a_longer_prefix_deflects_packets_on_their_way() {
     comparison.assert_packet_path("198.51.100.1", &["edge", "core", "transit", "other"]);
     comparison.assert_packet_path("198.51.100.129", &["edge", "core", "owner"]);
 }
+
+#[test]
+fn ties_go_to_the_lowest_name_whatever_the_router_ids() {
+    let routers = "name,router_id,session_asn\na,10.0.0.4,64514\nb,10.0.0.3,64513\nc,10.0.0.2,64512\nd,10.0.0.1,";
+    let Some(comparison) = start_comparison(
+        &format!("{HOPS} policy tied = hops"),
+        [routers, "router,neighbor\na,c\na,b\nc,d\nb,d"],
+        "198.51.100.0/24,d",
+        Wiring::PointToPoint,
+    ) else {
+        return;
+    };
+    comparison.assert_packet_path("198.51.100.1", &["a", "b", "d"]);
+}

@@ -1,5 +1,6 @@
 //! `export bird`, checked against real BIRD daemons.
 
+mod changes;
 #[path = "../common/mod.rs"]
 mod common;
 mod comparison;
@@ -8,6 +9,8 @@ mod forwarding;
 mod limits;
 mod packets;
 mod refusals;
+mod traffic;
+mod updates;
 mod wiring;
 
 use common::{get_policy, get_repository_path, run_command, write_file};

@@ -36,7 +36,9 @@ pub(crate) fn trace_packet(routers: &[RouterSockets], source_index: usize, addre
     let family = usize::from(address.is_ipv6());
     let (_, protocol_offset, ttl_offset) = HEADERS[family];
     if let Err(error) = routers[source_index].senders[family].send_to(&[], (address, DISCARD_PORT)) {
-        assert!(matches!(error.kind(), ErrorKind::HostUnreachable | ErrorKind::NetworkUnreachable), "{error}");
+        // A router whose links are all down has no IPv6 source address.
+        let drops = [ErrorKind::HostUnreachable, ErrorKind::NetworkUnreachable, ErrorKind::AddrNotAvailable];
+        assert!(drops.contains(&error.kind()), "{error}");
     }
     let (mut visits, mut header) = (Vec::new(), [0; 20]);
     for (index, router) in routers.iter().enumerate() {

@@ -75,8 +75,11 @@ fn refuses_networks_that_bird_would_route_differently() {
     assert_refusal("links.csv", &format!("{LINKS}a,b,192.0.2.0,"), 2, &["link a b", "both be given"]);
     assert_refusal("links.csv", &format!("{LINKS}a,b,192.0.2.0,2001:db8::1"), 2, &["one family"]);
     assert_refusal("links.csv", &format!("{LINKS}a,b,fe80::1,fe80::2"), 2, &["link-local"]);
-    assert_refusal("links.csv", &format!("{LINKS}a,b,192.0.2.2,192.0.2.3\na,b,192.0.2.0,192.0.2.1"), 2, &["ascend"]);
+    assert_refusal("links.csv", &format!("{LINKS}a,b,192.0.2.2,192.0.2.3\na,b,192.0.2.0,192.0.2.3"), 2, &["already"]);
     assert_refusal("links.csv", &format!("{LINKS}a,b,192.0.2.0,}}"), 2, &["neighbor_address \"}\""]);
+    assert_refusal("routers.csv", "name,session_asn\na,64512\nb,64512", 2, &["a and b", "session_asn"]);
+    assert_refusal("routers.csv", "name,session_asn\na,23456\nb,", 2, &["router a", "reserved"]);
+    assert_refusal("routers.csv", "name,router_id\na,0.0.0.2\nb,", 2, &["a and b", "router_id"]);
 }
 
 #[test]
@@ -87,6 +90,7 @@ fn bird_parses_policies_at_the_limits() {
         format!(
             "policy names = lex(tags(router.name, rank = count) {{ originate {{}} extend insert router.name }}, {hops})"
         ),
+        format!("policy communities = lex({hops}, tags(0..65535, rank = none) {{ originate {{7}} extend insert 9 }})"),
         format!("policy empty_map = lex(ranked(a) {{ originate a extend map {{}} }}, {hops})"),
         format!("let hops = {hops} policy long_list = filter(hops) {{ deny route.hops in [{values}] }}"),
     ] {
@@ -104,11 +108,18 @@ fn writes_nothing_if_a_file_name_is_too_long() {
 #[test]
 fn uses_given_addresses_and_keeps_names_as_text() {
     let name = "../x\";}*/";
-    let (routers, links) = (format!("name\na\n{name}"), format!("{LINKS}a,{name},192.0.2.0,192.0.2.1"));
+    let (routers, links) = (
+        format!("name,router_id,session_asn\na,,\n{name},192.0.2.9,64512"),
+        format!("{LINKS}a,{name},192.0.2.0,192.0.2.1"),
+    );
     let (output, directory) = export_with_files(&[("routers.csv", &routers), ("links.csv", &links)]);
     output.assert_status(0);
     let path = directory.path().join("out/..%2Fx%22%3B%7D%2A%2F.conf");
     let text = fs::read_to_string(&path).unwrap();
-    assert!(text.contains("local 192.0.2.1 as 4200000001;\n  neighbor 192.0.2.0 as 4200000002;"), "{text}");
+    for line in
+        ["router id 192.0.2.9;", "local 192.0.2.1 port 179 as 64512;", "neighbor 192.0.2.0 port 179 as 4200000002;"]
+    {
+        assert!(text.contains(line), "{text}");
+    }
     assert_bird_parses(&path);
 }

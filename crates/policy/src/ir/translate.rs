@@ -139,7 +139,8 @@ impl<'a> Translator<'a> {
         updates.into_iter().map(Statement::Update).collect()
     }
 
-    fn get_member(&self, component: &Component, value: Value) -> Member {
+    /// Returns the member that `value` stands for in the set or sequence `component`.
+    pub fn get_member(&self, component: &Component, value: Value) -> Member {
         match component.kind {
             ComponentKind::Tags { members: MemberDomain { domain: Domain::Integer { .. }, .. }, .. }
             | ComponentKind::Sequence { members: MemberDomain { domain: Domain::Integer { .. }, .. }, .. } => {

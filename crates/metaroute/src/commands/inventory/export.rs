@@ -1,8 +1,7 @@
 //! `metaroute export`.
 
 use crate::output::{ExitStatus, Output, StatusError, start_progress};
-use crate::output_files::OutputDirectory;
-use metaroute_bird::{Export, ExportError};
+use metaroute_bird::{ExportDirectory, ExportError, ExportReport};
 use metaroute_network::Network;
 use metaroute_policy::Sources;
 use std::path::PathBuf;
@@ -20,8 +19,15 @@ pub(crate) struct BirdArguments {
     /// The network directory
     #[arg(long, value_name = "DIR")]
     network: PathBuf,
-    #[command(flatten)]
-    output_directory: OutputDirectory,
+    /// The directory to write, or that of the last export to update
+    #[arg(long = "out", value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Replace files that were edited or that no export wrote
+    #[arg(long)]
+    force: bool,
+    /// Remove the old generation of an incompatible change; every router must run the last export
+    #[arg(long)]
+    finish: bool,
 }
 
 impl BirdArguments {
@@ -36,16 +42,32 @@ impl BirdArguments {
         }
         let progress = start_progress("Exporting", None);
         let network = Network::load(&self.network)?;
-        let export = Export::new(&policy, &network).map_err(|error| match error {
-            ExportError::Inexpressible(diagnostics) => refuse(diagnostics.to_string()),
+        let directory = ExportDirectory { path: &self.output_directory, force: self.force };
+        let report = directory.export_policy(&policy, &network, self.finish).map_err(|error| match error {
+            ExportError::Inexpressible(_) | ExportError::UnfinishedChange => refuse(error.to_string()),
             error => error.into(),
         })?;
-        self.output_directory.write_files(export.render_files())?;
         drop(progress);
-        let (directory, router_count) = (self.output_directory.path.display().to_string(), network.router_count());
-        let report = serde_json::json!({ "directory": directory, "router_count": router_count });
-        output.print_report(&report, || {
-            format!("Wrote {directory}: policy.inc and {router_count} router configurations.")
-        })
+        output.print_report(&report, || render_report(&report))
     }
+}
+
+fn render_report(report: &ExportReport) -> String {
+    let ExportReport { directory, router_count, generation, port, changed_routers, .. } = report;
+    let mut text =
+        format!("Exported to {directory}. Routers to configure: {} of {router_count}.", changed_routers.len());
+    if changed_routers.len() < *router_count {
+        text.extend(changed_routers.iter().map(|name| format!("\n  {name}")));
+    }
+    if !report.removed_routers.is_empty() {
+        text += &format!("\nRouters to stop: {}", report.removed_routers.join(" "));
+    }
+    if let Some(old) = report.old_generation {
+        text += &format!(
+            "\nThe policy cannot exchange routes with generation {old}, so it runs beside it as generation \
+             {generation}, on TCP port {port}.\nOnce every router runs these files and has converged, export again \
+             with --finish."
+        );
+    }
+    text
 }

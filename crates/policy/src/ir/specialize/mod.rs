@@ -29,6 +29,8 @@ pub enum Part {
     Denials,
     /// The statement may omit an insertion that cannot change a route that this program produced.
     Extend(ComponentId),
+    /// As `Extend`, but valid for a route of any origin.
+    ExactExtend(ComponentId),
     Originate(ComponentId),
 }
 
@@ -57,6 +59,7 @@ impl<'a> Specializer<'a> {
         let (component, root) = match part {
             Part::Denials => (0, builder.build_denials(&program.denials)),
             Part::Originate(id) => (id, builder.build_action(&program.components[id].originate)),
+            Part::ExactExtend(id) => (id, builder.build_action(&program.components[id].extend)),
             Part::Extend(id) => {
                 builder.known_member = find_invariant_member(&program.components[id]).map(Operand::Neighbor);
                 (id, builder.build_action(&program.components[id].extend))

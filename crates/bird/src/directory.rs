@@ -1,0 +1,153 @@
+//! Brings an export directory up to date, and writes only the files that change.
+
+use crate::library::{LIBRARY_FILE, render_library};
+use crate::manifest::{MANIFEST_FILE, Manifest, format_hash};
+use crate::router::find_generation;
+use crate::{Export, ExportError};
+use itertools::Itertools;
+use metaroute_network::{Network, RouterId};
+use metaroute_policy::Policy;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Serialize;
+use std::io::ErrorKind;
+use std::{collections::BTreeMap, fmt::Display, fs, path::Path};
+
+const MAX_FILE_NAME_BYTES: usize = 255;
+const ESCAPED_IN_FILE_NAMES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+
+/// A directory that holds the configurations of one network.
+pub struct ExportDirectory<'a> {
+    pub path: &'a Path,
+    /// Whether to replace files that no export wrote.
+    pub force: bool,
+}
+
+/// What an export changed.
+#[derive(Debug, Serialize)]
+pub struct ExportReport {
+    pub directory: String,
+    pub router_count: usize,
+    pub generation: u32,
+    /// The TCP port of the generation's sessions.
+    pub port: u16,
+    /// The generation that runs beside `generation` until an export with `finish`.
+    pub old_generation: Option<u32>,
+    /// The routers whose files are new or differ from the last export.
+    pub changed_routers: Vec<String>,
+    pub removed_routers: Vec<String>,
+}
+
+impl ExportDirectory<'_> {
+    /// Exports `policy`, which the prover must accept. `finish` states that every router runs the last export.
+    pub fn export_policy(&self, policy: &Policy, network: &Network, finish: bool) -> Result<ExportReport, ExportError> {
+        let mut manifest: Manifest = match self.read_file(MANIFEST_FILE)? {
+            Some(text) => serde_json::from_str(&text).map_err(|error| self.create_error(MANIFEST_FILE, error))?,
+            None => Manifest::default(),
+        };
+        // The key matches components by position, which is safe but would add delays to costs after a reordering.
+        let names = policy.program.components.iter().map(|component| &component.name).join(" ");
+        manifest.select_generation(&(metaroute_prover::compute_compatibility_key(policy) + &names), finish)?;
+        let export = Export::new(policy, network, &mut manifest)?;
+        let render_router = |router| self.render_router(&export, &manifest, router);
+
+        // Every check precedes the first write. Files are rendered twice, because all of them may not fit in memory.
+        let library = render_library();
+        let is_library_outdated = self.check_replacement(LIBRARY_FILE, &library, None)?;
+        let (mut file_hashes, mut outdated_files) = (BTreeMap::new(), Vec::new());
+        for router in 0..network.router_count() as RouterId {
+            let name = network.get_router_name(router);
+            let (file_name, text) = (format_file_name(name)?, render_router(router)?);
+            if self.check_replacement(&file_name, &text, manifest.file_hashes.get(name))? {
+                outdated_files.push((router, file_name));
+            }
+            file_hashes.insert(name.to_owned(), format_hash(&text));
+        }
+        let removed_routers =
+            manifest.file_hashes.keys().filter(|&name| !file_hashes.contains_key(name)).cloned().collect_vec();
+        for name in &removed_routers {
+            self.check_replacement(&format_file_name(name)?, "", manifest.file_hashes.get(name))?;
+        }
+
+        fs::create_dir_all(self.path).map_err(|error| self.create_error("", error))?;
+        if is_library_outdated {
+            self.write_file(LIBRARY_FILE, &library)?;
+        }
+        for (router, file_name) in outdated_files {
+            self.write_file(&file_name, &render_router(router)?)?;
+        }
+        for name in &removed_routers {
+            self.access_file(&format_file_name(name)?, |path| fs::remove_file(path))?;
+        }
+        let changed_files = file_hashes.iter().filter(|&(name, hash)| manifest.file_hashes.get(name) != Some(hash));
+        let report = ExportReport {
+            directory: self.path.display().to_string(),
+            router_count: network.router_count(),
+            generation: manifest.generation.number,
+            port: manifest.generation.get_port(),
+            old_generation: manifest.old_generation.as_ref().map(|old| old.number),
+            changed_routers: changed_files.map(|(name, _)| name.clone()).collect(),
+            removed_routers,
+        };
+        // The manifest goes last, so that the repeat of an interrupted export lists every changed router.
+        manifest.file_hashes = file_hashes;
+        self.write_file(MANIFEST_FILE, &(serde_json::to_string_pretty(&manifest).expect("keys are strings") + "\n"))?;
+        Ok(report)
+    }
+
+    /// The old generation is copied from the router's file, because its policy need not fit the new inventory.
+    fn render_router(&self, export: &Export, manifest: &Manifest, router: RouterId) -> Result<String, ExportError> {
+        let name = export.network.get_router_name(router);
+        let Some((old, hash)) = manifest.old_generation.as_ref().zip(manifest.file_hashes.get(name)) else {
+            return Ok(export.render_router(router, None));
+        };
+        let file_name = format_file_name(name)?;
+        let text = self.read_file(&file_name)?.unwrap_or_default();
+        let section = find_generation(&text, old.number);
+        if section.is_none() && format_hash(&text) != *hash {
+            let message = format!("generation {} is missing; restore the file from the router", old.number);
+            return Err(self.create_error(&file_name, message));
+        }
+        Ok(export.render_router(router, section.map(|section| (old.number, section))))
+    }
+
+    /// Returns whether the file differs from `text`. Fails if it holds other text than the last export wrote.
+    fn check_replacement(&self, name: &str, text: &str, exported_hash: Option<&String>) -> Result<bool, ExportError> {
+        let Some(existing) = self.read_file(name)? else { return Ok(true) };
+        if existing == text || self.force || exported_hash == Some(&format_hash(&existing)) {
+            return Ok(existing != text);
+        }
+        Err(self.create_error(name, "exists with other content; choose another --out, or pass --force to replace it"))
+    }
+
+    fn read_file(&self, name: &str) -> Result<Option<String>, ExportError> {
+        self.access_file(name, |path| fs::read_to_string(path).map(|text| text.replace("\r\n", "\n")))
+    }
+
+    /// Returns `None` if the file does not exist.
+    fn access_file<T>(&self, name: &str, access: fn(&Path) -> std::io::Result<T>) -> Result<Option<T>, ExportError> {
+        match access(&self.path.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).map_err(|error| self.create_error(name, error)),
+        }
+    }
+
+    fn write_file(&self, name: &str, text: &str) -> Result<(), ExportError> {
+        let temporary_path = self.path.join(format!("export-{}.tmp", std::process::id()));
+        fs::write(&temporary_path, text)
+            .and_then(|()| fs::rename(&temporary_path, self.path.join(name)))
+            .map_err(|error| self.create_error(name, error))
+    }
+
+    fn create_error(&self, name: &str, message: impl Display) -> ExportError {
+        ExportError::File { path: self.path.join(name), message: message.to_string() }
+    }
+}
+
+fn format_file_name(router: &str) -> Result<String, ExportError> {
+    let file_name = format!("{}.conf", utf8_percent_encode(router, ESCAPED_IN_FILE_NAMES));
+    if file_name.len() > MAX_FILE_NAME_BYTES {
+        let message = format!("the file name of router {router:?} exceeds {MAX_FILE_NAME_BYTES} bytes");
+        return Err(ExportError::UnsupportedNetwork(message));
+    }
+    Ok(file_name)
+}

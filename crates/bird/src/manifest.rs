@@ -1,0 +1,97 @@
+//! `export.json`: what the earlier exports to a directory decided, and later ones must keep.
+
+use crate::ExportError;
+use metaroute_network::{ArcId, Network, RouterId, hash_text};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, HashMap};
+
+pub(crate) const MANIFEST_FILE: &str = "export.json";
+
+/// Versions of a policy that are safe in any mix. They share sessions and tables.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Generation {
+    pub(crate) number: u32,
+    /// A hash of the versions' compatibility key; empty before the first export.
+    key: String,
+}
+
+impl Generation {
+    /// The value that marks its routes. A key that returns in a later generation gets another tag, because a router
+    /// that missed the exports in between would rank the two generations the other way round.
+    pub(crate) fn compute_tag(&self) -> u32 {
+        hash_text(&format!("{} {}", self.number, self.key)) as u32 >> 1
+    }
+
+    /// Consecutive generations run side by side.
+    pub(crate) fn get_port(&self) -> u16 {
+        if self.number.is_multiple_of(2) { 179 } else { 1179 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+enum FormatVersion {
+    #[default]
+    #[serde(rename = "1")]
+    First,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Manifest {
+    format_version: FormatVersion,
+    pub(crate) generation: Generation,
+    /// The generation that runs beside `generation` until the change is finished.
+    pub(crate) old_generation: Option<Generation>,
+    /// Removed routers and links keep their entries, so that no number is reused.
+    router_numbers: BTreeMap<String, u32>,
+    /// The key is `ROUTER NEIGHBOR INDEX`, with the names sorted. The index counts parallel links.
+    link_numbers: BTreeMap<String, u32>,
+    /// The hash of each router's file.
+    pub(crate) file_hashes: BTreeMap<String, String>,
+}
+
+impl Manifest {
+    /// Selects the generation for a policy with `compatibility_key`.
+    pub(crate) fn select_generation(&mut self, compatibility_key: &str, finish: bool) -> Result<(), ExportError> {
+        let key = format_hash(compatibility_key);
+        self.old_generation.take_if(|_| finish);
+        if self.generation.key.is_empty() || self.generation.key == key {
+            self.generation.key = key;
+        } else if let Some(old) = self.old_generation.take_if(|old| old.key == key) {
+            self.generation = old;
+        } else if self.old_generation.is_some() {
+            return Err(ExportError::UnfinishedChange);
+        } else {
+            let next = Generation { number: self.generation.number + 1, key };
+            self.old_generation = Some(std::mem::replace(&mut self.generation, next));
+        }
+        Ok(())
+    }
+
+    /// Returns the number of each router. New routers get the next numbers, in name order.
+    pub(crate) fn assign_router_numbers(&mut self, network: &Network) -> Vec<u32> {
+        let names = (0..network.router_count() as RouterId).map(|router| network.get_router_name(router));
+        names.map(|name| assign_number(&mut self.router_numbers, name.to_owned())).collect()
+    }
+
+    /// Returns the number of each link. New links get the next numbers, in row order.
+    pub(crate) fn assign_link_numbers(&mut self, network: &Network) -> Vec<u32> {
+        let mut parallel_counts = HashMap::new();
+        let assign_link_number = |arc| {
+            let mut ends = [arc, arc + 1].map(|arc| network.get_router_name(network.get_receiver(arc)));
+            ends.sort_unstable();
+            let index = parallel_counts.entry(ends).and_modify(|count| *count += 1).or_insert(0);
+            assign_number(&mut self.link_numbers, format!("{} {} {index}", ends[0], ends[1]))
+        };
+        (0..network.arc_count() as ArcId).step_by(2).map(assign_link_number).collect()
+    }
+}
+
+fn assign_number(numbers: &mut BTreeMap<String, u32>, key: String) -> u32 {
+    let next = numbers.len() as u32;
+    *numbers.entry(key).or_insert(next)
+}
+
+pub(crate) fn format_hash(text: &str) -> String {
+    format!("{:016x}", hash_text(text))
+}

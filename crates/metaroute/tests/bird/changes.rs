@@ -1,0 +1,121 @@
+//! Changes that go out one router at a time while packets flow.
+
+use crate::comparison::{Comparison, start_comparison};
+use crate::traffic::{PacketCounts, Traffic};
+use crate::wiring::Wiring;
+use itertools::Itertools;
+use std::time::Duration;
+
+/// A ring with two chords. The links of low delay have a high cost, so the two orders select opposite directions.
+const LINKS: &str = "router,neighbor,delay,price\n\
+                     a,b,1,9\nb,c,2,8\nc,d,1,9\nd,e,2,7\ne,f,9,1\nf,g,8,2\ng,h,9,1\nh,a,7,2\nb,f,5,5\nc,h,6,4";
+const ROUTERS: [&str; 8] = ["a", "e", "c", "g", "b", "f", "d", "h"];
+const DELAY_FIRST: &str = "\
+    attribute link.delay: 1..9
+    attribute link.price: 1..9
+    let delay = distance(max = 9999) { originate 0 extend add link.delay }
+    let price = distance(max = 9999) { originate 0 extend add link.price }
+    policy ring = filter(lex(delay, price)) { deny prefix in [192.168.0.0/16] }";
+/// A new session starts after one second.
+const STEP_DURATION: Duration = Duration::from_millis(1500);
+
+struct Rollout {
+    comparison: Comparison,
+    traffic: Traffic,
+    counts: PacketCounts,
+}
+
+impl Rollout {
+    /// Every router has an IPv4 and an IPv6 prefix. One more prefix has two origins, and another covers the rest.
+    fn start() -> Option<Self> {
+        let rows = ROUTERS
+            .iter()
+            .zip(1..)
+            .map(|(name, index)| format!("10.0.{index}.0/24,{name}\n2001:db8:{index}::/48,{name}"));
+        let destinations = format!("{}\n10.1.0.0/24,b\n10.1.0.0/24,g\n10.0.0.0/8,d", rows.format("\n"));
+        let routers = format!("name\n{}", ROUTERS.join("\n"));
+        let comparison = start_comparison(DELAY_FIRST, [&routers, LINKS], &destinations, Wiring::PointToPoint)?;
+        Some(Self { traffic: comparison.open_traffic(), comparison, counts: PacketCounts::default() })
+    }
+
+    fn configure_router(&self, router: &str) -> PacketCounts {
+        self.traffic.count_packets(|| {
+            self.comparison.get_daemon(router).reload_configuration();
+            std::thread::sleep(STEP_DURATION);
+        })
+    }
+
+    /// Reconfigures each of `routers` in turn. Every intermediate state must settle with all packets delivered.
+    fn configure_routers(&mut self, routers: &[&str]) {
+        for router in routers {
+            let counts = self.configure_router(router);
+            self.counts.sent_count += counts.sent_count;
+            self.counts.lost_count += counts.lost_count;
+            self.comparison.wait_for_agreement(&format!("after router {router}"), || {
+                let counts = self.traffic.count_packets(|| ());
+                (counts.lost_count > 0).then(|| format!("{counts:?}"))
+            });
+        }
+    }
+
+    /// Allows for the loss while BGP converges. A restart of one router's sessions would exceed the limit.
+    fn assert_completion(&self, label: &str) {
+        self.comparison.assert_agreement(label);
+        println!("{label}: {:?}", self.counts);
+        assert!(self.counts.lost_count * 200 < self.counts.sent_count, "{label}: {:?}", self.counts);
+    }
+}
+
+fn reorder_components() -> String {
+    DELAY_FIRST.replace("lex(delay, price)", "lex(price, delay)")
+}
+
+#[test]
+fn three_compatible_versions_run_together() {
+    let Some(mut rollout) = Rollout::start() else { return };
+    let second = DELAY_FIRST.replace("add link.delay", r#"if neighbor.name == "c" then add 50 else add link.price"#);
+    let third = (DELAY_FIRST.replacen("originate 0", "originate 3", 1))
+        .replace("prefix in [192.168.0.0/16]", r#"router.name == "b" and neighbor.name == "c""#);
+    assert!(rollout.comparison.export_policy(&second, &[])["old_generation"].is_null());
+    rollout.configure_routers(&ROUTERS[5..]);
+    assert!(rollout.comparison.export_policy(&third, &[])["old_generation"].is_null());
+    rollout.configure_routers(&ROUTERS);
+    rollout.assert_completion("compatible changes");
+}
+
+#[test]
+fn an_incompatible_version_runs_beside_the_old_one_and_replaces_it() {
+    let Some(mut rollout) = Rollout::start() else { return };
+    assert_eq!(rollout.comparison.export_policy(&reorder_components(), &[])["old_generation"], 0);
+    let uses_old_routes = |rollout: &Rollout| {
+        rollout.comparison.get_daemon("a").run_birdc("show route primary where preference < 32768").contains("[g0_")
+    };
+    rollout.configure_routers(&ROUTERS[..1]);
+    assert!(uses_old_routes(&rollout));
+    rollout.configure_routers(&ROUTERS[1..]);
+    rollout.comparison.assert_agreement("two generations");
+    assert!(!uses_old_routes(&rollout));
+    assert!(rollout.comparison.export_policy(&reorder_components(), &[&"--finish"])["old_generation"].is_null());
+    rollout.configure_routers(&ROUTERS);
+    rollout.assert_completion("incompatible change");
+}
+
+#[test]
+fn an_incompatible_canary_rolls_back() {
+    let Some(mut rollout) = Rollout::start() else { return };
+    for policy in [&reorder_components(), DELAY_FIRST] {
+        rollout.comparison.export_policy(policy, &[]);
+        rollout.configure_routers(&["a", "h", "g"]);
+    }
+    rollout.assert_completion("rolled back canary");
+}
+
+#[test]
+fn an_incompatible_export_without_the_manifest_is_isolated() {
+    let Some(mut rollout) = Rollout::start() else { return };
+    rollout.comparison.remove_manifest();
+    rollout.comparison.export_policy(&reorder_components(), &[&"--force"]);
+    let counts = rollout.configure_router("a");
+    println!("isolated canary: {counts:?}");
+    assert!(counts.lost_count * 20 > counts.sent_count, "{counts:?}");
+}
