@@ -202,7 +202,13 @@ fn diff_applies_filters_and_keeps_the_old_file_after_an_error() {
 fn examples_in_the_docs_run() {
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_metaroute")).parent().unwrap();
     let search_path = format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap());
-    for page in ["docs/simulation.md", "docs/diff-and-explain.md", "docs/assertions.md", "docs/traffic.md", "docs/failure-sweeps.md"] {
+    for page in [
+        "docs/simulation.md",
+        "docs/diff-and-explain.md",
+        "docs/assertions.md",
+        "docs/traffic.md",
+        "docs/failure-sweeps.md",
+    ] {
         let text = fs::read_to_string(get_repository_path(page)).unwrap();
         let script = text.split("```").filter_map(|block| block.strip_prefix("sh\n")).join("");
         let directory = TempDir::new().unwrap();

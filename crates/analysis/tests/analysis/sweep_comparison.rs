@@ -109,16 +109,19 @@ fn loads_under_links_groups_and_pairs_equal_simulating_each_alone() {
     let links = links
         .map(|(index, row)| format!("\n{row},{}", if index % 40 == 0 { ["x;y", "x"][index / 40 % 2] } else { "" }));
     files.links = format!("{},srlg{}", rows[0], links.format(""));
-    let (network, policy) = (files.parse().unwrap(), load_example("rasmark"));
-    let simulate_traffic = |indexes: &[usize]| {
-        run_dry_run(&remove_links(&files, indexes), &create_dry_run(&policy, None, "", ""), 1)
-            .phases
-            .remove(0)
-            .traffic
-            .unwrap()
+    let policy = load_example("rasmark");
+    let simulate_traffic = |network: &Network| {
+        run_dry_run(network, &create_dry_run(&policy, None, "", ""), 1).phases.remove(0).traffic.unwrap()
     };
-    let (intact, links) = (simulate_traffic(&[]), 0..network.link_count());
-    assert!(intact.max_utilization < 1.0);
+    // With the busiest link nearly full, some failures cause an overload.
+    let factor = 0.98 / simulate_traffic(&files.parse().unwrap()).max_utilization;
+    let scale_row = |row: &str| {
+        let (pair, mbps) = row.rsplit_once(',').unwrap();
+        mbps.parse().map_or(row.to_owned(), |mbps: f64| format!("{pair},{}", mbps * factor))
+    };
+    files.demands = files.demands.map(|text| text.lines().map(scale_row).join("\n"));
+    let network = files.parse().unwrap();
+    let (intact, links) = (simulate_traffic(&network), 0..network.link_count());
     let groups = [40, 80].map(|step| links.clone().step_by(step).collect_vec());
     let failures = links
         .map(|link| vec![link])
@@ -131,7 +134,7 @@ fn loads_under_links_groups_and_pairs_equal_simulating_each_alone() {
     let report = run_sweep(&network, &policy, None, query, "");
     assert_eq!(report.failure_count, failures.len() as u64);
     let is_harmful = |&[dropped, utilization]: &[i64; 2]| dropped > 0 || utilization > 1000;
-    let expected = failures.iter().map(|indexes| simulate_traffic(indexes));
+    let expected = failures.iter().map(|indexes| simulate_traffic(&remove_links(&files, indexes)));
     let expected =
         expected.map(|traffic| round_values([traffic.dropped_mbps - intact.dropped_mbps, traffic.max_utilization]));
     let expected = expected.filter(is_harmful).sorted().collect_vec();

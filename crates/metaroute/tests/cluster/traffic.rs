@@ -26,6 +26,7 @@ fn thin_shortcut_is_refused_as_an_overload() {
 
     let pulled = loads.with_file_name("pulled");
     cluster.run_json(0, &[&"pull", &"--out", &pulled]);
-    let [original, copy] = [directory, &pulled.join("network")].map(|path| Network::load(path).unwrap().format_demands());
+    let [original, copy] =
+        [directory, &pulled.join("network")].map(|path| Network::load(path).unwrap().format_demands());
     assert_eq!(original, copy);
 }
