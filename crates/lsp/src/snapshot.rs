@@ -71,7 +71,7 @@ impl Snapshot {
     }
 
     fn find_reference(&self, cursor: Span) -> Option<&Reference> {
-        self.references.iter().find(|reference| reference.span.contains(cursor))
+        self.references.iter().filter(|reference| reference.span.contains(cursor)).min()
     }
 
     fn convert_span(&self, span: Span) -> Option<Location> {

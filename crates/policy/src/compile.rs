@@ -40,6 +40,7 @@ pub struct Analysis {
     pub errors: Vec<Diagnostic>,
     /// The further errors of [`compile_submission`]. They leave `policy` in place.
     pub submission_errors: Vec<Diagnostic>,
+    /// In no particular order.
     pub references: Vec<Reference>,
 }
 

@@ -1,5 +1,6 @@
 //! Prefix lists, and an index that finds every list that contains a prefix in one search.
 
+use std::hash::{Hash, Hasher};
 use std::sync::{Arc, OnceLock};
 
 use ipnet::IpNet;
@@ -7,12 +8,21 @@ use ipnet::IpNet;
 use crate::PrefixListId;
 
 /// The prefixes within `prefix` whose length is in `min_length..=max_length`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PrefixRange {
     pub prefix: IpNet,
     /// At least the length of `prefix`.
     pub min_length: u8,
     pub max_length: u8,
+}
+
+/// Two writes where the derived implementation has six. Compilation hashes every range of a policy.
+impl Hash for PrefixRange {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let (family, address) = split_prefix(&self.prefix);
+        state.write_u128(address);
+        state.write_u32(u32::from_le_bytes([self.prefix.prefix_len(), self.min_length, self.max_length, family as u8]));
+    }
 }
 
 /// A set of prefixes. Cloning is cheap.

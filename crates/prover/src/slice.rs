@@ -14,6 +14,9 @@ use metaroute_policy::{Action, ComponentId, Condition, Context, Operand, Operati
 use crate::summary::{Effect, Guard, Summarizer, Summary, reads_components};
 use crate::violation::Property;
 
+/// The size of a condition that is omitted, as a multiple of the rule limit. One `rpki_invalid` tests every AS.
+const CONDITION_SIZE_PER_RULE: usize = 128;
+
 pub(crate) struct Slice<'a> {
     /// The `extend` of each component of the sub-expression.
     pub actions: Vec<SlicedAction<'a>>,
@@ -67,6 +70,7 @@ impl Selection {
             .iter()
             .positions(|&is_included| is_included)
             .map(|index| &reduced.denials[index].condition)
+            .filter(|condition| !self.is_oversized(condition))
             .collect_vec();
         let mut slice = Slice {
             actions: Vec::new(),
@@ -80,6 +84,10 @@ impl Selection {
             slice.actions.push(slicer.slice_action(&reduced.components[id].extend, Guard::UNBOUNDED));
         }
         slice
+    }
+
+    fn is_oversized(&self, condition: &Condition) -> bool {
+        count_nodes(condition) > self.rule_limit.saturating_mul(CONDITION_SIZE_PER_RULE)
     }
 
     /// Whether each rule of a list is included.
@@ -164,6 +172,12 @@ impl Slicer<'_> {
         SlicedAction::FirstMatch(self.slice_rules(rules, guard), Box::new(otherwise))
     }
 
+    fn slice_rule<'a>(&mut self, test: Test<'a>, action: &'a Action, guard: Guard) -> (Test<'a>, SlicedAction<'a>) {
+        let is_oversized = matches!(test, Test::Condition(condition) if self.selection.is_oversized(condition));
+        *self.omitted_count += usize::from(is_oversized);
+        (if is_oversized { Test::Omitted } else { test }, self.slice_action(action, guard))
+    }
+
     /// Replaces each run of omitted rules with one rule that has the weakest of their effects.
     fn slice_rules<'a>(
         &mut self,
@@ -171,7 +185,7 @@ impl Slicer<'_> {
         guard: Guard,
     ) -> Vec<(Test<'a>, SlicedAction<'a>)> {
         if rules.len() <= self.selection.rule_limit {
-            return rules.into_iter().map(|(test, action)| (test, self.slice_action(action, guard))).collect();
+            return rules.into_iter().map(|(test, action)| self.slice_rule(test, action, guard)).collect();
         }
         let summarize_rule = |&(test, action): &(Test, &Action)| match test {
             Test::Condition(condition) => self.summarizer.summarize_branch(condition, action, guard),
@@ -188,11 +202,19 @@ impl Slicer<'_> {
         for ((test, action), summary, is_included) in itertools::izip!(rules, summaries, is_included) {
             *self.omitted_count += usize::from(!is_included);
             match sliced.last_mut() {
-                _ if is_included => sliced.push((test, self.slice_action(action, guard))),
+                _ if is_included => sliced.push(self.slice_rule(test, action, guard)),
                 Some((_, SlicedAction::Omitted(effect))) => *effect = summary.effect.max(*effect),
                 _ => sliced.push((Test::Omitted, SlicedAction::Omitted(summary.effect))),
             }
         }
         sliced
+    }
+}
+
+fn count_nodes(condition: &Condition) -> usize {
+    1 + match condition {
+        Condition::Not(operand) => count_nodes(operand),
+        Condition::All(operands) | Condition::Any(operands) => operands.iter().map(count_nodes).sum(),
+        _ => 0,
     }
 }

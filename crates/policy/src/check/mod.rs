@@ -102,12 +102,7 @@ pub(crate) fn check_modules(
     }
     let errors = checker.diagnostics.into_sorted();
     let policy = policy.filter(|_| errors.is_empty()).map(|policy| Policy { warnings, ..policy });
-    Analysis {
-        policy,
-        errors,
-        submission_errors,
-        references: checker.references.into_iter().sorted_unstable().collect(),
-    }
+    Analysis { policy, errors, submission_errors, references: checker.references.into_iter().collect() }
 }
 
 impl<'a> Checker<'a> {

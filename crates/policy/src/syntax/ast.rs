@@ -3,12 +3,14 @@
 //! Algebras, actions, conditions, values and domains share one expression grammar, so a `let` or a
 //! parameter can stand for any of them. The checker tells them apart by where they are used.
 
+use compact_str::CompactString;
+
 use crate::{Comparison, PrefixRange, Span};
 
 /// An identifier in lower case.
 #[derive(Debug)]
 pub(crate) struct Name {
-    pub text: String,
+    pub text: CompactString,
     pub span: Span,
 }
 
@@ -51,7 +53,7 @@ pub(crate) enum ExprKind {
     Error,
     Integer(u64),
     Symbol(String),
-    Name(String),
+    Name(CompactString),
     /// `link.delay_us` or `route.hops`.
     Field(Box<(Name, Name)>),
     Range(Box<Expr>, Box<Expr>),

@@ -44,6 +44,7 @@ impl<'a> Lexer<'a> {
     }
 
     /// The next token. At the end of the text, it is [`TokenKind::End`] on every call.
+    #[inline(always)]
     pub(crate) fn read_token(&mut self) -> Token {
         loop {
             self.offset += self.text.as_bytes()[self.offset..].iter().take_while(|&&byte| byte == b' ').count();

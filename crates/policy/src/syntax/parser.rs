@@ -2,6 +2,8 @@
 //!
 //! A `parse_*` method returns `None` after it has reported an error.
 
+use compact_str::CompactString;
+
 use super::ast::{Expr, ExprKind, Name};
 use super::lexer::{Lexer, Token, TokenKind};
 use crate::diagnostic::DiagnosticSink;
@@ -121,7 +123,7 @@ impl<'a> Parser<'a> {
             return self.report_unexpected(expected);
         }
         self.count_node()?;
-        Some(Name { span: self.peek_token(0).span, text: self.consume_token().to_lowercase() })
+        Some(Name { span: self.peek_token(0).span, text: CompactString::from_str_to_lowercase(self.consume_token()) })
     }
 
     /// The span from `start` to the last consumed token.

@@ -1,7 +1,8 @@
 //! Policies that are strictly monotonic only on the weights that routes can have.
 
 use itertools::Itertools;
-use metaroute_prover::check;
+use metaroute_policy::{Sources, compile};
+use metaroute_prover::{check, is_accepted};
 use metaroute_testing::compile_policy;
 
 pub(crate) const TAG_FILTER: &str = "deny link.relation in [customer, peer] and route.tag has 1";
@@ -53,4 +54,17 @@ fn incomplete_export_filter_has_a_reachable_witness() {
         ["provider", "peer"]
     );
     assert_eq!(witness.before, "preference=50 hops=1 tag={1}");
+}
+
+#[test]
+fn origin_validation_does_not_hide_the_invariant() {
+    let rows = (1..60_000).map(|asn| format!("AS{},2001:{asn:x}::/32,48\n", asn * 7919)).join("");
+    let source = build_gao_rexford(&format!("deny rpki_invalid(\"vrps.csv\", route.origin_as) {TAG_FILTER}"))
+        .replace("originate 200", "originate if rpki_invalid(\"vrps.csv\", router.asn) then prohibit else 200")
+        .replace("hops, tag", "hops, tag, origin_as")
+        + "attribute router.asn: 1..4_294_967_295
+           let origin_as = origin_preference(max = 4_294_967_295) { originate router.asn extend keep }";
+    let mut sources = Sources::from_text("test.mr", source);
+    sources.files.insert("vrps.csv".to_owned(), format!("ASN,IP Prefix,Max Length\n{rows}"));
+    assert!(is_accepted(&compile(&sources).unwrap()));
 }
