@@ -73,7 +73,14 @@ fn summarize_change(verdict: &Verdict) -> Vec<String> {
         format!("Source: {}.", [Some(size), rollback, merge].into_iter().flatten().join(", "))
     });
     let inventory = verdict.inventory_diff.as_ref().filter(|diff| !diff.is_empty());
-    [overrides, source, inventory.map(|diff| format!("Inventory: {diff}."))].into_iter().flatten().collect()
+    let compatibility = match &verdict.incompatibility {
+        Some(reason) => Some(format!("Compatibility: {reason}.")),
+        None => verdict.is_compatible.then(|| "Compatibility: routers can take this change one at a time.".to_owned()),
+    };
+    [overrides, source, compatibility, inventory.map(|diff| format!("Inventory: {diff}."))]
+        .into_iter()
+        .flatten()
+        .collect()
 }
 
 fn summarize_effect(report: &DryRunReport) -> Vec<String> {

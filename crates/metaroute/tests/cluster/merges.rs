@@ -68,6 +68,10 @@ fn edits_of_one_version_merge_and_none_is_undone() {
         [2, 3, 1]
     );
     assert_eq!(read_newest(&cluster).matches("::/16").count(), 2);
+    let rescaled = cluster.write_file("rescaled.mr", &read_newest(&cluster).replace("max = ", "max = 1"));
+    let incompatible = bob.run_json(0, &[&"verify", &rescaled, &"--base-version", &"4"]);
+    assert_eq!([&merged["is_compatible"], &incompatible["is_compatible"]], [true, false]);
+    assert_contains(incompatible["incompatibility"].as_str().unwrap(), "has other weights than in the base");
     // A further edit, with no pull, can remove the first one.
     bob.roll_out_edit(0, "  deny prefix in [b::/16]\n", "");
     assert_eq!(read_newest(&cluster), fs::read_to_string(&ada.policy).unwrap());
