@@ -4,7 +4,7 @@ use super::interpreter::Interpreter;
 use super::kernel::{Kernel, Variant};
 use super::offer::Offer;
 use crate::adjacency::{Adjacency, Edge};
-use crate::compile::{ExtensionId, Extensions, Insertion, MAX_KEY_WORD_COUNT, PROHIBITED_KEY, Step};
+use crate::compile::{ExtensionId, Extensions, Insertion, MAX_KEY_WORD_COUNT, PROHIBITED_KEY};
 use crate::graph::NodeIndex;
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
 use crate::table::ORIGINATED_SLOT;
@@ -94,12 +94,10 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
         scratch: &'a mut [Word],
     ) -> Offer<'a> {
         let is_additive = extension == Extensions::ADDITIVE;
-        let steps = if is_additive { &[] } else { self.model.extensions.steps[extension as usize].as_slice() };
+        let mut steps = if is_additive { &[] } else { self.model.extensions.steps[extension as usize].as_slice() };
+        let lanes = self.create_interpreter(source).run_leading_filters(&mut steps, lanes);
         let (words, operand_masks, lanes): (&[Word], &[Word], _) = match steps {
             [] => (source, &FULL_OPERAND_MASKS, lanes),
-            [Step::Prohibit(test)] => {
-                (source, &FULL_OPERAND_MASKS, lanes & !self.create_interpreter(source).run_test(test, source, lanes))
-            }
             _ => {
                 scratch[..self.word_count()].copy_from_slice(source);
                 if !V::ONLY_ADDS {

@@ -1,7 +1,7 @@
 //! Runs the steps of an extension on a row of routes.
 
 use super::Inputs;
-use crate::compile::{Bits, EntryAction, RuleLists, SetTable, Stage, Step, Test, TestKind};
+use crate::compile::{Bits, EntryAction, RuleListId, RuleLists, SetTable, Stage, Step, Test, TestKind};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
 
 /// What steps read, besides the offer that they build.
@@ -12,6 +12,14 @@ pub(super) struct Interpreter<'a, S> {
     /// The lanes whose prefixes are in each prefix list.
     pub(super) prefix_lanes: &'a [LaneMask],
     pub(super) source: &'a [Word],
+}
+
+/// The lanes of a chain of rules that are not prohibited.
+struct RuleLanes {
+    /// Those that later rules apply to.
+    pending: LaneMask,
+    finished: LaneMask,
+    is_first_match: bool,
 }
 
 impl<S: Simd> Interpreter<'_, S> {
@@ -82,28 +90,90 @@ impl<S: Simd> Interpreter<'_, S> {
                 return self.run_branch(then, offer, passed) | self.run_branch(otherwise, offer, lanes & !passed);
             }
             Step::Rules { ref lists, ref otherwise } => {
-                let (mut pending, mut finished) = (lanes, 0);
+                let mut rule_lanes = RuleLanes { pending: lanes, finished: 0, is_first_match: otherwise.is_some() };
+                for &list in lists {
+                    let indexes = self.rule_lists.get_active_indexes(list, &self.inputs.active_rules);
+                    if !indexes.is_empty() {
+                        self.run_entries((list, indexes), offer, LaneMask::MAX, &mut rule_lanes);
+                    }
+                }
+                let otherwise = otherwise.as_deref().unwrap_or_default();
+                return rule_lanes.finished | self.run_branch(otherwise, offer, rule_lanes.pending);
+            }
+        }
+        lanes
+    }
+
+    /// Runs some entries of a rule list, which can match only in `candidates`.
+    #[inline(never)]
+    fn run_entries(
+        &self,
+        (list, mut indexes): (RuleListId, &[u32]),
+        offer: &mut [Word],
+        candidates: LaneMask,
+        lanes: &mut RuleLanes,
+    ) {
+        self.simd.vectorize(
+            #[inline(always)]
+            || {
+                while let Some(&index) = indexes.split_off_first() {
+                    let (test, action) = self.rule_lists.get_entry(list, index);
+                    let passed = self.run_test(test, offer, lanes.pending & candidates);
+                    match action {
+                        EntryAction::SkipTo(end) => {
+                            let nested;
+                            (nested, indexes) = indexes.split_at(indexes.partition_point(|&next| next < end));
+                            if passed != 0 {
+                                self.run_entries((list, nested), offer, passed, lanes);
+                            }
+                        }
+                        EntryAction::Run(steps) => {
+                            let permitted = self.run_branch(steps, offer, passed);
+                            lanes.pending &= !passed;
+                            *(if lanes.is_first_match { &mut lanes.finished } else { &mut lanes.pending }) |= permitted;
+                        }
+                    }
+                }
+            },
+        )
+    }
+
+    /// Runs the first of `steps` until one may change a route, and removes them. Returns the lanes that are not prohibited.
+    /// Most rules match no lane, and the offer then needs no copy of the route.
+    #[inline(always)]
+    pub(super) fn run_leading_filters(&self, steps: &mut &[Step], mut lanes: LaneMask) -> LaneMask {
+        while let [step, rest @ ..] = *steps {
+            match step {
+                Step::Prohibit(test) => lanes &= !self.run_test(test, self.source, lanes),
+                Step::Rules { lists, otherwise }
+                    if otherwise.as_ref().is_none_or(Vec::is_empty) && !self.can_match(lists, lanes) => {}
+                _ => break,
+            }
+            *steps = rest;
+        }
+        lanes
+    }
+
+    #[inline(never)]
+    fn can_match(&self, lists: &[RuleListId], lanes: LaneMask) -> bool {
+        self.simd.vectorize(
+            #[inline(always)]
+            || {
                 for &list in lists {
                     let mut indexes = self.rule_lists.get_active_indexes(list, &self.inputs.active_rules);
                     while let Some(&index) = indexes.split_off_first() {
                         let (test, action) = self.rule_lists.get_entry(list, index);
-                        match (self.run_test(test, offer, pending), action) {
-                            (0, EntryAction::SkipTo(end)) => {
-                                indexes = &indexes[indexes.partition_point(|&next| next < end)..]
-                            }
-                            (_, EntryAction::SkipTo(_)) => {}
-                            (passed, EntryAction::Run(steps)) => {
-                                let permitted = self.run_branch(steps, offer, passed);
-                                pending &= !passed;
-                                *(if otherwise.is_some() { &mut finished } else { &mut pending }) |= permitted;
-                            }
+                        if self.run_test(test, self.source, lanes) != 0 {
+                            return true;
+                        }
+                        if let EntryAction::SkipTo(end) = action {
+                            indexes = &indexes[indexes.partition_point(|&next| next < end)..];
                         }
                     }
                 }
-                return finished | self.run_branch(otherwise.as_deref().unwrap_or_default(), offer, pending);
-            }
-        }
-        lanes
+                false
+            },
+        )
     }
 
     /// Most branches have no lanes or a single update, and need no call.

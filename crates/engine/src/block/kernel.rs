@@ -55,6 +55,8 @@ macro_rules! dispatch_kernel {
                 #[cfg(not(debug_assertions))]
                 (1, 3, true) => dispatch_kernel!(@run <1, 3, true>, simd, $block, $model, $graph, $kernel, $body),
                 #[cfg(not(debug_assertions))]
+                (1, 3, false) => dispatch_kernel!(@run <1, 3, false>, simd, $block, $model, $graph, $kernel, $body),
+                #[cfg(not(debug_assertions))]
                 (2, 2, true) => dispatch_kernel!(@run <2, 2, true>, simd, $block, $model, $graph, $kernel, $body),
                 #[cfg(not(debug_assertions))]
                 (2, 2, false) => dispatch_kernel!(@run <2, 2, false>, simd, $block, $model, $graph, $kernel, $body),

@@ -19,8 +19,9 @@ pub(crate) const MAX_KEY_WORD_COUNT: usize = MAX_COMPONENT_COUNT + 1;
 const KEY_BITS: u32 = 62;
 /// The value of each key word when there is no route. It ranks after every route.
 pub(crate) const PROHIBITED_KEY: u64 = 1 << KEY_BITS;
-/// A set that links change is interned if it has more members. Its updates then take a hash lookup for each lane.
-const MAX_BITSET_SIZE: usize = 256;
+/// A set is interned if it has more members than these: one that no link changes, that few do, and that most do. A change
+/// of an interned set takes a hash lookup for each lane.
+const MAX_BITSET_SIZES: [usize; 3] = [8, 64, 256];
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Layout {
@@ -112,7 +113,7 @@ impl Layout {
         let fits_one_word = members.iter().map(|members| members.tracked.len()).sum::<usize>() <= 64;
         let mut bit_index = 64 * self.key_word_count;
         for (register, (field, members)) in self.fields.iter_mut().zip(members).enumerate() {
-            let max_bitset_size = if members.is_dynamic { MAX_BITSET_SIZE } else { 8 };
+            let max_bitset_size = MAX_BITSET_SIZES[usize::from(members.is_dynamic) + usize::from(members.is_path)];
             if fits_one_word || field.members.len() <= max_bitset_size {
                 field.set = SetEncoding::Bitset(bit_index);
                 bit_index += field.members.len();

@@ -17,6 +17,8 @@ pub(super) struct Members {
     pub(super) tested: Vec<Member>,
     /// Whether some link inserts or removes a tracked member. Otherwise each set is a constant of the policy.
     pub(super) is_dynamic: bool,
+    /// Whether members are inserted for their cost or to exclude repeats, which most links then do.
+    pub(super) is_path: bool,
     /// An upper bound of the sum of the costs.
     pub(super) max_cost: u64,
 }
@@ -60,6 +62,7 @@ impl Members {
         let tracked = tracked.sorted_unstable().dedup().cloned().collect_vec();
         Self {
             is_dynamic: tracked.iter().any(|member| changed.contains(member)),
+            is_path: !costed.is_empty() || !excluded.is_empty(),
             tracked,
             tested: tested.into_iter().sorted_unstable().cloned().collect(),
             max_cost: max_assigned_cost + inserted_costs.values().sum::<u64>(),

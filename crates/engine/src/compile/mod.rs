@@ -16,6 +16,6 @@ pub(crate) use extensions::{ExtensionId, Extensions, Insertion};
 pub(crate) use functions::{Function, FunctionId, Functions};
 pub(crate) use layout::{KeyMasks, Layout, MAX_KEY_WORD_COUNT, PROHIBITED_KEY};
 pub(crate) use predicate::{PredicateLowering, PrefixSets};
-pub(crate) use rule_lists::{ActiveRules, EntryAction, RuleLists};
+pub(crate) use rule_lists::{ActiveRules, EntryAction, RuleListId, RuleLists};
 pub(crate) use set_table::SetTable;
 pub(crate) use steps::{Bits, Stage, Step, Test, TestKind};

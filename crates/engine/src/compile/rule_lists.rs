@@ -30,7 +30,7 @@ struct List {
 pub(crate) enum EntryAction<T> {
     /// Runs these steps in the lanes that pass the entry's test.
     Run(T),
-    /// Continues at this index if no lane passes the test.
+    /// The entries up to this index can match only in the lanes that pass the test.
     SkipTo(u32),
 }
 
@@ -87,7 +87,11 @@ impl RuleLists {
         self.tests[test as usize].list_required().into_iter().find_map(get_list)
     }
 
+    /// Returns `None` if the test requires a prefix list too, which excludes the rule at no cost.
     fn find_required_member(&self, test: TestId) -> Option<Test> {
+        if self.find_required_list(test).is_some() {
+            return None;
+        }
         let is_membership = |kind: &&TestKind| matches!(kind, TestKind::HasBit { .. } | TestKind::HasMember { .. });
         self.tests[test as usize].list_required().into_iter().find(is_membership).cloned().map(Test::from)
     }
