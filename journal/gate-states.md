@@ -24,7 +24,8 @@ pass through every caller; a pointer that differs by accident costs time, never 
 **A `rollout` event applies to both sides.** If the base stayed on the newest version, the later policy's losses would
 be blamed on the change under review.
 
-**A leak refuses only if the base has none.** Counting new pairs would refuse almost every edit of a shortest-path policy
+**Leaks refuse unless the base has more of them.** The first rule was "unless the base has any", and one accepted leak
+then disabled the check permanently. Refusing every new pair would refuse almost every edit of a shortest-path policy
 on a network with relations, and `--allow leak` would become routine. The verdict still prints new and old counts, and a
 `valley-free` assertion gives the per-pair rule.
 

@@ -1,20 +1,25 @@
 //! Keeps converged bases between dry runs.
 
-use crate::derivation::{build_model, derive_model, derive_simulation, is_simulation_of};
+use crate::derivation::{build_model, derive_model, derive_simulation, is_model_of, is_simulation_of};
 use crate::error::{Result, check_cancellation};
 use crate::slice::list_base_destinations;
 use crate::{Base, BaseVersion, Slice};
-use metaroute_engine::Progress;
+use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{DestinationId, Network};
 use quick_cache::{Weighter, sync::Cache};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 /// The (class, router) pairs of the cached tables, each of which takes about a byte.
-const CAPACITY: u64 = 256 << 20;
-/// However large the bases are, both states of two slices fit.
-const MAX_WEIGHT: u64 = CAPACITY / 4;
+const CAPACITY: u64 = 512 << 20;
+/// However large the bases are, both states of a slice, a shard and the slice of a failed worker fit.
+const MAX_WEIGHT: u64 = CAPACITY / 6;
 
 /// The last base of each slice, with and without the events in force.
-pub(crate) struct BaseCache(Cache<Key, Base, TableWeighter>);
+pub(crate) struct BaseCache {
+    bases: Cache<Key, Base, TableWeighter>,
+    /// The routes of the last dry run, which are the next base if its change is deployed.
+    last_result: Mutex<Option<Simulation>>,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Key {
@@ -34,7 +39,7 @@ impl Weighter<Key, Base> for TableWeighter {
 impl Default for BaseCache {
     fn default() -> Self {
         // An estimate of so few entries gives one shard, so the capacity is not divided.
-        Self(Cache::with_weighter(16, CAPACITY, TableWeighter))
+        Self { bases: Cache::with_weighter(16, CAPACITY, TableWeighter), last_result: Mutex::default() }
     }
 }
 
@@ -49,20 +54,56 @@ impl BaseCache {
         progress: &Progress,
     ) -> Result<Base> {
         let destinations = list_base_destinations(network, changed_network, destinations, slice);
+        let is_match = |simulation: &Simulation| is_simulation_of(simulation, policy, network, &destinations);
         let key = Key { slice, has_events: network.has_events_in_force() };
-        let nearest = self.0.get(&key).or_else(|| self.0.get(&Key { has_events: !key.has_events, ..key }));
-        let model = match &nearest {
-            Some(base) if is_simulation_of(&base.simulation, policy, network, &destinations) => return Ok(base.clone()),
-            Some(base) => derive_model(base.simulation.model(), policy, network)?,
+        if let Some(base) = self.bases.get(&key).filter(|base| is_match(&base.simulation)) {
+            return Ok(base);
+        }
+        let nearest = self.find_nearest(key);
+        let last_result = self.lock_last_result().clone().filter(is_match);
+        let previous = last_result.as_ref().or(nearest.as_ref().map(|base| &base.simulation));
+        let model = match previous {
+            Some(previous) => derive_model(previous.model(), policy, network)?,
             None => build_model(policy.clone(), network)?,
         };
-        let previous = nearest.as_ref().map(|base| &base.simulation);
-        let base = Base::new(derive_simulation(previous, model, &destinations, progress).0);
+        let (simulation, _) = derive_simulation(previous, model, &destinations, progress);
+        let base = match &nearest {
+            Some(nearest) => nearest.derive(simulation),
+            None => Base::new(simulation),
+        };
         check_cancellation(progress)?;
         // Another inventory divides the destinations differently, so the next verdict could not use its base.
         if network.shares_state_with(changed_network) {
-            self.0.insert(key, base.clone());
+            self.bases.insert(key, base.clone());
         }
         Ok(base)
+    }
+
+    /// Returns the base that has the most destinations of `key`, and among those one in the same state.
+    fn find_nearest(&self, key: Key) -> Option<Base> {
+        let get_rank = |other: &Key| {
+            (key.slice.measure_overlap(other.slice).to_bits(), other.has_events == key.has_events, other.slice.count)
+        };
+        let overlapping = self.bases.iter().filter(|(other, _)| key.slice.measure_overlap(other.slice) > 0.0);
+        overlapping.max_by_key(|(other, _)| get_rank(other)).map(|(_, base)| base)
+    }
+
+    pub(crate) fn set_last_result(&self, simulation: Simulation) {
+        *self.lock_last_result() = Some(simulation);
+    }
+
+    /// Lists the cached bases that have the policy and the network of `model`.
+    pub(crate) fn list_simulations(&self, model: &Model) -> Vec<Simulation> {
+        let simulations = self.bases.iter().map(|(_, base)| base.simulation);
+        simulations.filter(|simulation| is_model_of(simulation.model(), model.policy(), model.network())).collect()
+    }
+
+    pub(crate) fn clear(&self) {
+        self.bases.clear();
+        *self.lock_last_result() = None;
+    }
+
+    fn lock_last_result(&self) -> MutexGuard<'_, Option<Simulation>> {
+        self.last_result.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -45,7 +45,7 @@ pub(crate) fn is_simulation_of(
         && destinations.iter().all(|&destination| simulation.get_class(destination).is_some())
 }
 
-fn is_model_of(model: &Model, policy: &Arc<Policy>, network: &Network) -> bool {
+pub(crate) fn is_model_of(model: &Model, policy: &Arc<Policy>, network: &Network) -> bool {
     model.network().shares_state_with(network) && has_policy(model, policy)
 }
 

@@ -9,6 +9,9 @@ pub enum AnalysisError {
     Input(String),
     #[error("the job was cancelled")]
     Cancelled,
+    /// Two computations of the same routes disagree.
+    #[error("{0}; the caches were discarded")]
+    Mismatch(String),
     #[error("internal error: {0}")]
     Internal(String),
 }

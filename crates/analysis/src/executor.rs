@@ -6,8 +6,9 @@ use crate::derivation::{build_model, derive_simulation};
 use crate::error::{AnalysisError, Result, check_cancellation};
 use crate::explain::explain_route;
 use crate::job::TaskOutput;
+use crate::recheck::find_mismatch;
 use crate::selector::list_destinations_within;
-use crate::slice::{SliceLayout, count_dry_run_slices, list_base_destinations};
+use crate::slice::{SliceLayout, list_base_destinations};
 use crate::sweep::{SweepOutput, split_sweep_slice, sweep_slice};
 use crate::{Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, Slice, SweepQuery, Task, compare_simulations};
 use ipnet::IpNet;
@@ -96,10 +97,12 @@ impl Executor {
                     DryRun { model, version, base, events, assertions, allowed_loss, progress, on_phase: &drop };
                 let sweep =
                     sweep.as_ref().map(|query| self.sweep_change(&dry_run, query, slice, &destinations)).transpose()?;
-                let (mut output, _) = dry_run.run_slice(slice, destinations, &self.bases)?;
+                let (mut output, simulation) = dry_run.run_slice(slice, destinations, &self.bases)?;
+                self.bases.set_last_result(simulation);
                 output.sweep = sweep;
                 TaskOutput::DryRun(output)
             }
+            Task::Recheck => self.recheck_slice(state, model, slice, progress).map(|()| TaskOutput::Recheck)?,
             Task::Explain(query) => TaskOutput::Explain(explain_route(&model, query, progress)?),
             Task::Sweep { query, base, assertions } => {
                 let (destination_slice, failure_slice) = split_sweep_slice(&state.network, slice);
@@ -146,27 +149,15 @@ impl Executor {
         Ok(JobOutput(Box::new(output)))
     }
 
-    /// Converges `policy` ahead of the dry runs that have it as their base, on worker `slice.index` of `slice.count`.
-    pub fn warm_cache(
-        &self,
-        state: &NetworkState,
-        policy: &Arc<Sources>,
-        slice: Slice,
-        progress: &Progress,
-    ) -> Result<()> {
+    fn recheck_slice(&self, state: &NetworkState, model: Arc<Model>, slice: Slice, progress: &Progress) -> Result<()> {
+        let cached = self.bases.list_simulations(&model);
+        let recomputed = Simulation::converge(model, &self.list_destinations(state, &[], slice)?, progress);
         check_cancellation(progress)?;
-        let slice = Slice { count: count_dry_run_slices(&state.network, slice.count) as u32, ..slice };
-        if slice.index >= slice.count {
-            return Ok(());
-        }
-        let (policy, mut destinations) = (self.load_policy(policy)?, self.list_destinations(state, &[], slice)?);
-        let without_events = state.network.has_events_in_force().then(|| state.network.without_events());
-        for network in std::iter::once(state.network.clone()).chain(without_events) {
-            destinations.retain(|destination| network.list_destinations().contains(destination));
-            let version = BaseVersion { policy: policy.clone(), network };
-            self.bases.load_base(&version, &version.network, slice, &destinations, progress)?;
-        }
-        Ok(())
+        let Some(mismatch) = find_mismatch(&recomputed, &cached) else { return Ok(()) };
+        self.bases.clear();
+        self.models.clear();
+        self.policies.clear();
+        Err(AnalysisError::Mismatch(mismatch))
     }
 
     /// Compares the failures of `query` in the initial state of `dry_run`.

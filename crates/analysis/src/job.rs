@@ -4,10 +4,10 @@ use crate::diff::DiffRows;
 use crate::dry_run::DryRunOutput;
 use crate::error::{AnalysisError, Result};
 use crate::selector::list_destinations_within;
-use crate::slice::count_dry_run_slices;
 use crate::sweep::{SweepOutput, count_sweep_slices};
 use crate::{
-    Assertions, DiffFilter, DryRunReport, ExplainQuery, Explanation, Overrides, Slice, SweepQuery, SweepReport,
+    Assertions, DiffFilter, DryRunLayout, DryRunReport, ExplainQuery, Explanation, Overrides, Slice, SweepQuery,
+    SweepReport,
 };
 use metaroute_network::{EventScript, Network};
 use metaroute_policy::Sources;
@@ -43,13 +43,15 @@ pub enum Task {
     Sweep { query: SweepQuery, base: Option<Arc<Sources>>, assertions: Assertions },
     /// Lists every route that differs from `base`.
     FullDiff { base: Arc<Sources>, filter: DiffFilter },
+    /// Converges from empty tables. Fails, and discards the executor's caches, if a cached base differs.
+    Recheck,
 }
 
 impl Job {
     /// Divides the job. A dry run has one slice for each worker; a sweep or a full diff has many short ones.
     pub fn plan_slices(&self, network: &Network, worker_count: u32) -> Vec<Slice> {
         let count = match &self.task {
-            Task::DryRun { .. } => count_dry_run_slices(network, worker_count),
+            Task::DryRun { .. } | Task::Recheck => DryRunLayout::new(network, worker_count).slice_count as usize,
             Task::Explain(_) => 1,
             Task::Sweep { query, .. } => count_sweep_slices(network, query),
             Task::FullDiff { filter, .. } => {
@@ -57,8 +59,16 @@ impl Job {
                 (destination_count * network.router_count()).div_ceil(FULL_DIFF_SLICE_PAIRS)
             }
         };
-        let count = count.max(1) as u32;
-        (0..count).map(|index| Slice { index, count }).collect()
+        Slice::list_all(count.max(1) as u32)
+    }
+
+    /// Returns the policy, then the base policy if there is one.
+    pub fn sources_mut(&mut self) -> impl Iterator<Item = &mut Arc<Sources>> {
+        std::iter::once(&mut self.policy).chain(match &mut self.task {
+            Task::DryRun { base, .. } | Task::Sweep { base, .. } => base.as_mut(),
+            Task::FullDiff { base, .. } => Some(base),
+            Task::Explain(_) | Task::Recheck => None,
+        })
     }
 }
 
@@ -72,6 +82,7 @@ pub(crate) enum TaskOutput {
     Explain(Explanation),
     Sweep(SweepOutput),
     FullDiff(DiffRows),
+    Recheck,
 }
 
 /// The result of a whole job.

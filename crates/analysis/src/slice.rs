@@ -15,12 +15,17 @@ pub struct Slice {
 impl Slice {
     /// All destinations.
     pub const WHOLE: Self = Self { index: 0, count: 1 };
-}
 
-/// One slice for each worker, except that beyond 8 a slice needs enough destinations to repay compiling the policy.
-pub(crate) fn count_dry_run_slices(network: &Network, worker_count: u32) -> usize {
-    const MIN_SLICE_DESTINATIONS: usize = 2048;
-    (network.destination_count() / MIN_SLICE_DESTINATIONS).max(8).min(worker_count as usize)
+    pub fn list_all(count: u32) -> Vec<Self> {
+        (0..count).map(|index| Self { index, count }).collect()
+    }
+
+    /// Returns the approximate fraction of all destinations that are in both slices. It is negative if none is.
+    pub(crate) fn measure_overlap(self, other: Self) -> f64 {
+        let [own, other] =
+            [self, other].map(|slice| [0, 1].map(|end| f64::from(slice.index + end) / f64::from(slice.count)));
+        own[1].min(other[1]) - own[0].max(other[0])
+    }
 }
 
 /// Destinations sorted by their origin routers, so that a slice is a range whose origins are near each other.

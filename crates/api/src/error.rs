@@ -93,7 +93,7 @@ impl From<AnalysisError> for ApiError {
         match error {
             AnalysisError::Input(_) => Self::bad_input(error),
             AnalysisError::Cancelled => Self::unavailable(error),
-            AnalysisError::Internal(_) => Self::internal(error),
+            AnalysisError::Internal(_) | AnalysisError::Mismatch(_) => Self::internal(error),
         }
     }
 }

@@ -1,7 +1,9 @@
 //! What controllers, workers and clients say to each other, and the domain types in those messages. It does no I/O.
 
 mod blob;
+mod blob_patch;
 mod connectivity;
+mod encoded_job;
 mod manifest;
 mod messages;
 mod network_cache;
@@ -10,8 +12,10 @@ mod report;
 pub mod types;
 
 pub use blob::*;
+pub use blob_patch::BlobPatch;
 pub use bytes::Bytes;
 pub use connectivity::Connectivity;
+pub use encoded_job::EncodedJob;
 pub use manifest::*;
 pub use messages::*;
 pub use network_cache::NetworkCache;

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, BlobId, Chunk, ChunkRequest, ComponentReport, Configuration, LogPosition, Manifest, NetworkReference,
-    ReadError, ReadRequest, TableStatus,
+    Blob, BlobId, Chunk, ChunkRequest, ComponentReport, Configuration, EncodedJob, LogPosition, Manifest,
+    NetworkReference, ReadError, ReadRequest, TableStatus,
 };
 
 /// A worker sends its status to every controller at this interval, and to the leader whenever it changes.
@@ -135,6 +135,8 @@ pub enum JobPriority {
     Read,
     Verdict,
     Sweep,
+    /// Runs beside the others, on otherwise idle cores.
+    Background,
 }
 
 /// One slice of a dry run, sweep or other analysis. It does not depend on the worker's manifest.
@@ -146,8 +148,7 @@ pub struct JobRequest {
     pub network: NetworkReference,
     /// The network to compare with, if it is not `network`.
     pub base_network: Option<NetworkReference>,
-    /// A postcard-encoded `Job`, shared by all slices.
-    pub job: Bytes,
+    pub job: EncodedJob,
     pub slice_index: u32,
     pub slice_count: u32,
 }
@@ -164,4 +165,7 @@ pub enum JobError {
     /// An internal error.
     #[error("{0}")]
     Failed(String),
+    /// A recheck found wrong routes.
+    #[error("{0}")]
+    Mismatch(String),
 }

@@ -11,7 +11,7 @@ use metaroute_api::ApiResult;
 use metaroute_controller::leader::{Environment, Input, Leader, LeaderOptions, Output, Request, RequestId, Response};
 use metaroute_controller::state::{Change, Command, State};
 use metaroute_protocol::{
-    Bytes, Configuration, ControllerId, ControllerMessage, LogPosition, Timestamp, WorkerId, WorkerMessage,
+    Bytes, Configuration, ControllerId, ControllerMessage, JobRequest, LogPosition, Timestamp, WorkerId, WorkerMessage,
 };
 use metaroute_transport::{ClusterConfig, NodeConfig, NodeId};
 use rand::Rng;
@@ -53,9 +53,11 @@ pub(crate) struct Controllers {
     pub(crate) kills_leader_after_commit: bool,
     /// The size of all chunks of blobs that leaders have sent.
     pub(crate) chunk_byte_count: u64,
+    /// Every job that leaders have sent.
+    pub(crate) sent_jobs: Vec<(WorkerId, JobRequest)>,
     initial_worker_count: u32,
     position: LogPosition,
-    term: u64,
+    pub(crate) term: u64,
     archive: Archive,
     /// When each rollout entered the log, by request ID.
     submission_times: BTreeMap<String, Duration>,
@@ -162,7 +164,7 @@ impl Cluster {
     }
 
     /// Gives `input` to the leader of `term`, if it still runs, and returns its next timeout.
-    fn drive_leader(&mut self, term: u64, input: Option<Input>) -> Option<Duration> {
+    pub(crate) fn drive_leader(&mut self, term: u64, input: Option<Input>) -> Option<Duration> {
         let (&controller, (_, leader)) = self.leader.leaders.iter_mut().find(|(_, leader)| leader.0 == term)?;
         input.into_iter().for_each(|input| leader.handle_input(self.now, input));
         let (outputs, timeout) = (leader.poll_outputs(self.now), leader.poll_timeout());
@@ -177,8 +179,10 @@ impl Cluster {
                 self.schedule_step(move |cluster| _ = cluster.drive_leader(term, Some(Input::LeadershipConfirmed)));
             }
             Output::Worker(worker, message) => {
-                if let ControllerMessage::Chunk(chunk) = &message {
-                    self.leader.chunk_byte_count += chunk.bytes.len() as u64;
+                match &message {
+                    ControllerMessage::Chunk(chunk) => self.leader.chunk_byte_count += chunk.bytes.len() as u64,
+                    ControllerMessage::RunJob(request) => self.leader.sent_jobs.push((worker, *request.clone())),
+                    _ => {}
                 }
                 self.send_to_worker(controller, worker, &message);
             }

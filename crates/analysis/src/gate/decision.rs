@@ -71,7 +71,9 @@ impl DryRunReport {
     }
 
     fn describe_leak(&self) -> Option<String> {
-        let state = self.find_worst_state(|state| if state.base_leak_count == 0 { state.leaks.count } else { 0 })?;
+        // A policy that ignores `relation` moves a few of its many leaks with every edit.
+        let state = self
+            .find_worst_state(|state| if state.leaks.count >= state.base_leak_count { state.leaks.count } else { 0 })?;
         Some(format!(
             "the change leaks {} from a peer or provider to another{}{} (--allow leak accepts that)",
             format_count(state.leaks.count, "route"),

@@ -43,12 +43,9 @@ fn cached_base_follows_events_versions_and_network_updates() {
     let executor = Executor::new();
     for (epoch, network) in (0..).zip(networks) {
         let state = NetworkState { epoch, network };
-        executor
-            .warm_cache(&state, &load_example("rasmark"), Slice { index: 0, count: 3 }, &Progress::default())
-            .unwrap();
-        for base in ["rasmark", "avoid-region", "rasmark"] {
+        for (base, slice_count) in [("rasmark", 3), ("avoid-region", 2), ("rasmark", 1), ("delay-first", 1)] {
             let job = create_dry_run(&load_example("delay-first"), Some(&load_example(base)), "", "");
-            let report = normalize_dry_run(run_slices(&executor, &state, &job, 3).unwrap());
+            let report = normalize_dry_run(run_slices(&executor, &state, &job, slice_count).unwrap());
             assert_eq!(report, run_dry_run(&state.network, &job, 1), "epoch {epoch}, base {base}");
         }
     }

@@ -7,7 +7,9 @@ use metaroute_analysis::{Assertions, Job, JobOutput, JobReport, Overrides, Slice
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::{EventScript, Network};
 use metaroute_policy::Sources;
-use metaroute_protocol::{Blob, BlobStore, NetworkCache, NetworkReference, Placement, Topology, Verdict, WorkerId};
+use metaroute_protocol::{
+    Blob, BlobId, BlobStore, EncodedJob, NetworkCache, NetworkReference, Placement, Topology, Verdict, WorkerId,
+};
 
 use crate::state::State;
 
@@ -25,7 +27,9 @@ pub struct Intent {
     /// The committed network, if `network` is to replace it.
     pub(super) base_reference: Option<NetworkReference>,
     base_network: Option<Network>,
-    /// The blobs of both networks.
+    /// The committed policy, which workers have stored.
+    deployed_sources: Option<BlobId>,
+    /// The blobs of both networks, and `deployed_sources`.
     pub(super) blobs: BlobStore,
     warnings: Vec<String>,
 }
@@ -34,6 +38,7 @@ pub struct Intent {
 #[derive(Clone, Debug)]
 pub struct JobPlan {
     pub job: Job,
+    pub(super) encoded_job: EncodedJob,
     /// All slices at first. A caller that streams the output runs a few at a time.
     pub slices: Vec<Slice>,
     pub(crate) intent: Arc<Intent>,
@@ -53,7 +58,8 @@ impl Intent {
             reference: active.network.clone(),
             base_reference: None,
             base_network: None,
-            blobs: state.blobs.select_blobs(active.network.list_blobs()),
+            deployed_sources: Some(active.sources),
+            blobs: state.blobs.select_blobs(active.network.list_blobs().chain([active.sources])),
             warnings: Vec::new(),
         }))
     }
@@ -77,6 +83,7 @@ impl Intent {
             reference: NetworkReference { inventory: blobs.insert(inventory), event_batches },
             base_reference: current.map(|current| current.reference.clone()),
             base_network: current.map(|current| current.network.clone()),
+            deployed_sources: current.and_then(|current| current.deployed_sources),
             warnings: warning.into_iter().collect(),
             network,
             blobs,
@@ -117,6 +124,7 @@ impl Intent {
         let job = Job { policy, task };
         JobPlan {
             slices: job.plan_slices(&self.network, self.placement.members.len() as u32),
+            encoded_job: EncodedJob::new(&job, self.deployed_sources.and_then(|id| self.blobs.get(id)).as_ref()),
             job,
             intent: self.clone(),
         }

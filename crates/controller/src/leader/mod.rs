@@ -262,6 +262,9 @@ impl Leader {
         let is_responsive = |&id: &WorkerId| self.registry.is_responsive(self.now, id);
         let responsive: Vec<_> = self.state.workers.keys().copied().filter(is_responsive).collect();
         self.scheduler.dispatch_slices(self.now, &responsive, &mut self.outputs);
+        if let Some(intent) = &self.intent {
+            self.scheduler.start_background_jobs(self.now, intent, &responsive, &mut self.outputs);
+        }
     }
 
     /// Proposes `changes` unless a command is outstanding. They are then planned again on the state that results.

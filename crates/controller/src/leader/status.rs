@@ -81,7 +81,7 @@ impl Leader {
             pid: status.map(|status| status.pid),
             address: self.state.workers[&id].address.clone(),
             version: running.and_then(|status| Some(status.active.as_ref()?.version)),
-            error: running.and_then(|status| status.error.clone()),
+            error: running.and_then(|status| status.error.clone()).or_else(|| self.scheduler.get_mismatch(id)),
             ..NodeStatus::new(&self.options.config, NodeId::worker(id), state)
         }
     }

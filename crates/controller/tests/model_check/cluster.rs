@@ -193,6 +193,8 @@ impl Cluster {
                     prepared: directive.proposal.map(|configuration| self.converge_table(&configuration)),
                 };
             }
+            // No rollout waits for a background job, so these never finish.
+            ControllerMessage::RunJob(request) if request.priority == metaroute_protocol::JobPriority::Background => {}
             ControllerMessage::RunJob(request) => self.get_machine(id).jobs.push(*request),
             ControllerMessage::CancelJob(job_id) => self.get_machine(id).jobs.retain(|job| job.id != job_id),
             message => panic!("unexpected message {message:?}"),

@@ -13,7 +13,7 @@ use metaroute_protocol::{
     WorkerId, WorkerRequest, encode_value,
 };
 use metaroute_transport::{ClusterConfig, NodeId};
-use metaroute_worker::{TaskKind, TaskRunner, WorkerTask};
+use metaroute_worker::{TaskRunner, WorkerTask};
 use serde_json::json;
 
 pub(crate) const WORKER_IDS: [WorkerId; 3] = [1, 2, 3];
@@ -84,7 +84,7 @@ pub(crate) fn create_config() -> ClusterConfig {
 pub(crate) fn run_job(request: &JobRequest, fetch_blobs: impl FnOnce() -> BlobStore) -> Bytes {
     static OUTPUTS: LazyLock<Mutex<HashMap<Bytes, Bytes>>> = LazyLock::new(Mutex::default);
     let compute_output = || {
-        let task = WorkerTask { kind: TaskKind::Job(request.clone()), blobs: fetch_blobs() };
+        let task = WorkerTask { request: request.clone(), blobs: fetch_blobs() };
         TaskRunner::new(Arc::default()).run_task(&task, &Progress::default()).unwrap()
     };
     let key = encode_value(&JobRequest { id: 0, ..request.clone() });

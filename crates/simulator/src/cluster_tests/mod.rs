@@ -4,4 +4,5 @@ mod churn;
 mod mixed_versions;
 mod random_faults;
 mod reads;
+mod scheduling;
 mod verdicts;

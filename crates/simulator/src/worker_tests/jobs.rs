@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use metaroute_analysis::{ExplainQuery, Job, Task};
-use metaroute_protocol::{ControllerMessage, JobError, JobId, JobPriority, JobRequest, WorkerMessage, encode_value};
+use metaroute_protocol::{ControllerMessage, EncodedJob, JobError, JobId, JobPriority, JobRequest, WorkerMessage};
 use metaroute_worker::Input;
 
 use super::*;
@@ -12,7 +12,8 @@ fn submit_job(cluster: &mut Cluster, id: JobId, priority: JobPriority, destinati
     let intent = cluster.leader.get_intent();
     let query =
         ExplainQuery { router: intent.network.get_router_name(0).to_owned(), destination: destination.to_owned() };
-    let job = encode_value(&Job { policy: Arc::new(intent.policy.sources.clone()), task: Task::Explain(query) });
+    let job =
+        EncodedJob::new(&Job { policy: Arc::new(intent.policy.sources.clone()), task: Task::Explain(query) }, None);
     let network = cluster.leader.get_active().network.clone();
     let request = JobRequest { id, priority, network, base_network: None, job, slice_index: 0, slice_count: 1 };
     cluster.send_input(1, Input::Controller(LEADER, ControllerMessage::RunJob(Box::new(request))));

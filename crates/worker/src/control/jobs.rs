@@ -1,21 +1,16 @@
 //! The bounded priority queue of jobs.
 //!
-//! One read runs beside one verdict or sweep slice, so that a read never waits for a long computation.
+//! Each [`Pool`] runs one job at a time.
 
-use crate::{TaskKind, WorkerTask};
-use metaroute_protocol::{
-    BlobId, BlobStore, Configuration, ControllerId, JobId, JobPriority, JobRequest, NetworkReference,
-};
+use crate::{Pool, WorkerTask};
+use metaroute_protocol::{BlobId, BlobStore, ControllerId, JobId, JobPriority, JobRequest, NetworkReference};
 
 /// The most jobs of one priority that are queued or running. A burst of sweeps cannot displace a verdict.
 const MAX_JOB_COUNT: usize = 64;
 
 /// Identifies a running [`WorkerTask`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum TaskId {
-    Job(ControllerId, JobId),
-    WarmCache,
-}
+pub struct TaskId(pub(super) ControllerId, pub(super) JobId);
 
 #[derive(Debug)]
 struct QueuedJob {
@@ -26,15 +21,16 @@ struct QueuedJob {
 
 impl QueuedJob {
     fn get_task_id(&self) -> TaskId {
-        TaskId::Job(self.controller, self.request.id)
-    }
-
-    fn is_read(&self) -> bool {
-        self.request.priority == JobPriority::Read
+        TaskId(self.controller, self.request.id)
     }
 
     fn list_blobs(&self) -> impl Iterator<Item = BlobId> {
-        self.request.base_network.iter().chain([&self.request.network]).flat_map(NetworkReference::list_blobs)
+        self.request
+            .base_network
+            .iter()
+            .chain([&self.request.network])
+            .flat_map(NetworkReference::list_blobs)
+            .chain(self.request.job.deployed_sources)
     }
 }
 
@@ -44,8 +40,6 @@ pub(super) struct JobQueue {
     jobs: Vec<QueuedJob>,
     /// The blobs of the last verdict, which the prepare that follows it needs.
     recent_blobs: Vec<BlobId>,
-    warmed_configuration: Option<Configuration>,
-    is_warming: bool,
 }
 
 impl JobQueue {
@@ -67,7 +61,6 @@ impl JobQueue {
     }
 
     pub(super) fn finish_task(&mut self, id: TaskId) {
-        self.is_warming &= id != TaskId::WarmCache;
         self.jobs.retain(|job| job.get_task_id() != id);
     }
 
@@ -86,27 +79,17 @@ impl JobQueue {
 
     /// Starts the most urgent job that has its blobs and a free slot.
     pub(super) fn poll_task(&mut self, blobs: &BlobStore) -> Option<(TaskId, WorkerTask)> {
-        let is_running = |is_read| self.jobs.iter().any(|job| job.is_running && job.is_read() == is_read);
-        let (can_read, can_compute) = (!is_running(true), !is_running(false) && !self.is_warming);
+        let running = self.jobs.iter().filter(|job| job.is_running);
+        let busy_pools: Vec<_> = running.map(|job| Pool::from(job.request.priority)).collect();
         let job = (self.jobs.iter_mut())
-            .filter(|job| if job.is_read() { can_read } else { can_compute })
+            .filter(|job| !busy_pools.contains(&job.request.priority.into()))
             .filter(|job| job.list_blobs().all(|blob| blobs.contains(blob)))
             .min_by_key(|job| job.request.priority)?;
         job.is_running = true;
         if job.request.priority == JobPriority::Verdict {
             self.recent_blobs = job.list_blobs().collect();
         }
-        let task = WorkerTask { kind: TaskKind::Job(job.request.clone()), blobs: blobs.select_blobs(job.list_blobs()) };
+        let task = WorkerTask { request: job.request.clone(), blobs: blobs.select_blobs(job.list_blobs()) };
         Some((job.get_task_id(), task))
-    }
-
-    /// Returns true, once for each configuration, when the queue is idle and the cache should be warmed.
-    pub(super) fn start_warming(&mut self, configuration: &Configuration) -> bool {
-        let is_due =
-            self.jobs.is_empty() && !self.is_warming && self.warmed_configuration.as_ref() != Some(configuration);
-        if is_due {
-            (self.warmed_configuration, self.is_warming) = (Some(configuration.clone()), true);
-        }
-        is_due
     }
 }

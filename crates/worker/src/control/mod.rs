@@ -21,7 +21,7 @@ pub use replica::{DurableState, Snapshot};
 pub use session::Envelope;
 
 use self::{fetch::Fetcher, jobs::JobQueue, peers::Peers, reads::PendingRead, replica::Replica, session::Payload};
-use crate::{RoutingInput, RoutingOutput, RoutingStatus, TableSet, TaskKind, WorkerTask};
+use crate::{RoutingInput, RoutingOutput, RoutingStatus, TableSet};
 use metaroute_protocol::{
     BlobId, ChunkRequest, ControllerId, ControllerMessage, Directive, JobError, JobId, LogPosition, SILENCE_TIMEOUT,
     STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus,
@@ -172,11 +172,9 @@ impl Worker {
             }
             Input::Routing(RoutingOutput::Status(status)) => self.routing_status = *status,
             Input::Routing(RoutingOutput::Read(number, result)) => self.finish_read(number, result),
-            Input::TaskFinished(task, result) => {
+            Input::TaskFinished(task @ TaskId(controller, id), result) => {
                 self.jobs.finish_task(task);
-                if let TaskId::Job(controller, id) = task {
-                    self.outputs.push_back(Output::Controller(controller, WorkerMessage::JobResult { id, result }));
-                }
+                self.outputs.push_back(Output::Controller(controller, WorkerMessage::JobResult { id, result }));
             }
             Input::LocalRead(id, request) => self.start_read(None, id, request),
         }
@@ -307,14 +305,6 @@ impl Worker {
     fn start_tasks(&mut self) {
         while let Some((id, task)) = self.jobs.poll_task(&self.replica.blobs) {
             self.outputs.push_back(Output::StartTask(id, Box::new(task)));
-        }
-        let is_converged = self.status.active.as_ref().is_some_and(|table| table.convergence.is_some());
-        if let Some(active) = self.tables.active.as_ref().filter(|_| is_converged && self.tables.prepared.is_none())
-            && self.jobs.start_warming(active)
-        {
-            let kind = TaskKind::WarmCache { configuration: active.clone(), worker: self.options.id };
-            let task = WorkerTask { kind, blobs: self.tables.blobs.clone() };
-            self.outputs.push_back(Output::StartTask(TaskId::WarmCache, Box::new(task)));
         }
     }
 

@@ -1,4 +1,4 @@
-//! The threads that compute: routing, long jobs and reads each have a pool, so that none waits for another.
+//! The threads that compute: routing, long jobs, background jobs and reads each have a pool, so that none waits for another.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -12,16 +12,18 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::mpsc;
 
 use super::metrics::METRICS;
-use crate::{Input, Routing, RoutingInput, TaskId, TaskRunner, WorkerOptions, WorkerTask};
+use crate::{Input, Pool, Routing, RoutingInput, TaskId, TaskRunner, WorkerOptions, WorkerTask};
 
 /// Workers on one machine together get this many threads for each core in a pool, because their loads are uneven.
 const THREADS_PER_CORE: usize = 2;
 /// Jobs yield the cores to routing, whose lockstep rounds wait for the slowest thread: see `journal/reconvergence.md`.
 const JOB_NICE_INCREMENT: i32 = 10;
+const BACKGROUND_NICE_INCREMENT: i32 = 19;
 
 pub(super) struct Compute {
     routing_inputs: mpsc::UnboundedSender<RoutingInput>,
     job_pool: ThreadPool,
+    background_pool: ThreadPool,
     read_pool: ThreadPool,
     runner: Arc<TaskRunner>,
     running_tasks: BTreeMap<TaskId, Arc<Progress>>,
@@ -46,7 +48,12 @@ impl Compute {
         configure_pool("routing", thread_count).build()?.spawn(move || run_routing(routing, receiver, &outputs));
         Ok(Self {
             routing_inputs,
-            job_pool: configure_pool("job", thread_count).start_handler(|_| lower_thread_priority()).build()?,
+            job_pool: configure_pool("job", thread_count)
+                .start_handler(|_| lower_thread_priority(JOB_NICE_INCREMENT))
+                .build()?,
+            background_pool: configure_pool("background", 1)
+                .start_handler(|_| lower_thread_priority(BACKGROUND_NICE_INCREMENT))
+                .build()?,
             read_pool: configure_pool("read", 1).build()?,
             runner: Arc::new(TaskRunner::new(networks)),
             running_tasks: BTreeMap::new(),
@@ -62,12 +69,20 @@ impl Compute {
         let (runner, inputs, progress) = (self.runner.clone(), self.inputs.clone(), Arc::<Progress>::default());
         self.running_tasks.retain(|_, progress| Arc::strong_count(progress) > 1);
         self.running_tasks.insert(id, progress.clone());
-        let pool = if task.is_read() { &self.read_pool } else { &self.job_pool };
+        let pool = match task.request.priority.into() {
+            Pool::Read => &self.read_pool,
+            Pool::Job => &self.job_pool,
+            Pool::Background => &self.background_pool,
+        };
         pool.spawn(move || {
             let timer = METRICS.task_seconds.start_timer();
             let result = catch_unwind(AssertUnwindSafe(|| runner.run_task(&task, &progress)))
                 .unwrap_or_else(|_| Err(JobError::Failed("the job panicked; see the worker's log".to_owned())));
             tracing::debug!(?id, seconds = timer.stop_and_record(), error = ?result.as_ref().err(), "finished a task");
+            if let Err(JobError::Mismatch(mismatch)) = &result {
+                METRICS.recheck_mismatches.inc();
+                tracing::error!(mismatch, "a recheck failed");
+            }
             inputs.blocking_send(Input::TaskFinished(id, result)).ok();
         });
     }
@@ -87,8 +102,8 @@ fn choose_thread_count(config: &ClusterConfig) -> anyhow::Result<usize> {
 }
 
 /// On Linux, each thread has its own nice value.
-fn lower_thread_priority() {
-    if let Err(error) = rustix::process::nice(JOB_NICE_INCREMENT) {
+fn lower_thread_priority(increment: i32) {
+    if let Err(error) = rustix::process::nice(increment) {
         tracing::warn!(%error, "cannot lower the priority of a job thread");
     }
 }

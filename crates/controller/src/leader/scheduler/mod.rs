@@ -1,16 +1,21 @@
 //! Spreads the slices of jobs over the workers, redoes lost ones elsewhere, and merges the outputs.
 
+mod affinity;
+mod background;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use metaroute_analysis::{JobOutput, Slice, Task};
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{
     Bytes, Chunk, ChunkRequest, ControllerMessage, JobError, JobId, JobPriority, JobRequest, STATUS_INTERVAL, WorkerId,
-    encode_value,
 };
 
-use super::{JobPlan, Output, RequestId};
+use self::{affinity::Affinity, background::BackgroundJobs};
+use super::{Intent, JobPlan, Output, RequestId};
 
 /// The slices of one priority that a worker holds: one runs while the next hides the round trip.
 const SLOT_COUNT: usize = 2;
@@ -40,7 +45,8 @@ struct ScheduledJob {
     owner: Owner,
     author: String,
     plan: JobPlan,
-    encoded_job: Bytes,
+    /// Until then, `plan.slices` may be replaced by shards.
+    has_started: bool,
     /// The slices that no worker holds.
     pending_slices: Vec<Slice>,
     completed_indexes: BTreeSet<u32>,
@@ -62,6 +68,7 @@ pub(super) struct Scheduler {
     next_number: u64,
     jobs: BTreeMap<Rank, ScheduledJob>,
     assignments: BTreeMap<(WorkerId, JobId), Assignment>,
+    background: BackgroundJobs,
 }
 
 impl Scheduler {
@@ -80,13 +87,13 @@ impl Scheduler {
         let mut jobs = self.jobs.iter().filter(|(rank, _)| rank.priority == priority);
         let first_round = jobs.clone().next().map_or(0, |(rank, _)| rank.round);
         let round = jobs.rfind(|(_, job)| job.author == author).map_or(first_round, |(rank, _)| rank.round + 1);
-        let (encoded_job, pending_slices) = (encode_value(&plan.job), plan.slices.clone());
+        let pending_slices = plan.slices.clone();
         self.next_number += 1;
         let job = ScheduledJob {
             owner,
             author,
             plan,
-            encoded_job,
+            has_started: false,
             pending_slices,
             completed_indexes: BTreeSet::new(),
             max_duration: None,
@@ -105,11 +112,13 @@ impl Scheduler {
     }
 
     pub(super) fn read_chunk(&self, request: ChunkRequest) -> Option<Chunk> {
-        self.jobs.values().find_map(|job| job.plan.intent.blobs.read_chunk(request))
+        let mut plans = self.jobs.values().map(|job| &job.plan).chain(self.background.list_plans());
+        plans.find_map(|plan| plan.intent.blobs.read_chunk(request))
     }
 
     /// Takes back the slices that `worker` should hold by now and does not: the request or the result was lost.
     pub(super) fn handle_held_jobs(&mut self, now: Duration, worker: WorkerId, held_ids: &[JobId]) {
+        self.background.handle_held_jobs(now, worker, held_ids);
         let lost = self.assignments.extract_if((worker, 0)..=(worker, JobId::MAX), |(_, id), assignment| {
             now >= assignment.time + STATUS_INTERVAL && !held_ids.contains(id)
         });
@@ -126,11 +135,16 @@ impl Scheduler {
         id: JobId,
         result: Result<Bytes, JobError>,
     ) -> Option<(Owner, ApiResult<JobOutput>)> {
+        if self.background.handle_result(worker, id, result.as_ref().err()) {
+            return None;
+        }
         let output = match result {
             // The slice is taken back as lost, which delays the retry.
             Err(JobError::Busy) => return None,
             Err(JobError::Input(message)) => Err(ApiError::bad_input(message)),
-            Err(JobError::Failed(message)) => Err(ApiError::internal(format!("worker-{worker}: {message}"))),
+            Err(JobError::Failed(message) | JobError::Mismatch(message)) => {
+                Err(ApiError::internal(format!("worker-{worker}: {message}")))
+            }
             Ok(bytes) => postcard::from_bytes::<JobOutput>(&bytes).map_err(ApiError::internal),
         };
         let Assignment { rank, slice, time, .. } = self.assignments.remove(&(worker, id))?;
@@ -150,6 +164,22 @@ impl Scheduler {
             return None;
         }
         Some((self.jobs.remove(&rank)?.owner, merged))
+    }
+
+    /// Has the workers cache and recheck the bases of `intent`.
+    pub(super) fn start_background_jobs(
+        &mut self,
+        now: Duration,
+        intent: &Arc<Intent>,
+        responsive: &[WorkerId],
+        outputs: &mut Vec<Output>,
+    ) {
+        self.background.start_jobs(now, intent, responsive, &mut self.next_number, outputs);
+    }
+
+    /// Returns why the last recheck of `worker` failed, if it did.
+    pub(super) fn get_mismatch(&self, worker: WorkerId) -> Option<String> {
+        self.background.mismatches.get(&worker).cloned()
     }
 
     /// Takes slices back from workers that are not `responsive`, and assigns pending ones to free slots.
@@ -172,13 +202,22 @@ impl Scheduler {
             .iter()
             .for_each(|(&(worker, _), assignment)| loads.add_slice(worker, assignment.rank.priority));
         let mut assigned = Vec::new();
+        let is_burst = self.jobs.keys().filter(|rank| rank.priority == JobPriority::Verdict).nth(1).is_some();
         for (&rank, job) in self.jobs.iter_mut().filter(|(_, job)| !job.pending_slices.is_empty()) {
-            assigned.extend(
-                loads
-                    .assign_slices(job, rank.priority, responsive)
-                    .into_iter()
-                    .map(|(slice, worker)| (rank, slice, worker)),
-            );
+            let slices = if rank.priority == JobPriority::Verdict {
+                let affinity = Affinity::new(&job.plan.intent, responsive, &self.background);
+                if !job.has_started
+                    && is_burst
+                    && let Some(shards) = affinity.list_cached_shards()
+                {
+                    (job.pending_slices, job.plan.slices) = (shards.clone(), shards);
+                }
+                loads.assign_cached_slices(&mut job.pending_slices, &affinity)
+            } else {
+                loads.assign_slices(&mut job.pending_slices, rank.priority, responsive)
+            };
+            job.has_started |= !slices.is_empty();
+            assigned.extend(slices.into_iter().map(|(slice, worker)| (rank, slice, worker)));
         }
         let overdue = self.assignments.values_mut().filter(|assignment| {
             let delay =
@@ -187,8 +226,9 @@ impl Scheduler {
         });
         for assignment in overdue {
             let priority = assignment.rank.priority;
-            if let Some(&worker) = responsive.iter().find(|&&worker| loads.get_load(worker, priority) == 0) {
-                loads.add_slice(worker, priority);
+            let affinity = Affinity::new(&self.jobs[&assignment.rank].plan.intent, responsive, &self.background);
+            let candidates = [affinity.list_replicas(assignment.slice), responsive];
+            if let Some(worker) = candidates.into_iter().find_map(|workers| loads.reserve_slot(workers, priority, 1)) {
                 assignment.is_hedged = true;
                 assigned.push((assignment.rank, assignment.slice, worker));
             }
@@ -199,13 +239,18 @@ impl Scheduler {
     fn start_slice(&mut self, now: Duration, rank: Rank, slice: Slice, worker: WorkerId) -> Output {
         self.next_number += 1;
         self.assignments.insert((worker, self.next_number), Assignment { rank, slice, time: now, is_hedged: false });
-        let job = &self.jobs[&rank];
+        self.jobs[&rank].plan.create_request(worker, self.next_number, rank.priority, slice)
+    }
+}
+
+impl JobPlan {
+    fn create_request(&self, worker: WorkerId, id: JobId, priority: JobPriority, slice: Slice) -> Output {
         let request = JobRequest {
-            id: self.next_number,
-            priority: rank.priority,
-            network: job.plan.intent.reference.clone(),
-            base_network: job.plan.intent.base_reference.clone(),
-            job: job.encoded_job.clone(),
+            id,
+            priority,
+            network: self.intent.reference.clone(),
+            base_network: self.intent.base_reference.clone(),
+            job: self.encoded_job.clone(),
             slice_index: slice.index,
             slice_count: slice.count,
         };
@@ -226,38 +271,42 @@ impl Loads {
         self.0.get(&(worker, priority)).copied().unwrap_or(0)
     }
 
-    /// A slice of a dry run waits for the worker that caches its base. Any other goes to the least loaded worker.
+    /// Gives a slice to the least loaded of `workers` that holds fewer than `slot_count`.
+    fn reserve_slot(&mut self, workers: &[WorkerId], priority: JobPriority, slot_count: usize) -> Option<WorkerId> {
+        let loads = workers.iter().map(|&worker| (self.get_load(worker, priority), worker));
+        let (_, worker) = loads.filter(|&(load, _)| load < slot_count).min()?;
+        self.add_slice(worker, priority);
+        Some(worker)
+    }
+
+    /// A slice of a dry run waits for a worker that caches its base.
+    fn assign_cached_slices(&mut self, slices: &mut Vec<Slice>, affinity: &Affinity) -> Vec<(Slice, WorkerId)> {
+        let mut assigned = Vec::new();
+        slices.retain(|&slice| {
+            let worker = self.reserve_slot(affinity.list_workers(slice), JobPriority::Verdict, SLOT_COUNT);
+            assigned.extend(worker.map(|worker| (slice, worker)));
+            worker.is_none()
+        });
+        assigned
+    }
+
+    /// Any other slice goes to the least loaded worker.
     fn assign_slices(
         &mut self,
-        job: &mut ScheduledJob,
+        slices: &mut Vec<Slice>,
         priority: JobPriority,
         responsive: &[WorkerId],
     ) -> Vec<(Slice, WorkerId)> {
-        let loads = responsive.iter().map(|&worker| (self.get_load(worker, priority), worker));
-        let mut available: BTreeSet<_> = loads.filter(|&(load, _)| load < SLOT_COUNT).collect();
-        let members: Vec<_> = job.plan.intent.placement.members.keys().copied().collect();
-        let mut assigned = Vec::new();
-        job.pending_slices.retain(|&slice| {
-            let Some(&(_, mut worker)) = available.first() else { return true };
-            if priority == JobPriority::Verdict {
-                let usual = members.get(slice.index as usize).filter(|usual| responsive.binary_search(usual).is_ok());
-                worker = *usual.unwrap_or(&responsive[slice.index as usize % responsive.len()]);
-            }
-            let load = self.get_load(worker, priority);
-            if !available.remove(&(load, worker)) {
-                return true;
-            }
-            available.extend((load + 1 < SLOT_COUNT).then_some((load + 1, worker)));
-            self.add_slice(worker, priority);
-            assigned.push((slice, worker));
-            false
-        });
-        assigned
+        let list_free_slots = |&worker| (self.get_load(worker, priority)..SLOT_COUNT).map(move |load| (load, worker));
+        let slots = responsive.iter().flat_map(list_free_slots).k_smallest(slices.len()).collect_vec();
+        slots.iter().for_each(|&(_, worker)| self.add_slice(worker, priority));
+        slices.drain(..slots.len()).zip(slots).map(|(slice, (_, worker))| (slice, worker)).collect()
     }
 }
 
 fn get_priority(plan: &JobPlan) -> JobPriority {
     match plan.job.task {
+        Task::Recheck => JobPriority::Background,
         Task::Explain(_) => JobPriority::Read,
         Task::DryRun { .. } => JobPriority::Verdict,
         Task::Sweep { .. } | Task::FullDiff { .. } => JobPriority::Sweep,

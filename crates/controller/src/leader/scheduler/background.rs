@@ -1,0 +1,170 @@
+//! The background jobs that follow a change of the intent: each worker converges its bases, then rechecks them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use metaroute_analysis::{DryRunLayout, Overrides, Slice, Task};
+use metaroute_network::EventScript;
+use metaroute_protocol::{ControllerMessage, JobError, JobId, JobPriority, STATUS_INTERVAL, WorkerId};
+
+use crate::leader::{Intent, JobPlan, Output};
+
+/// Changes that follow each other within this time share one round of jobs.
+const ROUND_DELAY: Duration = Duration::from_secs(1);
+
+/// The jobs for one intent.
+struct Round {
+    /// A dry run of the deployed policy against itself, which caches all that a verdict needs of its base.
+    warm_up: JobPlan,
+    recheck: JobPlan,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    WarmSlice,
+    WarmShard,
+    Recheck,
+    Done,
+}
+
+#[derive(Clone)]
+struct WorkerProgress {
+    round: Arc<Round>,
+    step: Step,
+    /// The job of `step`, and when it was sent.
+    job: Option<(JobId, Duration)>,
+    /// Whether an earlier round has rechecked the same version.
+    is_rechecked: bool,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct BackgroundJobs {
+    round: Option<Arc<Round>>,
+    /// When the intent first differed from that of `round`.
+    change_time: Option<Duration>,
+    workers: BTreeMap<WorkerId, WorkerProgress>,
+    /// The result of each worker's last recheck, if it failed.
+    pub(super) mismatches: BTreeMap<WorkerId, String>,
+}
+
+impl BackgroundJobs {
+    /// Returns true if `worker` has cached the base of its shard for `intent`.
+    pub(super) fn has_shard(&self, worker: WorkerId, intent: &Intent) -> bool {
+        let is_warm = |progress: &WorkerProgress| progress.step > Step::WarmShard && progress.round.is_for(intent);
+        self.workers.get(&worker).is_some_and(is_warm)
+    }
+
+    /// Lists the plans whose blobs a worker may still fetch.
+    pub(super) fn list_plans(&self) -> impl Iterator<Item = &JobPlan> {
+        self.workers.values().map(|progress| &progress.round.warm_up)
+    }
+
+    /// Starts the next job of each of `responsive` that has none. Each job takes the number after `last_id`.
+    pub(super) fn start_jobs(
+        &mut self,
+        now: Duration,
+        intent: &Arc<Intent>,
+        responsive: &[WorkerId],
+        last_id: &mut JobId,
+        outputs: &mut Vec<Output>,
+    ) {
+        // A worker that was silent may have restarted, with empty caches.
+        for (worker, progress) in self.workers.extract_if(.., |worker, _| responsive.binary_search(worker).is_err()) {
+            outputs.extend(progress.job.map(|(id, _)| Output::Worker(worker, ControllerMessage::CancelJob(id))));
+        }
+        let Some(round) = self.update_round(now, intent) else { return };
+        let members = round.warm_up.intent.placement.members.keys().take(round.warm_up.slices.len());
+        for &worker in members.filter(|worker| responsive.binary_search(worker).is_ok()) {
+            let start_round =
+                |is_rechecked| WorkerProgress { round: round.clone(), step: Step::WarmSlice, job: None, is_rechecked };
+            let progress = self.workers.entry(worker).or_insert_with(|| start_round(false));
+            if progress.step == Step::Done && !Arc::ptr_eq(&progress.round, &round) {
+                *progress = start_round(progress.round.warm_up.intent.version == round.warm_up.intent.version);
+            }
+            while progress.job.is_none() && progress.step != Step::Done {
+                let Some((plan, slice)) = progress.select_job(worker) else {
+                    progress.finish_step();
+                    continue;
+                };
+                *last_id += 1;
+                outputs.push(plan.create_request(worker, *last_id, JobPriority::Background, slice));
+                progress.job = Some((*last_id, now));
+            }
+        }
+    }
+
+    fn update_round(&mut self, now: Duration, intent: &Arc<Intent>) -> Option<Arc<Round>> {
+        // A new leader starts at once, to learn which shards are cached before its clients retry.
+        let is_outdated =
+            |round: &Arc<Round>| !round.is_for(intent) && now >= *self.change_time.get_or_insert(now) + ROUND_DELAY;
+        if self.round.as_ref().is_none_or(is_outdated) {
+            let (policy, assertions) = (&intent.policy, intent.parse_assertions(None).unwrap_or_default());
+            let warm_up =
+                intent.plan_dry_run(policy.clone(), EventScript::default(), assertions, &Overrides::default());
+            let round = Round { warm_up, recheck: intent.plan_job(policy.clone(), Task::Recheck) };
+            (self.round, self.change_time) = (Some(round.into()), None);
+        }
+        self.round.clone()
+    }
+
+    /// Repeats the job that `worker` should hold by now and does not.
+    pub(super) fn handle_held_jobs(&mut self, now: Duration, worker: WorkerId, held_ids: &[JobId]) {
+        if let Some(progress) = self.workers.get_mut(&worker) {
+            progress.job.take_if(|(id, time)| now >= *time + STATUS_INTERVAL && !held_ids.contains(id));
+        }
+    }
+
+    /// Records the end of job `id`, and returns true, if it is a background job.
+    pub(super) fn handle_result(&mut self, worker: WorkerId, id: JobId, error: Option<&JobError>) -> bool {
+        let has_job = |progress: &&mut WorkerProgress| progress.job.is_some_and(|(job_id, _)| job_id == id);
+        let Some(progress) = self.workers.get_mut(&worker).filter(has_job) else { return false };
+        let version = progress.round.warm_up.intent.version;
+        match (progress.step, error) {
+            // The job is repeated as lost.
+            (_, Some(JobError::Busy)) => return true,
+            (Step::Recheck, Some(error)) => {
+                self.mismatches.insert(worker, format!("the recheck of version {version} failed: {error}"));
+            }
+            (Step::Recheck, None) => _ = self.mismatches.remove(&worker),
+            _ => {}
+        }
+        progress.finish_step();
+        true
+    }
+}
+
+impl Round {
+    fn is_for(&self, intent: &Intent) -> bool {
+        let own = &self.warm_up.intent;
+        (own.version, own.epoch, &own.reference, &own.assertions)
+            == (intent.version, intent.epoch, &intent.reference, &intent.assertions)
+    }
+}
+
+impl WorkerProgress {
+    /// Returns the job of the current step, unless `worker` skips it.
+    fn select_job(&self, worker: WorkerId) -> Option<(&JobPlan, Slice)> {
+        let Round { warm_up, recheck } = &*self.round;
+        let members = &warm_up.intent.placement.members;
+        let slice = *warm_up.slices.get(members.keys().position(|&member| member == worker)?)?;
+        match self.step {
+            Step::WarmSlice => Some((warm_up, slice)),
+            Step::WarmShard => Some((
+                warm_up,
+                DryRunLayout::new(&warm_up.intent.network, members.len() as u32).get_shard(slice.index)?,
+            )),
+            Step::Recheck if !self.is_rechecked => Some((recheck, slice)),
+            Step::Recheck | Step::Done => None,
+        }
+    }
+
+    fn finish_step(&mut self) {
+        self.job = None;
+        self.step = match self.step {
+            Step::WarmSlice => Step::WarmShard,
+            Step::WarmShard => Step::Recheck,
+            Step::Recheck | Step::Done => Step::Done,
+        };
+    }
+}
