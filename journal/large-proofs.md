@@ -27,3 +27,8 @@ Sampling, which served only isotonicity, now refutes the other properties of sub
 A list of 50,000 rules `if neighbor.asn == N and route.preference > N then set N` is isotonic only because each rule
 is a minimum. No summary knows that, and an omitted rule can never prove isotonicity, so that property is `unknown`.
 The verdict is decided.
+
+Compiling 2,700 rules takes 21 ms, against a goal of 5 ms. A streaming lexer, one node for a run of prefixes, a one-pass
+IPv4 parser, lazy list indexes and inline names were added together, and not measured one by one. The profile is now
+flat: allocation 11%, lexing 13%, sorting 6%, and no other function above 4%. Reaching the goal needs less work, not
+faster work: reusing the checked rules of the base where their text is unchanged.

@@ -237,6 +237,25 @@ impl Comparison {
     }
 }
 
+impl Operation {
+    /// Appends the operands that the operation reads.
+    pub(crate) fn collect_operands(&self, operands: &mut Vec<Operand>) {
+        use Operation::*;
+        match *self {
+            Set(operand)
+            | Add { operand, .. }
+            | Minimum(operand)
+            | Maximum(operand)
+            | Multiply { operand, .. }
+            | Insert(operand)
+            | Remove(operand) => operands.push(operand),
+            Prepend { operand, count } => operands.extend([operand, count]),
+            SetMembers(ref members) => operands.extend(members),
+            Keep | Prohibit | Clear | Map(_) => {}
+        }
+    }
+}
+
 impl Operand {
     /// The attribute that the operand reads, unless it is a constant.
     pub fn get_attribute(self) -> Option<AttributeId> {

@@ -1,7 +1,5 @@
 //! Narrowing: an optional attribute is a required one in a branch that cannot run when it is absent.
 
-use itertools::Itertools;
-
 use super::Checker;
 use crate::{ABSENT, Action, Comparison, Condition, Operand, Operation, Span};
 
@@ -45,27 +43,18 @@ impl Checker<'_> {
     /// The action that applies `operation`. It has its own test of the narrowed operands, so that code
     /// that specializes the action for a link need not know the enclosing conditions.
     pub(super) fn guard_operation(&self, operation: Operation, span: Span) -> Action {
-        use Operation::*;
-        let operands = match operation {
-            _ if self.present_operands.is_empty() => Vec::new(),
-            Set(operand)
-            | Add { operand, .. }
-            | Minimum(operand)
-            | Maximum(operand)
-            | Multiply { operand, .. }
-            | Insert(operand)
-            | Remove(operand) => vec![operand],
-            Prepend { operand, count } => vec![operand, count],
-            SetMembers(ref members) => members.iter().copied().unique().collect(),
-            Keep | Prohibit | Clear | Map(_) => Vec::new(),
-        };
+        if self.present_operands.is_empty() {
+            return Action::Apply(operation, span);
+        }
+        let mut operands = Vec::new();
+        operation.collect_operands(&mut operands);
         let narrowed = operands.into_iter().filter(|operand| self.present_operands.contains(operand));
         let is_absent =
             narrowed.map(|operand| Condition::Compare(operand, Comparison::Equal, Operand::Constant(ABSENT)));
         Action::build_if(
             &Condition::disjoin(is_absent).negate(),
             Action::Apply(operation, span),
-            Action::Apply(Prohibit, span),
+            Action::Apply(Operation::Prohibit, span),
         )
     }
 }

@@ -149,7 +149,7 @@ impl<'a> TreeBuilder {
                 NodeKind::Sequence(runs.map(|run| self.build_steps(run)).collect())
             }
             Action::Apply(operation, _) => {
-                collect_operation_operands(operation, &mut self.operands);
+                operation.collect_operands(&mut self.operands);
                 self.operands.extend(self.known_member.filter(|_| matches!(operation, Operation::Insert(_))));
                 NodeKind::Operation(operation)
             }
@@ -237,21 +237,5 @@ fn collect_condition_operands(condition: &Condition, operands: &mut Vec<Operand>
             operands.push(operand)
         }
         Condition::Constant(_) | Condition::PrefixIn(_) => {}
-    }
-}
-
-fn collect_operation_operands(operation: &Operation, operands: &mut Vec<Operand>) {
-    use Operation::*;
-    match *operation {
-        Set(operand)
-        | Add { operand, .. }
-        | Minimum(operand)
-        | Maximum(operand)
-        | Multiply { operand, .. }
-        | Insert(operand)
-        | Remove(operand) => operands.push(operand),
-        Prepend { operand, count } => operands.extend([operand, count]),
-        SetMembers(ref members) => operands.extend(members),
-        Keep | Prohibit | Clear | Map(_) => {}
     }
 }
