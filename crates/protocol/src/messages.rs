@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, BlobId, Chunk, ChunkRequest, ComponentReport, Configuration, EncodedJob, LogPosition, Manifest,
+    Blob, BlobId, BlobPatch, Chunk, ChunkRequest, ComponentReport, Configuration, EncodedJob, LogPosition, Manifest,
     NetworkReference, ReadError, ReadRequest, TableStatus,
 };
 
@@ -94,6 +94,8 @@ pub struct Directive {
     pub tokens: Option<BlobId>,
     /// Small blobs that are new in this directive. Optional: they save a round trip.
     pub blobs: Vec<Blob>,
+    /// The sources of a new proposal. Optional: it saves their transfer.
+    pub patch: Option<BlobPatch>,
 }
 
 /// The actual state of a worker.

@@ -25,11 +25,13 @@ pub(crate) struct EditHistory {
     /// By version, each request that its client saw committed.
     confirmed: BTreeMap<u64, RolloutRequest>,
     request_count: u64,
-    pub(crate) merge_count: usize,
+    /// The commits of more than one version.
+    pub(crate) batch_count: usize,
 }
 
 impl EditHistory {
     pub(crate) fn record_version(&mut self, state: &State) {
+        self.batch_count += usize::from(state.rollouts.get(1).is_some_and(|rollout| rollout.record.is_some()));
         let active = state.get_active().unwrap();
         self.contents
             .insert(active.version, [active.sources, active.network.inventory].map(|id| state.blobs.get(id).unwrap()));
@@ -113,7 +115,6 @@ impl Cluster {
                 let (edits, reason) = (&mut cluster.leader.history.edits, verdict.reason.unwrap_or_default());
                 if let Some(version) = verdict.version {
                     assert!(choice != 3 && edits.confirmed.insert(version, request).is_none(), "version {version}");
-                    edits.merge_count += usize::from(verdict.merge_base_version.is_some());
                 } else {
                     let is_expected = choice == 3 || reason.contains("the timeout of") || reason.contains("`isolate`");
                     assert!(is_expected, "a harmless edit was refused: {reason}");

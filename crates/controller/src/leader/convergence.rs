@@ -65,7 +65,8 @@ impl Leader {
             .filter(|tables| !tables.is_empty())
             .and_then(|tables| merge_tables(&tables, version, self.published.state.epoch));
         if self.monitor.configuration.as_ref().is_none_or(|previous| previous.version != version) {
-            self.monitor.disturbance_time = self.get_prepare_time().or(self.monitor.disturbance_time);
+            self.monitor.disturbance_time =
+                self.rollouts.get_prepare_time(&self.state).or(self.monitor.disturbance_time);
         }
         match self.monitor.totals.clone().zip(self.published.state.get_active().cloned()) {
             Some((totals, active)) if self.has_all_worker_statuses() => self.record_quiescence(&totals, active),

@@ -35,6 +35,9 @@ impl Leader {
         let is_inline =
             |blob: &Blob| blob.id().length <= MAX_INLINE_LENGTH && !self.directives.blobs.contains(blob.id());
         let inline_blobs: Vec<_> = blobs.iter().filter(is_inline).collect();
+        let new_proposal =
+            self.rollouts.get_proposal(&self.state).filter(|_| directive.proposal != self.directives.current.proposal);
+        let patch = new_proposal.and_then(|proposal| proposal.patch.clone());
         let mut recipients = std::mem::take(&mut self.directives.recipients);
         let is_due = self.now >= self.directives.next_broadcast_time;
         if is_due || directive != self.directives.current {
@@ -51,6 +54,7 @@ impl Leader {
                 admitted: self.registry.get_admitted(&self.state, worker),
                 confirmed: self.position,
                 blobs: inline_blobs.clone(),
+                patch: patch.clone(),
                 ..directive.clone()
             };
             self.outputs.push(Output::Worker(worker, ControllerMessage::Directive(Box::new(directive))));
@@ -68,19 +72,19 @@ impl Leader {
     }
 
     fn create_directive(&self) -> (Directive, BlobStore) {
-        let preparing = self.state.rollouts.first().filter(|rollout| rollout.record.is_none());
-        let proposal = preparing.and_then(|rollout| self.attempts.get(&rollout.request_id)?.proposal.as_ref());
+        let proposal = self.rollouts.get_proposal(&self.state);
         let (published, tokens) = (&self.published.state, Blob::encode(&self.state.tokens));
         let directive = Directive {
             term: self.options.term,
             manifest: published.manifest.clone(),
-            proposal: proposal.map(|(configuration, _)| configuration.clone()),
+            proposal: proposal.map(|proposal| proposal.configuration.clone()),
             deployed_version: self.state.deployed_version,
             tokens: Some(tokens.id()),
             ..Directive::default()
         };
-        let get_blob =
-            |id: BlobId| published.blobs.get(id).or_else(|| self.state.blobs.get(id)).or_else(|| proposal?.1.get(id));
+        let get_blob = |id: BlobId| {
+            published.blobs.get(id).or_else(|| self.state.blobs.get(id)).or_else(|| proposal?.blobs.get(id))
+        };
         let ids = published.get_active().into_iter().chain(&directive.proposal).flat_map(Configuration::list_blobs);
         let blobs = ids.filter_map(get_blob).chain([tokens]).collect();
         (directive, blobs)

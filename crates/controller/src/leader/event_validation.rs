@@ -11,7 +11,7 @@ use metaroute_policy::{Policy, compile};
 use metaroute_prover::is_accepted_cancellable;
 
 use super::Intent;
-use crate::state::State;
+use crate::state::{Rollout, State};
 
 impl Intent {
     /// Checks a whole events file, which may take seconds.
@@ -47,17 +47,15 @@ fn check_batches(script: &EventScript, mut scenario: Scenario) -> ApiResult<()> 
 /// Compiles the policies that an event must fit: the committed one, and any that is being prepared.
 pub(super) fn compile_policies(state: &State) -> ApiResult<Vec<Arc<Policy>>> {
     let committed = state.get_active().map(|active| active.sources);
-    let prepared = state.rollouts.first().filter(|rollout| rollout.version.is_some() && rollout.inventory.is_none());
+    let prepared =
+        state.get_last_reserved().filter(|rollout| rollout.inventory.is_none() && !rollout.rollback_inventory);
+    // Only the rollout that ended its batch at the reservation has its sources in the state.
+    let prepared = prepared.and_then(Rollout::get_reserved_sources).filter(|&id| state.blobs.contains(id));
     let compile_policy = |id| {
         let sources = state.blobs.decode(id).map_err(ApiError::internal)?;
         compile(&sources).map(Arc::new).map_err(ApiError::internal)
     };
-    committed
-        .into_iter()
-        .chain(prepared.and_then(|rollout| rollout.resolved_sources.or(rollout.sources)))
-        .dedup()
-        .map(compile_policy)
-        .collect()
+    committed.into_iter().chain(prepared).dedup().map(compile_policy).collect()
 }
 
 /// Only new attribute values can violate a declaration or widen a weight.

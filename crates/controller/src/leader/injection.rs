@@ -7,6 +7,7 @@ use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Blob, InjectReport, InjectRequest};
 use metaroute_transport::NodeId;
 
+use super::acknowledgments::check_health;
 use super::event_validation::{check_model, compile_policies, has_attributes};
 use super::writes::Step;
 use super::{Leader, Response};
@@ -28,6 +29,11 @@ impl Leader {
             }
             _ => Ok(Step::Wait),
         }
+    }
+
+    /// Returns true while the first rollout repeats its steps and can commit, so that events should let it finish.
+    fn is_repeating_rollout(&self) -> bool {
+        self.rollouts.is_repeating(&self.state) && check_health(&self.list_workers()).is_ok()
     }
 
     fn create_batch(&self, request: &InjectRequest) -> ApiResult<Vec<Change>> {

@@ -14,8 +14,7 @@ mod membership;
 mod publication;
 mod reads;
 mod registry;
-mod resolve_task;
-mod rollout;
+mod rollouts;
 mod scheduler;
 mod status;
 mod submission;
@@ -32,14 +31,19 @@ use metaroute_protocol::{
     Incarnation, LogPosition, NetworkCache, SILENCE_TIMEOUT, WorkerId, WorkerMessage, WorkerStatus,
 };
 pub use reads::RunningState;
-pub use resolve_task::{ResolveTask, Resolved};
+pub use rollouts::{ResolveTask, Resolved};
 use serde::de::DeserializeOwned;
 pub use submission::Submission;
 
 use self::scheduler::{Owner, Scheduler};
 use self::{
-    convergence::Monitor, directives::Directives, publication::Publication, reads::PendingRead, registry::Registry,
-    rollout::Attempt, writes::PendingWrite,
+    convergence::Monitor,
+    directives::Directives,
+    publication::Publication,
+    reads::PendingRead,
+    registry::Registry,
+    rollouts::{Action, Context, RolloutQueue},
+    writes::PendingWrite,
 };
 use crate::history::HistoryReader;
 use crate::state::{Change, Command, State};
@@ -78,8 +82,7 @@ pub struct Leader {
     directives: Directives,
     scheduler: Scheduler,
     monitor: Monitor,
-    /// By request ID.
-    attempts: BTreeMap<String, Attempt>,
+    rollouts: RolloutQueue,
     writes: Vec<PendingWrite>,
     reads: BTreeMap<RequestId, PendingRead>,
     status_requests: Vec<RequestId>,
@@ -106,7 +109,7 @@ impl Leader {
             directives: Directives::default(),
             scheduler: Scheduler::new(options.first_number),
             monitor: Monitor::new(state.get_active().cloned()),
-            attempts: BTreeMap::new(),
+            rollouts: RolloutQueue::default(),
             writes: Vec::new(),
             reads: BTreeMap::new(),
             status_requests: Vec::new(),
@@ -129,7 +132,7 @@ impl Leader {
         self.now = self.now.max(now);
         match input {
             Input::Applied(position, state) => self.handle_state(position, state),
-            Input::Resolved(resolved) => self.finish_resolution(resolved),
+            Input::Resolved(resolved) => self.rollouts.handle_resolution(resolved),
             Input::ProposalFailed => self.is_proposing = false,
             Input::LeadershipConfirmed => self.handle_confirmation(),
             Input::Worker(id, message) => self.handle_worker_message(id, message),
@@ -238,7 +241,7 @@ impl Leader {
             WorkerMessage::JobResult { id, result } => match self.scheduler.handle_result(self.now, worker, id, result)
             {
                 Some((Owner::Request(id), output)) => self.send_response(id, output.map(Response::Job)),
-                Some((Owner::Rollout(request_id), output)) => self.finish_verification(&request_id, output),
+                Some((Owner::Rollout(request_id), output)) => self.rollouts.handle_dry_run(&request_id, output),
                 None => {}
             },
             WorkerMessage::ReadResult { id, result } => self.handle_read_result(id, result),
@@ -255,6 +258,33 @@ impl Leader {
         if self.registry.handle_status(self.now, &self.state, worker, status) {
             self.scheduler.handle_held_jobs(self.now, worker, &held_ids);
             self.unconfirmed.extend(is_new.then_some(Unconfirmed::Incarnation(worker, incarnation)));
+        }
+    }
+
+    fn advance_rollouts(&mut self) {
+        if self.rollouts.is_idle(&self.state) {
+            return;
+        }
+        let mut rollouts = std::mem::take(&mut self.rollouts);
+        let actions = rollouts.poll_actions(&Context {
+            now: self.now,
+            options: &self.options,
+            state: &self.state,
+            intent: self.intent.as_ref(),
+            published: self.published.state.get_active(),
+            workers: &self.list_workers(),
+            can_propose: !self.is_proposing,
+        });
+        self.rollouts = rollouts;
+        for action in actions {
+            match action {
+                Action::Resolve(task) => self.outputs.push(Output::Resolve(task)),
+                Action::StartDryRun { request_id, author, plan } => {
+                    self.scheduler.submit_job(Owner::Rollout(request_id), author, *plan)
+                }
+                Action::CancelDryRun { request_id } => self.scheduler.cancel_job(&Owner::Rollout(request_id)),
+                Action::Propose(changes) => self.propose_changes(changes),
+            }
         }
     }
 

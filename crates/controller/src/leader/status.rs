@@ -87,17 +87,18 @@ impl Leader {
     }
 
     fn describe_rollout(&self, rollout: &Rollout) -> RolloutStatus {
-        let attempt = self.attempts.get(&rollout.request_id);
         RolloutStatus {
             request_id: rollout.request_id.clone(),
             author: rollout.author.clone(),
             message: rollout.message.clone(),
             policy_name: rollout.policy_name.clone(),
             version: rollout.version,
-            stage: attempt.map_or("queued", |attempt| attempt.get_stage(rollout)).to_owned(),
-            pending_workers: attempt
-                .iter()
-                .flat_map(|attempt| &attempt.wait_reason.workers)
+            stage: self.rollouts.get_stage(rollout).to_owned(),
+            pending_workers: self
+                .rollouts
+                .get_wait_reason(rollout)
+                .into_iter()
+                .flat_map(|reason| &reason.workers)
                 .map(|&id| NodeId::worker(id))
                 .collect(),
         }

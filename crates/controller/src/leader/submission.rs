@@ -49,7 +49,7 @@ impl Leader {
         let request_id = &submission.request.request_id;
         if let Some(rollout) = self.state.find_rollout(request_id) {
             let Some(record) = rollout.record.as_ref().filter(|_| has_expired) else { return Ok(Step::Wait) };
-            let reason = self.attempts.get(request_id).map(|attempt| attempt.wait_reason.message.clone());
+            let reason = self.rollouts.get_wait_reason(rollout).map(|reason| reason.message.clone());
             return Ok(Step::Respond(Response::Verdict(Verdict {
                 reason,
                 ..decode_json::<StoredVersion>(record)?.verdict

@@ -27,7 +27,7 @@ pub(super) fn log_command(command: &Command) {
             Change::SetAssertions(_) => info!("replacing the assertions"),
             Change::ArchiveVerdict { .. }
             | Change::ArchiveRecord { .. }
-            | Change::UpdateRollout(_)
+            | Change::ReserveVersions(_)
             | Change::InsertBlob(_)
             | Change::RecordRequest(_)
             | Change::ReserveVersion

@@ -29,6 +29,8 @@ pub(crate) struct Edit {
     pub(crate) rollback_version: Option<u64>,
     pub(crate) rollback_inventory: bool,
     pub(crate) base: Base,
+    /// The policy of a queued rollout, to merge into instead of the newest.
+    pub(crate) queued_policy: Option<Blob>,
     pub(crate) is_dry_run: bool,
 }
 
@@ -37,6 +39,8 @@ pub(crate) struct Edit {
 pub(crate) struct Resolution {
     pub(crate) policy: Arc<Sources>,
     pub(crate) policy_blob: Blob,
+    /// Empty for a dry run.
+    pub(crate) source_hash: String,
     /// `None` keeps the newest.
     pub(crate) inventory: Option<Blob>,
     /// `passed` if the dry run may start.
@@ -48,8 +52,13 @@ pub(crate) struct Resolution {
 
 impl Resolution {
     /// Lists the archive records for a commit as `version`, which runs on `inventory`.
-    pub(crate) fn list_records(&self, version: u64, inventory: BlobId) -> impl Iterator<Item = (String, Bytes)> {
-        let edit = (format_edit_key(version), encode_json(&self.edit));
+    pub(crate) fn list_records(
+        &self,
+        version: u64,
+        previous_version: u64,
+        inventory: BlobId,
+    ) -> impl Iterator<Item = (String, Bytes)> {
+        let edit = (format_edit_key(version), encode_json(&EditRecord { previous_version, ..self.edit.clone() }));
         self.records.clone().into_iter().chain([edit, (format_inventory_key(version), encode_json(&inventory))])
     }
 }
@@ -58,10 +67,12 @@ impl Edit {
     /// Merges, proves and diffs, which may take seconds. `newest` is 0 before the first version.
     pub(crate) fn resolve_against(&self, history: HistoryReader, newest: u64) -> ApiResult<Resolution> {
         let (submitted_policy, submitted_inventory) = self.read_submitted(history)?;
-        let policy = self.rebase_part::<Sources>(history, newest, submitted_policy.as_ref())?;
-        let inventory = self.rebase_part::<Network>(history, newest, submitted_inventory.as_ref())?;
-        let old_policy = (newest > 0).then(|| Sources::require_blob(history, newest)).transpose()?;
+        let read_newest = || (newest > 0).then(|| Sources::require_blob(history, newest));
+        let old_policy = self.queued_policy.clone().map(Ok).or_else(read_newest).transpose()?;
         let old_inventory = history.read_inventory(newest)?;
+        let policy = self.rebase_part::<Sources>(history, newest, submitted_policy.as_ref(), old_policy.as_ref())?;
+        let inventory =
+            self.rebase_part::<Network>(history, newest, submitted_inventory.as_ref(), old_inventory.as_ref())?;
         let policy_blob = policy.blob.clone().or(old_policy.clone()).ok_or_else(|| ApiError::internal("no policy"))?;
         let sources: Arc<Sources> = decode_blob(&policy_blob)?;
         let old_sources: Sources = old_policy.as_ref().map(decode_blob).transpose()?.unwrap_or_default();
@@ -89,8 +100,9 @@ impl Edit {
             verdict.report.warnings.extend(describe_kept_inventory(history, version, old_inventory.as_ref())?);
         }
 
-        let mut records = BTreeMap::new();
+        let (mut records, mut source_hash) = (BTreeMap::new(), String::new());
         if !self.is_dry_run && verdict.state == VerdictState::Passed {
+            source_hash = sources.compute_hash();
             let checked_out = [(&submitted_policy, &policy), (&submitted_inventory, &inventory)];
             let checked_out =
                 checked_out.into_iter().filter(|(_, part)| part.edit.checkout.is_some()).map(|(blob, _)| blob);
@@ -108,7 +120,7 @@ impl Edit {
             policy: policy.edit,
             inventory: inventory.edit,
         };
-        Ok(Resolution { policy: sources, policy_blob, inventory: inventory.blob, verdict, records, edit })
+        Ok(Resolution { policy: sources, policy_blob, source_hash, inventory: inventory.blob, verdict, records, edit })
     }
 
     /// Returns the policy and the inventory that were submitted, or that the rollback restores.

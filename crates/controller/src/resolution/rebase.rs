@@ -28,16 +28,16 @@ impl Edit {
         history: HistoryReader,
         newest: u64,
         submitted: Option<&Blob>,
+        deployed: Option<&Blob>,
     ) -> ApiResult<Rebased> {
         let mut rebased = Rebased { blob: submitted.cloned(), ..Rebased::default() };
-        let Some(submitted) = submitted.filter(|_| newest > 0) else { return Ok(rebased) };
+        let Some((submitted, deployed_blob)) = submitted.zip(deployed) else { return Ok(rebased) };
         let checkout = P::select_checkout(&self.base);
         rebased.edit.checkout = checkout.map(|checkout| (checkout.id.clone(), submitted.id()));
         let base = match self.base.base_version {
             Some(version) => Some((version, P::require_blob(history, version)?)),
             None => checkout.map(|checkout| P::read_checkout(history, newest, checkout)).transpose()?,
         };
-        let deployed_blob = P::require_blob(history, newest)?;
         let (local, deployed): (P, P) = (decode_blob(submitted)?, decode_blob(&deployed_blob)?);
 
         let Some((base_version, base)) = base.as_ref().filter(|(_, base)| base.id() != deployed_blob.id()) else {

@@ -25,9 +25,9 @@ pub enum Change {
     /// Stores a blob that another change of the same command names.
     InsertBlob(Blob),
     SubmitRollout(Rollout),
-    /// Gives the first rollout the next version number.
+    /// Gives the first rollout the next version number. Only logs of formats 1 and 2 have it.
     ReserveVersion,
-    /// Commits the first rollout.
+    /// Commits the rollout that has reserved `configuration.version`.
     CommitVersion {
         configuration: Configuration,
         record: Bytes,
@@ -70,8 +70,8 @@ pub enum Change {
         request_id: String,
         verdict: Bytes,
     },
-    /// Replaces the rollout that has the same request ID.
-    UpdateRollout(Rollout),
+    /// Gives these rollouts the next version numbers and moves them to the front. Any other loses its number.
+    ReserveVersions(Vec<Reservation>),
     /// Archives a part of the version that the same command commits.
     ArchiveRecord {
         key: String,
@@ -81,6 +81,14 @@ pub enum Change {
     SkipVersions {
         last_version: u64,
     },
+}
+
+/// A rollout of a batch, and the policy that its version number will name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reservation {
+    pub request_id: String,
+    pub sources: BlobId,
+    pub policy_name: String,
 }
 
 /// The hash of a request's content, and the archive key that its request ID determines.
@@ -112,14 +120,23 @@ impl State {
         records
     }
 
+    fn reserve_versions(&mut self, reservations: Vec<Reservation>) {
+        self.rollouts.iter_mut().for_each(|rollout| (rollout.version, rollout.resolved_sources) = (None, None));
+        for Reservation { request_id, sources, policy_name } in reservations {
+            self.last_version += 1;
+            if let Some(rollout) = self.rollouts.iter_mut().find(|rollout| rollout.request_id == request_id) {
+                (rollout.version, rollout.resolved_sources) = (Some(self.last_version), Some(sources));
+                rollout.policy_name = policy_name;
+            }
+        }
+        self.rollouts.sort_by_key(|rollout| rollout.version.is_none());
+    }
+
     fn apply_change(&mut self, position: LogPosition, change: Change) -> Option<(String, Bytes)> {
         match change {
             Change::InsertBlob(blob) => _ = self.blobs.insert(blob),
             Change::SubmitRollout(rollout) => self.rollouts.push(rollout),
-            Change::UpdateRollout(rollout) => {
-                let index = self.rollouts.iter().position(|other| other.request_id == rollout.request_id)?;
-                self.rollouts[index] = rollout;
-            }
+            Change::ReserveVersions(reservations) => self.reserve_versions(reservations),
             Change::ArchiveRecord { key, value } => return Some((key, value)),
             Change::SkipVersions { last_version } => self.last_version = last_version,
             Change::ReserveVersion => {
@@ -127,7 +144,9 @@ impl State {
                 self.rollouts.first_mut()?.version = Some(self.last_version);
             }
             Change::CommitVersion { configuration, record } => {
-                let (rollout, key) = (self.rollouts.first_mut()?, format_version_key(configuration.version));
+                let rollout =
+                    self.rollouts.iter_mut().find(|rollout| rollout.version == Some(configuration.version))?;
+                let key = format_version_key(configuration.version);
                 rollout.record = Some(record.clone());
                 (self.policy_name, self.epoch) = (rollout.policy_name.clone(), configuration.epoch);
                 self.manifest = Some(Manifest { position, configuration });

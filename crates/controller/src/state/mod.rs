@@ -7,7 +7,7 @@ mod rollout;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use archive::*;
-pub use command::{Change, Command, Fingerprint};
+pub use command::{Change, Command, Fingerprint, Reservation};
 use metaroute_protocol::{BlobStore, Configuration, Identity, LogPosition, Manifest, WorkerId};
 pub use rollout::Rollout;
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ pub struct State {
     /// The last version number that was reserved.
     pub last_version: u64,
     pub deployed_version: u64,
-    /// The rollouts that are neither deployed nor refused, oldest first. Only the first can have a version.
+    /// The rollouts that are neither deployed nor refused, oldest first, except that those with a version come first.
     pub rollouts: Vec<Rollout>,
     pub workers: BTreeMap<WorkerId, WorkerRecord>,
     pub evicted_workers: BTreeSet<WorkerId>,
@@ -62,6 +62,11 @@ impl State {
     /// Returns the rollout in progress that has this ID.
     pub fn find_rollout(&self, request_id: &str) -> Option<&Rollout> {
         self.rollouts.iter().find(|rollout| rollout.request_id == request_id)
+    }
+
+    /// Returns the rollout whose version workers prepare or activate: the last of its batch.
+    pub fn get_last_reserved(&self) -> Option<&Rollout> {
+        self.rollouts.iter().rfind(|rollout| rollout.version.is_some())
     }
 
     /// Returns the address of each worker.

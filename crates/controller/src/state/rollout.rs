@@ -29,11 +29,18 @@ pub struct Rollout {
     pub timeout: Duration,
     /// Reserved when the prepare starts.
     pub version: Option<u64>,
-    /// The `Sources` of `version`, if they differ from `sources`.
+    /// The `Sources` of `version`.
     pub resolved_sources: Option<BlobId>,
     /// The archive record of the version, once it is committed.
     #[serde(skip)]
     pub record: Option<Bytes>,
+}
+
+impl Rollout {
+    /// Returns the `Sources` that `version` names. Formats 1 and 2 had no merges.
+    pub fn get_reserved_sources(&self) -> Option<BlobId> {
+        self.version.and(self.resolved_sources.or(self.sources))
+    }
 }
 
 /// The fields that follow `request_id` in database formats 1 and 2.

@@ -34,7 +34,7 @@ impl Bug {
     pub(crate) fn alter_entry(self, state: &mut State, command: &mut Command) {
         match self {
             Self::IgnoreRevision => command.revision = state.revision,
-            Self::ReuseAbortedVersion if command.changes == [Change::ReserveVersion] => {
+            Self::ReuseAbortedVersion if matches!(command.changes[..], [.., Change::ReserveVersions(_)]) => {
                 state.last_version = state.get_committed_version();
             }
             _ => {}

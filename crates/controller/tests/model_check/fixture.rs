@@ -9,8 +9,8 @@ use metaroute_controller::leader::{AdminAction, Submission, Write};
 use metaroute_network::NetworkFiles;
 use metaroute_policy::Sources;
 use metaroute_protocol::{
-    BlobStore, Bytes, Configuration, InjectRequest, JobRequest, NetworkCache, RolloutRequest, Timeout, WorkerAction,
-    WorkerId, WorkerRequest, encode_value,
+    Base, BlobStore, Bytes, Configuration, InjectRequest, JobRequest, NetworkCache, RolloutRequest, Timeout,
+    WorkerAction, WorkerId, WorkerRequest, encode_value,
 };
 use metaroute_transport::{ClusterConfig, NodeId};
 use metaroute_worker::{TaskRunner, WorkerTask};
@@ -29,6 +29,11 @@ pub(crate) enum Client {
         number: u32,
         expected_version: Option<u64>,
     },
+    /// An edit of version 1 that adds the definition `edit_NUMBER`, which is also its request ID.
+    Edit {
+        number: u32,
+        loses_routes: bool,
+    },
     Inject,
     MarkStopped(WorkerId),
     Evict(WorkerId),
@@ -44,6 +49,7 @@ impl Client {
             Self::Rollout { number, expected_version } => {
                 Write::RollOut(Box::new(create_submission(number, expected_version)))
             }
+            Self::Edit { number, loses_routes } => Write::RollOut(Box::new(create_edit(number, loses_routes))),
             Self::Inject => Write::Inject(InjectRequest {
                 events: vec![EVENT.parse().unwrap()],
                 wait: false,
@@ -56,8 +62,25 @@ impl Client {
     }
 }
 
+fn create_policy(number: u32) -> String {
+    format!("policy version_{number} = distance(max = {}) {{ originate 0  extend add 1 }}", 10 + number)
+}
+
+fn create_edit(number: u32, loses_routes: bool) -> Submission {
+    let policy = create_policy(0).replace("add 1", if loses_routes { "prohibit" } else { "add 1" });
+    let request = RolloutRequest {
+        policy: Some(Sources::from_text("policy.mr", format!("let edit_{number} = 1\n{policy}"))),
+        request_id: format!("edit_{number}"),
+        base: Base { base_version: Some(1), ..Base::default() },
+        // The first edit alone can time out, which leaves its batch without a member.
+        timeout: if number == 1 { ROLLOUT_TIMEOUT.as_secs_f64().try_into().unwrap() } else { Timeout::default() },
+        ..RolloutRequest::default()
+    };
+    Submission::prepare(request.request_id.clone(), request).unwrap()
+}
+
 fn create_submission(number: u32, expect_version: Option<u64>) -> Submission {
-    let text = format!("policy version_{number} = distance(max = {}) {{ originate 0  extend add 1 }}", 10 + number);
+    let text = create_policy(number);
     let request = RolloutRequest {
         policy: Some(Sources::from_text("policy.mr", &text)),
         network: (number == 0).then(|| NetworkFiles {

@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use metaroute_controller::history::StoredVersion;
 use metaroute_controller::state::{Change, Command, State, format_injection_key};
+use metaroute_policy::Sources;
 use metaroute_protocol::{BlobId, Configuration, Verdict, VerdictState};
 
 use crate::cluster::Cluster;
@@ -18,6 +20,8 @@ pub(crate) enum Invariant {
     CommitHasNoPartition,
     /// A commit was verified against the version and events that it applies to, and reverts no event or placement.
     CommitIsCurrent,
+    /// The committed policy has exactly the committed edits.
+    EditsAreKept,
     /// No worker serves a version older than the deployed one.
     DeployedVersionIsActive,
     /// A version number names one source, and committed numbers increase.
@@ -60,8 +64,10 @@ impl History {
 impl Cluster {
     /// Checks the evidence for `command` at the moment that the leader decides it.
     pub(crate) fn check_proposal(&mut self, command: &Command) {
-        for change in &command.changes {
-            let Change::CommitVersion { configuration, .. } = change else { continue };
+        // Workers see only the last version that a command commits.
+        if let Some(Change::CommitVersion { configuration, .. }) =
+            command.changes.iter().rfind(|change| matches!(change, Change::CommitVersion { .. }))
+        {
             let required = self.state.workers.iter().filter(|(_, record)| !record.is_stopped);
             let reports: BTreeMap<_, _> = required
                 .map(|(id, record)| (id, record.boot_id.and_then(|boot_id| self.machines[id].reports.get(&boot_id))))
@@ -79,22 +85,36 @@ impl Cluster {
 
     /// Checks the entry that turned `previous` into the current state.
     pub(crate) fn check_entry(&mut self, previous: &State) {
-        let (base_version, version) = (previous.get_committed_version(), self.state.get_committed_version());
+        let (mut base_version, version) = (previous.get_committed_version(), self.state.get_committed_version());
         if version == base_version {
             return;
         }
-        let rollout = &self.state.rollouts[0];
-        let StoredVersion { verdict, .. } = serde_json::from_slice(rollout.record.as_ref().unwrap()).unwrap();
-        let keeps_network = previous.get_active().zip(self.state.get_active()).is_none_or(|(old, new)| {
-            (old.epoch, &old.network, old.placement) == (new.epoch, &new.network, new.placement)
+        let active = self.state.get_active().unwrap();
+        let keeps_network = previous.get_active().is_none_or(|old| {
+            (old.epoch, &old.network, old.placement) == (active.epoch, &active.network, active.placement)
         });
-        let is_verified = verdict.base_version == base_version
-            && rollout.expected_version.is_none_or(|expected| expected == base_version)
-            && verdict.events.is_empty() != self.archive.contains_key(&format_injection_key("event"));
-        let is_first_decision = self.history.decisions.insert(rollout.request_id.clone(), Some(version)).is_none();
-        self.history.require_invariant(Invariant::CommitIsCurrent, keeps_network && is_verified);
-        self.history.require_invariant(Invariant::VersionIsUnique, version > base_version);
-        self.history.require_invariant(Invariant::VerdictIsFinal, is_first_decision);
+        for (rollout, record) in
+            self.state.rollouts.iter().filter_map(|rollout| Some((rollout, rollout.record.as_ref()?)))
+        {
+            let StoredVersion { version, verdict, .. } = serde_json::from_slice(record).unwrap();
+            let is_verified = verdict.base_version == base_version
+                && rollout.expected_version.is_none_or(|expected| expected == base_version)
+                && verdict.events.is_empty() != self.archive.contains_key(&format_injection_key("event"));
+            let is_first_decision = self.history.decisions.insert(rollout.request_id.clone(), Some(version)).is_none();
+            self.history.require_invariant(Invariant::CommitIsCurrent, keeps_network && is_verified);
+            self.history.require_invariant(Invariant::VersionIsUnique, version > base_version);
+            self.history.require_invariant(Invariant::VerdictIsFinal, is_first_decision);
+            base_version = version;
+        }
+        self.history.require_invariant(Invariant::VersionIsUnique, base_version == version);
+
+        let sources: Sources = self.state.blobs.decode(active.sources).unwrap();
+        let committed =
+            self.history.decisions.iter().filter(|(_, version)| version.is_some()).map(|(id, _)| id.as_str());
+        let is_edit = |word: &&str| word.starts_with("edit_");
+        let has_edits =
+            committed.filter(is_edit).eq(sources.files[&sources.root].split_whitespace().filter(is_edit).sorted());
+        self.history.require_invariant(Invariant::EditsAreKept, has_edits);
     }
 
     /// Compares the replicated state with what the workers really do.

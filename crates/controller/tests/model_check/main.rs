@@ -21,6 +21,7 @@ use crate::history::Invariant;
 
 const SAFETY: &str = "every invariant holds";
 const COMPLETION: &str = "a quiescent cluster has finished every request";
+const INDEPENDENCE: &str = "a harmless edit is not refused for the failure of another";
 const SECOND_ROLLOUT: Fault = Fault::StartClient(Client::Rollout { number: 2, expected_version: None });
 const ALL_FAULTS: &[Fault] = &[
     Fault::ReplaceLeader,
@@ -34,7 +35,15 @@ const ALL_FAULTS: &[Fault] = &[
     Fault::StartClient(Client::Rollout { number: 3, expected_version: Some(1) }),
 ];
 
+const SINGLE_ROLLOUT: &[Client] = &[Client::Rollout { number: 1, expected_version: None }];
+const CONCURRENT_EDITS: &[Client] = &[
+    Client::Edit { number: 1, loses_routes: false },
+    Client::Edit { number: 2, loses_routes: true },
+    Client::Edit { number: 3, loses_routes: false },
+];
+
 struct RolloutModel {
+    clients: &'static [Client],
     faults: Vec<Fault>,
     max_fault_count: usize,
     bug: Option<Bug>,
@@ -51,7 +60,7 @@ impl Model for RolloutModel {
     type State = Cluster;
     type Action = Action;
 
-    /// Version 1 is deployed, and a client has just requested a rollout.
+    /// Version 1 is deployed, and the request of every client but the last is in the log.
     fn init_states(&self) -> Vec<Cluster> {
         let mut cluster = Cluster::new();
         cluster.start_client(Client::Rollout { number: 0, expected_version: Some(0) });
@@ -59,8 +68,9 @@ impl Model for RolloutModel {
             cluster.apply_action(action, None);
         }
         assert_eq!(cluster.clients.pop().unwrap().1, Outcome::Verdict("deployed", Some(1)));
-        cluster.start_client(Client::Rollout { number: 1, expected_version: None });
+        self.clients.iter().for_each(|&client| cluster.start_client(client));
         cluster.run_leader();
+        (1..self.clients.len()).for_each(|_| cluster.apply_action(Action::CommitCommand, None));
         vec![cluster]
     }
 
@@ -89,6 +99,12 @@ impl Model for RolloutModel {
             Property::always(COMPLETION, |_, cluster: &Cluster| {
                 has_finished(cluster) || !cluster.list_fair_actions().is_empty()
             }),
+            Property::always(INDEPENDENCE, |_, cluster: &Cluster| {
+                !cluster.clients.contains(&(CONCURRENT_EDITS[2], Outcome::Verdict("refused", None)))
+            }),
+            Property::sometimes("a batch is committed", |_, cluster: &Cluster| {
+                cluster.state.rollouts.iter().filter(|rollout| rollout.record.is_some()).count() > 1
+            }),
             Property::sometimes("a rollout is refused", |_, cluster| has_verdict(cluster, "refused", None)),
             Property::sometimes("a client sees `committed`", |_, cluster| has_verdict(cluster, "committed", Some(2))),
             Property::sometimes("two rollouts are deployed", |_, cluster| has_verdict(cluster, "deployed", Some(3))),
@@ -113,19 +129,43 @@ fn has_verdict(cluster: &Cluster, state: &'static str, version: Option<u64>) -> 
 
 #[test]
 fn rollouts_keep_every_invariant() {
+    let properties = [
+        "a rollout is refused",
+        "a client sees `committed`",
+        "two rollouts are deployed",
+        "a rollout skips a crashed worker",
+    ];
+    check_invariants(SINGLE_ROLLOUT, ALL_FAULTS, &properties);
+}
+
+#[test]
+fn batches_keep_every_invariant() {
+    let faults = [
+        Fault::ReplaceLeader,
+        Fault::FailProposal,
+        Fault::PassDeadline,
+        Fault::Partition(2),
+        Fault::StartClient(Client::Inject),
+    ];
+    check_invariants(CONCURRENT_EDITS, &faults, &["a rollout is refused", "a batch is committed"]);
+}
+
+/// Explores `clients` under those of `all_faults` that the environment selects.
+fn check_invariants(clients: &'static [Client], all_faults: &[Fault], reachable_properties: &[&'static str]) {
     let max_fault_count = std::env::var("MODEL_FAULT_COUNT").map_or(1, |count| count.parse().unwrap());
     let filter = std::env::var("MODEL_FAULTS").unwrap_or_default();
     let is_selected = |fault: &Fault| filter.split(',').any(|name| format!("{fault:?}").contains(name));
-    let faults: Vec<_> = ALL_FAULTS.iter().copied().filter(is_selected).collect();
-    let checker = RolloutModel { faults: faults.clone(), max_fault_count, bug: None }.explore_states();
+    let faults: Vec<_> = all_faults.iter().copied().filter(is_selected).collect();
+    let checker = RolloutModel { clients, faults: faults.clone(), max_fault_count, bug: None }.explore_states();
     println!("{} states, {} transitions with {faults:?}", checker.unique_state_count(), checker.state_count());
     if let Some(path) = checker.discovery(SAFETY) {
         panic!("{:?} violated by {:#?}", path.last_state().history.violations.clone(), path.into_actions());
     }
     checker.assert_no_discovery(COMPLETION);
+    checker.assert_no_discovery(INDEPENDENCE);
     // Only the full set of faults reaches every `sometimes` property.
-    if faults == ALL_FAULTS {
-        checker.assert_properties();
+    for name in reachable_properties.iter().filter(|_| faults == all_faults) {
+        checker.assert_any_discovery(name);
     }
 }
 
@@ -141,8 +181,13 @@ fn planted_bugs_are_detected() {
         (Bug::ReuseAbortedVersion, &[Fault::PassDeadline, SECOND_ROLLOUT], Invariant::VersionIsUnique),
     ];
     for (bug, faults, expected) in cases {
-        let checker =
-            RolloutModel { faults: faults.to_vec(), max_fault_count: faults.len(), bug: Some(bug) }.explore_states();
+        let checker = RolloutModel {
+            clients: SINGLE_ROLLOUT,
+            faults: faults.to_vec(),
+            max_fault_count: faults.len(),
+            bug: Some(bug),
+        }
+        .explore_states();
         let path = checker.discovery(SAFETY).unwrap_or_else(|| panic!("{bug:?} was not detected"));
         let violations = &path.last_state().history.violations;
         assert!(violations.contains(&expected), "{bug:?}: expected {expected:?}, got {violations:?}");

@@ -88,6 +88,34 @@ fn edits_of_one_version_merge_and_none_is_undone() {
     bob.run_json(1, &[&"rollout", &bob.policy, &"--expect-version=6"]);
     bob.run_json(2, &[&"rollout", &bob.policy, &"--base-version=99"]);
     assert_eq!(bob.run_json(0, &[&"rollout", &bob.policy])["version"], 8);
+    cluster.run_json(0, &[&"rollback", &"6", &"--base-version=7"]);
+    assert_eq!(read_newest(&cluster), fs::read_to_string(&bob.policy).unwrap().replace(", c::/16", ""));
+}
+
+#[test]
+fn a_bad_edit_in_a_burst_refuses_only_itself() {
+    let cluster = &start_cluster();
+    let prefixes = ["1::/16", "2::/16", "0.0.0.0/0", "3::/16", "4::/16", "5::/16"];
+    std::thread::scope(|scope| {
+        for (index, prefix) in prefixes.into_iter().enumerate() {
+            let policy = cluster.write_file(
+                &format!("{index}.mr"),
+                &POLICY.replace("false\n", &format!("false\n  deny prefix in [{prefix}]\n")),
+            );
+            scope.spawn(move || {
+                let verdict = cluster.run_json(i32::from(index == 2), &[&"rollout", &policy, &"--base-version=2"]);
+                assert_eq!(verdict["source_diff"]["added_line_count"], 1);
+                assert_eq!(verdict["diff"]["lost_count"] != 0, index == 2);
+            });
+        }
+    });
+    let history = cluster.run_json(0, &[&"history"]);
+    let rule_counts = history["versions"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|version| version["source"].to_string().matches("::/16").count());
+    assert_eq!(Vec::from_iter(rule_counts), [5, 4, 3, 2, 1, 0, 0]);
 }
 
 #[test]

@@ -159,7 +159,7 @@ fn every_promise_holds_under_random_requests_and_faults() {
 
 #[test]
 fn no_confirmed_edit_is_lost_under_random_faults() {
-    let merge_count = AtomicUsize::new(0);
+    let batch_count = AtomicUsize::new(0);
     for_each_seed(60, |seed| {
         let mut scenario = Scenario::new(seed);
         for _ in 0..8 {
@@ -176,7 +176,7 @@ fn no_confirmed_edit_is_lost_under_random_faults() {
         scenario.cluster.check_convergence();
         scenario.cluster.check_active_versions();
         scenario.cluster.leader.history.edits.check_markers();
-        merge_count.fetch_add(scenario.cluster.leader.history.edits.merge_count, Ordering::Relaxed);
+        batch_count.fetch_add(scenario.cluster.leader.history.edits.batch_count, Ordering::Relaxed);
     });
-    assert!(merge_count.into_inner() > 0, "no edit was merged");
+    assert!(batch_count.into_inner() > 0, "no edits were committed together");
 }

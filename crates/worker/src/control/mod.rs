@@ -240,6 +240,9 @@ impl Worker {
         for blob in directive.blobs {
             self.replica.blobs.insert(blob);
         }
+        if let Some(patch) = &directive.patch {
+            self.replica.blobs.apply_patch(patch);
+        }
         if let Some(manifest) = directive.manifest {
             self.replica.handle_manifest(self.now, manifest);
         }

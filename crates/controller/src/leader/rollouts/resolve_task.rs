@@ -1,12 +1,13 @@
-//! The merge of a rollout into the newest version, which is too slow for the leader's thread.
+//! The merge of a rollout into its parent, which is too slow for the leader's thread.
 
 use std::sync::Arc;
 
 use metaroute_api::ApiResult;
 use metaroute_protocol::{Verdict, VerdictState};
 
-use super::{Environment, Input};
+use super::attempt::Parent;
 use crate::history::HistoryReader;
+use crate::leader::{Environment, Input};
 use crate::resolution::{Edit, Resolution};
 use crate::state::{Rollout, State};
 
@@ -15,6 +16,7 @@ use crate::state::{Rollout, State};
 pub struct ResolveTask {
     request_id: String,
     edit: Edit,
+    parent: Parent,
     state: Arc<State>,
 }
 
@@ -22,12 +24,12 @@ pub struct ResolveTask {
 #[derive(Clone, Debug)]
 pub struct Resolved {
     pub(super) request_id: String,
-    pub(super) newest_version: u64,
+    pub(super) parent: Parent,
     pub(super) result: ApiResult<Arc<Resolution>>,
 }
 
 impl ResolveTask {
-    pub(super) fn new(rollout: &Rollout, state: Arc<State>) -> Self {
+    pub(super) fn new(rollout: &Rollout, state: Arc<State>, parent: Parent) -> Self {
         let mut base = rollout.base.clone();
         base.base_version = rollout.expected_version.or(base.base_version);
         let edit = Edit {
@@ -38,15 +40,16 @@ impl ResolveTask {
             rollback_version: rollout.rollback_version,
             rollback_inventory: rollout.rollback_inventory,
             base,
+            queued_policy: if let Parent::Queued(queued) = &parent { Some(queued.policy_blob.clone()) } else { None },
             is_dry_run: false,
         };
-        Self { request_id: rollout.request_id.clone(), edit, state }
+        Self { request_id: rollout.request_id.clone(), edit, parent, state }
     }
 
     /// Merges and proves, which may take seconds, and returns the leader's next input.
     pub fn resolve_edit(self, environment: &dyn Environment) -> Input {
         let newest_version = self.state.get_committed_version();
         let result = self.edit.resolve_against(HistoryReader { environment, state: &self.state }, newest_version);
-        Input::Resolved(Resolved { request_id: self.request_id, newest_version, result: result.map(Arc::new) })
+        Input::Resolved(Resolved { request_id: self.request_id, parent: self.parent, result: result.map(Arc::new) })
     }
 }

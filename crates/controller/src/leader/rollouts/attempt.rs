@@ -1,0 +1,158 @@
+//! The merge and the dry run of one rollout.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use metaroute_analysis::JobOutput;
+use metaroute_api::{ApiError, ApiResult};
+use metaroute_network::EventScript;
+use metaroute_protocol::{Verdict, VerdictState};
+
+use super::{Action, Context, Proposal, ResolveTask, Resolved};
+use crate::leader::acknowledgments::WaitReason;
+use crate::leader::{Intent, JobPlan};
+use crate::resolution::Resolution;
+use crate::state::{Change, Rollout, State, encode_json};
+
+/// What a rollout is merged into and compared with.
+#[derive(Clone, Debug)]
+pub(super) enum Parent {
+    Version(u64),
+    /// The result of an earlier rollout of the chain.
+    Queued(Arc<Resolution>),
+}
+
+impl PartialEq for Parent {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Version(left), Self::Version(right)) => left == right,
+            (Self::Queued(left), Self::Queued(right)) => left.policy_blob.id() == right.policy_blob.id(),
+            _ => false,
+        }
+    }
+}
+
+/// What this leader has done for a rollout. None of it is replicated.
+#[derive(Clone, Default)]
+pub(super) struct Attempt {
+    deadline: Duration,
+    /// Set when the merge starts.
+    pub(super) parent: Option<Parent>,
+    pub(super) resolution: Option<Arc<Resolution>>,
+    pub(super) plan: Option<JobPlan>,
+    pub(super) verdict: Option<ApiResult<Verdict>>,
+    /// Only the last rollout of a batch has one.
+    pub(super) proposal: Option<Proposal>,
+    /// Whether a change of the state has invalidated a dry run.
+    pub(super) is_repeated: bool,
+    pub(super) wait_reason: WaitReason,
+}
+
+impl Attempt {
+    pub(super) fn new(deadline: Duration) -> Self {
+        Self { deadline, ..Self::default() }
+    }
+
+    pub(super) fn is_resolving(&self) -> bool {
+        self.parent.is_some() && self.resolution.is_none() && self.verdict.is_none()
+    }
+
+    /// Returns why the rollout cannot follow its parent, if that is known.
+    pub(super) fn get_failure(&self) -> Option<&str> {
+        match self.verdict.as_ref()? {
+            Ok(verdict) if verdict.state == VerdictState::Passed => None,
+            Ok(verdict) => Some(verdict.reason.as_deref().unwrap_or_default()),
+            Err(error) => Some(&error.message),
+        }
+    }
+
+    pub(super) fn start_resolution(
+        &mut self,
+        context: &Context,
+        rollout: &Rollout,
+        parent: Parent,
+        actions: &mut Vec<Action>,
+    ) {
+        actions.push(Action::CancelDryRun { request_id: rollout.request_id.clone() });
+        actions.push(Action::Resolve(ResolveTask::new(rollout, context.state.clone(), parent.clone()).into()));
+        *self = Self { parent: Some(parent), is_repeated: self.plan.is_some(), ..Self::new(self.deadline) };
+    }
+
+    pub(super) fn finish_resolution(&mut self, Resolved { parent, result, .. }: Resolved) {
+        if self.is_resolving() && self.parent == Some(parent) {
+            self.resolution = result.clone().ok();
+            let verdict = result.map(|resolution| resolution.verdict.clone());
+            self.verdict =
+                Some(verdict).filter(|verdict| !matches!(verdict, Ok(Verdict { state: VerdictState::Passed, .. })));
+        }
+    }
+
+    /// Starts the dry run of a merge that has passed, unless there is one for the current events and assertions.
+    pub(super) fn update_dry_run(&mut self, context: &Context, rollout: &Rollout, actions: &mut Vec<Action>) {
+        let Some(resolution) =
+            self.resolution.clone().filter(|resolution| resolution.verdict.state == VerdictState::Passed)
+        else {
+            return;
+        };
+        if self.has_current_dry_run(context.state) || (self.plan.is_none() && self.verdict.is_some()) {
+            return;
+        }
+        let request_id = rollout.request_id.clone();
+        actions.push(Action::CancelDryRun { request_id: request_id.clone() });
+        self.is_repeated |= self.plan.is_some();
+        let plan = self.plan_dry_run(context, rollout, &resolution);
+        (self.verdict, self.proposal) = (plan.as_ref().err().cloned().map(Err), None);
+        self.plan = plan.ok();
+        actions.extend(self.plan.clone().map(|plan| Action::StartDryRun {
+            request_id,
+            author: rollout.author.clone(),
+            plan: plan.into(),
+        }));
+    }
+
+    pub(super) fn has_current_dry_run(&self, state: &State) -> bool {
+        self.plan
+            .as_ref()
+            .is_some_and(|plan| plan.intent.epoch == state.epoch && plan.intent.assertions == state.assertions)
+    }
+
+    pub(super) fn finish_dry_run(&mut self, output: ApiResult<JobOutput>) {
+        if let Self { resolution: Some(resolution), plan: Some(plan), .. } = self {
+            self.verdict = Some(output.and_then(|output| plan.build_verdict(resolution.verdict.clone(), output)));
+        }
+    }
+
+    fn plan_dry_run(&self, context: &Context, rollout: &Rollout, resolution: &Resolution) -> ApiResult<JobPlan> {
+        let mut intent = match resolution.inventory.clone() {
+            Some(inventory) => {
+                Intent::replace_inventory(context.intent.map(AsRef::as_ref), context.state, inventory)?.into()
+            }
+            None => context.intent.cloned().ok_or_else(|| ApiError::internal("the first rollout has no inventory"))?,
+        };
+        if let Some(Parent::Queued(parent)) = &self.parent {
+            Arc::make_mut(&mut intent).policy = parent.policy.clone();
+        }
+        let assertions = intent.parse_assertions(None)?;
+        Ok(intent.plan_dry_run(resolution.policy.clone(), EventScript::default(), assertions, &rollout.overrides))
+    }
+
+    pub(super) fn plan_timeout(&self, context: &Context, rollout: &Rollout) -> Option<Change> {
+        (context.now >= self.deadline).then(|| {
+            let reason = format!("the timeout of {:?} passed: {}", rollout.timeout, self.wait_reason.message);
+            self.plan_refusal(rollout, context.state.get_committed_version(), reason)
+        })
+    }
+
+    /// Ends the rollout. `base_version` is used unless the parent is a committed version.
+    pub(super) fn plan_refusal(&self, rollout: &Rollout, base_version: u64, reason: String) -> Change {
+        let check = self.resolution.as_ref().map(|resolution| &resolution.verdict);
+        let mut verdict =
+            self.verdict.iter().flatten().next().or(check).cloned().unwrap_or_else(|| rollout.create_verdict());
+        if verdict.reason.as_ref() != Some(&reason) {
+            (verdict.state, verdict.reason) = (VerdictState::Refused, Some(reason));
+        }
+        verdict.base_version = if let Some(Parent::Version(version)) = self.parent { version } else { base_version };
+        verdict.report.phases.iter_mut().for_each(|phase| phase.version = verdict.base_version + 1);
+        Change::FinishRollout { request_id: rollout.request_id.clone(), verdict: encode_json(&verdict) }
+    }
+}

@@ -1,0 +1,219 @@
+//! The steps that the rollouts of a batch take together: reserve version numbers, prepare, commit, activate.
+
+use metaroute_analysis::PhaseReport;
+use metaroute_api::ApiError;
+use metaroute_protocol::{Blob, BlobPatch, Configuration, Verdict, VerdictState};
+
+use super::attempt::{Attempt, Parent};
+use super::{Context, Proposal, RolloutQueue};
+use crate::history::StoredVersion;
+use crate::leader::Intent;
+use crate::leader::acknowledgments::{WaitReason, check_health, collect_acknowledgments};
+use crate::resolution::Resolution;
+use crate::state::{Change, Reservation, Rollout, decode_json, encode_json, format_version_key};
+
+/// Why a batch does not advance.
+enum Interruption {
+    Wait(WaitReason),
+    Fail(String),
+}
+
+impl From<WaitReason> for Interruption {
+    fn from(wait_reason: WaitReason) -> Self {
+        Self::Wait(wait_reason)
+    }
+}
+
+impl From<ApiError> for Interruption {
+    fn from(error: ApiError) -> Self {
+        Self::Fail(error.message)
+    }
+}
+
+impl Attempt {
+    fn get_results(&self) -> (&Resolution, &Intent, &Verdict) {
+        let Self { resolution: Some(resolution), plan: Some(plan), verdict: Some(Ok(verdict)), .. } = self else {
+            unreachable!("a verified rollout has a verdict");
+        };
+        (resolution, &plan.intent, verdict)
+    }
+}
+
+impl RolloutQueue {
+    /// Returns the changes of the next step, if it needs an entry. `verified` is the verified start of the chain.
+    pub(super) fn advance_batch(&mut self, context: &Context, verified: &[&Rollout]) -> Vec<Change> {
+        let reserved: Vec<_> = context.state.rollouts.iter().filter(|rollout| rollout.version.is_some()).collect();
+        let is_committed = reserved.iter().any(|rollout| rollout.record.is_some());
+        // A number names one policy, so a batch that has lost a member needs new numbers.
+        let is_reserved = |rollout: &&Rollout| {
+            rollout.get_reserved_sources() == Some(self.get_attempt(rollout).get_results().0.policy_blob.id())
+        };
+        let (batch, result) = if is_committed {
+            (&reserved[..], plan_deployment(context, &reserved))
+        } else if reserved.is_empty() || !verified.iter().take(reserved.len()).all(is_reserved) {
+            (verified, self.plan_reservation(context, verified))
+        } else if verified.len() >= reserved.len() {
+            (&reserved[..], self.plan_commit(context, &reserved))
+        } else if reserved.iter().any(|rollout| self.get_attempt(rollout).get_failure().is_some()) {
+            (verified, self.plan_reservation(context, verified))
+        } else {
+            return Vec::new();
+        };
+        let wait_reason = match result {
+            Ok(changes) => return changes,
+            Err(Interruption::Wait(wait_reason)) => wait_reason,
+            // A commit is final, whatever goes wrong after it.
+            Err(Interruption::Fail(message)) if is_committed => WaitReason { message, workers: Vec::new() },
+            // The tables were those of the last rollout. The others are prepared again without it.
+            Err(Interruption::Fail(reason)) => {
+                let newest = context.state.get_committed_version();
+                return Vec::from_iter(
+                    batch.last().map(|last| self.get_attempt(last).plan_refusal(last, newest, reason)),
+                );
+            }
+        };
+        batch.iter().for_each(|rollout| self.get_attempt_mut(rollout).wait_reason = wait_reason.clone());
+        Vec::new()
+    }
+
+    fn plan_reservation(&self, context: &Context, batch: &[&Rollout]) -> Result<Vec<Change>, Interruption> {
+        let Some(last) = batch.last() else { return Ok(Vec::new()) };
+        check_health(context.workers)?;
+        let reservations = batch.iter().map(|rollout| {
+            let (resolution, _, verdict) = self.get_attempt(rollout).get_results();
+            Reservation {
+                request_id: rollout.request_id.clone(),
+                sources: resolution.policy_blob.id(),
+                policy_name: verdict.policy_name.clone(),
+            }
+        });
+        // Events must fit the prepared policy from now on.
+        let sources = &self.get_attempt(last).get_results().0.policy_blob;
+        let insertion = (!context.state.blobs.contains(sources.id())).then(|| Change::InsertBlob(sources.clone()));
+        Ok(insertion.into_iter().chain([Change::ReserveVersions(reservations.collect())]).collect())
+    }
+
+    /// Prepares the last version of `batch`, and commits all of them once it is acknowledged.
+    fn plan_commit(&mut self, context: &Context, batch: &[&Rollout]) -> Result<Vec<Change>, Interruption> {
+        let last = batch[batch.len() - 1];
+        if self.find_proposal(last).is_none() {
+            self.get_attempt_mut(last).proposal = Some(create_proposal(context, last, self.get_attempt(last)));
+        }
+        let proposal = self.find_proposal(last).expect("the proposal was just created");
+        let phase = check_prepared_tables(context, proposal, self.get_attempt(last))?;
+
+        let new_blobs = proposal.blobs.iter().filter(|blob| !context.state.blobs.contains(blob.id()));
+        let (mut changes, mut base_version) =
+            (Vec::from_iter(new_blobs.map(Change::InsertBlob)), context.state.get_committed_version());
+        let mut others = Vec::from_iter(context.state.rollouts.iter().filter(|rollout| rollout.version.is_none()));
+        for (rollout, version) in batch.iter().filter_map(|rollout| Some((rollout, rollout.version?))) {
+            let (resolution, _, verdict) = self.get_attempt(rollout).get_results();
+            let sources = resolution.policy_blob.id();
+            let mut verdict =
+                Verdict { state: VerdictState::Committed, base_version, version: Some(version), ..verdict.clone() };
+            verdict.report.phases = vec![phase.clone()];
+            let record = encode_json(&StoredVersion {
+                version,
+                author: rollout.author.clone(),
+                message: rollout.message.clone(),
+                time: context.options.environment.get_timestamp(),
+                source_hash: resolution.source_hash.clone(),
+                source_id: Some(sources),
+                source: None,
+                verdict,
+            });
+            let records = resolution.list_records(version, base_version, proposal.configuration.network.inventory);
+            changes.extend(records.map(|(key, value)| Change::ArchiveRecord { key, value }));
+            changes.push(Change::CommitVersion {
+                configuration: Configuration { version, sources, ..proposal.configuration.clone() },
+                record,
+            });
+            others.retain(|other| {
+                self.plan_deferred_refusal(context, other, resolution, version)
+                    .map(|refusal| changes.push(refusal))
+                    .is_none()
+            });
+            base_version = version;
+        }
+        Ok(changes)
+    }
+
+    /// Refuses `rollout` if its dry run failed against `committed`, which becomes `version`.
+    fn plan_deferred_refusal(
+        &self,
+        context: &Context,
+        rollout: &Rollout,
+        committed: &Resolution,
+        version: u64,
+    ) -> Option<Change> {
+        let attempt = self.get_attempt(rollout);
+        let Some(Parent::Queued(parent)) = &attempt.parent else { return None };
+        let is_current =
+            attempt.has_current_dry_run(context.state) && parent.policy_blob.id() == committed.policy_blob.id();
+        let reason = attempt.get_failure().filter(|_| is_current)?;
+        Some(attempt.plan_refusal(rollout, version, reason.to_owned()))
+    }
+}
+
+fn create_proposal(context: &Context, rollout: &Rollout, attempt: &Attempt) -> Proposal {
+    let (resolution, intent, _) = attempt.get_results();
+    let mut blobs = intent.blobs.select_blobs(intent.reference.list_blobs());
+    let configuration = Configuration {
+        version: rollout.version.expect("a batch has version numbers"),
+        sources: blobs.insert(resolution.policy_blob.clone()),
+        epoch: intent.epoch + u64::from(resolution.inventory.is_some()),
+        network: intent.reference.clone(),
+        placement: blobs.insert(Blob::encode(&intent.placement)),
+    };
+    let active_sources = context.state.get_active().and_then(|active| context.state.blobs.get(active.sources));
+    let patch = active_sources.and_then(|active| BlobPatch::compute(&active, &resolution.policy_blob));
+    Proposal { configuration, blobs, patch, start_time: context.now }
+}
+
+/// Returns the report of the prepared tables, once they are acknowledged and agree with the dry run of `attempt`.
+fn check_prepared_tables(
+    context: &Context,
+    proposal: &Proposal,
+    attempt: &Attempt,
+) -> Result<PhaseReport, Interruption> {
+    let (_, intent, verdict) = attempt.get_results();
+    let totals = collect_acknowledgments(context.workers, &proposal.configuration, |status| status.prepared.as_ref())?;
+    let seconds = (context.now - proposal.start_time).as_secs_f64();
+    let phase = PhaseReport::from_totals(&totals, proposal.configuration.version, seconds, &intent.network);
+    if phase.violation_count > 0 {
+        return Err(Interruption::Fail(format!(
+            "the audit of the prepared tables found {} violations",
+            phase.violation_count
+        )));
+    }
+    let (actual, expected) = (&phase.forwarding_digest, &verdict.report.phases[0].forwarding_digest);
+    if actual != expected && context.state.workers.values().all(|record| !record.is_stopped) {
+        return Err(Interruption::Fail(format!(
+            "the prepared tables have digest {actual}, but the dry run has {expected}"
+        )));
+    }
+    Ok(phase)
+}
+
+fn plan_deployment(context: &Context, batch: &[&Rollout]) -> Result<Vec<Change>, Interruption> {
+    let (active, intent) = context.published.zip(context.intent).expect("a committed rollout has written the manifest");
+    let totals = collect_acknowledgments(context.workers, active, |status| status.active.as_ref())?;
+    let mut changes = Vec::new();
+    for (rollout, record) in batch.iter().filter_map(|rollout| Some((rollout, rollout.record.as_ref()?))) {
+        let mut record: StoredVersion = decode_json(record)?;
+        record.verdict.state = VerdictState::Deployed;
+        for phase in &mut record.verdict.report.phases {
+            *phase = PhaseReport::from_totals(&totals, active.version, phase.convergence_seconds, &intent.network);
+        }
+        changes.push(if record.version == active.version {
+            Change::DeployVersion { record: encode_json(&record) }
+        } else {
+            Change::ArchiveRecord { key: format_version_key(record.version), value: encode_json(&record) }
+        });
+        changes.push(Change::FinishRollout {
+            request_id: rollout.request_id.clone(),
+            verdict: encode_json(&record.verdict),
+        });
+    }
+    Ok(changes)
+}

@@ -1,0 +1,121 @@
+//! Chooses the parent of each queued rollout, and keeps its merge and dry run up to date.
+
+use std::collections::BTreeSet;
+
+use super::attempt::{Attempt, Parent};
+use super::{Action, Context, RolloutQueue};
+use crate::leader::acknowledgments::WaitReason;
+use crate::state::{Change, Rollout};
+
+/// A rollout starts its merge only while fewer than this many before it wait for theirs.
+const MAX_RESOLVING_COUNT: usize = 2;
+
+impl Rollout {
+    /// Whether the outcome depends on the parent's policy alone, and not on its number or on the history.
+    fn is_plain_edit(&self) -> bool {
+        self.sources.is_some()
+            && self.inventory.is_none()
+            && self.expected_version.is_none()
+            && (self.base.base_version.is_some() || self.base.policy_checkout.is_some())
+    }
+
+    fn check_preconditions(&self, context: &Context) -> Result<(), String> {
+        self.check_version(context.state.get_committed_version())?;
+        if context.intent.is_some_and(|intent| intent.network.is_isolated()) {
+            return Err("an `isolate` event partitions the network: inject `heal` first".to_owned());
+        }
+        Ok(())
+    }
+}
+
+impl Attempt {
+    /// Whether the work done so far holds for `parent`.
+    fn has_parent(&self, context: &Context, parent: &Parent) -> bool {
+        let Some(Parent::Queued(queued)) = &self.parent else { return self.parent.as_ref() == Some(parent) };
+        let is_reserved = |rollout: &Rollout| {
+            rollout.record.is_none() && rollout.get_reserved_sources() == Some(queued.policy_blob.id())
+        };
+        match (parent, self.get_failure().is_some(), self.plan.is_some()) {
+            // A failed merge is repeated once its parent is committed, so that the message can name versions.
+            (Parent::Version(_), true, false) => false,
+            (Parent::Version(_), ..) => {
+                context.state.get_active().is_some_and(|active| active.sources == queued.policy_blob.id())
+            }
+            // The commit of the batch refuses this rollout.
+            (_, true, true) if context.state.rollouts.iter().any(is_reserved) => true,
+            _ => self.parent.as_ref() == Some(parent),
+        }
+    }
+}
+
+impl RolloutQueue {
+    /// Returns the verified start of the chain, and the changes that refuse rollouts.
+    pub(super) fn verify_chain<'a>(
+        &mut self,
+        context: &Context<'a>,
+        actions: &mut Vec<Action>,
+    ) -> (Vec<&'a Rollout>, Vec<Change>) {
+        let newest = context.state.get_committed_version();
+        let (mut verified, mut refusals, mut checkout_ids) = (Vec::new(), Vec::new(), BTreeSet::new());
+        // The parent of the next rollout. It is `None` behind one whose result is unknown or changes the inventory.
+        let mut tip = Some(Parent::Version(newest));
+        let (mut chain_length, mut resolving_count) = (0, 0);
+        for rollout in context.state.rollouts.iter().filter(|rollout| rollout.record.is_none()) {
+            let attempt = self.get_attempt_mut(rollout);
+            if let Err(reason) = rollout.check_preconditions(context) {
+                refusals.push(attempt.plan_refusal(rollout, newest, reason));
+                continue;
+            }
+            // An earlier rollout from the same checkout changes the base of this one.
+            let has_fixed_base =
+                rollout.base.policy_checkout.as_ref().is_none_or(|checkout| checkout_ids.insert(&checkout.id));
+            let can_follow = rollout.is_plain_edit() && has_fixed_base;
+            let chain_parent = tip.clone().filter(|_| can_follow || chain_length == 0);
+            // Any other rollout is verified once before its turn, so that a bad one is refused early.
+            let needs_early_verdict =
+                !rollout.is_plain_edit() && (attempt.parent.is_none() || attempt.get_failure().is_some());
+            let mut parent = chain_parent.clone().or(needs_early_verdict.then_some(Parent::Version(newest)));
+            if let Some(new_parent) = parent.clone().filter(|parent| !attempt.has_parent(context, parent)) {
+                if resolving_count < MAX_RESOLVING_COUNT {
+                    attempt.start_resolution(context, rollout, new_parent, actions);
+                } else {
+                    parent = None;
+                }
+            }
+            if parent.is_some() || (attempt.plan.is_none() && attempt.parent == Some(Parent::Version(newest))) {
+                attempt.update_dry_run(context, rollout, actions);
+            }
+            resolving_count += usize::from(attempt.is_resolving());
+            attempt.wait_reason = describe_wait(context, attempt);
+
+            if let Some(reason) = attempt.get_failure().filter(|_| parent.is_some()) {
+                // The chain continues without it. Behind a queued parent, the refusal waits for that parent's commit.
+                refusals.extend(
+                    (parent == Some(Parent::Version(newest)))
+                        .then(|| attempt.plan_refusal(rollout, newest, reason.to_owned())),
+                );
+                continue;
+            }
+            let is_in_chain = parent.is_some() && chain_parent.is_some();
+            if is_in_chain && attempt.verdict.is_some() && verified.len() == chain_length {
+                verified.push(rollout);
+            }
+            tip = attempt
+                .resolution
+                .clone()
+                .filter(|resolution| is_in_chain && resolution.inventory.is_none())
+                .map(Parent::Queued);
+            chain_length += 1;
+        }
+        (verified, refusals)
+    }
+}
+
+fn describe_wait(context: &Context, attempt: &Attempt) -> WaitReason {
+    let message = match attempt {
+        _ if attempt.is_resolving() => "the merge has not finished".to_owned(),
+        Attempt { plan: Some(_), verdict: None, .. } => "the dry run has not finished".to_owned(),
+        _ => format!("rollout {} has not finished", context.state.rollouts[0].request_id),
+    };
+    WaitReason { message, workers: Vec::new() }
+}

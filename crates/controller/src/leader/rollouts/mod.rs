@@ -1,0 +1,160 @@
+//! The queue of rollouts, and their steps: merge, verify, prepare, commit, activate.
+//!
+//! Edits that have a base form a *chain*: each is merged into, and verified against, the result of the one before it.
+//! The verified start of the chain is a *batch*. Workers prepare only its last version, and one entry commits all of it.
+//!
+//! Each step is derived from the replicated state and the workers' statuses, so a new leader resumes by doing the same.
+
+mod attempt;
+mod batch;
+mod chain;
+mod resolve_task;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use attempt::Attempt;
+use metaroute_analysis::JobOutput;
+use metaroute_api::ApiResult;
+use metaroute_protocol::{BlobPatch, BlobStore, Configuration, Verdict};
+pub use resolve_task::{ResolveTask, Resolved};
+
+use super::acknowledgments::{WaitReason, WorkerView};
+use super::{Intent, JobPlan, LeaderOptions};
+use crate::state::{Change, Rollout, State};
+
+/// What the queue reads of the leader.
+pub(super) struct Context<'a> {
+    pub(super) now: Duration,
+    pub(super) options: &'a LeaderOptions,
+    pub(super) state: &'a Arc<State>,
+    pub(super) intent: Option<&'a Arc<Intent>>,
+    /// The committed configuration that workers were last given.
+    pub(super) published: Option<&'a Configuration>,
+    pub(super) workers: &'a [WorkerView<'a>],
+    /// False while a command is outstanding.
+    pub(super) can_propose: bool,
+}
+
+/// Something that the leader must do for the queue.
+pub(super) enum Action {
+    Resolve(Box<ResolveTask>),
+    StartDryRun { request_id: String, author: String, plan: Box<JobPlan> },
+    CancelDryRun { request_id: String },
+    Propose(Vec<Change>),
+}
+
+/// What workers are asked to prepare.
+#[derive(Clone)]
+pub(super) struct Proposal {
+    pub(super) configuration: Configuration,
+    pub(super) blobs: BlobStore,
+    /// Turns the active sources into the proposed ones.
+    pub(super) patch: Option<BlobPatch>,
+    start_time: Duration,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct RolloutQueue {
+    /// By request ID.
+    attempts: BTreeMap<String, Attempt>,
+}
+
+impl RolloutQueue {
+    pub(super) fn is_idle(&self, state: &State) -> bool {
+        self.attempts.is_empty() && state.rollouts.is_empty()
+    }
+
+    /// Takes every step that is possible now.
+    pub(super) fn poll_actions(&mut self, context: &Context) -> Vec<Action> {
+        let finished = self.attempts.extract_if(.., |request_id, _| context.state.find_rollout(request_id).is_none());
+        let mut actions: Vec<_> = finished.map(|(request_id, _)| Action::CancelDryRun { request_id }).collect();
+        for rollout in &context.state.rollouts {
+            let age = context.options.rollout_ages.get(&rollout.request_id).copied().unwrap_or_default();
+            let deadline = context.now + rollout.timeout.saturating_sub(age);
+            self.attempts.entry(rollout.request_id.clone()).or_insert_with(|| Attempt::new(deadline));
+        }
+        let (verified, mut changes) = self.verify_chain(context, &mut actions);
+        if !context.can_propose {
+            return actions;
+        }
+        if changes.is_empty() {
+            changes = self.advance_batch(context, &verified);
+        }
+        if changes.is_empty() {
+            let uncommitted = context.state.rollouts.iter().filter(|rollout| rollout.record.is_none());
+            changes.extend(uncommitted.filter_map(|rollout| self.get_attempt(rollout).plan_timeout(context, rollout)));
+        }
+        actions.push(Action::Propose(changes));
+        actions
+    }
+
+    pub(super) fn handle_resolution(&mut self, resolved: Resolved) {
+        if let Some(attempt) = self.attempts.get_mut(&resolved.request_id) {
+            attempt.finish_resolution(resolved);
+        }
+    }
+
+    pub(super) fn handle_dry_run(&mut self, request_id: &str, output: ApiResult<JobOutput>) {
+        if let Some(attempt) = self.attempts.get_mut(request_id) {
+            attempt.finish_dry_run(output);
+        }
+    }
+
+    pub(super) fn get_proposal(&self, state: &State) -> Option<&Proposal> {
+        self.find_proposal(state.get_last_reserved().filter(|rollout| rollout.record.is_none())?)
+    }
+
+    /// Returns when this leader started to prepare the version that is being activated.
+    pub(super) fn get_prepare_time(&self, state: &State) -> Option<Duration> {
+        Some(self.find_proposal(state.get_last_reserved().filter(|rollout| rollout.record.is_some())?)?.start_time)
+    }
+
+    /// Returns true while a change of the state makes the first rollout repeat its steps.
+    pub(super) fn is_repeating(&self, state: &State) -> bool {
+        let first = state.rollouts.first().filter(|rollout| rollout.record.is_none());
+        first.and_then(|rollout| self.attempts.get(&rollout.request_id)).is_some_and(|attempt| attempt.is_repeated)
+    }
+
+    pub(super) fn get_wait_reason(&self, rollout: &Rollout) -> Option<&WaitReason> {
+        self.attempts.get(&rollout.request_id).map(|attempt| &attempt.wait_reason)
+    }
+
+    pub(super) fn get_stage(&self, rollout: &Rollout) -> &'static str {
+        match self.attempts.get(&rollout.request_id) {
+            _ if rollout.record.is_some() => "activating",
+            Some(attempt) if attempt.parent.is_some() && attempt.verdict.is_none() => "verifying",
+            _ if rollout.version.is_some() => "preparing",
+            _ => "queued",
+        }
+    }
+
+    fn find_proposal(&self, rollout: &Rollout) -> Option<&Proposal> {
+        let proposal = self.attempts.get(&rollout.request_id)?.proposal.as_ref();
+        proposal.filter(|proposal| Some(proposal.configuration.version) == rollout.version)
+    }
+
+    fn get_attempt(&self, rollout: &Rollout) -> &Attempt {
+        &self.attempts[&rollout.request_id]
+    }
+
+    fn get_attempt_mut(&mut self, rollout: &Rollout) -> &mut Attempt {
+        self.attempts.get_mut(&rollout.request_id).expect("`poll_actions` creates an attempt for each rollout")
+    }
+}
+
+impl Rollout {
+    /// Returns the reason for a refusal if `newest` is not the expected version.
+    pub(super) fn check_version(&self, newest: u64) -> Result<(), String> {
+        match self.expected_version {
+            Some(expected) if expected != newest => Err(format!("the newest version is {newest}, expected {expected}")),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn create_verdict(&self) -> Verdict {
+        let (policy_name, properties) = (self.policy_name.clone(), self.properties.clone());
+        Verdict { policy_name, properties, request_id: Some(self.request_id.clone()), ..Verdict::default() }
+    }
+}
