@@ -55,6 +55,13 @@ fn validate_overrides(overrides: &Overrides, is_rollback: bool) -> ApiResult<()>
         is_rollback || !overrides.allow.contains(&Allowance::Assertion),
         "only a rollback accepts `--allow assertion`; for any other change, an admin must edit the assertions"
     );
+    for prefix in &overrides.allow_loss_to {
+        require!(
+            *prefix == prefix.trunc(),
+            "allow_loss_to: {prefix} has host bits set; its network is {}",
+            prefix.trunc()
+        );
+    }
     Ok(())
 }
 
@@ -77,7 +84,7 @@ impl Validate for RolloutRequest {
         let source_count = usize::from(self.policy.is_some()) + usize::from(self.rollback_version.is_some());
         require!(source_count < 2, "policy and rollback_version exclude each other");
         require!(source_count == 1 || self.network.is_some(), "a rollout needs policy, rollback_version or network");
-        validate_overrides(&self.overrides, self.rollback_version.is_some())?;
+        validate_overrides(&self.overrides, self.rollback_version.is_some() && self.network.is_none())?;
         require!(
             !self.rollback_inventory || (self.rollback_version.is_some() && self.network.is_none()),
             "rollback_inventory needs rollback_version, and excludes network"
@@ -88,8 +95,8 @@ impl Validate for RolloutRequest {
         );
         for checkout in self.base.policy_checkout.iter().chain(&self.base.network_checkout) {
             require!(
-                checkout.id.len() <= MAX_REQUEST_ID_BYTES,
-                "the id of a checkout exceeds {MAX_REQUEST_ID_BYTES} bytes"
+                checkout.id.len().max(checkout.pull_id.as_ref().map_or(0, String::len)) <= MAX_REQUEST_ID_BYTES,
+                "the id or pull_id of a checkout exceeds {MAX_REQUEST_ID_BYTES} bytes"
             );
         }
         let length = self.message.len();

@@ -2,7 +2,7 @@
 
 use crate::conflict::MAX_EXCERPT_BYTES;
 use crate::inventory_merge::{align_cells, align_rows};
-use crate::source_diff::{FileVersions, abbreviate_text, align_files};
+use crate::source_diff::{FileVersions, MAX_LINE_COUNT, abbreviate_text, align_files, count_lines};
 use crate::source_merge::{is_prefix, list_tokens};
 use foldhash::HashMap;
 use imara_diff::{Algorithm, Diff, InternedInput};
@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 const MAX_DESCRIPTION_COUNT: usize = 5;
+/// Bounds memory and the size of a stored [`ChangeSet`].
+const MAX_ELEMENT_COUNT: usize = 500_000;
 
 /// The hashes of the *elements* that a change added and removed: lines, prefixes within a line, rows and cells.
 /// The history stores them, so the text that is hashed must not change.
@@ -20,12 +22,14 @@ const MAX_DESCRIPTION_COUNT: usize = 5;
 pub struct ChangeSet {
     added: BTreeSet<u64>,
     removed: BTreeSet<u64>,
+    /// Whether the change has more elements than these.
+    is_truncated: bool,
 }
 
 impl ChangeSet {
     /// Returns the part of this change that `other` lacks.
     pub fn subtract_changes(&self, other: &Self) -> Self {
-        Self { added: &self.added - &other.added, removed: &self.removed - &other.removed }
+        Self { added: &self.added - &other.added, removed: &self.removed - &other.removed, is_truncated: false }
     }
 }
 
@@ -35,6 +39,7 @@ pub struct Comparison {
     /// By hash: the new count minus the old count, and an index into `descriptions`.
     elements: HashMap<u64, (i64, usize)>,
     descriptions: Vec<String>,
+    is_truncated: bool,
 }
 
 /// The contribution of an element on the old side and on the new side.
@@ -44,6 +49,10 @@ impl Comparison {
     pub fn from_sources(old: &Sources, new: &Sources) -> Self {
         let mut comparison = Self::default();
         for FileVersions { name, texts } in align_files([old, new]).filter(|file| file.texts[0] != file.texts[1]) {
+            if texts.iter().flatten().any(|text| count_lines(text) > MAX_LINE_COUNT) {
+                comparison.is_truncated = true;
+                continue;
+            }
             let lines = texts.map(|text| {
                 let lines = text.unwrap_or_default().lines().map(str::trim).zip(1..);
                 lines.filter(|(line, _)| line.contains(char::is_alphanumeric)).collect_vec()
@@ -103,20 +112,24 @@ impl Comparison {
 
     fn add_elements(&mut self, elements: impl IntoIterator<Item = String>, sign: i64, description: String) {
         for element in elements {
+            self.is_truncated |= self.elements.len().max(self.descriptions.len()) >= MAX_ELEMENT_COUNT;
+            if self.is_truncated {
+                return;
+            }
             self.elements.entry(hash_text(&element)).or_insert((0, self.descriptions.len())).0 += sign;
         }
         self.descriptions.push(abbreviate_text(&description, MAX_EXCERPT_BYTES));
     }
 
     pub fn is_empty(&self) -> bool {
-        self.elements.values().all(|&(count, _)| count == 0)
+        !self.is_truncated && self.elements.values().all(|&(count, _)| count == 0)
     }
 
     pub fn to_change_set(&self) -> ChangeSet {
         let [removed, added] = SIGNS.map(|sign| {
             self.elements.iter().filter(|(_, (count, _))| count.signum() == sign).map(|(&hash, _)| hash).collect()
         });
-        ChangeSet { added, removed }
+        ChangeSet { added, removed, is_truncated: self.is_truncated }
     }
 
     /// Describes the first lines or rows in which this change undoes `earlier`, and forgets all elements of `earlier`.
@@ -127,21 +140,25 @@ impl Comparison {
             let elements = hashes.iter().filter_map(|hash| self.elements.remove(hash));
             reversals.extend(elements.filter(|(count, _)| count.signum() == sign).map(|(_, index)| (index, verb)));
         }
+        if reversals.is_empty() && self.is_truncated && *earlier != ChangeSet::default() {
+            return vec!["possibly, because the change is too large to compare".to_owned()];
+        }
         let reversals = reversals.into_iter().take(MAX_DESCRIPTION_COUNT);
         reversals.map(|(index, verb)| format!("{verb} {}", self.descriptions[index])).collect()
     }
 }
 
 /// Lists the line without its prefixes, and each prefix both alone and together with that text.
-fn list_elements(file: &str, line: &str) -> Vec<String> {
-    let (prefixes, others): (Vec<_>, Vec<_>) =
-        list_tokens(line).filter(|token| *token != ",").partition(|token| is_prefix(token));
-    let code = format!("{file} {}", others.join(" "));
+fn list_elements(file: &str, line: &str) -> impl Iterator<Item = String> {
+    let code = list_tokens(line).filter(|token| *token != "," && !is_prefix(token)).join(" ");
+    let (has_code, code) = (!code.is_empty(), format!("{file} {code}"));
     let code_hash = hash_text(&code);
-    let prefixes =
-        prefixes.iter().flat_map(|prefix| [format!("{file} {prefix}"), format!("{code_hash} {prefix}")]).collect_vec();
-    let comment = line.split_once('#').map(|(_, comment)| format!("{file} #{comment}"));
+    let mut prefixes = list_tokens(line).filter(|token| is_prefix(token)).peekable();
     // Many lines differ only in their prefixes, so their common text identifies none of them.
-    let code = prefixes.is_empty().then_some(code).filter(|_| !others.is_empty());
-    prefixes.into_iter().chain(code).chain(comment).collect()
+    let code = (has_code && prefixes.peek().is_none()).then_some(code);
+    let comment = line.split_once('#').map(|(_, comment)| format!("{file} #{comment}"));
+    prefixes
+        .flat_map(move |prefix| [format!("{file} {prefix}"), format!("{code_hash} {prefix}")])
+        .chain(code)
+        .chain(comment)
 }

@@ -11,6 +11,9 @@ const MAX_TEXT_BYTES: usize = 32 << 10;
 /// A longer unchanged line is abbreviated, so that it does not displace the changed ones.
 const MAX_CONTEXT_LINE_BYTES: usize = 200;
 
+/// Bounds the memory of a diff. A file with more lines counts as replaced.
+pub(crate) const MAX_LINE_COUNT: usize = 2_100_000;
+
 /// The difference between the files of two policies.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SourceDiff {
@@ -45,9 +48,16 @@ impl SourceDiff {
     pub fn compute(old: &Sources, new: &Sources) -> Self {
         let mut result = Self::default();
         for FileVersions { name, texts } in align_files([old, new]).filter(|file| file.texts[0] != file.texts[1]) {
+            result.changed_file_count += 1;
+            let [old_count, new_count] = texts.map(|text| count_lines(text.unwrap_or_default()));
+            if old_count.max(new_count) > MAX_LINE_COUNT {
+                result.removed_line_count += old_count as u32;
+                result.added_line_count += new_count as u32;
+                result.is_truncated = true;
+                continue;
+            }
             let input = InternedInput::new(texts[0].unwrap_or_default(), texts[1].unwrap_or_default());
             let diff = Diff::compute(Algorithm::Myers, &input);
-            result.changed_file_count += 1;
             result.added_line_count += diff.count_additions();
             result.removed_line_count += diff.count_removals();
             if result.text.len() <= MAX_TEXT_BYTES {
@@ -58,7 +68,7 @@ impl SourceDiff {
                 result.append_hunks(&diff.unified_diff(&printer, UnifiedDiffConfig::default(), &input).to_string());
             }
         }
-        result.is_truncated = result.text.len() > MAX_TEXT_BYTES;
+        result.is_truncated |= result.text.len() > MAX_TEXT_BYTES;
         result.text.truncate(result.text.floor_char_boundary(MAX_TEXT_BYTES));
         result
     }
@@ -76,4 +86,8 @@ impl SourceDiff {
 pub(crate) fn abbreviate_text(text: &str, max_bytes: usize) -> String {
     let (start, rest) = text.split_at(text.floor_char_boundary(max_bytes));
     format!("{start}{}", if rest.is_empty() { "" } else { " ..." })
+}
+
+pub(crate) fn count_lines(text: &str) -> usize {
+    text.bytes().filter(|&byte| byte == b'\n').count()
 }

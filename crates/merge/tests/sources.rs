@@ -205,3 +205,13 @@ proptest! {
         prop_assert_eq!(merge_texts([&text, &format!("let a = 1\n{text}"), &text.replace("m = 1", "m = 2")]), Ok(expected));
     }
 }
+
+#[test]
+fn a_file_with_too_many_lines_is_neither_split_nor_trusted() {
+    let [base, local, deployed] =
+        ["", &"\n".repeat(3_000_000), "let a = 1\n"].map(|text| Sources::from_text("a.mr", text));
+    assert!(merge_sources(&base, &local, &deployed).conflicts[0].to_string().contains("too large to merge"));
+    assert!(SourceDiff::compute(&base, &local).is_truncated);
+    let earlier = Comparison::from_sources(&base, &deployed).to_change_set();
+    assert_eq!(Comparison::from_sources(&deployed, &local).take_reversals(&earlier).len(), 1);
+}

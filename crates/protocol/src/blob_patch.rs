@@ -11,6 +11,8 @@ use crate::{Blob, BlobId, BlobStore};
 /// A larger difference is not worth sending to every worker unasked.
 const MAX_PATCH_BYTES: usize = 64 << 10;
 const MAX_RANGE_BYTES: usize = 12;
+/// Bounds the memory for comparing two blobs.
+const MAX_LINE_COUNT: usize = 5_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlobPatch {
@@ -23,7 +25,8 @@ pub struct BlobPatch {
 impl BlobPatch {
     /// Compares by lines. Returns `None` if the patch would exceed 64 KiB.
     pub fn compute(old: &Blob, new: &Blob) -> Option<Self> {
-        if old.bytes().len() + MAX_PATCH_BYTES < new.bytes().len() {
+        let line_count = [old, new].iter().flat_map(|blob| blob.bytes().iter()).filter(|&&byte| byte == b'\n').count();
+        if old.bytes().len() + MAX_PATCH_BYTES < new.bytes().len() || line_count > MAX_LINE_COUNT {
             return None;
         }
         let input = InternedInput::new(&old.bytes()[..], &new.bytes()[..]);

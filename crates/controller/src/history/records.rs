@@ -54,6 +54,7 @@ pub(crate) struct EditRecord {
 pub(crate) struct PartEdit {
     /// The ID of the checkout, and the content that was submitted from it.
     pub(crate) checkout: Option<(String, BlobId)>,
+    pub(crate) pull_id: Option<String>,
     /// The difference from the previous version.
     pub(crate) changes: ChangeSet,
     /// The part of `changes` that the merge created, in lines that another version had also edited.

@@ -70,16 +70,24 @@ impl Edit {
         let read_newest = || (newest > 0).then(|| Sources::require_blob(history, newest));
         let old_policy = self.queued_policy.clone().map(Ok).or_else(read_newest).transpose()?;
         let old_inventory = history.read_inventory(newest)?;
-        let policy = self.rebase_part::<Sources>(history, newest, submitted_policy.as_ref(), old_policy.as_ref())?;
+        let mut policy =
+            self.rebase_part::<Sources>(history, newest, submitted_policy.as_ref(), old_policy.as_ref())?;
         let inventory =
             self.rebase_part::<Network>(history, newest, submitted_inventory.as_ref(), old_inventory.as_ref())?;
+        let merge_base_version = policy.merge_base_version.or(inventory.merge_base_version);
+        if let Some(version) = merge_base_version.filter(|_| !policy.is_edited && !inventory.is_edited) {
+            *(if self.is_dry_run { &mut policy.warning } else { &mut policy.refusal }) = Some(format!(
+                "the files have no edit since their base, version {version}, so a rollout would keep version {newest} as it is. \
+                 To deploy them in its place, pass `--expect-version {newest}`, or use `rollback`."
+            ));
+        }
         let policy_blob = policy.blob.clone().or(old_policy.clone()).ok_or_else(|| ApiError::internal("no policy"))?;
         let sources: Arc<Sources> = decode_blob(&policy_blob)?;
         let old_sources: Sources = old_policy.as_ref().map(decode_blob).transpose()?.unwrap_or_default();
 
         let mut verdict = Verdict {
             base_version: newest,
-            merge_base_version: policy.merge_base_version.or(inventory.merge_base_version),
+            merge_base_version,
             source_diff: Some(SourceDiff::compute(&old_sources, &sources)),
             inventory_diff: Some(diff_inventories(old_inventory.as_ref(), inventory.blob.as_ref())?),
             rollback_version: self.rollback_version,

@@ -1,7 +1,9 @@
 //! The two parts of a version that are edited and merged: the policy and the inventory.
 
+use std::ops::RangeInclusive;
+
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_merge::{Comparison, Merge, merge_inventories, merge_sources};
+use metaroute_merge::{Comparison, InventoryDiff, Merge, merge_inventories, merge_sources};
 use metaroute_network::{Network, NetworkError};
 use metaroute_policy::Sources;
 use metaroute_protocol::{Base, Blob, Checkout};
@@ -19,6 +21,8 @@ pub(crate) trait Part: Serialize + DeserializeOwned {
 
     fn select_checkout(base: &Base) -> Option<&Checkout>;
 
+    fn has_edits(old: &Self, new: &Self) -> bool;
+
     fn compare_versions(old: &Self, new: &Self) -> Comparison;
 
     fn merge_edits(base: &Self, local: &Self, deployed: &Self) -> Merge<Result<Self, NetworkError>>;
@@ -34,17 +38,31 @@ pub(crate) trait Part: Serialize + DeserializeOwned {
 
     /// Returns what the files of `checkout` were when they were last pulled or deployed, and that version.
     fn read_checkout(history: HistoryReader, newest: u64, checkout: &Checkout) -> ApiResult<(u64, Blob)> {
-        let mut version = newest;
-        while version > checkout.version
+        let is_own = |_: &str, edit: &PartEdit| edit.checkout.as_ref().is_some_and(|(id, _)| *id == checkout.id);
+        match Self::find_submission(history, checkout.version..=newest, is_own)? {
+            Some(submission) => Ok(submission),
+            None => Ok((checkout.version, Self::require_blob(history, checkout.version)?)),
+        }
+    }
+
+    /// Returns the last submission from a checkout, after the start of `versions`, whose author and edit satisfy `is_match`.
+    fn find_submission(
+        history: HistoryReader,
+        versions: RangeInclusive<u64>,
+        is_match: impl Fn(&str, &PartEdit) -> bool,
+    ) -> ApiResult<Option<(u64, Blob)>> {
+        let mut version = *versions.end();
+        while version > *versions.start()
             && let Some(record) = history.read_json::<EditRecord>(&format_edit_key(version))?
         {
-            let previous_version = record.previous_version;
-            if let Some((_, submitted)) = Self::select_edit(record).checkout.filter(|(id, _)| *id == checkout.id) {
-                return Ok((version, history.read_content(submitted)?));
+            let (author, previous_version, edit) =
+                (record.author.clone(), record.previous_version, Self::select_edit(record));
+            if let Some((_, submitted)) = edit.checkout.as_ref().filter(|_| is_match(&author, &edit)) {
+                return Ok(Some((version, history.read_content(*submitted)?)));
             }
             version = previous_version;
         }
-        Ok((checkout.version, Self::require_blob(history, checkout.version)?))
+        Ok(None)
     }
 }
 
@@ -61,6 +79,10 @@ impl Part for Sources {
 
     fn select_checkout(base: &Base) -> Option<&Checkout> {
         base.policy_checkout.as_ref()
+    }
+
+    fn has_edits(old: &Self, new: &Self) -> bool {
+        old.compute_hash() != new.compute_hash()
     }
 
     fn compare_versions(old: &Self, new: &Self) -> Comparison {
@@ -86,6 +108,10 @@ impl Part for Network {
 
     fn select_checkout(base: &Base) -> Option<&Checkout> {
         base.network_checkout.as_ref()
+    }
+
+    fn has_edits(old: &Self, new: &Self) -> bool {
+        !InventoryDiff::compute(old, new).is_empty()
     }
 
     fn compare_versions(old: &Self, new: &Self) -> Comparison {

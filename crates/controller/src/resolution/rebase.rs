@@ -1,6 +1,7 @@
 //! Applies the edit of a policy or an inventory to the newest version.
 
 use std::collections::{BTreeMap, btree_map::Entry};
+use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 use metaroute_api::{ApiResult, check_cancellation};
@@ -18,6 +19,8 @@ pub(super) struct Rebased {
     pub(super) blob: Option<Blob>,
     pub(super) edit: PartEdit,
     pub(super) merge_base_version: Option<u64>,
+    /// Whether the submission differs from its base, or from the newest version if it has none.
+    pub(super) is_edited: bool,
     pub(super) refusal: Option<String>,
     pub(super) warning: Option<String>,
 }
@@ -38,7 +41,9 @@ impl Edit {
             Some(version) => Some((version, P::require_blob(history, version)?)),
             None => checkout.map(|checkout| P::read_checkout(history, newest, checkout)).transpose()?,
         };
-        let (local, deployed): (P, P) = (decode_blob(submitted)?, decode_blob(&deployed_blob)?);
+        rebased.edit.pull_id = checkout.and_then(|checkout| checkout.pull_id.clone());
+        rebased.is_edited = submitted.id() != base.as_ref().map_or(deployed_blob, |(_, base)| base).id();
+        let (local, deployed): (P, P) = (decode_blob(submitted)?, decode_blob(deployed_blob)?);
 
         let Some((base_version, base)) = base.as_ref().filter(|(_, base)| base.id() != deployed_blob.id()) else {
             let comparison = P::compare_versions(&deployed, &local);
@@ -51,13 +56,15 @@ impl Edit {
         };
         let base: P = decode_blob(base)?;
         let merge = P::merge_edits(&base, &local, &deployed);
+        let own_changes = P::compare_versions(&base, &local).to_change_set();
+        rebased.is_edited &= P::has_edits(&base, &local);
         rebased.merge_base_version = Some(*base_version);
         match &merge.result {
             Ok(merged) => {
                 rebased.blob = Some(Blob::encode(merged));
                 rebased.edit.changes = P::compare_versions(&deployed, merged).to_change_set();
-                rebased.edit.merged_changes =
-                    rebased.edit.changes.subtract_changes(&P::compare_versions(&base, &local).to_change_set());
+                rebased.edit.merged_changes = rebased.edit.changes.subtract_changes(&own_changes);
+                rebased.refusal = self.check_copies(history, *base_version..=newest, [&local, &deployed, merged])?;
             }
             Err(error) => {
                 let newest = history.read_version(newest)?.describe_version();
@@ -72,6 +79,31 @@ impl Edit {
                 Some(describe_conflicts(history, [*base_version, newest], [&base, &local], &merge.conflicts)?);
         }
         Ok(rebased)
+    }
+
+    /// A copy of a directory may have been made before or after its author deployed from another copy, so its base is
+    /// one of two. Returns the reason for a refusal if that changes the result.
+    fn check_copies<P: Part>(
+        &self,
+        history: HistoryReader,
+        versions: RangeInclusive<u64>,
+        [local, deployed, merged]: [&P; 3],
+    ) -> ApiResult<Option<String>> {
+        let checkout = P::select_checkout(&self.base)
+            .filter(|checkout| checkout.pull_id.is_some() && self.base.base_version.is_none());
+        let Some(checkout) = checkout else { return Ok(None) };
+        let is_copy = |author: &str, edit: &PartEdit| author == self.author && edit.pull_id == checkout.pull_id;
+        let Some((version, base)) = P::find_submission(history, versions.clone(), is_copy)? else { return Ok(None) };
+        let other = P::merge_edits(&decode_blob(&base)?, local, deployed);
+        let is_equal = other.conflicts.is_empty() && other.result.is_ok_and(|other| !P::has_edits(merged, &other));
+        Ok((!is_equal).then(|| {
+            format!(
+                "the base of the {} is ambiguous: you deployed version {version} from another copy of this directory. Pass \
+                 `--base-version {}` if these files never had that edit. Otherwise run `pull --out DIR`, and check your edit.",
+                P::NAME,
+                versions.start()
+            )
+        }))
     }
 }
 

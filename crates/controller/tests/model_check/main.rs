@@ -90,6 +90,14 @@ impl Model for RolloutModel {
     fn next_state(&self, cluster: &Cluster, action: Action) -> Option<Cluster> {
         let mut cluster = cluster.clone();
         cluster.apply_action(action, self.bug);
+        // With several clients, only the last worker's messages can be late. All three give too many states.
+        let is_immediate =
+            |action: &Action| matches!(action, Action::FollowDirective(1 | 2) | Action::DeliverStatus(1 | 2));
+        while self.clients.len() > 1
+            && let Some(action) = cluster.list_fair_actions().into_iter().find(is_immediate)
+        {
+            cluster.apply_action(action, self.bug);
+        }
         Some(cluster)
     }
 

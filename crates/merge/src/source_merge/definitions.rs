@@ -11,7 +11,7 @@ use std::cell::OnceCell;
 pub(super) struct Definitions<'a> {
     policies: [&'a Sources; 2],
     /// Built at the first name, because it reads every file.
-    index: OnceCell<Index>,
+    index: OnceCell<Option<Index>>,
 }
 
 /// Names are in lower case.
@@ -28,7 +28,7 @@ impl<'a> Definitions<'a> {
 
     /// Returns the distinct bodies of `let name`, or `None` if `name` may be a parameter.
     pub(super) fn find_bodies(&self, name: &str) -> Option<&[String]> {
-        let (index, name) = (self.index.get_or_init(|| self.build_index()), name.to_lowercase());
+        let (index, name) = (self.index.get_or_init(|| self.build_index()).as_ref()?, name.to_lowercase());
         (!index.parameters.contains(&name)).then(|| index.bodies.get(&name).map_or(&[][..], Vec::as_slice))
     }
 
@@ -41,24 +41,26 @@ impl<'a> Definitions<'a> {
             .collect()
     }
 
-    fn build_index(&self) -> Index {
+    fn build_index(&self) -> Option<Index> {
         let mut index = Index::default();
         let modules = self
             .policies
             .iter()
             .flat_map(|policy| policy.files.iter().filter(|(name, _)| **name == policy.root || !is_prefix_file(name)));
-        for declaration in modules.flat_map(|(_, text)| split_file(text, false)) {
-            match list_terms(&declaration.body).collect_vec().as_slice() {
+        for declaration in
+            modules.map(|(_, text)| split_file(text, false)).collect::<Option<Vec<_>>>()?.into_iter().flatten()
+        {
+            match list_terms(&declaration.body).take(3).collect_vec().as_slice() {
                 [keyword, ..] if !is_keyword(keyword, &["let"]) => {}
-                [_, name, "=", body @ ..] => {
+                [_, name, "="] => {
                     let bodies = index.bodies.entry(name.to_lowercase()).or_default();
-                    bodies.push(body.join(" "));
+                    bodies.push(list_terms(&declaration.body).skip(3).join(" "));
                     bodies.dedup();
                 }
                 [_, _, parameters, ..] => index.parameters.extend(list_tokens(parameters).map(str::to_lowercase)),
                 _ => {}
             }
         }
-        index
+        Some(index)
     }
 }

@@ -1,8 +1,13 @@
 //! Splits text into the items of one syntactic level, and joins them again with no loss.
 
 use super::tokens::{is_keyword, is_prefix, is_word_byte, list_terms, list_tokens, scan_terms, strip_brackets};
+use crate::source_diff::count_lines;
 use itertools::Itertools;
 use std::{borrow::Cow, ops::Range};
+
+/// These bound the memory for one sequence. Text that exceeds either is not split, so two edits of it conflict.
+const MAX_ITEM_COUNT: usize = 500_000;
+const MAX_TERM_COUNT: usize = 2_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
@@ -66,8 +71,8 @@ impl Item<'_> {
 
 type Spans = Vec<(Range<usize>, Kind)>;
 
-pub(super) fn split_file(text: &str, is_prefix_file: bool) -> Vec<Item<'_>> {
-    let terms = scan_terms(text).collect_vec();
+pub(super) fn split_file(text: &str, is_prefix_file: bool) -> Option<Vec<Item<'_>>> {
+    let terms = collect_terms(0, text)?;
     let spans = if is_prefix_file {
         split_before(text, &terms, Kind::Prefix, is_prefix)
     } else {
@@ -81,20 +86,26 @@ pub(super) fn split_file(text: &str, is_prefix_file: bool) -> Vec<Item<'_>> {
 /// Splits `item` of the file `text` into smaller items, if it has any.
 pub(super) fn split_item<'a>(text: &'a str, item: &Item) -> Option<Vec<Item<'a>>> {
     let (start, end) = (item.offset, item.offset + item.body.len());
-    let scan_from = |offset, body| scan_terms(body).map(|term| offset + term.start..offset + term.end).collect_vec();
     let spans = match item.kind {
         Kind::Token | Kind::Comment | Kind::Prefix => return None,
         Kind::Group { is_set } => {
-            let contents = split_contents(text, &scan_from(start + 1, strip_brackets(&item.body)?), &item.body, is_set);
+            let contents =
+                split_contents(text, &collect_terms(start + 1, strip_brackets(&item.body)?)?, &item.body, is_set);
             [vec![(start..start + 1, Kind::Token)], contents, vec![(end - 1..end, Kind::Token)]].concat()
         }
         Kind::Branch => {
-            let terms = scan_from(start, &item.body);
+            let terms = collect_terms(start, &item.body)?;
             [vec![(terms[0].clone(), Kind::Token)], split_expression(text, &terms[1..])].concat()
         }
-        _ => split_expression(text, &scan_from(start, &item.body)),
+        _ => split_expression(text, &collect_terms(start, &item.body)?),
     };
-    Some(build_items(text, start..end, spans))
+    build_items(text, start..end, spans)
+}
+
+/// Returns the terms of `text`, which starts at `offset` in its file.
+fn collect_terms(offset: usize, text: &str) -> Option<Vec<Range<usize>>> {
+    let terms = scan_terms(text).take(MAX_TERM_COUNT).map(|term| offset + term.start..offset + term.end).collect_vec();
+    (terms.len() < MAX_TERM_COUNT).then_some(terms)
 }
 
 /// Splits the `terms` between the brackets of `group`.
@@ -152,7 +163,10 @@ fn join_ranges(terms: &[Range<usize>]) -> Range<usize> {
 }
 
 /// Distributes the white space and comments of `range` among `spans`.
-fn build_items(text: &str, range: Range<usize>, spans: Spans) -> Vec<Item<'_>> {
+fn build_items(text: &str, range: Range<usize>, spans: Spans) -> Option<Vec<Item<'_>>> {
+    if spans.len().max(count_lines(&text[range.clone()])) > MAX_ITEM_COUNT {
+        return None;
+    }
     let (mut items, mut offset) = (Vec::<Item>::with_capacity(spans.len()), range.start);
     for span in spans.into_iter().map(Some).chain([None]) {
         let gap = &text[offset..span.as_ref().map_or(range.end, |(body, _)| body.start)];
@@ -175,7 +189,7 @@ fn build_items(text: &str, range: Range<usize>, spans: Spans) -> Vec<Item<'_>> {
             offset = span.end;
         }
     }
-    items
+    Some(items)
 }
 
 /// Concatenates `items`, adding the separators that new neighbors need.

@@ -20,7 +20,12 @@ pub(super) struct FileMerger<'a> {
 
 impl<'a> FileMerger<'a> {
     pub(super) fn merge_file(&mut self, is_prefix_file: bool) -> String {
-        self.merge_sequence(&self.texts.map(|text| split_file(text, is_prefix_file)), 0)
+        if let [Some(base), Some(local), Some(deployed)] = self.texts.map(|text| split_file(text, is_prefix_file)) {
+            return self.merge_sequence(&[base, local, deployed], 0);
+        }
+        let excerpt = Some(Excerpt { line: None, text: "edited, and too large to merge".to_owned() });
+        self.conflicts.push(Conflict { file: self.file.to_owned(), local: excerpt.clone(), deployed: excerpt });
+        self.texts[1].to_owned()
     }
 
     fn merge_sequence(&mut self, [base, local, deployed]: &[Vec<Item<'a>>; 3], depth: usize) -> String {

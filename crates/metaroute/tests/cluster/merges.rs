@@ -161,3 +161,21 @@ fn inventories_merge_and_roll_back() {
     ada.run_json(0, &[&"pull", &"--out", &ada.directory, &"--version=3"]);
     assert_eq!(read_destinations(&ada).lines().count(), original.lines().count() + 1);
 }
+
+#[test]
+fn a_copy_of_a_directory_never_ignores_an_edit() {
+    let cluster = start_cluster();
+    let ada = Engineer::new(&cluster, "ada");
+    let replace_record_with_copy = || {
+        let [record, copy] = [".metaroute-base", "copy"].map(|name| ada.directory.join(name));
+        fs::copy(&record, &copy).and_then(|_| fs::rename(&copy, &record)).unwrap();
+    };
+    ada.roll_out_edit(0, "false\n", "false\n  deny prefix in [a::/16]\n");
+    replace_record_with_copy();
+    ada.roll_out_edit(0, "{\n", "{\n  deny prefix in [b::/16]\n");
+    replace_record_with_copy();
+    assert_contains(&ada.roll_out_edit(1, "  deny prefix in [a::/16]\n", "")["reason"], "version 4 from another copy");
+    assert_contains(&ada.roll_out_edit(1, "  deny prefix in [b::/16]\n", "")["reason"], "no edit since their base");
+    ada.run_json(0, &[&"rollout", &ada.policy, &"--expect-version=4"]);
+    assert_eq!(read_newest(&cluster), POLICY);
+}

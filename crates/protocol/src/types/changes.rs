@@ -17,6 +17,8 @@ pub struct Checkout {
     pub version: u64,
     /// Identifies the directory. After a deployment with this ID, what it submitted is the base.
     pub id: String,
+    /// Shared by the copies of the directory.
+    pub pull_id: Option<String>,
 }
 
 /// What a submission was edited from. If that is not the newest version, the edit is merged into the newest.

@@ -66,9 +66,11 @@ impl RolloutQueue {
                 refusals.push(attempt.plan_refusal(rollout, newest, reason));
                 continue;
             }
-            // An earlier rollout from the same checkout changes the base of this one.
-            let has_fixed_base =
-                rollout.base.policy_checkout.as_ref().is_none_or(|checkout| checkout_ids.insert(&checkout.id));
+            // An earlier rollout from the same checkout, or from this author's copy of it, changes the base of this one.
+            let has_fixed_base = rollout.base.policy_checkout.as_ref().is_none_or(|checkout| {
+                checkout_ids.insert((None, &checkout.id))
+                    & checkout.pull_id.as_ref().is_none_or(|id| checkout_ids.insert((Some(&rollout.author), id)))
+            });
             let can_follow = rollout.is_plain_edit() && has_fixed_base;
             let chain_parent = tip.clone().filter(|_| can_follow || chain_length == 0);
             // Any other rollout is verified once before its turn, so that a bad one is refused early.

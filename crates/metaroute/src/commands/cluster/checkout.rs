@@ -15,6 +15,8 @@ pub(super) const NETWORK_DIRECTORY: &str = "network";
 #[derive(Serialize, Deserialize)]
 pub(super) struct BaseRecord {
     pub(super) cluster_id: String,
+    /// Random, and shared by the copies of the directory.
+    pub(super) pull_id: String,
     /// The root file of the policy, relative to the record.
     pub(super) policy: PathBuf,
     pub(super) version: u64,
@@ -49,11 +51,11 @@ impl BaseRecord {
     }
 
     pub(super) fn to_policy_checkout(&self) -> Checkout {
-        Checkout { version: self.version, id: self.id.clone() }
+        Checkout { version: self.version, id: self.id.clone(), pull_id: Some(self.pull_id.clone()) }
     }
 
     pub(super) fn to_network_checkout(&self) -> Option<Checkout> {
-        Some(Checkout { version: self.network_version?, id: self.id.clone() })
+        Some(Checkout { version: self.network_version?, ..self.to_policy_checkout() })
     }
 }
 

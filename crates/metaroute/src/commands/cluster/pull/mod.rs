@@ -9,7 +9,7 @@ use crate::output::{ExitStatus, Output, StatusError, replace_controls};
 use crate::output_files::write_output_file;
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use metaroute_api::PullRequest;
+use metaroute_api::{PullRequest, generate_request_id};
 use metaroute_merge::Conflict;
 use serde::Serialize;
 use std::{collections::BTreeMap, fs, path::PathBuf};
@@ -83,8 +83,14 @@ impl Arguments {
         let backup_files = plan.write_files()?;
         let network_version =
             files.network.as_ref().map(|_| files.version).or(request.network_checkout.map(|checkout| checkout.version));
-        let record =
-            BaseRecord { cluster_id, policy: root, version: files.version, network_version, id: String::new() };
+        let record = BaseRecord {
+            cluster_id,
+            pull_id: generate_request_id(),
+            policy: root,
+            version: files.version,
+            network_version,
+            id: String::new(),
+        };
         write_output_file(&self.out.join(RECORD_FILE), |file| Ok(serde_json::to_writer_pretty(file, &record)?))?;
 
         let report = Report {
