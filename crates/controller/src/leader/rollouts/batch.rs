@@ -111,7 +111,8 @@ impl RolloutQueue {
             let sources = resolution.policy_blob.id();
             let mut verdict =
                 Verdict { state: VerdictState::Committed, base_version, version: Some(version), ..verdict.clone() };
-            verdict.report.phases = vec![phase.clone()];
+            verdict.report.phases =
+                vec![PhaseReport { traffic: verdict.report.phases[0].traffic.clone(), ..phase.clone() }];
             let record = encode_json(&StoredVersion {
                 version,
                 author: rollout.author.clone(),
@@ -203,7 +204,8 @@ fn plan_deployment(context: &Context, batch: &[&Rollout]) -> Result<Vec<Change>,
         let mut record: StoredVersion = decode_json(record)?;
         record.verdict.state = VerdictState::Deployed;
         for phase in &mut record.verdict.report.phases {
-            *phase = PhaseReport::from_totals(&totals, active.version, phase.convergence_seconds, &intent.network);
+            let running = PhaseReport::from_totals(&totals, active.version, phase.convergence_seconds, &intent.network);
+            *phase = PhaseReport { traffic: phase.traffic.clone(), ..running };
         }
         changes.push(if record.version == active.version {
             Change::DeployVersion { record: encode_json(&record) }

@@ -1,8 +1,11 @@
 //! The record that `pull` leaves in a directory, and the base of a submission.
 
 use super::ClusterArguments;
-use anyhow::Context;
-use metaroute_api::{Base, Checkout};
+use anyhow::{Context, ensure};
+use itertools::Itertools;
+use metaroute_api::{Base, Checkout, PullRequest};
+use metaroute_merge::merge_sources;
+use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -59,7 +62,7 @@ impl BaseRecord {
     }
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub(super) struct BaseArguments {
     /// The version that you edited; the edit is merged into the newest [default: the version that `pull` recorded]
     #[arg(long, value_name = "N")]
@@ -88,5 +91,27 @@ impl BaseArguments {
             network_checkout: find_record(network, |_| Path::new(NETWORK_DIRECTORY))?
                 .and_then(|record| record.to_network_checkout()),
         })
+    }
+}
+
+impl ClusterArguments {
+    /// Returns the base that `pull` recorded for the file from which `policy` was loaded.
+    pub(super) fn find_recorded_base(&self, policy: &Sources) -> anyhow::Result<Base> {
+        BaseArguments::default().find_base(self, Some(policy.get_file_name(policy.get_root_span()).as_ref()), None)
+    }
+
+    /// Returns what a rollout of `policy` would deploy: if it was pulled, its edit merged into the newest version.
+    pub(crate) fn merge_policy(&self, policy: Sources) -> anyhow::Result<Sources> {
+        let policy_checkout @ Some(_) = self.find_recorded_base(&policy)?.policy_checkout else { return Ok(policy) };
+        let files =
+            self.connect("Merging")?.pull_version(&PullRequest { policy_checkout, ..PullRequest::default() })?;
+        let merge = merge_sources(&files.base_policy.unwrap_or_default(), &policy, &files.policy);
+        ensure!(
+            merge.conflicts.is_empty(),
+            "the edit conflicts with version {}:\n{}",
+            files.version,
+            merge.conflicts.iter().join("\n")
+        );
+        Ok(merge.result)
     }
 }

@@ -8,7 +8,9 @@ use super::{
 use crate::commands::overrides::OverrideArguments;
 use crate::output::{ExitStatus, Output, replace_controls};
 use metaroute_analysis::{Format, PhaseReport, render_phases};
-use metaroute_api::{ApiResult, Client, ErrorKind, InjectRequest, RolloutRequest, Verdict, generate_request_id};
+use metaroute_api::{
+    ApiError, ApiResult, Client, ErrorKind, InjectRequest, RolloutRequest, Verdict, generate_request_id,
+};
 use metaroute_network::{EventScript, Phase, StepKind};
 use metaroute_transport::NodeId;
 use std::path::PathBuf;
@@ -100,6 +102,7 @@ impl Arguments {
                         report.send_batch(client, &InjectRequest { events, wait: false, ..self.create_batch() })?;
                     }
                     report.rollouts.push(client.roll_out(&RolloutRequest {
+                        base: self.cluster.find_recorded_base(&sources).map_err(ApiError::bad_input)?,
                         policy: Some(sources),
                         request_id: generate_request_id(),
                         message: format!("{file_name}, line {}", step.line),

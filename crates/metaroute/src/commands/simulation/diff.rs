@@ -70,6 +70,7 @@ impl Arguments {
             DiffFilter { kinds: self.kind.clone(), prefixes: self.prefixes.clone(), routers: self.routers.clone() };
         match self.target.open_target()? {
             Target::Cluster(cluster) => {
+                let policy = cluster.merge_policy(policy)?;
                 cluster.connect("Comparing")?.write_diff(&DiffRequest { policy, filter }, writer)
             }
             Target::Files(runner) => {

@@ -33,7 +33,7 @@ impl Arguments {
         let query = ExplainQuery { router: self.router, destination: self.destination };
         let explanation = match self.target.open_target()? {
             Target::Cluster(cluster) => cluster.connect("Explaining")?.explain_route(&ExplainRequest {
-                policy,
+                policy: policy.map(|policy| cluster.merge_policy(policy)).transpose()?,
                 query,
                 timeout: cluster.timeout,
             })?,

@@ -46,7 +46,11 @@ impl Arguments {
         let report = match self.target.open_target()? {
             Target::Cluster(cluster) => {
                 let assertions = self.assertions.as_deref().map(read_text).transpose()?;
-                cluster.connect("Sweeping")?.sweep_failures(&SweepRequest { policy, query, assertions })?
+                cluster.connect("Sweeping")?.sweep_failures(&SweepRequest {
+                    policy: policy.map(|policy| cluster.merge_policy(policy)).transpose()?,
+                    query,
+                    assertions,
+                })?
             }
             Target::Files(mut runner) => {
                 let progress_bar = start_progress("Sweeping", Some(1));
