@@ -99,7 +99,7 @@ impl Executor {
                     sweep.as_ref().map(|query| self.sweep_change(&dry_run, query, slice, &destinations)).transpose()?;
                 let (mut output, simulation) = dry_run.run_slice(slice, destinations, &self.bases)?;
                 self.bases.set_last_result(simulation);
-                output.sweep = sweep;
+                output.sweep = sweep.map(Box::new);
                 TaskOutput::DryRun(output)
             }
             Task::Recheck => self.recheck_slice(state, model, slice, progress).map(|()| TaskOutput::Recheck)?,
@@ -133,7 +133,7 @@ impl Executor {
                     )?);
                     intact.discard_diff_details();
                 }
-                TaskOutput::Sweep(output)
+                TaskOutput::Sweep(output.into())
             }
             Task::FullDiff { base, filter } => {
                 let destinations = self.list_destinations(state, &filter.prefixes, slice)?;

@@ -80,7 +80,7 @@ pub struct JobOutput(pub(crate) Box<TaskOutput>);
 pub(crate) enum TaskOutput {
     DryRun(DryRunOutput),
     Explain(Explanation),
-    Sweep(SweepOutput),
+    Sweep(Box<SweepOutput>),
     FullDiff(DiffRows),
     Recheck,
 }
@@ -106,7 +106,7 @@ impl JobOutput {
     pub fn merge(&mut self, other: Self) -> Result<()> {
         match (&mut *self.0, *other.0) {
             (TaskOutput::DryRun(output), TaskOutput::DryRun(other)) => output.merge(other),
-            (TaskOutput::Sweep(output), TaskOutput::Sweep(other)) => output.merge(other),
+            (TaskOutput::Sweep(output), TaskOutput::Sweep(other)) => output.merge(*other),
             (TaskOutput::FullDiff(output), TaskOutput::FullDiff(other)) => output.merge(other),
             _ => return Err(AnalysisError::Internal("the outputs are not slices of one job".into())),
         }
@@ -122,7 +122,10 @@ impl JobOutput {
                     .take()
                     .zip(sweep.as_ref())
                     .map(|(output, query)| output.finish(query, assertions, network));
-                JobReport::DryRun(DryRunReport { sweep: sweep.transpose()?, ..output.finish(assertions, network) })
+                JobReport::DryRun(DryRunReport {
+                    sweep: sweep.transpose()?.map(Box::new),
+                    ..output.finish(assertions, network)
+                })
             }
             (TaskOutput::Explain(explanation), Task::Explain(_)) => JobReport::Explain(explanation),
             (TaskOutput::Sweep(output), Task::Sweep { query, assertions, .. }) => {

@@ -61,7 +61,7 @@ pub struct DryRunReport {
     pub assertions: Vec<AssertionResult>,
     /// The failures that the change makes worse or better, if the request asked for them.
     #[serde(default)]
-    pub sweep: Option<SweepReport>,
+    pub sweep: Option<Box<SweepReport>>,
     /// One message for each `rollout` event that was refused.
     pub refused_rollouts: Vec<String>,
     pub warnings: Vec<String>,

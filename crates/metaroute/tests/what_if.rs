@@ -25,7 +25,7 @@ fn write_network(is_single_homed: bool) -> TempDir {
     write_file(
         &directory,
         "links.csv",
-        &format!("router,neighbor,relation,delay_us\n{backup}\neast,west,peer,1\neast,site,customer,1"),
+        format!("router,neighbor,relation,delay_us\n{backup}\neast,west,peer,1\neast,site,customer,1"),
     );
     write_file(&directory, "destinations.csv", "prefix,router,class\n10.0.0.0/8,east,customer");
     directory
@@ -86,8 +86,8 @@ fn a_leak_that_converges_can_be_asserted_compared_and_explained() {
 fn a_canary_changes_only_its_routers() {
     let directory = write_network(false);
     let hops = "distance(max = 9) { originate 0  extend add 1 }";
-    let old = write_file(&directory, "old.mr", &format!("policy old = {hops}"));
-    write_file(&directory, "new.mr", &format!("policy new = filter({hops}) {{ deny prefix in [10.0.0.0/8] }}"));
+    let old = write_file(&directory, "old.mr", format!("policy old = {hops}"));
+    write_file(&directory, "new.mr", format!("policy new = filter({hops}) {{ deny prefix in [10.0.0.0/8] }}"));
     let events = write_file(&directory, "events.txt", "canary new.mr at name=site\nwait\nrollout new.mr");
     let report = run_json(0, &[&"simulate", &old, &"--network", &directory.path(), &"--events", &events]);
     assert_eq!([0, 1, 2].map(|index| report["phases"][index]["routed_count"].clone()), [3, 2, 1]);

@@ -15,7 +15,7 @@ pub(crate) struct DryRunOutput {
     pub(super) states: BTreeMap<Option<u32>, StateOutput>,
     /// Why a state cannot be compared.
     pub(super) errors: BTreeMap<Option<u32>, String>,
-    pub(crate) sweep: Option<crate::sweep::SweepOutput>,
+    pub(crate) sweep: Option<Box<crate::sweep::SweepOutput>>,
     /// The same in every slice, as are the following.
     pub(super) unknown_names: Vec<String>,
     pub(super) refused_rollouts: Vec<String>,
@@ -58,7 +58,7 @@ impl DryRunOutput {
         }
         self.errors.extend(other.errors);
         if let Some((sweep, other)) = self.sweep.as_mut().zip(other.sweep) {
-            sweep.merge(other);
+            sweep.merge(*other);
         }
     }
 

@@ -106,7 +106,7 @@ fn summarize_effect(report: &DryRunReport) -> Vec<String> {
             (format_counts([state.leaks.count, state.base_leak_count]), qualify_state(state.phase));
         lines.push(format!("Paths that are not valley-free{qualifier}: {new} new, {old} in the base."));
     }
-    lines.extend(report.sweep.as_ref().map(summarize_sweep));
+    lines.extend(report.sweep.as_deref().map(summarize_sweep));
     if !report.assertions.is_empty() {
         let counts = report.assertions.iter().counts_by(|result| (result.holds, result.is_regression()));
         let [failed, already_failing, ok] =

@@ -5,6 +5,7 @@ use super::groups::{Group, build_batches, list_affected_destinations, list_desti
 use super::routes::{has_live_origin, list_paths};
 use super::side::{BASE, CHANGE, FailedSide, Side};
 use crate::assertions::AssertionOutputs;
+use crate::derivation::is_model_of;
 use crate::error::{Result, check_cancellation};
 use crate::forwarding::PacketClassId;
 use crate::route_counter::RouteCounter;
@@ -31,7 +32,10 @@ pub(crate) fn check_survival(
         return Ok(outputs);
     }
     let sides = Side::create_sides(simulation, base, assertions, true, progress);
-    let (side, affected) = (&sides[CHANGE], list_affected_destinations(&sides));
+    // A version is compared with itself to learn what it violates, so no prefix may be skipped.
+    let (side, model) = (&sides[CHANGE], simulation.model());
+    let is_unchanged = base.is_some_and(|base| is_model_of(base.model(), model.policy(), model.network()));
+    let affected = if is_unchanged { list_destinations(side) } else { list_affected_destinations(&sides) };
     for (kinds, check_indexes) in checks_by_kinds {
         let is_checked = |&destination: &_| {
             check_indexes.iter().any(|&index| side.checks.applies_to(index, side.network(), destination))
@@ -44,6 +48,7 @@ pub(crate) fn check_survival(
         }
         let list_cases = |side: &Side| kinds.iter().flat_map(|&kind| list_kind(side.network(), kind)).collect();
         let checker = SurvivalChecker {
+            is_unchanged,
             sides: &sides,
             cases: sides.iter().map(list_cases).collect(),
             check_indexes: &check_indexes,
@@ -59,6 +64,8 @@ pub(crate) fn check_survival(
 
 struct SurvivalChecker<'a> {
     sides: &'a [Side],
+    /// Whether the base is the same version.
+    is_unchanged: bool,
     /// The failures of each side.
     cases: Vec<Vec<Case>>,
     check_indexes: &'a [usize],
@@ -70,7 +77,13 @@ impl SurvivalChecker<'_> {
         let mut outputs = AssertionOutputs::default();
         let (mut side, fragile) = self.find_fragile_routers(CHANGE, batch)?;
         let needs_base = self.sides.len() > BASE && fragile.iter().any(|routers| !routers.is_empty());
-        let base_fragile = if needs_base { self.find_fragile_routers(BASE, batch)?.1 } else { Vec::new() };
+        let base_fragile = if self.is_unchanged {
+            fragile.clone()
+        } else if needs_base {
+            self.find_fragile_routers(BASE, batch)?.1
+        } else {
+            Vec::new()
+        };
         let (intact, network) = (side.intact, side.intact.network());
         for ((group_index, group), &index) in batch.iter().enumerate().cartesian_product(self.check_indexes) {
             let Some(prefixes) = group.checked_prefixes[index] else { continue };

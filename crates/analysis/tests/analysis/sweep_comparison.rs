@@ -94,6 +94,7 @@ fn survives_follows_a_covering_route_that_the_change_removes() {
             .remove(0)
     };
     assert!(check(&base, None).holds);
+    assert_eq!(check(&policy, Some(&policy)).preexisting_count, 1);
     let result = check(&policy, Some(&base));
     assert_eq!((result.new_violation_count(), result.example.unwrap().failure.unwrap().as_str()), (1, "link a c"));
 }
