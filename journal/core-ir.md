@@ -55,8 +55,16 @@ tree nodes above it ran on every link. Such a policy still takes about three tim
 Building the model of the 2,700-rule policy is linear in rules and links: 40 to 60 ms here. A profile gave 58% to hash lookups and
 specialization for each link, 15% to lowering and 10% to building the rule trees. The estimate before building it had been 6 ms.
 
-Deriving a model from its predecessor could skip only the first part, and needs a second way of comparing policies that has to
-agree with the first. It was not built.
+| option | milliseconds |
+|---|---|
+| first version | 40 to 60 |
+| lookup keys as 128-bit fingerprints instead of small vectors | no measurable gain |
+| keys of up to four values packed into one integer | 29 to 39 |
+| `Model::derive`: specialize only the links that the changed rules' keys match, and keep the layout | 11, in the same run as the row above |
+
+The last needs a second way of comparing policies, so it was first rejected. It was built once the cluster's measurements showed
+that every worker pays this cost for every verdict. It applies to edits of keyed rules of filters, numbers and ranked values; any
+other edit builds the whole model. The remaining time is mostly the lowering of all distinct functions.
 
 ## Left
 

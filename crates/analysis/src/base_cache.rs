@@ -7,7 +7,7 @@ use crate::{Base, BaseVersion, Slice};
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{DestinationId, Network};
 use quick_cache::{Weighter, sync::Cache};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// The (class, router) pairs of the cached tables, each of which takes about a byte.
 const CAPACITY: u64 = 512 << 20;
@@ -86,6 +86,12 @@ impl BaseCache {
         };
         let overlapping = self.bases.iter().filter(|(other, _)| key.slice.measure_overlap(other.slice) > 0.0);
         overlapping.max_by_key(|(other, _)| get_rank(other)).map(|(_, base)| base)
+    }
+
+    /// Returns the model of a cached base on `network`.
+    pub(crate) fn find_model(&self, network: &Network) -> Option<Arc<Model>> {
+        let mut models = self.bases.iter().map(|(_, base)| base.simulation.model().clone());
+        models.find(|model| model.network().shares_attributes_with(network))
     }
 
     pub(crate) fn set_last_result(&self, simulation: Simulation) {

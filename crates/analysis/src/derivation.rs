@@ -12,7 +12,10 @@ pub(crate) fn build_model(policy: Arc<Policy>, network: &Network) -> Result<Arc<
 
 /// Returns the model of `policy` on `network`, which is `previous` if neither differs.
 pub(crate) fn derive_model(previous: &Arc<Model>, policy: &Arc<Policy>, network: &Network) -> Result<Arc<Model>> {
-    if is_model_of(previous, policy, network) { Ok(previous.clone()) } else { build_model(policy.clone(), network) }
+    if is_model_of(previous, policy, network) {
+        return Ok(previous.clone());
+    }
+    previous.derive(policy.clone(), network.clone()).map(Arc::new).map_err(AnalysisError::from_input)
 }
 
 /// Converges `model` for `destinations`, starting from `previous`. The totals have the route changes since `previous`.

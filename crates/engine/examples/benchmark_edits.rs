@@ -24,7 +24,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     for path in paths {
         let (sources, progress) = (Sources::load(&path)?, Progress::default());
         let policy = Arc::new(time_stage("compile", || compile(&sources))?);
-        let model = Arc::new(time_stage("model", || Model::new(policy, network.clone()))?);
+        let model = Arc::new(time_stage("model", || match &base {
+            Some(base) => base.model().derive(policy, network.clone()),
+            None => Model::new(policy, network.clone()),
+        })?);
         let simulation = time_stage("converge", || match &base {
             Some(base) => base.apply_model(model, &destinations, &progress),
             None => Simulation::converge(model, &destinations, &progress),

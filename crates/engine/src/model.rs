@@ -3,7 +3,7 @@
 use crate::compile::{ExtensionId, Extensions, Functions, Layout};
 use crate::graph::Graph;
 use metaroute_network::{ArcId, Bindings, Network, NetworkError};
-use metaroute_policy::ir::Translator;
+use metaroute_policy::ir::{Outline, Translator};
 use metaroute_policy::{Policy, PrefixIndex};
 use std::sync::{Arc, OnceLock};
 
@@ -15,6 +15,7 @@ pub struct Model {
     pub(crate) functions: Functions,
     pub(crate) layout: Layout,
     pub(crate) extensions: Extensions,
+    outline: OnceLock<Outline>,
     prefix_index: OnceLock<PrefixIndex>,
     pub(crate) full_graph: OnceLock<Arc<Graph>>,
 }
@@ -22,15 +23,36 @@ pub struct Model {
 impl Model {
     /// Checks `network` against the declarations of `policy`, and compiles the policy for it.
     pub fn new(policy: Arc<Policy>, network: Network) -> Result<Self, NetworkError> {
+        Self::compile(policy, network, None)
+    }
+
+    /// Returns a model with the routes of [`Self::new`]. It is faster after failures, and after an edit of rules for some
+    /// links. Its layout may be wider than necessary, so shards that exchange routes must not use it.
+    pub fn derive(&self, policy: Arc<Policy>, network: Network) -> Result<Self, NetworkError> {
+        let base = network.shares_attributes_with(&self.network).then_some(self);
+        Self::compile(policy, network, base)
+    }
+
+    fn compile(policy: Arc<Policy>, network: Network, base: Option<&Self>) -> Result<Self, NetworkError> {
         let program = &policy.program;
         let bindings = network.bind(program)?;
-        let translator = Translator::new(program, bindings.symbols());
-        let (functions, specializers) = Functions::new(program, &translator, &network, &bindings);
-        let layout = Layout::new(translator.list_registers(), &network, &functions, &specializers);
-        drop(specializers);
+        let (translator, outline) = (Translator::new(program, bindings.symbols()), OnceLock::new());
+        let derived = base.and_then(|base| {
+            let edit = base.outline().find_keyed_edit(outline.get_or_init(|| Outline::new(&translator)))?;
+            Some((Functions::apply_edit(base, &edit, program, &bindings, &translator)?, base.layout.clone()))
+        });
+        let (functions, layout) = derived.unwrap_or_else(|| {
+            let (functions, specializers) = Functions::new(program, &translator, &network, &bindings);
+            let layout = Layout::new(translator.list_registers(), &network, &functions, &specializers);
+            (functions, layout)
+        });
         let extensions = Extensions::new(&functions, &layout);
         let (prefix_index, full_graph) = Default::default();
-        Ok(Self { policy, network, bindings, functions, layout, extensions, prefix_index, full_graph })
+        Ok(Self { policy, network, bindings, functions, layout, extensions, outline, prefix_index, full_graph })
+    }
+
+    fn outline(&self) -> &Outline {
+        self.outline.get_or_init(|| Outline::new(&Translator::new(&self.policy.program, self.bindings.symbols())))
     }
 
     pub fn policy(&self) -> &Arc<Policy> {

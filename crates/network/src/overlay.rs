@@ -40,14 +40,19 @@ impl<T: Clone> Overlay<T> {
 impl Network {
     /// Returns true if `other` is a clone of this network and no event has changed either since. It compares no data.
     pub fn shares_state_with(&self, other: &Self) -> bool {
-        let Self { routers, graph, arcs, prefixes, origins, faults, demands } = self;
+        self.shares_attributes_with(other)
+            && self.demands.as_ref().map(Arc::as_ptr) == other.demands.as_ref().map(Arc::as_ptr)
+            && self.faults.shares_value_with(&other.faults)
+    }
+
+    /// As [`Self::shares_state_with`], but failures and demands may differ.
+    pub fn shares_attributes_with(&self, other: &Self) -> bool {
+        let Self { routers, graph, arcs, prefixes, origins, faults: _, demands: _ } = self;
         Arc::ptr_eq(routers, &other.routers)
             && Arc::ptr_eq(graph, &other.graph)
             && arcs.shares_value_with(&other.arcs)
             && prefixes.shares_value_with(&other.prefixes)
             && origins.shares_value_with(&other.origins)
-            && demands.as_ref().map(Arc::as_ptr) == other.demands.as_ref().map(Arc::as_ptr)
-            && faults.shares_value_with(&other.faults)
     }
 
     /// Returns true if both networks are from one inventory, and no event has changed a live origination between them.

@@ -155,7 +155,12 @@ impl EditSequence {
         let (amount, community) = (self.rng.random_range(0..40), self.rng.random_range(0..self.community_count));
         let is_origination = matches!(section, 0 | 5);
         let term_count = self.rng.random_range(1..=3) + if self.community_count > 100 && section != 6 { 2 } else { 0 };
-        let condition = (0..term_count).map(|_| self.generate_term(is_origination)).join(" and ");
+        let key = self.rng.random_bool(0.4).then(|| format!("router.name == {:?}", self.choose_router()));
+        let terms = key
+            .filter(|_| section != 6)
+            .into_iter()
+            .chain(std::iter::repeat_with(|| self.generate_term(is_origination)));
+        let condition = terms.take(term_count).join(" and ");
         let rule = match section {
             0 => format!("if {condition} then {} else", if amount < 4 { "prohibit" } else { "drained" }),
             1 => format!("if {condition} then set drained else"),

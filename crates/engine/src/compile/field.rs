@@ -23,7 +23,7 @@ pub(super) struct Field {
     /// Whether some link replaces the rank by the worse of it and a bound.
     pub(super) has_lower_bound: bool,
     /// Unless it is empty, only these ranks have a code. It is sorted.
-    dictionary: Vec<Rank>,
+    pub(super) dictionary: Vec<Rank>,
     /// The members that a route carries, and those that a condition names. Both are sorted.
     pub(super) members: Vec<Member>,
     pub(super) tested_members: Vec<Member>,

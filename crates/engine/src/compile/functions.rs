@@ -12,18 +12,20 @@ pub(crate) type Function = Shared<Vec<Shared<Statement>>>;
 pub(crate) type FunctionId = u32;
 
 /// The functions of some *sites*, which are arcs or originations.
+#[derive(Clone)]
 pub(crate) struct FunctionTable {
     pub(crate) functions: Vec<Function>,
     /// The function of each site.
     pub(crate) ids: Vec<FunctionId>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Functions {
     pub(crate) arcs: FunctionTable,
     pub(crate) originations: FunctionTable,
     /// The sites of `originations`.
     pub(crate) origination_sites: Vec<Origination>,
-    origination_ids: HashMap<Origination, FunctionId>,
+    pub(super) origination_ids: HashMap<Origination, FunctionId>,
     /// The number of rules in the policy.
     pub(crate) rule_count: usize,
 }

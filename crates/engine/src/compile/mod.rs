@@ -1,5 +1,6 @@
 //! Compilation of a policy for one network: the core IR of each arc and origination, the packed layout, and the steps.
 
+mod edit;
 mod extensions;
 mod field;
 mod functions;

@@ -8,7 +8,7 @@ use metaroute_network::{GeneratorOptions, Network, generate_network};
 use metaroute_testing::{EditSequence, compile_policy, for_each_seed};
 
 use crate::shard_driver::ShardDriver;
-use crate::{RASMARK, apply_model, assert_stable_state, converge_simulation, create_model};
+use crate::{RASMARK, apply_model, assert_stable_state, converge_simulation, create_model, derive_model};
 
 #[test]
 fn each_edit_matches_the_oracle_and_a_run_from_empty_tables() {
@@ -17,7 +17,7 @@ fn each_edit_matches_the_oracle_and_a_run_from_empty_tables() {
         let mut simulation = converge_simulation(&sequence.policy, &sequence.network);
         for _ in 0..if sequence.policy.program.denials.len() > 50 { 6 } else { 25 } {
             sequence.apply_random_change();
-            simulation = apply_model(&simulation, create_model(&sequence.policy, &sequence.network));
+            simulation = apply_model(&simulation, derive_model(&simulation, &sequence.policy, &sequence.network));
             assert_stable_state(&simulation);
             let expected = converge_simulation(&sequence.policy, &sequence.network);
             let get_state = |simulation: &Simulation| Totals { route_change_count: 0, ..simulation.totals().clone() };

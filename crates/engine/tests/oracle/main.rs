@@ -23,6 +23,10 @@ fn create_model(policy: &Arc<Policy>, network: &Network) -> Arc<Model> {
     Arc::new(Model::new(policy.clone(), network.clone()).unwrap())
 }
 
+fn derive_model(simulation: &Simulation, policy: &Arc<Policy>, network: &Network) -> Arc<Model> {
+    Arc::new(simulation.model().derive(policy.clone(), network.clone()).unwrap())
+}
+
 fn list_destinations(network: &Network) -> Vec<DestinationId> {
     (0..network.destination_count() as DestinationId).collect()
 }

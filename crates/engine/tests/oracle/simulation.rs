@@ -12,7 +12,8 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use crate::{
-    apply_model, apply_network, assert_stable_state, converge_simulation, create_model, list_destinations, trace_path,
+    apply_model, apply_network, assert_stable_state, converge_simulation, create_model, derive_model,
+    list_destinations, trace_path,
 };
 
 #[test]
@@ -92,7 +93,7 @@ fn reconvergence_under_another_policy_matches_the_oracle() {
     for_each_seed(300, |seed| {
         check_transitions(seed, 4, |case, simulation| {
             change_policy(case);
-            apply_model(simulation, create_model(&case.policy, &case.network))
+            apply_model(simulation, derive_model(simulation, &case.policy, &case.network))
         })
     });
 }

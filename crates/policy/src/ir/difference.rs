@@ -1,5 +1,7 @@
 //! The condition under which two statements can have different results.
 
+use std::hash::Hash;
+
 use itertools::{EitherOrBoth, Itertools};
 
 use super::{Predicate, Rule, Shared, Statement};
@@ -50,14 +52,11 @@ fn compare_rules(old: &[&Rule], new: &[&Rule], is_first_match: bool) -> Predicat
             Predicate::all([find_difference(&old.statement, &new.statement), Predicate::clone(&old.predicate)])
         }));
     }
-    let [(old_common, removed), (new_common, added)] = [(old, new), (new, old)].map(|(rules, others)| {
-        let others: foldhash::HashSet<_> = others.iter().collect();
-        rules.iter().copied().partition::<Vec<&Rule>, _>(|rule| others.contains(rule))
-    });
+    let (has_same_order, [removed, added]) = split_common_items(old, new);
     if is_first_match && old.iter().chain(new).map(|rule| &rule.statement).all_equal() {
         // All that matters is whether some rule matches, as when a prefix list of a `deny` rule is edited.
         build_exclusive_or(match_any(removed), match_any(added))
-    } else if old_common == new_common {
+    } else if has_same_order {
         match_any(removed.into_iter().chain(added))
     } else {
         match_any(old.iter().chain(new).copied())
@@ -82,7 +81,16 @@ fn match_any<'a>(rules: impl IntoIterator<Item = &'a Rule>) -> Predicate {
     Predicate::any(rules.into_iter().map(|rule| Predicate::clone(&rule.predicate)))
 }
 
-fn trim_common_ends<'a, T: PartialEq>(old: &'a [T], new: &'a [T]) -> (&'a [T], &'a [T]) {
+/// Returns whether the items that both sequences have are in the same order, and the other items of each.
+pub(super) fn split_common_items<T: Copy + Eq + Hash>(old: &[T], new: &[T]) -> (bool, [Vec<T>; 2]) {
+    let [(old_common, removed), (new_common, added)] = [(old, new), (new, old)].map(|(items, others)| {
+        let others: foldhash::HashSet<_> = others.iter().collect();
+        items.iter().copied().partition::<Vec<T>, _>(|item| others.contains(item))
+    });
+    (old_common == new_common, [removed, added])
+}
+
+pub(super) fn trim_common_ends<'a, T: PartialEq>(old: &'a [T], new: &'a [T]) -> (&'a [T], &'a [T]) {
     let prefix_length = old.iter().zip(new).take_while(|(old, new)| old == new).count();
     let (old, new) = (&old[prefix_length..], &new[prefix_length..]);
     let suffix_length = old.iter().rev().zip(new.iter().rev()).take_while(|(old, new)| old == new).count();

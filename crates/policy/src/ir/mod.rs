@@ -3,8 +3,10 @@
 //! Each component becomes a [`Register`]. The IR has no base algebras, attributes, symbol ids or spans, so code that
 //! executes or exports it knows none of those, and statements of two programs can be compared in constant time.
 
+mod canonical;
 mod difference;
 mod invariant;
+mod outline;
 mod predicate;
 mod rule_index;
 mod shared;
@@ -17,6 +19,7 @@ use std::sync::Arc;
 use crate::AbsentRank;
 
 pub use difference::find_difference;
+pub use outline::{KeyedEdit, Outline};
 pub use predicate::{Predicate, PrefixSet};
 pub use shared::Shared;
 pub use specialize::{Part, Specializer, StatementId};

@@ -96,15 +96,13 @@ impl RuleIndex {
         self.rule_count - 1
     }
 
-    /// Sets `buckets` to those whose keys the values of `read` satisfy.
+    /// Returns the buckets whose keys the values of `read` satisfy.
     #[inline]
-    pub(super) fn find_buckets(&self, read: &impl Fn(Operand) -> Value, buckets: &mut Vec<BucketId>) {
-        buckets.clear();
-        for table in &self.tables {
-            if let Some(index) = table.tuples.find_tuple(table.operands.iter().map(|&operand| read(operand))) {
-                buckets.push(table.buckets[index as usize]);
-            }
-        }
+    pub(super) fn list_buckets(&self, read: &impl Fn(Operand) -> Value) -> impl Iterator<Item = BucketId> {
+        self.tables.iter().filter_map(move |table| {
+            let index = table.tuples.find_tuple(table.operands.iter().map(|&operand| read(operand)))?;
+            Some(table.buckets[index as usize])
+        })
     }
 
     /// Whether `bucket` has a rule in `ids`.

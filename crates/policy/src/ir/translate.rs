@@ -2,17 +2,18 @@
 
 use itertools::Itertools;
 
+use super::canonical::has_symbols;
 use super::{Member, Predicate, PrefixSet, Rank, Register, Shared, Statement, Update};
 use crate::{
-    ABSENT, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Condition, Domain, MemberDomain,
-    Operand, Operation, Preference, Program, Value,
+    ABSENT, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Condition, Operand, Operation,
+    Preference, Program, Value,
 };
 
 /// Translates the operations and conditions of one program.
 pub struct Translator<'a> {
     pub(super) program: &'a Program,
     symbols: &'a [String],
-    prefix_sets: Vec<Shared<PrefixSet>>,
+    pub(super) prefix_sets: Vec<Shared<PrefixSet>>,
 }
 
 impl<'a> Translator<'a> {
@@ -141,12 +142,9 @@ impl<'a> Translator<'a> {
 
     /// Returns the member that `value` stands for in the set or sequence `component`.
     pub fn get_member(&self, component: &Component, value: Value) -> Member {
-        match component.kind {
-            ComponentKind::Tags { members: MemberDomain { domain: Domain::Integer { .. }, .. }, .. }
-            | ComponentKind::Sequence { members: MemberDomain { domain: Domain::Integer { .. }, .. }, .. } => {
-                Member::Integer(value)
-            }
-            _ => Member::Symbol(self.symbols[value as usize].as_str().into()),
+        match has_symbols(&component.kind) {
+            true => Member::Symbol(self.symbols[value as usize].as_str().into()),
+            false => Member::Integer(value),
         }
     }
 }

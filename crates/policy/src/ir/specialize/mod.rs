@@ -82,7 +82,8 @@ impl<'a> Specializer<'a> {
         if let Cache::Constant(Some(id)) = self.root.cache {
             return id;
         }
-        self.index.find_buckets(read, &mut self.buckets);
+        self.buckets.clear();
+        self.buckets.extend(self.index.list_buckets(read));
         let site = Site { index: &self.index, buckets: &self.buckets, read };
         site.specialize_node(&mut self.root, &mut self.output)
     }
