@@ -2,7 +2,7 @@
 
 use crate::base_cache::BaseCache;
 use crate::cache::get_or_compute;
-use crate::derivation::{build_model, derive_simulation};
+use crate::derivation::{build_model, derive_model, derive_simulation};
 use crate::error::{AnalysisError, Result, check_cancellation};
 use crate::explain::explain_route;
 use crate::job::TaskOutput;
@@ -151,6 +151,8 @@ impl Executor {
 
     fn recheck_slice(&self, state: &NetworkState, model: Arc<Model>, slice: Slice, progress: &Progress) -> Result<()> {
         let cached = self.bases.list_simulations(&model);
+        // `model` may have been derived from a cached one.
+        let model = build_model(model.policy().clone(), model.network())?;
         let recomputed = Simulation::converge(model, &self.list_destinations(state, &[], slice)?, progress);
         check_cancellation(progress)?;
         let Some(mismatch) = find_mismatch(&recomputed, &cached) else { return Ok(()) };
@@ -197,7 +199,11 @@ impl Executor {
 
     fn load_model(&self, state: &NetworkState, sources: &Arc<Sources>) -> Result<Arc<Model>> {
         get_or_compute(&self.models, (state.epoch, SourcesKey(sources.clone())), || {
-            build_model(self.load_policy(sources)?, &state.network)
+            let policy = self.load_policy(sources)?;
+            match self.bases.find_model(&state.network) {
+                Some(base) => derive_model(&base, &policy, &state.network),
+                None => build_model(policy, &state.network),
+            }
         })
     }
 
