@@ -20,6 +20,7 @@ POLICIES = ROOT / "examples/policies/accepted"
 @dataclass(frozen=True)
 class Measurement:
     wall_seconds: float
+    cpu_seconds: float
     peak_mib: float
     report: dict[str, Any]
 
@@ -47,7 +48,7 @@ def measure_command(*command: object) -> Measurement:
         output.seek(0)
         if process.returncode != 0:
             raise RuntimeError(f"exit status {process.returncode} from {command}: {output.read()[:500]}")
-        return Measurement(wall_seconds, usage.ru_maxrss / 1024, json.load(output))
+        return Measurement(wall_seconds, usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1024, json.load(output))
 
 
 def read_peak_mib(pid: int) -> float:
