@@ -32,9 +32,24 @@ together. Single verdicts use no shards, so their row shows the rest of the chan
 | workers' summed peak memory, MiB | 2,005 | 2,427 |
 
 A new leader did not know who had a shard, and waited a second before asking, so the retried burst used slices. It now
-asks at once.
+asks at once; that change is not measured.
+
+With ten times the rules, the median single verdict took 0.86 s, the slowest of one burst 7.3 s, and the workers 4.9 GiB.
+All of these runs predate the indexed evaluator for causes.
+
+## Distance from the limits
+
+The limits are estimates for a one-rule edit of the 1.1 MB policy. The stages within a process were not timed separately.
+
+| process | CPU time | limit | what the limit assumes |
+|---|--:|--:|---|
+| client: read, JSON, TLS | 28 ms at best, on a busy machine | 3 ms | three passes over the text at 1 GB/s |
+| controllers: compile, prove, diff, patch, merge, log write | 61 ms | 10 ms | a few passes, a proof of the changed rule alone, one synchronous write |
+| each of 8 workers: compile, model, repair, compare | 130 ms, the mean of all edits | 5 ms | compiling only the changed rule, and one visit to each class |
+
+The workers are furthest from their limit, because each compiles and specializes the whole policy for every edit.
 
 ## A question for separate machines
 
 Do 96 one-core workers finish a burst of reranking verdicts 8 times as fast as 8 do? One machine cannot answer that,
-because its workers share the cores.
+because its workers share the cores. It has not been measured yet.
