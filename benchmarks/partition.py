@@ -18,12 +18,13 @@ from measure import ROOT, Measurement, check_digest, measure_command, read_cpu_s
 
 sys.path.append(str(Path(__file__).resolve().parent.parent))
 
-from faults.checks import CONVERGENCE_LIMIT_SECONDS
+from faults.checks.routes import CONVERGENCE_LIMIT_SECONDS
 from faults.cluster import CONTROLLERS
 from faults.history import Interval
-from faults.inputs import Network, format_policy
 from faults.namespaces import Namespaces, find_namespace_error
+from faults.network import Network
 from faults.oracle import SimulationOracle
+from faults.policies import DEFAULT_VARIANTS, Policies
 from faults.topology import find_components, invert_placement
 
 START_TIMEOUT_SECONDS = 300
@@ -82,9 +83,9 @@ class SplitCluster:
     def run_command(self, *words: object, timeout: int = CONVERGENCE_LIMIT_SECONDS) -> Measurement:
         return self._run_in_hub(*words, "--cluster", self._config_path, "--timeout", timeout)
 
-    def roll_out_policy(self, serial: int, *flags: object, timeout: int = CONVERGENCE_LIMIT_SECONDS) -> Measurement:
+    def roll_out_policy(self, variant: int, *flags: object, timeout: int = CONVERGENCE_LIMIT_SECONDS) -> Measurement:
         path = self.directory / "policy.mr"
-        path.write_text(format_policy(serial))
+        path.write_text(DEFAULT_VARIANTS[variant])
         return self.run_command("rollout", path, "--allow-loss", *flags, timeout=timeout)
 
     def wait_for_audit(self, workers: list[str], *flags: object) -> Measurement:
@@ -134,14 +135,16 @@ def time_partition(cluster: SplitCluster, network: Network, oracle: SimulationOr
         audits.append(cluster.wait_for_audit(quorum_side))
     interval = Interval("partition", 0, placement, components)
     for audit, workers in zip(audits, [*components, quorum_side], strict=True):
-        check_digest(audit, oracle.compute_state(policy, 0, interval, workers)["forwarding_digest"])
+        check_digest(audit, oracle.compute_state((policy, 0), 0, interval, workers)["forwarding_digest"])
 
 
-def run_steps(cluster: SplitCluster, network: Network, oracle: SimulationOracle) -> None:
-    first_digest, digest = (oracle.compute_state(policy, 0, None, [])["forwarding_digest"] for policy in (0, 1))
+def run_steps(cluster: SplitCluster, binary: Path, network_directory: Path) -> None:
+    network = Network(network_directory, seed=1)
+    oracle = SimulationOracle(binary, network, Policies(DEFAULT_VARIANTS), cluster.directory / "oracle")
+    first_digest, digest = (oracle.compute_state((policy, 0), 0, None, [])["forwarding_digest"] for policy in (0, 1))
     with cluster.time_step("start and first rollout", START_TIMEOUT_SECONDS):
         check_digest(
-            cluster.roll_out_policy(0, "--network", network.directory, timeout=START_TIMEOUT_SECONDS), first_digest
+            cluster.roll_out_policy(0, "--network", network_directory, timeout=START_TIMEOUT_SECONDS), first_digest
         )
     with cluster.time_step("rollout"):
         check_digest(cluster.roll_out_policy(1), digest)
@@ -160,12 +163,12 @@ def main() -> None:
     arguments = parser.parse_args()
     if error := find_namespace_error():
         parser.error(f"a partition requires network namespaces: {error}")
-    binary, network = arguments.binary.resolve(), Network(arguments.network.resolve(), seed=1)
+    binary = arguments.binary.resolve()
     with tempfile.TemporaryDirectory() as directory:
         cluster = SplitCluster(binary, Path(directory), arguments.workers)
         try:
             cluster.start_nodes()
-            run_steps(cluster, network, SimulationOracle(binary, network, cluster.directory / "oracle"))
+            run_steps(cluster, binary, arguments.network.resolve())
         finally:
             cluster.stop_nodes()
 
