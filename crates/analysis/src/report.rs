@@ -58,6 +58,9 @@ pub struct DryRunReport {
     /// The symbols that the policy quotes and the network lacks, unless the same is true of the base.
     #[serde(default)]
     pub unknown_names: Vec<String>,
+    /// Whether more links lack a `relation` than in the base, so that a leak over them cannot be found.
+    #[serde(default)]
+    pub removes_relations: bool,
     pub assertions: Vec<AssertionResult>,
     /// The failures that the change makes worse or better, if the request asked for them.
     #[serde(default)]

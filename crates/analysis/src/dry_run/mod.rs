@@ -8,13 +8,13 @@ use crate::base_cache::BaseCache;
 use crate::comparison::compare_simulations;
 use crate::derivation::{derive_model, derive_simulation};
 use crate::error::{AnalysisError, Result, check_cancellation};
-use crate::gate::list_new_unknown_names;
+use crate::gate::{list_new_unknown_names, removes_relations};
 use crate::slice::list_base_destinations;
 use crate::{Assertions, Base, DryRunReport, PhaseReport, Scenario, Slice};
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation, Totals};
-use metaroute_network::{DestinationId, EventScript, Network};
+use metaroute_network::{DestinationId, EventScript, Network, StepKind};
 use metaroute_policy::Policy;
 pub(crate) use output::DryRunOutput;
 use output::{PhaseOutput, StateOutput};
@@ -101,10 +101,16 @@ impl DryRun<'_> {
 
     fn list_warnings(&self) -> Vec<String> {
         let policy = self.model.policy();
+        let mut steps = self.events.phases.iter().flat_map(|phase| &phase.steps);
+        let rollout = steps.find(|step| matches!(step.kind, StepKind::Rollout(..)));
         let diagnostics = policy.warnings.iter().chain(self.model.bindings().warnings());
         diagnostics
             .map(|warning| format!("{}: {}", policy.sources.locate_span(warning.span), warning.message))
             .chain(self.assertions.list_missing_base_warnings().filter(|_| self.base.is_none()))
+            .chain(rollout.filter(|_| self.base.is_some()).map(|step| {
+                let (file, line) = (&self.events.file, step.line);
+                format!("{file}:{line}: the base gets this rollout too, so the gate does not judge its policy")
+            }))
             .collect()
     }
 }
@@ -224,6 +230,8 @@ impl<'a> SliceRun<'a> {
             return Ok(());
         }
         let mut comparison = compare_simulations(base, changed, assertions, allowed_loss, progress)?;
+        self.output.removes_relations |=
+            base.is_some_and(|base| removes_relations(base.simulation.model().network(), changed.model().network()));
         if phase != Some(0) {
             comparison.discard_diff_details();
         }

@@ -18,6 +18,7 @@ pub(crate) struct DryRunOutput {
     pub(crate) sweep: Option<Box<crate::sweep::SweepOutput>>,
     /// The same in every slice, as are the following.
     pub(super) unknown_names: Vec<String>,
+    pub(super) removes_relations: bool,
     pub(super) refused_rollouts: Vec<String>,
     pub(super) warnings: Vec<String>,
 }
@@ -63,12 +64,18 @@ impl DryRunOutput {
     }
 
     pub(crate) fn finish(self, assertions: &Assertions, network: &Network) -> DryRunReport {
-        let Self { phases, states, errors, unknown_names, refused_rollouts, warnings, .. } = self;
+        let Self { phases, states, errors, unknown_names, removes_relations, refused_rollouts, warnings, .. } = self;
         let phases = phases.into_iter().map(|phase| {
             PhaseReport::from_totals(&phase.totals, phase.version, measure_union(phase.intervals), network)
         });
-        let mut report =
-            DryRunReport { phases: phases.collect(), unknown_names, refused_rollouts, warnings, ..Default::default() };
+        let mut report = DryRunReport {
+            phases: phases.collect(),
+            unknown_names,
+            removes_relations,
+            refused_rollouts,
+            warnings,
+            ..Default::default()
+        };
         let (mut comparisons, mut results) = (BTreeMap::new(), Vec::new());
         for (phase, StateOutput { comparison, phase_lost_count }) in states {
             let comparison = comparison.finish(assertions, network);

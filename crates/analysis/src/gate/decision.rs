@@ -35,6 +35,11 @@ impl DryRunReport {
             reasons.extend(self.describe_removed_routers());
             reasons.extend(self.describe_loss());
         }
+        if self.removes_relations && is_refused(Allowance::Leak) {
+            reasons.push(
+                "the change leaves links without a `relation`, which hides leaks (--allow leak accepts that)".into(),
+            );
+        }
         reasons.extend(self.describe_leak().filter(|_| is_refused(Allowance::Leak)));
         reasons.extend(self.describe_overload().filter(|_| is_refused(Allowance::Overload)));
         reasons.extend(self.describe_unknown_names().filter(|_| is_refused(Allowance::UnknownName)));

@@ -53,6 +53,27 @@ impl TestCluster {
 }
 
 #[test]
+fn removing_the_relation_of_a_link_needs_the_override_for_leaks() {
+    let (cluster, inventory) = (start_cluster(), write_inventory(&LINKS));
+    let links = format!("router,neighbor,relation\n{},internal", LINKS.join(",internal\n"));
+    write_file(&inventory, "links.csv", &links);
+    cluster.run_json(0, &[&"network", &"update", &inventory.path()]);
+    for edited_links in [links.replace("relation", "kind"), links.replacen("internal", "", 1)] {
+        write_file(&inventory, "links.csv", edited_links);
+        cluster.assert_refusal(&[&"network", &"update", &inventory.path()], "without a `relation`");
+        cluster.run_json(0, &[&"network", &"update", &inventory.path(), &"--dry-run", &"--allow=leak"]);
+    }
+}
+
+#[test]
+fn dry_run_warns_that_a_rollout_event_is_not_judged() {
+    let cluster = start_cluster();
+    let (policy, events) = (cluster.write_rule(DETOUR), cluster.write_file("events.txt", "rollout hops.mr"));
+    let verdict = cluster.run_json(0, &[&"verify", &policy, &"--events", &events]);
+    assert_contains(&verdict["warnings"].to_string(), "events.txt:1: the base gets this rollout too");
+}
+
+#[test]
 fn events_in_force_hide_no_loss() {
     let cluster = start_cluster();
     for (event, rule, lost_count) in [
