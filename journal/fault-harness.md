@@ -50,4 +50,32 @@ checks of quorums, full disks, deadlines and `committed` verdicts.
   32 ranges of 3,125 seeds failed. The read now waits.
 - Five wrong answers were found by reading the code, all in commands that the harness does not send: batches of `routes` from
   two states, a rollout with the ID of a dry run, and three interactions of `network update` with `--expect-version`, `withdraw`
-  and `only-change`. Each has a regression test. Adding those commands to the harness is the next step.
+  and `only-change`. Each has a regression test.
+
+## Every kind of write
+
+The harness then sent five commands, and the lost updates and revived tokens of release 0.2.0 were all in the others.
+
+**What a version must contain.** A rollout used to replace the policy, so its serial number gave the routes. With merging
+it does not. Reading the merged text back and simulating it would trust the merge that is under test, and would need one
+simulation for each version. Instead, files are modeled as named values (`contents.py`), of which only two affect routes.
+The model merges by name, so it predicts each version and each conflict, and six simulated configurations suffice.
+
+**Killing a leader between commit and reply.** A random kill rarely hits that window. With one controller and all workers
+paused, the leader commits but has no witness, so the window stays open. A rollout needs the workers, so for it the harness
+pauses the leader on a log line.
+
+One new check was wrong at first: it read the newest version from the `base_version` of an `--expect-version` refusal. That
+field names the version of the dry run, which can precede the version that caused the refusal.
+
+**A large version deposed its leader.** A stress test, not the harness, found this. With a load average of 55 on 8 cores,
+each attempt to commit a list of 1,900,000 prefixes lost the leadership, and the deposed leader suggested `cluster restore`.
+The first guess was that heartbeats wait for the followers' disks, but openraft answers them without that wait. The leader
+copied the entry twice for each follower, on the two threads that also send heartbeats. A trial removed the copies or moved them to
+blocking threads. It was not kept, because small log entries remove the cause. Three alternating runs at a load average of
+90 to 120 gave:
+
+| | further elections | result |
+|---|---|---|
+| without the trial | 1, 0, 2 | refused at 60 s, deployed in 33 s, refused at 60 s |
+| with it | 0, 0, 0 | deployed in 31, 40 and 48 s |
