@@ -45,3 +45,9 @@ is written back as canonical CSV.
 
 A rollout in progress was positional postcard. Rewriting the log and the snapshot at startup would work, but a request ID is
 never empty, so an empty string can mark the new encoding, and old entries are read as they are.
+
+## What an independent check found
+
+- Wrong guess: that a copied directory can safely fall back to the pulled version. Reverting an edit in the copy was
+  reported as deployed and changed nothing. Both possible bases are now merged, and different results are refused.
+- 30 million empty lines made the merge allocate 2.4 GB. Lines, items and hashed elements now have limits.
