@@ -21,6 +21,7 @@ impl Command {
 
 /// One part of a [`Command`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a command is encoded as soon as it is built")]
 pub enum Change {
     /// Stores a blob that another change of the same command names.
     InsertBlob(Blob),
