@@ -61,6 +61,7 @@ impl Network {
         let reverse = (self.arcs.attributes.columns().iter().zip(&forward))
             .map(|(column, value)| value.map(|value| mirror_value(column, value)).transpose())
             .collect::<Result<Vec<_>, _>>()?;
+        pairs.iter().try_for_each(|(column, value)| self.validate_link_value(column, value))?;
         let table = self.arcs.make_mut();
         for (arc, values) in arcs.into_iter().flat_map(|arc| [(arc, &forward), (arc ^ 1, &reverse)]) {
             let profile = &mut table.profiles[arc as usize];

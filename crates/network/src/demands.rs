@@ -129,6 +129,14 @@ impl Network {
         Ok(Self { demands: Some(Arc::new(demands)), ..self })
     }
 
+    /// Refuses a capacity that an event sets and that cannot be read, if the network has demands.
+    pub(crate) fn validate_link_value(&self, column: &str, value: &str) -> Result<(), Problem> {
+        match self.demands.is_some() && column.eq_ignore_ascii_case(CAPACITY_COLUMN) && !value.is_empty() {
+            true => parse_rate(CAPACITY_COLUMN, value).map(drop),
+            false => Ok(()),
+        }
+    }
+
     /// A capacity that cannot be read would exempt its link from the test for overload.
     fn validate_capacities(&self) -> Result<(), NetworkError> {
         let attributes = &self.arcs.attributes;

@@ -22,7 +22,7 @@ pub(super) fn parse_assertion(line: u32, text: &str) -> Result<Assertion, String
         ("unreachable", []) => Rule::Unreachable,
         ("origin", _) => Rule::Origin(arguments.join(" ").parse()?),
         ("avoid", _) => Rule::Avoid(arguments.join(" ").parse()?),
-        ("max", [column, limit]) if column.eq_ignore_ascii_case("utilization") && limit.ends_with('%') => {
+        ("max", [column, limit]) if column.eq_ignore_ascii_case("utilization") && limit.contains(['%', '.']) => {
             Rule::Utilization(parse_percentage(limit)? / 100.0)
         }
         ("max", [column, limit]) => Rule::Maximum { column: column.to_lowercase(), limit: parse_limit(limit)? },

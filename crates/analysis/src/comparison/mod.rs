@@ -14,7 +14,7 @@ use crate::diff::{DiffOutput, NEW, OLD, PrefixPair, SimulationPair, count_change
 use crate::error::{AnalysisError, Result, check_cancellation};
 use crate::prefix_tree::find_covering_destinations;
 use crate::sweep::check_survival;
-use crate::{AssertionResult, Assertions, Diff, LinkCount, LinkLoad, RouteCount, Traffic};
+use crate::{AssertionResult, Assertions, Diff, LinkLoad, Overloads, RouteCount, Traffic};
 pub use base::Base;
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -23,6 +23,7 @@ use metaroute_network::{DestinationId, Network};
 use paths::{PathComparison, PathCounts};
 use serde::{Deserialize, Serialize};
 use side::Side;
+use std::sync::Arc;
 pub(crate) use traffic::TrafficComparison;
 use traffic::TrafficOutput;
 
@@ -32,8 +33,9 @@ pub struct ComparisonOutput {
     diff: Option<DiffOutput>,
     counts: PathCounts,
     traffic: Option<TrafficOutput>,
-    /// Equal in every slice, like the next field.
+    /// Equal in every slice, like the next fields.
     has_delays: bool,
+    removes_demands: bool,
     removed_routers: Vec<String>,
 }
 
@@ -51,7 +53,7 @@ pub struct Comparison {
     pub assertions: Vec<AssertionResult>,
     pub traffic: Option<Traffic>,
     /// The links that the change pushes over their capacity, or further over it.
-    pub overloads: LinkCount,
+    pub overloads: Overloads,
 }
 
 /// Judges the destinations that `changed` holds, and the removed ones that `base` holds.
@@ -71,19 +73,18 @@ pub fn compare_simulations(
         let mut counts = PathCounts { violations: check_side(&side, assertions)?, ..Default::default() };
         counts.violations.merge(check_survival(None, changed, assertions, progress)?);
         let traffic = TrafficOutput::from_side(&side);
-        return Ok(ComparisonOutput { diff: None, counts, traffic, has_delays: false, removed_routers: Vec::new() });
+        return Ok(ComparisonOutput {
+            diff: None,
+            counts,
+            traffic,
+            has_delays: false,
+            removes_demands: false,
+            removed_routers: Vec::new(),
+        });
     };
     let pair = SimulationPair::new(&base.simulation, changed);
-    let ([base_network, network], prefixes) = (pair.networks, pair.list_prefixes());
-    let old = base.load_side(assertions, &list_longest_matches(&pair, OLD, &prefixes), progress)?;
-    let is_missing = |destination| base.simulation.get_class(destination).is_none();
-    if let Some(missing) = prefixes.iter().find(|prefix| prefix.destinations[OLD].is_some_and(is_missing)) {
-        return Err(AnalysisError::Internal(format!("the base simulation does not hold {}", missing.prefix)));
-    }
-    let new = match base.differs_only_in_policy(changed) {
-        true => old.apply_policy(changed, progress),
-        false => Side::new(changed, assertions, &list_longest_matches(&pair, NEW, &prefixes), progress),
-    };
+    let [base_network, network] = pair.networks;
+    let (old, new, prefixes) = load_sides(base, &pair, assertions, progress)?;
     check_cancellation(progress)?;
 
     let comparison = PathComparison::new(&pair, [&old, &new], allowed_loss);
@@ -94,7 +95,14 @@ pub fn compare_simulations(
     counts.violations.merge(check_survival(Some(&base.simulation), changed, assertions, progress)?);
     let removed_routers = pair.routers.iter().filter_map(|ids| ids[OLD].filter(|_| ids[NEW].is_none()));
     let removed_routers = removed_routers.map(|router| base_network.get_router_name(router).to_owned()).collect();
-    Ok(ComparisonOutput { diff: Some(count_changes(&pair, &prefixes)), counts, traffic, has_delays, removed_routers })
+    Ok(ComparisonOutput {
+        diff: Some(count_changes(&pair, &prefixes)),
+        removes_demands: old.has_traffic() && !new.has_traffic(),
+        counts,
+        traffic,
+        has_delays,
+        removed_routers,
+    })
 }
 
 /// Returns the load of each link direction that carries traffic. `simulation` must hold every destination.
@@ -112,6 +120,29 @@ fn check_side(side: &Side, assertions: &Assertions) -> Result<AssertionOutputs> 
     outputs.merge(side.count_violations());
     outputs.take_counters(Checks::LEAK_INDEX);
     Ok(outputs)
+}
+
+/// Returns the old side, the new side and the prefixes to compare.
+fn load_sides(
+    base: &Base,
+    pair: &SimulationPair,
+    assertions: &Assertions,
+    progress: &Progress,
+) -> Result<(Arc<Side>, Side, Vec<PrefixPair>)> {
+    let changed = pair.simulations[NEW];
+    if base.differs_only_in_policy(changed) {
+        let old = base.load_side(assertions, &[], progress)?;
+        let new = old.apply_policy(changed, progress);
+        let prefixes = new.list_relevant_prefixes(&old);
+        return Ok((old, new, prefixes));
+    }
+    let prefixes = pair.list_prefixes();
+    let is_missing = |destination| base.simulation.get_class(destination).is_none();
+    if let Some(missing) = prefixes.iter().find(|prefix| prefix.destinations[OLD].is_some_and(is_missing)) {
+        return Err(AnalysisError::Internal(format!("the base simulation does not hold {}", missing.prefix)));
+    }
+    let old = base.load_side(assertions, &list_longest_matches(pair, OLD, &prefixes), progress)?;
+    Ok((old, Side::new(changed, assertions, &list_longest_matches(pair, NEW, &prefixes), progress), prefixes))
 }
 
 /// Returns the longest match on `side` of each of `prefixes` that is no destination there.
@@ -146,9 +177,11 @@ impl ComparisonOutput {
         let leaks = violations.take_counters(Checks::LEAK_INDEX).new.finish();
         let mut results = violations.finish(assertions, self.diff.is_some());
         traffic.iter().for_each(|traffic| assertions.check_utilization(traffic, &mut results));
-        let overloads =
-            traffic.as_ref().filter(|_| self.diff.is_some()).map(|traffic| traffic.count_links_over(1.0, |_| true));
-        let [overloads, _] = overloads.unwrap_or_default();
+        let overloads = traffic.as_ref().filter(|_| self.diff.is_some()).map(TrafficComparison::find_overloads);
+        let mut overloads = overloads.unwrap_or_default();
+        if self.removes_demands {
+            overloads.error = Some("the change removes all demands".into());
+        }
         Comparison {
             lost: lost.finish(),
             leaks,

@@ -3,6 +3,7 @@
 use super::latency::list_region_ids;
 use crate::Assertions;
 use crate::assertions::{AssertionOutputs, Checks, Violation};
+use crate::diff::PrefixPair;
 use crate::forwarding::{PacketClassId, PacketClasses, PathForest};
 use crate::groups::Groups;
 use crate::path::list_names;
@@ -117,6 +118,26 @@ impl Side {
             Some(ViolationSummary { check_index, count: violations.len(), worst: *violations.iter().min()? })
         });
         summaries.collect()
+    }
+
+    /// Returns the destinations, except those that have the same tables in `old` and are known to violate nothing.
+    /// This side must be a result of the [`Self::apply_policy`] of `old`.
+    pub(super) fn list_relevant_prefixes(&self, old: &Self) -> Vec<PrefixPair> {
+        let (network, mut prefixes) = (self.classes.network(), Vec::new());
+        let get_classes = |&destination: &DestinationId| (old.get_class(destination), self.get_class(destination));
+        let route_classes = self.classes.simulations[0].classes().iter();
+        for group in
+            route_classes.flat_map(|members| members.chunk_by(|left, right| get_classes(left) == get_classes(right)))
+        {
+            let (old_class, class) = get_classes(&group[0]);
+            let has_no_violation = old.summaries[old_class as usize].get().is_some_and(Vec::is_empty);
+            if !(has_no_violation && self.classes.has_same_tables(class, &old.classes, old_class)) {
+                prefixes.extend(
+                    group.iter().map(|&id| PrefixPair { prefix: network.get_prefix(id), destinations: [Some(id); 2] }),
+                );
+            }
+        }
+        prefixes
     }
 
     /// Copies the summaries of `old` that still hold. This side must be a result of its [`Self::apply_policy`].

@@ -19,6 +19,10 @@ impl Side {
             && self.load_parallel_links() == base.load_parallel_links()
     }
 
+    pub(super) fn has_traffic(&self) -> bool {
+        self.state.demand_index.as_ref().is_some_and(|index| index.total_rate > 0)
+    }
+
     pub(super) fn compute_loads(&self, flows: &Flows) -> Loads {
         flows.to_loads(self.load_parallel_links(), &self.classes, &self.state.checks.tree)
     }

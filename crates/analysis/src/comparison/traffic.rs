@@ -4,7 +4,7 @@ use super::moved_demands::{ExplainedMoves, LargestMoves};
 use super::side::Side;
 use crate::diff::{NEW, OLD, SimulationPair};
 use crate::traffic::{Flows, LinkStates, Loads};
-use crate::{LinkCount, LinkLoad, Traffic, TrafficChange, UtilizationIncrease};
+use crate::{LinkCount, LinkLoad, Overloads, Traffic, TrafficChange, UtilizationIncrease};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, Rate, to_mbps};
 use serde::{Deserialize, Serialize};
@@ -164,6 +164,17 @@ impl TrafficComparison<'_> {
             count: arcs.len() as u64,
             example: self.new.find_busiest_arc(arcs.into_iter()).map(|arc| self.new.describe_link(self.network, arc)),
         })
+    }
+
+    pub(super) fn find_overloads(&self) -> Overloads {
+        let [links, _] = self.count_links_over(1.0, |_| true);
+        let had_capacity = |arc| self.old.as_ref().is_some_and(|old| old.get_utilization(arc).is_some());
+        let arc = self.new.list_loaded_arcs().find(|&arc| self.new.get_utilization(arc).is_none() && had_capacity(arc));
+        let link = arc.map(|arc| self.new.describe_link(self.network, arc));
+        let error = link.map(|link| {
+            format!("the change removes the capacity of the link from {} to {}", link.router, link.neighbor)
+        });
+        Overloads { count: links.count, example: links.example, error }
     }
 
     pub(super) fn describe_change(&self) -> TrafficChange {

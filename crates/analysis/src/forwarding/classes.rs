@@ -92,13 +92,26 @@ impl PacketClasses {
         ids.map(|id| self.classes[id as usize].table_index)
     }
 
+    fn locate_table(&self, table_index: u32) -> (&Simulation, ClassId) {
+        match table_index.checked_sub(self.simulations[0].classes().len() as ClassId) {
+            None => (&self.simulations[0], table_index),
+            Some(class) => (&self.simulations[1], class),
+        }
+    }
+
+    /// Returns whether `class` shares each of its tables with `other_class` of `other`. It reads no table.
+    pub(crate) fn has_same_tables(&self, class: PacketClassId, other: &Self, other_class: PacketClassId) -> bool {
+        let [own, others] = [(self, class), (other, other_class)].map(|(classes, class)| {
+            let tables = classes.list_table_indexes(Some(class)).map(|index| classes.locate_table(index));
+            tables.map(|(simulation, class)| std::sync::Arc::as_ptr(simulation.get_table(class)))
+        });
+        own.eq(others)
+    }
+
     /// Returns the forwarding of a destination of `class`, or else of a prefix whose longest match is in `class`.
     pub(crate) fn get_forwarding(&self, class: Option<PacketClassId>, is_destination: bool) -> Forwarding<'_> {
         let tables = self.list_table_indexes(class).map(|table_index| {
-            let (simulation, class) = match table_index.checked_sub(self.simulations[0].classes().len() as ClassId) {
-                None => (&self.simulations[0], table_index),
-                Some(class) => (&self.simulations[1], class),
-            };
+            let (simulation, class) = self.locate_table(table_index);
             let originations = self.network().get_originations(simulation.classes().get_destinations(class)[0]);
             TableView { table: simulation.get_table(class), originations, overrides: &[] }
         });

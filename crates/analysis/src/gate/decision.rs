@@ -88,7 +88,10 @@ impl DryRunReport {
     }
 
     fn describe_overload(&self) -> Option<String> {
-        let state = self.find_worst_state(|state| state.overloads.count)?;
+        let Some(state) = self.find_worst_state(|state| state.overloads.count) else {
+            let error = self.comparisons.iter().find_map(|state| state.overloads.error.as_ref())?;
+            return Some(format!("{error}, so it could hide an overload (--allow overload accepts that)"));
+        };
         Some(format!(
             "the change overloads {}{}, such as {} (--allow overload accepts that)",
             format_count(state.overloads.count, "link"),

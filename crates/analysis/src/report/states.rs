@@ -1,6 +1,6 @@
 //! The comparison of a change with its base in one state of the network.
 
-use crate::{LinkCount, RouteCount};
+use crate::{Overloads, RouteCount};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -25,5 +25,5 @@ pub struct StateComparison {
     /// The routes of the base that are not valley-free.
     pub base_leak_count: u64,
     /// The link directions that the change pushes over their capacity, or further over it.
-    pub overloads: LinkCount,
+    pub overloads: Overloads,
 }

@@ -33,6 +33,16 @@ pub struct LinkCount {
     pub example: Option<LinkLoad>,
 }
 
+/// The link directions that a change pushes over their capacity, or further over it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Overloads {
+    pub count: u64,
+    /// The one with the highest utilization.
+    pub example: Option<LinkLoad>,
+    /// The demands or the capacity that the change removes, so that an overload could go unnoticed.
+    pub error: Option<String>,
+}
+
 /// What a change does to the demands of the changed inventory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TrafficChange {

@@ -44,6 +44,9 @@ fn invalid_rows_are_refused_with_their_line() {
             parse_demands(capacity, Some(&format!("router,destination,mbps\n{row}"))).unwrap_err().to_string();
         assert!(message.starts_with(expected), "{message}");
     }
+    let mut network = parse_demands("1", Some("router,destination,mbps")).unwrap();
+    let problem = network.apply(&"link-set a b bandwidth_mbps=fast".parse().unwrap()).unwrap_err();
+    assert!(problem.to_string().starts_with("bandwidth_mbps is \"fast\""));
     let message = parse_demands("1", Some("router,destination,mbps,notes\na,::/0,1,500")).unwrap_err().to_string();
     assert!(message.contains("1,500 may be one number"), "{message}");
 }

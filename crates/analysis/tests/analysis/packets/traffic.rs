@@ -158,6 +158,25 @@ fn overload_is_refused_with_its_demands_and_rule() {
 }
 
 #[test]
+fn change_cannot_remove_what_the_test_for_overload_needs() {
+    let (base, policy) = (create_network("a,c,1,1000"), create_policy("delay, hops", ""));
+    let replace_demands = |demands| NetworkFiles { demands, ..base.to_files() }.parse().unwrap();
+    for (network, expected) in [
+        (replace_demands(None), "all demands"),
+        (replace_demands(Some("router,destination,mbps".into())), "all demands"),
+        (create_network("a,c,1,"), "the capacity of the link from a to c"),
+    ] {
+        let overloads = compare_states(Some((&base, &policy)), (&network, &policy), "", &[], 2).overloads;
+        let report = DryRunReport {
+            comparisons: vec![StateComparison { overloads, ..Default::default() }],
+            ..Default::default()
+        };
+        let reason = report.find_refusal_reason(&Overrides::default()).unwrap();
+        assert!(reason.starts_with(&format!("the change removes {expected}, so")), "{reason}");
+    }
+}
+
+#[test]
 fn generated_demands_are_heavy_tailed_and_fit_the_links() {
     let options =
         GeneratorOptions { router_count: 3_000, destination_count: 400, demand_count: 30_000, ..Default::default() };
