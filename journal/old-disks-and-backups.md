@@ -34,6 +34,18 @@ seen it and none forwards by it. Exiting the process was rejected too, because s
 Two gaps remain. Until a node that knows better connects, old controllers serve their old state. A write that was confirmed
 while most workers were down is lost unnoticed if all three controllers get old disks.
 
+## False reports, and the order of two histories
+
+At first, any controller that lacked a worker's position reported a lost write. A deposed leader and a lagging follower lack
+positions too, so a series of elections produced the advice to restore. A delay would only have made that rarer. Now the
+controller asks the others, and reports only if a majority lacks the entry. A majority stored it before any worker saw it,
+so that cannot happen with intact disks. A leader still stops serving on the first evidence.
+
+The random terms of a cold start put two histories in random order. If the intact controller had the higher term, it deposed
+the leader of the old disks and overwrote their entries, so the error lasted for one election, which a test under load missed.
+Now it refuses a leader of any other term that lacks its witnessed entry, and the others refuse it their votes if it lacks
+an entry that they have applied. Both histories stay on disk for the operator to choose from.
+
 ## Backups
 
 A backup is a copy of the controller's tables from one read transaction. A format of its own would need its own migrations,

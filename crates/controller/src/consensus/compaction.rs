@@ -1,4 +1,4 @@
-//! Compaction of the log by size. Raft's own policy counts entries, and one entry may hold a whole inventory.
+//! Compaction of the log by size. Raft's own policy counts entries, whatever their size.
 
 use super::{Consensus, ReplicatedState};
 use openraft::async_runtime::WatchReceiver;

@@ -3,6 +3,8 @@
 mod backup;
 mod compaction;
 mod database;
+mod follower;
+mod fragments;
 mod lineage;
 mod log_store;
 mod lost_entries;
@@ -25,6 +27,7 @@ pub(crate) use types::{Applied, Record, ReplicatedState};
 
 use anyhow::Context;
 use database::{Database, read_value};
+use fragments::{MAX_FRAGMENT_BYTES, split_command};
 use log_store::LogStore;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Bytes, Leadership, LogPosition, WorkerId, WorkerStatus, encode_value};
@@ -41,7 +44,7 @@ use std::{
     time::Duration,
 };
 use tokio::sync::watch;
-use types::{Proposal, RaftTypes};
+use types::{LogId, Proposal, RaftTypes, Vote};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -55,13 +58,19 @@ pub(crate) struct Consensus<S: ReplicatedState> {
     gate: watch::Sender<RestartGate>,
     peers: watch::Sender<BTreeMap<NodeId, peers::PeerHealth>>,
     read_barrier: tokio::sync::Mutex<read_barrier::ReadBarrier>,
+    /// Held exclusively while the fragments of a command are proposed, which keeps them consecutive.
+    proposal_lock: tokio::sync::RwLock<()>,
+    /// The newest entry that this process has reported as durable, and the vote of the leader that it answered.
+    last_acknowledgment: watch::Sender<Option<(Vote, Option<LogId>)>>,
     /// The position that the workers are asked to store.
     requested_position: watch::Sender<LogPosition>,
     /// The newest entry that was confirmed with the controllers as its witnesses, instead of the workers.
     witnessed_position: watch::Sender<LogPosition>,
     /// The term whose leader is known to have the entry at `witnessed_position`.
     verified_term: watch::Sender<u64>,
-    /// A node that has seen an entry that this controller lacks.
+    /// A committed entry that this controller lacks, possibly because it lags, and a node that has seen it.
+    missing_entry: watch::Sender<Option<(NodeId, LogPosition)>>,
+    /// A node that has seen a committed entry that most controllers lack, including this one.
     lost_entry_witness: watch::Sender<Option<NodeId>>,
     /// Set once the gate is passed.
     raft: OnceLock<Raft<RaftTypes, StateMachine<S>>>,
@@ -101,6 +110,9 @@ impl<S: ReplicatedState> Consensus<S> {
             gate: watch::Sender::new(gate),
             peers: watch::Sender::default(),
             read_barrier: Default::default(),
+            proposal_lock: Default::default(),
+            last_acknowledgment: watch::Sender::default(),
+            missing_entry: watch::Sender::default(),
             requested_position: watch::Sender::default(),
             witnessed_position: watch::Sender::new(witnessed_position),
             verified_term: watch::Sender::default(),
@@ -112,8 +124,13 @@ impl<S: ReplicatedState> Consensus<S> {
     /// Passes the restart gate and runs Raft. It returns only if the storage fails.
     pub(crate) async fn run(&self) -> anyhow::Result<()> {
         let peers = self.list_controller_ids().filter(|&id| id != self.id).map(|id| self.poll_peer(id));
-        let watch_nodes =
-            async { Ok(tokio::join!(futures_util::future::join_all(peers), self.watch_for_lost_entries())) };
+        let watch_nodes = async {
+            Ok(tokio::join!(
+                futures_util::future::join_all(peers),
+                self.watch_for_missing_entries(),
+                self.watch_for_lost_entries()
+            ))
+        };
         tokio::try_join!(self.run_raft(), watch_nodes).map(drop)
     }
 
@@ -157,7 +174,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let timeout = 2 * self.network.config.settings.election_timeout();
         let has_quorum = metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < timeout);
         let has_caught_up = metrics.last_applied.is_some_and(|log_id| log_id.leader_id.term == metrics.current_term);
-        let is_log_complete = self.lost_entry_witness.borrow().is_none();
+        let is_log_complete = self.missing_entry.borrow().is_none();
         let leader = metrics.current_leader.map(|number| NodeId::controller(number as u32));
         Leadership {
             leader: leader.filter(|&id| id != self.id || (has_quorum && has_caught_up && is_log_complete)),
@@ -167,8 +184,23 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Returns once `command` is committed and applied here. After an error it may still be committed.
     pub(crate) async fn propose_command(&self, term: u64, command: &S::Command) -> ApiResult<LogPosition> {
+        // Encoding copies a whole inventory, which must not delay heartbeats.
+        let command = tokio::task::block_in_place(|| encode_value(command));
+        if command.len() <= MAX_FRAGMENT_BYTES {
+            let _guard = self.proposal_lock.read().await;
+            return self.commit_proposal(term, Proposal { term, command }).await;
+        }
+        let _guard = self.proposal_lock.write().await;
+        let mut position = LogPosition::default();
+        for proposal in split_command(term, command) {
+            position = self.commit_proposal(term, proposal).await?;
+        }
+        Ok(position)
+    }
+
+    async fn commit_proposal(&self, term: u64, proposal: Proposal) -> ApiResult<LogPosition> {
         let response = tokio::select! {
-            response = self.get_raft()?.client_write(Proposal { term, command: encode_value(command) }) => response.ok(),
+            response = self.get_raft()?.client_write(proposal) => response.ok(),
             // `client_write` has no timeout, and a leader without a quorum does not step down.
             () = self.wait_for_leadership_loss() => None,
         };

@@ -1,6 +1,7 @@
 //! Requests from one controller to another.
 
 use super::{
+    fragments::MAX_FRAGMENT_BYTES,
     restart_gate::PeerReport,
     snapshot::{Snapshot, SnapshotData},
     types::{RaftTypes, Record, SnapshotMeta, Vote, to_position},
@@ -37,10 +38,11 @@ pub(super) enum Request {
     },
     /// Part of the archive of the next snapshot on this connection.
     AddRecords(Vec<Record>),
+    /// Part of the encoded state of the next snapshot on this connection.
+    AddState(Bytes),
     InstallSnapshot {
         vote: Vote,
         meta: SnapshotMeta,
-        state: Bytes,
     },
 }
 
@@ -138,7 +140,10 @@ impl PeerClient {
             client.exchange_messages::<()>(Request::AddRecords(records)).await?;
         }
         let state = spawn_blocking(move || stored.read_state()).await?.map_err(io::Error::other)?;
-        client.exchange_messages(Request::InstallSnapshot { vote, meta, state }).await
+        for chunk in state.chunks(MAX_FRAGMENT_BYTES) {
+            client.exchange_messages::<()>(Request::AddState(state.slice_ref(chunk))).await?;
+        }
+        client.exchange_messages(Request::InstallSnapshot { vote, meta }).await
     }
 
     /// A candidate counts its own vote, so it must pass its own gate too.

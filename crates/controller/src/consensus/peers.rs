@@ -5,13 +5,12 @@ use super::{
     network::Request,
     restart_gate::{LogBound, PeerReport, REPORT_TIMEOUT},
     snapshot::{IncomingArchive, Snapshot, SnapshotData},
-    types::{RaftTypes, ReplicatedState, to_position},
+    types::{ReplicatedState, to_position},
 };
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use metaroute_protocol::{NodeState, NodeStatus};
 use metaroute_transport::{Connection, NodeId, Role, encode_message};
-use openraft::raft::StreamAppendResult;
 use std::time::{Duration, Instant};
 
 /// The delay between reports while either controller is not up yet.
@@ -27,10 +26,11 @@ pub(super) struct PeerHealth {
 impl<S: ReplicatedState> Consensus<S> {
     /// Answers another controller's requests. To refuse one, it closes the connection.
     pub(crate) async fn serve_peer(&self, mut connection: Connection) -> anyhow::Result<()> {
-        let mut archive = None;
+        let (mut archive, mut state) = (None, Vec::new());
         loop {
-            let response =
-                self.handle_request(connection.peer, connection.receiver.receive().await?, &mut archive).await?;
+            let response = self
+                .handle_request(connection.peer, connection.receiver.receive().await?, &mut archive, &mut state)
+                .await?;
             connection.sender.send_frame(response).await?;
         }
     }
@@ -90,12 +90,13 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
-    /// `archive` belongs to the snapshot that is being received.
+    /// `archive` and `state` belong to the snapshot that is being received.
     async fn handle_request(
         &self,
         peer: NodeId,
         request: Request,
         archive: &mut Option<IncomingArchive>,
+        state: &mut Vec<u8>,
     ) -> anyhow::Result<Bytes> {
         let raft = self.raft.get().context("this controller has not passed the restart gate");
         let create_archive = || IncomingArchive::new(self.database.clone());
@@ -109,12 +110,12 @@ impl<S: ReplicatedState> Consensus<S> {
             Request::ContainsPosition(position) => encode_message(&self.contains_position(position)),
             Request::AppendEntries(request) => {
                 self.verify_leader(peer, request.vote.leader_id.term).await?;
-                let result: StreamAppendResult<RaftTypes> = raft?.append_entries(request).await?.map_err(Into::into);
-                encode_message(&result)
+                encode_message(&self.append_entries(request).await?)
             }
             Request::Vote { request, is_pre_vote } => {
                 let raft = raft?;
                 ensure!(self.network.is_eligible(&request), "the candidate's log may lack a confirmed entry");
+                self.verify_candidate(peer).await?;
                 encode_message(&if is_pre_vote { raft.pre_vote(request).await? } else { raft.vote(request).await? })
             }
             Request::AddRecords(records) => {
@@ -122,9 +123,14 @@ impl<S: ReplicatedState> Consensus<S> {
                 archive.get_or_insert_with(create_archive).add_records(records).await?;
                 encode_message(&())
             }
-            Request::InstallSnapshot { vote, meta, state } => {
+            Request::AddState(chunk) => {
+                raft?;
+                state.extend_from_slice(&chunk);
+                encode_message(&())
+            }
+            Request::InstallSnapshot { vote, meta } => {
                 self.verify_leader(peer, vote.leader_id.term).await?;
-                let archive = archive.take().unwrap_or_else(create_archive);
+                let (archive, state) = (archive.take().unwrap_or_else(create_archive), std::mem::take(state).into());
                 let snapshot = Snapshot { meta, snapshot: SnapshotData::Received { state, archive } };
                 encode_message(&raft?.install_full_snapshot(vote, snapshot).await?)
             }

@@ -4,6 +4,7 @@
 
 use super::{
     database::{Database, RECORDS},
+    fragments::{Assembler, Assembly},
     lineage::{LINEAGE_KEY, Lineage},
     snapshot::{IncomingArchive, Snapshot, SnapshotData, StoredSnapshot, write_snapshot},
     types::{Applied, LogId, RaftTypes, Record, ReplicatedState, SnapshotMeta, to_position},
@@ -31,6 +32,8 @@ use tokio::sync::watch;
 #[derive(Clone)]
 pub(super) struct StateMachine<S> {
     database: Database,
+    assembler: Arc<Mutex<Assembler>>,
+    /// Asynchronous tasks lock it, so it is never held while a command is decoded.
     progress: Arc<Mutex<Progress>>,
     /// Changed only while `progress` is locked.
     applied: watch::Sender<Applied<S>>,
@@ -40,6 +43,7 @@ pub(super) struct StateMachine<S> {
 
 #[derive(Clone, Default)]
 struct Progress {
+    /// It excludes the fragments of an incomplete command, so no snapshot ends between them and the log retains them.
     meta: SnapshotMeta,
     lineage: Lineage,
     /// The records that no snapshot has stored yet.
@@ -51,6 +55,7 @@ impl<S: ReplicatedState> StateMachine<S> {
         database.submit_edit(IncomingArchive::delete_abandoned, drop)?;
         let machine = Self {
             database,
+            assembler: Arc::default(),
             progress: Arc::default(),
             applied: watch::Sender::default(),
             snapshot_lock: Arc::default(),
@@ -119,16 +124,20 @@ impl<S: ReplicatedState> StateMachine<S> {
 
     pub(super) fn apply_entry(&self, entry: super::types::Entry) -> io::Result<()> {
         let position = to_position(entry.log_id);
-        let mut progress = self.lock_progress();
-        let mut command = None;
+        let mut assembler = self.assembler.lock().unwrap_or_else(PoisonError::into_inner);
+        let (mut command, mut membership) = (None, None);
         match entry.payload {
-            EntryPayload::Normal(proposal) if proposal.term == position.term => {
-                command = Some(decode_message(&proposal.command)?)
-            }
-            EntryPayload::Membership(members) => {
-                progress.meta.last_membership = StoredMembership::new(Some(entry.log_id), members)
-            }
-            EntryPayload::Normal(_) | EntryPayload::Blank => {}
+            EntryPayload::Normal(proposal) => match assembler.add_proposal(entry.log_id, proposal)? {
+                Assembly::Complete(bytes) => command = Some(decode_message(&bytes)?),
+                Assembly::Incomplete => return Ok(()),
+                Assembly::Discarded => {}
+            },
+            EntryPayload::Membership(members) => membership = Some(members),
+            EntryPayload::Blank => *assembler = Assembler::default(),
+        }
+        let mut progress = self.lock_progress();
+        if let Some(members) = membership {
+            progress.meta.last_membership = StoredMembership::new(Some(entry.log_id), members);
         }
         if let Some(previous) = progress.meta.last_log_id.replace(entry.log_id).map(to_position)
             && previous.term != position.term
@@ -183,7 +192,7 @@ impl<S: ReplicatedState> RaftStateMachine<RaftTypes> for StateMachine<S> {
         let SnapshotData::Received { state: encoded_state, archive } = data else {
             return Err(io::Error::other("the stored snapshot is installed already"));
         };
-        let state = decode_message(&encoded_state)?;
+        let state = tokio::task::block_in_place(|| decode_message(&encoded_state))?;
         let _guard = self.snapshot_lock.lock().await;
         archive.install_snapshot(meta.clone(), encoded_state).await?;
         self.replace_state(meta.clone(), state).map_err(io::Error::other)
@@ -204,6 +213,12 @@ impl<S: ReplicatedState> RaftSnapshotBuilder<RaftTypes> for StateMachine<S> {
             let progress = self.lock_progress();
             (progress.clone(), self.applied.borrow().state.clone())
         };
+        // Raft repeats its request for as long as a command is incomplete.
+        if let Some(snapshot) = self.get_current_snapshot().await?
+            && snapshot.meta.last_log_id == meta.last_log_id
+        {
+            return Ok(snapshot);
+        }
         let records = recent_records.clone();
         let store_snapshot = move |transaction: &WriteTransaction| {
             write_snapshot(transaction, &meta, &encode_message(&*state)?, records)

@@ -2,6 +2,7 @@
 
 use super::{compaction::*, *};
 use metaroute_transport::{Settings, create_local_cluster};
+use openraft::storage::RaftLogStorage;
 use std::{fs, path::PathBuf, time::Instant};
 use tokio::runtime::Runtime;
 
@@ -142,6 +143,7 @@ fn old_disk_and_lagging_follower_elect_no_leader() {
     controllers.nodes.values().for_each(|(_, node)| node.observe_worker(1, &status));
     std::thread::sleep(Duration::from_secs(6));
     assert_eq!(controllers.find_leader(), None);
+    wait_for(|| controllers.nodes[&2].1.check_log().err());
 
     // Two controllers suffice once one of them has the entry.
     controllers.kill_node(3);
@@ -190,4 +192,121 @@ fn a_few_large_entries_are_compacted() {
         wait_for(|| node.log_store.find_excess_index(last_position.index, MAX_LOG_BYTES / 4).is_none().then_some(()));
     }
     controllers.wait_for_state(&expected);
+}
+
+#[test]
+fn large_command_is_committed_in_bounded_entries_of_one_term() {
+    let controllers = Controllers::start();
+    let start = controllers.commit_command(1);
+    let end = controllers.commit_command(140 * MAX_FRAGMENT_BYTES);
+    assert_eq!(end, LogPosition { term: start.term, index: start.index + 141 });
+    controllers.wait_for_state(&[1, 140 * MAX_FRAGMENT_BYTES]);
+}
+
+#[test]
+fn snapshot_between_fragments_loses_none_and_an_interrupted_command_is_discarded() {
+    let mut controllers = Controllers::start();
+    let start = controllers.commit_command(1);
+    let (leader, term) = wait_for(|| controllers.find_leader());
+    let (runtime, node) = &controllers.nodes[&leader];
+    let create_fragments = |length| split_command(term, encode_value(&Bytes::from(vec![0; length])));
+    let commit_fragment = |proposal| _ = runtime.block_on(node.commit_proposal(term, proposal)).unwrap();
+
+    let mut fragments = create_fragments(MAX_FRAGMENT_BYTES + 1);
+    commit_fragment(fragments.next().unwrap());
+    runtime.block_on(node.get_raft().unwrap().trigger().snapshot()).unwrap();
+    assert_eq!(wait_for(|| node.get_raft().unwrap().metrics().borrow_watched().snapshot).index, start.index);
+    fragments.for_each(commit_fragment);
+
+    let mut fragments = create_fragments(MAX_FRAGMENT_BYTES + 2);
+    commit_fragment(fragments.next().unwrap());
+    controllers.commit_command(2);
+    fragments.for_each(commit_fragment);
+    controllers.commit_command(3);
+
+    (1..=3).for_each(|number| controllers.kill_node(number));
+    (1..=3).for_each(|number| controllers.start_node(number));
+    controllers.wait_for_state(&[1, MAX_FRAGMENT_BYTES + 1, 2, 3]);
+}
+
+#[test]
+fn slow_writes_cause_no_election() {
+    let controllers = Controllers::start();
+    let start = controllers.commit_command(1);
+    controllers.wait_for_state(&[1]);
+    let delay = 4 * controllers.config.settings.election_timeout();
+    for (_, node) in controllers.nodes.values() {
+        node.database
+            .submit_edit(
+                move |_| {
+                    std::thread::sleep(delay);
+                    Ok(())
+                },
+                drop,
+            )
+            .unwrap();
+    }
+    let (runtime, node) = &controllers.nodes[&wait_for(|| controllers.find_leader()).0];
+    runtime.block_on(node.propose_command(start.term, &vec![0; 2].into())).unwrap();
+    assert_eq!(controllers.commit_command(3).term, start.term);
+}
+
+#[test]
+fn lagging_controller_reports_no_lost_entry() {
+    let mut controllers = Controllers::start();
+    controllers.commit_command(1);
+    controllers.wait_for_state(&[1]);
+    controllers.kill_node(3);
+    let confirmed = controllers.commit_command(2);
+    (1..=2).for_each(|number| controllers.kill_node(number));
+    // With `member_count` 0, neither controller passes the gate, so controller 3 cannot catch up.
+    let status = WorkerStatus { confirmed, term: confirmed.term, ..WorkerStatus::default() };
+    for number in [3, 2] {
+        controllers.start_node(number);
+        let (runtime, node) = &controllers.nodes[&3];
+        node.observe_worker(1, &status);
+        wait_for(|| *node.missing_entry.borrow());
+        assert!(!runtime.block_on(node.is_entry_lost(confirmed)));
+        std::thread::sleep(3 * controllers.config.settings.heartbeat_interval());
+        assert_eq!(node.check_log(), Ok(()));
+    }
+}
+
+#[test]
+fn intact_controller_with_a_higher_term_overwrites_no_diverged_history() {
+    let mut controllers = Controllers::start();
+    controllers.commit_command(1);
+    controllers.wait_for_state(&[1]);
+    (1..=3).for_each(|number| controllers.kill_node(number));
+    let old_disks = [1, 2].map(|number| (number, fs::read(controllers.get_database_path(number)).unwrap()));
+    {
+        let database = Database::open(controllers.get_database_path(3).parent().unwrap()).unwrap();
+        let vote = Vote::new(100 * startup::TERM_SKIP_RANGE.end(), startup::NO_CONTROLLER);
+        Runtime::new().unwrap().block_on(LogStore::load(database).unwrap().save_vote(&vote)).unwrap();
+    }
+    controllers.kill_node(3);
+    (1..=3).for_each(|number| controllers.start_node(number));
+    let witnessed = controllers.commit_command(2);
+    controllers.wait_for_state(&[1, 2]);
+    let (runtime, node) = &controllers.nodes[&3];
+    runtime.block_on(node.store_witnessed_position(witnessed)).unwrap();
+    (1..=3).for_each(|number| controllers.kill_node(number));
+
+    for (number, disk) in old_disks {
+        fs::write(controllers.get_database_path(number), disk).unwrap();
+        controllers.start_node(number);
+        controllers.nodes[&number].1.observe_worker(1, &WorkerStatus { member_count: 1, ..WorkerStatus::default() });
+    }
+    assert!(controllers.commit_command(3).term < witnessed.term);
+    controllers.wait_for_state(&[1, 3]);
+    let (leader, _) = wait_for(|| controllers.find_leader());
+    controllers.start_node(3);
+    std::thread::sleep(4 * controllers.config.settings.election_timeout());
+    wait_for(|| controllers.nodes.values().find_map(|(_, node)| node.check_log().err()));
+
+    controllers.kill_node(leader);
+    std::thread::sleep(4 * controllers.config.settings.election_timeout());
+    assert_eq!(controllers.find_leader(), None);
+    assert_eq!(*controllers.nodes[&(3 - leader)].1.watch_state().borrow().state, [1, 3]);
+    assert!(controllers.nodes[&3].1.contains_position(witnessed));
 }

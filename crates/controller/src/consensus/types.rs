@@ -37,6 +37,7 @@ pub(crate) struct Applied<S> {
 }
 
 /// An encoded command. It takes effect only in an entry of `term`, since it was decided on that term's state.
+/// A reserved value of `term` marks a [fragment](super::fragments) of a command.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Proposal {
     pub(super) term: u64,
