@@ -25,3 +25,6 @@ the fragments from the log. A fragment is a proposal with a reserved term, which
 Fragments alone are not enough, because the snapshot that follows is one long write on every controller. A follower now
 answers a heartbeat without the disk if the answer only repeats what it has acknowledged to the same leader. Commands are
 decoded outside the lock, and a snapshot's state is sent in parts of 1 MiB.
+
+The leader also encrypts the inventory once for each worker, which ran on the same two threads as the heartbeats. Raft and
+the connections between controllers now have a runtime of their own.

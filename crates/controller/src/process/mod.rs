@@ -24,7 +24,10 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    runtime::Handle,
+    sync::{mpsc, watch},
+};
 
 /// The stack of the main thread, on which the compiler's limits on nesting are tested.
 const THREAD_STACK_BYTES: usize = 8 << 20;
@@ -69,6 +72,9 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(2).thread_stack_size(THREAD_STACK_BYTES).enable_all().build()?;
     let runtime = std::mem::ManuallyDrop::new(runtime);
+    // Transfers to workers and clients can saturate `runtime`, so heartbeats have their own threads.
+    let consensus_runtime = std::mem::ManuallyDrop::new(builder.thread_name("consensus").build()?);
+    let consensus_task = consensus_runtime.spawn(run_consensus(controller.clone(), endpoint, runtime.handle().clone()));
     // The leader decodes networks, which must not delay heartbeats.
     let (handle, leader) = (runtime.handle().clone(), controller.clone());
     let thread = std::thread::Builder::new().name("leader".to_owned()).stack_size(THREAD_STACK_BYTES);
@@ -77,8 +83,7 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
     runtime.block_on(async {
         tokio::select! {
             result = wait_for_termination() => Ok(result?),
-            result = controller.consensus.run() => result,
-            result = accept_connections(&controller, &endpoint) => result,
+            result = consensus_task => result?,
             result = controller.rollout_ages.track_rollouts(controller.consensus.watch_state()) => result,
             result = metrics::update_metrics(&controller) => result,
             result = metaroute_api::serve_controller(&controller.config, id, Arc::new(service::Service(controller.clone()))) => result,
@@ -86,12 +91,25 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
     })
 }
 
-async fn accept_connections(controller: &Arc<Controller>, endpoint: &Endpoint) -> anyhow::Result<()> {
+/// Runs Raft and serves the other controllers. Connections from workers are served on `worker_runtime`.
+async fn run_consensus(controller: Arc<Controller>, endpoint: Endpoint, worker_runtime: Handle) -> anyhow::Result<()> {
+    tokio::select! {
+        result = controller.consensus.run() => result,
+        result = accept_connections(&controller, &endpoint, &worker_runtime) => result,
+    }
+}
+
+async fn accept_connections(
+    controller: &Arc<Controller>,
+    endpoint: &Endpoint,
+    worker_runtime: &Handle,
+) -> anyhow::Result<()> {
     let mut listener = endpoint.listen().await?;
     loop {
         let (connection, controller) = (listener.accept().await, controller.clone());
-        tokio::spawn(async move {
-            let peer = connection.peer;
+        let peer = connection.peer;
+        let runtime = if peer.role == Role::Worker { worker_runtime.clone() } else { Handle::current() };
+        runtime.spawn(async move {
             let result = match peer.role {
                 Role::Controller => controller.consensus.serve_peer(connection).await,
                 Role::Worker => controller.serve_worker(connection).await,
