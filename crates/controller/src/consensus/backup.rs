@@ -54,7 +54,8 @@ fn copy_table<K: Key>(
 pub fn verify_backup(path: &Path, cluster_id: &str) -> anyhow::Result<()> {
     catch_database_panic(|| {
         let mut store = redb::Builder::new().set_cache_size(CACHE_BYTES).open(path).context("it is not a backup")?;
-        ensure!(store.check_integrity()?, "the file is damaged");
+        // A wrong checksum is an error. An intact file may return `false`, if redb rebuilds its allocator state.
+        store.check_integrity().context("the file is damaged")?;
         // A database that was copied from a data directory has no cluster ID.
         let backup_id = read_value(&store.begin_read()?, CLUSTER_ID_KEY)?.unwrap_or_else(|| cluster_id.to_owned());
         ensure!(backup_id == cluster_id, "it is a backup of cluster_id {backup_id}, expected {cluster_id}");
@@ -87,4 +88,40 @@ pub(crate) async fn restart_history<S: ReplicatedState>(
     log_store.purge(log_id).await?;
     log_store.save_vote(&Vote::new(log_id.leader_id.term, NO_CONTROLLER)).await?;
     Ok(machine.watch_state().borrow().clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    #[test]
+    fn intact_file_of_any_size_is_accepted_and_a_changed_byte_is_refused() {
+        const RECORD: [u8; 3000] = [0xab; 3000];
+        let directory = tempfile::tempdir().unwrap();
+        let mut rebuild_count = 0;
+        for record_count in (10..1100).step_by(10) {
+            let path = directory.path().join("backup");
+            let store = redb::Database::create(&path).unwrap();
+            let transaction = store.begin_write().unwrap();
+            for index in 0..record_count {
+                transaction.open_table(LOG).unwrap().insert(index, RECORD.as_slice()).unwrap();
+            }
+            write_value(&transaction, CLUSTER_ID_KEY, &"cluster").unwrap();
+            transaction.commit().unwrap();
+            drop(store);
+            let mut bytes = fs::read(&path).unwrap();
+            verify_backup(&path, "cluster").unwrap();
+
+            fs::write(&path, &bytes).unwrap();
+            rebuild_count += usize::from(!redb::Database::open(&path).unwrap().check_integrity().unwrap());
+
+            let offset = bytes.windows(RECORD.len()).position(|window| window == RECORD).unwrap();
+            bytes[offset] ^= 1;
+            fs::write(&path, bytes).unwrap();
+            assert!(verify_backup(&path, "cluster").is_err(), "record_count is {record_count}");
+            fs::remove_file(path).unwrap();
+        }
+        assert!(rebuild_count > 0, "no record_count makes check_integrity return false");
+    }
 }
