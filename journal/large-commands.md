@@ -28,3 +28,9 @@ decoded outside the lock, and a snapshot's state is sent in parts of 1 MiB.
 
 The leader also encrypts the inventory once for each worker, which ran on the same two threads as the heartbeats. Raft and
 the connections between controllers now have a runtime of their own.
+
+## Result
+
+A cluster with one worker got a 62 MB network and a 12 MB policy, mostly comments, on 8 cores with a load average near 100.
+Before, in one run, the leader lost its quorum once and peaked at 747 MiB. After, in two runs, it kept its quorum and peaked
+at 525 and 538 MiB. The loop of elections was seen only with 128 workers, and that run was not repeated.
