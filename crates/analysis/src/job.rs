@@ -88,7 +88,7 @@ pub(crate) enum TaskOutput {
 /// The result of a whole job.
 #[derive(Clone, Debug, PartialEq)]
 pub enum JobReport {
-    DryRun(DryRunReport),
+    DryRun(Box<DryRunReport>),
     Explain(Explanation),
     Sweep(SweepReport),
     FullDiff(DiffRows),
@@ -122,10 +122,10 @@ impl JobOutput {
                     .take()
                     .zip(sweep.as_ref())
                     .map(|(output, query)| output.finish(query, assertions, network));
-                JobReport::DryRun(DryRunReport {
+                JobReport::DryRun(Box::new(DryRunReport {
                     sweep: sweep.transpose()?.map(Box::new),
                     ..output.finish(assertions, network)
-                })
+                }))
             }
             (TaskOutput::Explain(explanation), Task::Explain(_)) => JobReport::Explain(explanation),
             (TaskOutput::Sweep(output), Task::Sweep { query, assertions, .. }) => {

@@ -7,9 +7,9 @@ use crate::translation::Translation;
 use crate::{ClassId, IndexSet, Model, Table};
 use foldhash::{HashMap, HashSet};
 use itertools::{EitherOrBoth, Itertools};
-use metaroute_network::{ArcId, DestinationId, Origination, RouterId};
-use metaroute_policy::PrefixListId;
+use metaroute_network::{ArcId, DestinationId, Network, Origination, RouterId};
 use metaroute_policy::ir::{Predicate, find_difference};
+use metaroute_policy::{Action, Component, ComponentKind, Operand, Operation, Preference, PrefixListId};
 use smallvec::SmallVec;
 
 /// An index into [`Difference::guards`].
@@ -30,6 +30,8 @@ pub(crate) struct ArcChange {
 pub(crate) struct Difference {
     /// Tests of the prefix and of the sender's route in the new layout.
     guards: IndexSet<Test>,
+    /// The guards that only a route passes that the sender originates.
+    origin_guards: HashSet<GuardId>,
     /// The changes that have each guard.
     arc_changes: Vec<Vec<ArcChange>>,
     /// The number of prefix lists that the guards refer to.
@@ -48,6 +50,9 @@ struct ClassChange {
 struct GuardBuilder<'a> {
     lowering: PredicateLowering<'a>,
     guards: IndexSet<Test>,
+    origin_guards: HashSet<GuardId>,
+    /// By register: whether it is positive in every learned route of both models.
+    counts_hops: Vec<bool>,
     by_functions: HashMap<[&'a Function; 2], GuardId>,
 }
 
@@ -63,8 +68,15 @@ impl Difference {
             return None;
         }
         let lowering = PredicateLowering { layout: &new.layout, prefix_sets: Default::default() };
-        let mut builder =
-            GuardBuilder { lowering, guards: IndexSet::from_iter([Test::ALWAYS]), by_functions: HashMap::default() };
+        let components = old.policy().program.components.iter().zip(&new.policy().program.components);
+        let counts_hops = components.map(|(old, new)| is_hop_count(old) && is_hop_count(new)).collect();
+        let mut builder = GuardBuilder {
+            lowering,
+            guards: IndexSet::from_iter([Test::ALWAYS]),
+            origin_guards: HashSet::default(),
+            counts_hops,
+            by_functions: HashMap::default(),
+        };
         let changes = builder.compare_arcs([old, new], translation);
         let changed_routers = list_changed_origins(old, new);
         let compare_originations = |&destination| {
@@ -79,7 +91,7 @@ impl Difference {
         };
         let origins = destinations.iter().map(compare_originations).collect_vec();
 
-        let GuardBuilder { lowering: PredicateLowering { prefix_sets, .. }, guards, .. } = builder;
+        let GuardBuilder { lowering: PredicateLowering { prefix_sets, .. }, guards, origin_guards, .. } = builder;
         let mut arc_changes = guards.iter().map(|_| Vec::new()).collect_vec();
         changes.into_iter().for_each(|change| arc_changes[change.guard].push(change));
         let (index, mut signatures) = (prefix_sets.build_index(), IndexSet::from_iter([Vec::new()]));
@@ -97,7 +109,7 @@ impl Difference {
             (lists, guards)
         };
         let signatures = signatures.into_iter().map(add_guards).collect();
-        Some(Self { guards, arc_changes, prefix_list_count: prefix_sets.0.len(), signatures, classes })
+        Some(Self { guards, origin_guards, arc_changes, prefix_list_count: prefix_sets.0.len(), signatures, classes })
     }
 
     /// Whether so few of `arc_count` arcs have changed that a rollout should repair its tables.
@@ -115,6 +127,16 @@ impl Difference {
             change.is_usable || table.is_none_or(|table| table.get_slot(change.receiver as usize) == change.slot)
         };
         self.get_signature(class).1.iter().flat_map(|&guard| &self.arc_changes[guard]).any(is_relevant)
+    }
+
+    /// Whether a changed arc can affect `class`, which is `destination` of `network`, whatever fails.
+    fn can_affect_destination(&self, class: ClassId, network: &Network, destination: DestinationId) -> bool {
+        let leaves_origin = |change: &ArcChange| {
+            let arc = network.get_incoming_arcs(change.receiver)[(change.slot - FIRST_ARC_SLOT) as usize];
+            network.get_originations(destination).iter().any(|entry| entry.router == network.get_sender(arc))
+        };
+        let mut guards = self.get_signature(class).1.iter();
+        guards.any(|guard| !self.origin_guards.contains(guard) || self.arc_changes[*guard].iter().any(leaves_origin))
     }
 
     fn get_signature(&self, class: ClassId) -> &(Vec<PrefixListId>, Vec<GuardId>) {
@@ -203,10 +225,29 @@ impl<'a> GuardBuilder<'a> {
         *self.by_functions.entry([old, new]).or_insert_with(|| {
             let predicate = Predicate::any(old.iter().zip(new.iter()).map(|(old, new)| find_difference(old, new)));
             match self.lowering.can_evaluate(&predicate) {
-                true => self.guards.insert_full(self.lowering.lower_predicate(&predicate)).0,
+                true => {
+                    let (guard, _) = self.guards.insert_full(self.lowering.lower_predicate(&predicate));
+                    self.origin_guards.extend(requires_zero_hops(&predicate, &self.counts_hops).then_some(guard));
+                    guard
+                }
                 false => UNCONDITIONAL,
             }
         })
+    }
+}
+
+fn is_hop_count(component: &Component) -> bool {
+    matches!(component.kind, ComponentKind::Number { max: 1.., preference: Preference::Smaller })
+        && component.absent.is_none()
+        && matches!(component.extend, Action::Apply(Operation::Add { operand: Operand::Constant(1..), .. }, _))
+}
+
+fn requires_zero_hops(predicate: &Predicate, counts_hops: &[bool]) -> bool {
+    match predicate {
+        Predicate::RankIn { register, max: 0, .. } => counts_hops[*register],
+        Predicate::All(terms) => terms.iter().any(|term| requires_zero_hops(term, counts_hops)),
+        Predicate::Any(terms) => terms.iter().all(|term| requires_zero_hops(term, counts_hops)),
+        _ => false,
     }
 }
 
@@ -217,7 +258,8 @@ impl Model {
         let difference = Difference::new(self, other, &translation, destinations).filter(|_| translation.is_identity());
         let is_affected = |index| {
             let has_change = |difference: &Difference| {
-                !difference.get_changed_origins(index).is_empty() || difference.has_changed_arc(index, None)
+                !difference.get_changed_origins(index).is_empty()
+                    || difference.can_affect_destination(index, other.network(), destinations[index as usize])
             };
             difference.as_ref().is_none_or(has_change)
         };

@@ -91,7 +91,7 @@ pub(crate) fn normalize_dry_run(report: JobReport) -> DryRunReport {
         assert!(phase.is_successful(), "{phase:?}");
         (phase.convergence_seconds, phase.route_change_count, phase.destination_class_count) = (0.0, 0, 0);
     }
-    report
+    *report
 }
 
 pub(crate) fn run_dry_run(network: &Network, job: &Job, slice_count: u32) -> DryRunReport {

@@ -145,3 +145,17 @@ fn loads_under_links_groups_and_pairs_equal_simulating_each_alone() {
         actual.map(|traffic| round_values([traffic.dropped_mbps, traffic.busiest_link.unwrap().utilization.unwrap()]));
     itertools::assert_equal(actual.filter(is_harmful).sorted(), expected);
 }
+
+#[test]
+fn an_origin_filter_affects_only_the_prefixes_of_that_origin() {
+    let destinations = "prefix,router\n10.0.0.0/8,a\n11.0.0.0/8,a\n12.0.0.0/8,b";
+    let network = Network::from_csv("name,region\na,x\nb,x", "router,neighbor,delay_us\na,b,0", destinations).unwrap();
+    let build_model = |rule: &str| {
+        let policy = metaroute_policy::compile(&create_policy("delay, hops", rule)).unwrap();
+        metaroute_engine::Model::new(policy.into(), network.clone()).unwrap()
+    };
+    for (condition, expected) in [("hops == 0", &[1][..]), ("hops <= 1", &[1, 2]), ("delay == 0", &[1, 2])] {
+        let rule = format!(r#"deny neighbor.name == "a" and route.{condition} and not prefix in [10.0.0.0/8]"#);
+        assert_eq!(build_model("").list_affected_destinations(&build_model(&rule), &[0, 1, 2]), expected);
+    }
+}

@@ -168,7 +168,7 @@ impl JobPlan {
         };
         report.warnings.extend(self.intent.warnings.iter().chain(&check.report.warnings).cloned());
         let verdict = Verdict { base_version: self.intent.version, events: self.intent.format_events(), ..check };
-        Ok(verdict.judge_report(report, overrides.clone()))
+        Ok(verdict.judge_report(*report, overrides.clone()))
     }
 }
 
