@@ -4,26 +4,45 @@ use std::time::Duration;
 
 use metaroute_analysis::PhaseReport;
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{Blob, InjectReport, InjectRequest};
+use metaroute_network::{Event, Network};
+use metaroute_protocol::{Blob, BlobId, InjectReport, InjectRequest};
 use metaroute_transport::NodeId;
 
 use super::acknowledgments::check_health;
 use super::event_validation::{check_model, compile_policies, has_attributes};
 use super::writes::Step;
 use super::{Leader, Response};
-use crate::state::{Change, format_injection_key};
+use crate::state::{Change, Fingerprint, format_injection_key};
 
 /// A list of event batches that reaches this length is replaced with the events in force.
 const MAX_BATCH_COUNT: usize = 16;
+/// A batch that has this many events takes no further request.
+const MAX_BATCH_LENGTH: usize = 10_000;
 /// Each event restarts the verification of a rollout. Events wait at most this long for one that has restarted before.
 const MAX_HOLD_TIME: Duration = Duration::from_secs(30);
 
+/// Injections that share one log entry, so that a backlog costs one write.
+#[derive(Default)]
+pub(super) struct InjectionBatch {
+    /// The network after `events`, once there is a request.
+    network: Option<Network>,
+    /// Whether `events` follow a reset.
+    has_reset: bool,
+    events: Vec<Event>,
+    requests: Vec<(String, Fingerprint)>,
+}
+
 impl Leader {
-    pub(super) fn plan_injection(&self, request: &InjectRequest, elapsed: Duration) -> ApiResult<Step> {
+    pub(super) fn plan_injection(
+        &self,
+        (request, fingerprint): (&InjectRequest, &Fingerprint),
+        elapsed: Duration,
+        batch: &mut InjectionBatch,
+    ) -> ApiResult<Step> {
         let timeout = request.timeout.to_duration();
         match self.read_record::<u64>(&format_injection_key(&request.request_id))? {
             None if elapsed < MAX_HOLD_TIME.min(timeout / 2) && self.is_repeating_rollout() => Ok(Step::Wait),
-            None if !self.is_proposing => self.create_batch(request).map(Step::Propose),
+            None if !self.is_proposing => self.extend_batch(batch, request, fingerprint).map(|()| Step::Wait),
             Some(epoch) if epoch <= self.state.epoch => {
                 Ok(self.report_injection(request.wait, epoch, elapsed >= timeout))
             }
@@ -36,30 +55,62 @@ impl Leader {
         self.rollouts.is_repeating(&self.state) && check_health(&self.list_workers()).is_ok()
     }
 
-    fn create_batch(&self, request: &InjectRequest) -> ApiResult<Vec<Change>> {
+    /// Validates `request` after those in `batch`, and adds it unless it must wait for the next batch.
+    pub(super) fn extend_batch(
+        &self,
+        batch: &mut InjectionBatch,
+        request: &InjectRequest,
+        fingerprint: &Fingerprint,
+    ) -> ApiResult<()> {
+        if batch.events.len() >= MAX_BATCH_LENGTH || batch.requests.iter().any(|(id, _)| *id == request.request_id) {
+            return Ok(());
+        }
         let intent = self.get_intent()?;
-        let (mut network, mut event_batches) = (intent.network.clone(), intent.reference.event_batches.clone());
+        let mut network = batch.network.as_ref().unwrap_or(&intent.network).clone();
         if request.reset {
             network.reset_events();
-            event_batches.clear();
         }
+        match self.apply_events(&mut network, request) {
+            // The earlier requests of the batch may be the cause, and they may never be committed.
+            Err(_) if batch.network.is_some() => return Ok(()),
+            result => result?,
+        }
+        if request.reset {
+            (batch.has_reset, batch.events) = (true, Vec::new());
+        }
+        batch.network = Some(network);
+        batch.events.extend_from_slice(&request.events);
+        batch.requests.push((request.request_id.clone(), fingerprint.clone()));
+        Ok(())
+    }
+
+    fn apply_events(&self, network: &mut Network, request: &InjectRequest) -> ApiResult<()> {
         for event in &request.events {
             network.apply(event).map_err(|problem| ApiError::bad_input(format!("event `{event}`: {problem}")))?;
         }
         if request.reset || request.events.iter().any(has_attributes) {
-            compile_policies(&self.state)?.iter().try_for_each(|policy| check_model(policy, &network))?;
+            compile_policies(&self.state)?.iter().try_for_each(|policy| check_model(policy, network))?;
         }
-        let batch = if event_batches.len() < MAX_BATCH_COUNT {
-            Blob::encode(&request.events)
+        Ok(())
+    }
+
+    pub(super) fn propose_batch(&mut self, InjectionBatch { network, has_reset, events, requests }: InjectionBatch) {
+        let Some((network, intent)) = network.zip(self.intent.as_ref()) else { return };
+        let mut event_batches = if has_reset { Vec::new() } else { intent.reference.event_batches.clone() };
+        let blob = if event_batches.len() < MAX_BATCH_COUNT {
+            Blob::encode(&events)
         } else {
             event_batches.clear();
             Blob::encode(&network.list_events_in_force())
         };
-        event_batches.push(batch.id());
-        Ok(vec![
-            Change::InsertBlob(batch),
-            Change::InjectEvents { request_id: request.request_id.clone(), event_batches },
-        ])
+        event_batches.push(blob.id());
+        let changes = requests.into_iter().flat_map(|(request_id, fingerprint)| {
+            [
+                Change::InjectEvents { request_id, event_batches: event_batches.clone() },
+                Change::RecordRequest(fingerprint),
+            ]
+        });
+        self.propose_changes([Change::InsertBlob(blob)].into_iter().chain(changes).collect());
     }
 
     fn report_injection(&self, waits: bool, epoch: u64, has_expired: bool) -> Step {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Blob, BlobId, Identity, TokenRequest, encode_value};
 
+use super::injection::InjectionBatch;
 use super::{AdminAction, Leader, RequestId, Response, Write};
 use crate::state::{Change, Fingerprint, format_injection_key, format_rollout_key};
 
@@ -57,8 +58,9 @@ impl AdminAction {
 
 impl Leader {
     pub(super) fn advance_writes(&mut self) {
+        let mut batch = InjectionBatch::default();
         for pending in std::mem::take(&mut self.writes) {
-            match self.plan_write(&pending) {
+            match self.plan_write(&pending, &mut batch) {
                 Ok(Step::Propose(mut changes)) => {
                     changes.push(Change::RecordRequest(pending.fingerprint.clone()));
                     self.propose_changes(changes);
@@ -69,6 +71,7 @@ impl Leader {
                 Err(error) => self.send_response(pending.id, Err(error)),
             }
         }
+        self.propose_batch(batch);
     }
 
     /// A different change must not get the answer of the request whose ID it reuses.
@@ -81,13 +84,13 @@ impl Leader {
         }
     }
 
-    fn plan_write(&self, pending: &PendingWrite) -> ApiResult<Step> {
+    fn plan_write(&self, pending: &PendingWrite, batch: &mut InjectionBatch) -> ApiResult<Step> {
         let (is_recorded, elapsed) = (self.is_recorded(&pending.fingerprint)?, self.now - pending.start_time);
         match &pending.write {
             Write::RollOut(submission) => {
                 self.plan_submission(submission, elapsed >= submission.request.timeout.to_duration())
             }
-            Write::Inject(request) => self.plan_injection(request, elapsed),
+            Write::Inject(request) => self.plan_injection((request, &pending.fingerprint), elapsed, batch),
             Write::Administer { .. } if is_recorded => Ok(Step::DONE),
             Write::Administer { action, .. } => match self.plan_action(action, elapsed)? {
                 // An action that changes nothing now is recorded too, because its retry might.
