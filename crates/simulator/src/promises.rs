@@ -9,7 +9,8 @@ use metaroute_controller::state::State;
 use metaroute_network::{Event, Network};
 use metaroute_policy::Policy;
 use metaroute_protocol::{
-    Blob, BlobId, Configuration, InjectRequest, Overrides, Query, RolloutRequest, Verdict, VerdictState, WorkerId,
+    Blob, BlobId, Configuration, InjectRequest, Overrides, Query, RolloutRequest, TableStatus, Verdict, VerdictState,
+    WorkerId,
 };
 use metaroute_testing::Oracle;
 
@@ -123,7 +124,8 @@ impl Cluster {
     }
 
     /// P4 and P5: workers forward only by committed versions, and by none older than the deployed one.
-    pub(crate) fn check_active_versions(&self) {
+    pub(crate) fn check_active_versions(&mut self) {
+        self.end_exemptions();
         let History { committed, exempt_workers, .. } = &self.leader.history;
         for (id, version) in &self.active_versions {
             assert!(committed.contains_key(version), "P5: worker {id} activated the uncommitted version {version}");
@@ -133,13 +135,46 @@ impl Cluster {
                 self.get_status(id).active.as_ref().filter(|_| self.leader.state.workers.contains_key(&id))
             {
                 let is_current = table.convergence.is_none() || table.version >= self.leader.state.deployed_version;
-                // A worker with no quorum has the version of its sponsor, which may be exempt.
-                let has_exempt_sponsor = !self.get_status(id).has_quorum
-                    && table.convergence.as_ref().is_some_and(|convergence| !convergence.peers.is_empty())
-                    && exempt_workers.iter().any(|&other| self.active_versions.contains(&(other, table.version)));
-                assert!(is_current || has_exempt_sponsor, "P4: worker {id} forwards by version {}", table.version);
+                assert!(
+                    is_current || self.has_exempt_sponsor(id, table),
+                    "P4: worker {id} forwards by version {}",
+                    table.version
+                );
             }
         }
+    }
+
+    /// A worker is exempt until a quorum has admitted it again, and no request to mark or evict it can be pending.
+    fn end_exemptions(&mut self) {
+        for id in self.list_running() {
+            let (status, state) = (self.get_status(id), &self.leader.state);
+            let record = state.workers.get(&id).filter(|record| !record.is_stopped);
+            if record.is_some_and(|record| record.boot_id == Some(status.incarnation.boot_id))
+                && status.has_quorum
+                && status.active.as_ref().is_some_and(|table| table.version == state.get_committed_version())
+                && self.leader.count_clients() == 0
+            {
+                self.leader.history.exempt_workers.remove(&id);
+            }
+        }
+    }
+
+    /// A worker with no quorum has the version of its sponsor. Returns true if its view has an exempt member.
+    fn has_exempt_sponsor(&self, id: WorkerId, table: &TableStatus) -> bool {
+        let tables = table.convergence.as_ref().and_then(|convergence| self.convergences.get(&convergence.view));
+        let placement = &self.intents[&(table.version, table.epoch)].placement;
+        let (mut members, mut stack) = (BTreeSet::from([id]), vec![id]);
+        while let Some(worker) = stack.pop() {
+            // A member that has not converged yet has not reported its peers.
+            let peers = match tables.and_then(|tables| tables.get(&worker)?.convergence.as_ref()) {
+                Some(convergence) => convergence.peers.clone(),
+                None => {
+                    placement.members.get(&worker).into_iter().flat_map(|member| member.neighbors.clone()).collect()
+                }
+            };
+            stack.extend(peers.into_iter().filter(|&peer| members.insert(peer)));
+        }
+        !self.get_status(id).has_quorum && !members.is_disjoint(&self.leader.history.exempt_workers)
     }
 
     /// P2, P3 and P5: with no further fault, each side reaches the oracle's routes, which then stay.
