@@ -57,6 +57,8 @@ struct State {
     offered_lanes: Vec<[LaneMask; 2]>,
     /// The routes that are yet to be withdrawn.
     withdrawals: NodeLanes,
+    /// For each node, the routes that have been withdrawn since `load_classes`. All others have only improved.
+    withdrawn_lanes: Vec<LaneMask>,
     /// The routes that may have changed since `load_classes` or `revert_changes`.
     changes: NodeLanes,
     change_counts: Word,
@@ -85,6 +87,7 @@ impl Block {
             deferred_advertisements: NodeLanes::new(node_count),
             offered_lanes: vec![[0; 2]; node_count],
             withdrawals: NodeLanes::new(node_count),
+            withdrawn_lanes: vec![0; node_count],
             changes: NodeLanes::new(node_count),
             change_counts: Word([0; LANE_COUNT]),
             overlay: None,
@@ -99,6 +102,7 @@ impl Block {
         }
         self.state.routes.resize(graph.routers.len() * model.layout.word_count, NO_ROUTES);
         self.state.reset(0);
+        self.state.withdrawn_lanes.fill(0);
         self.state.overlay = None;
         self.load_inputs((model, graph), classes, class_ids, |state, node, lane| {
             state.origin_groups.push(graph.properties[node as usize].group as usize);
@@ -138,6 +142,10 @@ impl Block {
     /// Makes the next `converge` withdraw these routes, and every route whose path contains them.
     pub(crate) fn request_withdrawal(&mut self, node: NodeIndex, lanes: LaneMask) {
         self.state.withdrawals.insert(node, lanes);
+    }
+
+    pub(crate) fn get_withdrawn_lanes(&self, node: NodeIndex) -> LaneMask {
+        self.state.withdrawn_lanes[node as usize]
     }
 
     /// Returns and forgets some routes whose weight or path may have changed.

@@ -115,6 +115,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     #[inline(always)]
     fn withdraw(self, state: &mut State, node: NodeIndex, lanes: LaneMask) {
         self.record_change(state, node, lanes);
+        state.withdrawn_lanes[node as usize] |= lanes;
         self.prohibit_lanes(self.get_row_mut(&mut state.routes, node), lanes);
 
         let outgoing = &self.graph.outgoing;

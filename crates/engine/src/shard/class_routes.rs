@@ -5,12 +5,11 @@
 
 use super::context::Context;
 use super::message::{read_varint, write_varint};
-use super::path::Hop;
 use crate::Table;
 use crate::block::SlotTable;
 use crate::simd::{LaneMask, iterate_lanes};
 use crate::table::{Findings, ORIGINATED_SLOT, PROHIBITED_SLOT};
-use metaroute_network::RouterId;
+use metaroute_network::{Origination, RouterId};
 use std::sync::Arc;
 
 const BUCKET_SIZE: usize = 256;
@@ -28,7 +27,7 @@ impl ClassRoutes {
         let format = context.graph.format.clone();
         let words = vec![0; format.bytes.len().div_ceil(8)];
         let table = Arc::new(Table::new(format, words, Findings::default()));
-        Self { table, remote_slots: PathForest::new(context).take_remote_slots(), advertised: Box::default() }
+        Self { table, remote_slots: PathMerger::new(context).take_remote_slots(), advertised: Box::default() }
     }
 
     pub(super) fn is_advertised(&self, index: usize) -> bool {
@@ -60,7 +59,6 @@ impl SlotTable for ClassRoutes {
 }
 
 /// A sparse map from routers to slots, at two bytes an entry.
-#[derive(PartialEq)]
 pub(super) struct RemoteSlots {
     /// The first index in `keys` of each bucket of routers, and the end.
     starts: Box<[u32]>,
@@ -87,29 +85,23 @@ impl RemoteSlots {
     }
 }
 
-/// The slots of one class at a time, by router: the working memory for converting between paths and [`RemoteSlots`].
-pub(super) struct PathForest<'a> {
+/// Rebuilds the paths of one class at a time.
+pub(super) struct PathTracer<'a> {
     context: &'a Context,
+    /// By router.
     slots: Vec<u32>,
-    /// One bit for each remote router that `insert_path` has given a slot.
-    bitmap: Vec<u32>,
 }
 
-impl<'a> PathForest<'a> {
+impl<'a> PathTracer<'a> {
     pub(super) fn new(context: &'a Context) -> Self {
-        let router_count = context.setup.owners.len();
-        Self { context, slots: vec![PROHIBITED_SLOT; router_count], bitmap: vec![0; router_count.div_ceil(32)] }
+        Self { context, slots: vec![PROHIBITED_SLOT; context.setup.owners.len()] }
     }
 
-    pub(super) fn load_table(&mut self, table: &Table) {
+    pub(super) fn load_routes(&mut self, ClassRoutes { table, remote_slots, .. }: &ClassRoutes) {
         for (router_index, &router) in table.format.routers.iter().enumerate() {
             self.slots[router as usize] = table.get_slot(router_index);
         }
-    }
-
-    pub(super) fn load_routes(&mut self, routes: &ClassRoutes) {
-        self.load_table(&routes.table);
-        routes.remote_slots.for_each_slot(|router, slot| self.slots[router] = slot);
+        remote_slots.for_each_slot(|router, slot| self.slots[router] = slot);
     }
 
     /// Replaces `path` by that of `router`, which the loaded routes must have.
@@ -124,36 +116,71 @@ impl<'a> PathForest<'a> {
             hop = next;
         }
     }
+}
 
-    /// Adds the `path` of `router`. Returns false if it contradicts the loaded table or an earlier path.
-    pub(super) fn insert_path(&mut self, router: RouterId, path: &[u8]) -> bool {
-        let mut is_consistent = true;
-        let mut insert_slot = |hop: Hop, slot| {
-            let (router, known) = (hop.router as usize, &mut self.slots[hop.router as usize]);
-            let is_new = (*known == PROHIBITED_SLOT) & hop.hosted_node().is_none();
-            *known = if is_new { slot } else { *known };
-            self.bitmap[router / 32] |= u32::from(is_new) << (router % 32);
-            is_consistent &= *known == slot;
-        };
-        let origin = self.context.hops.walk_path(router, path, &mut insert_slot);
-        origin.map(|origin| insert_slot(origin, ORIGINATED_SLOT)).is_some() && is_consistent
+/// Checks the paths of one class at a time, and merges them into [`RemoteSlots`].
+pub(super) struct PathMerger<'a> {
+    context: &'a Context,
+    /// The path of each router that is on an inserted one.
+    paths: Vec<Option<&'a [u8]>>,
+    /// One bit for each entry of `paths`: first for the remote routers, then for the hosted ones.
+    bitmaps: [Vec<u32>; 2],
+}
+
+impl<'a> PathMerger<'a> {
+    pub(super) fn new(context: &'a Context) -> Self {
+        let router_count = context.setup.owners.len();
+        Self { context, paths: vec![None; router_count], bitmaps: [(); 2].map(|()| vec![0; router_count.div_ceil(32)]) }
+    }
+
+    /// Adds the `path` of `router`. Returns `None` unless it follows links to one of `originations`, and agrees with the
+    /// hosted routers' `table` and with every earlier path. A path that has a loop disagrees with itself.
+    #[inline]
+    pub(super) fn insert_path(
+        &mut self,
+        router: RouterId,
+        mut path: &'a [u8],
+        table: &Table,
+        originations: &[Origination],
+    ) -> Option<()> {
+        let mut hop = self.context.hops.get_hop(router);
+        loop {
+            let (index, is_hosted) = (hop.router as usize, hop.hosted_node().is_some());
+            if let Some(known) = self.paths[index] {
+                return (known == path).then_some(());
+            }
+            self.paths[index] = Some(path);
+            self.bitmaps[usize::from(is_hosted)][index / 32] |= 1 << (index % 32);
+            let slot = read_varint(&mut path);
+            if is_hosted && table.get_slot(hop.table_index as usize) != slot.unwrap_or(ORIGINATED_SLOT) {
+                return None;
+            }
+            let Some(slot) = slot else {
+                return originations.iter().any(|entry| entry.router == hop.router).then_some(());
+            };
+            hop = self.context.hops.follow_slot(hop, slot)?;
+        }
     }
 
     /// Removes the inserted paths.
     pub(super) fn take_remote_slots(&mut self) -> RemoteSlots {
-        let count = self.bitmap.iter().map(|word| word.count_ones() as usize).sum();
-        let (mut starts, mut keys, mut values) = (vec![0], Vec::with_capacity(count), Vec::with_capacity(count));
-        for (words, slots) in self.bitmap.chunks_mut(BUCKET_SIZE / 32).zip(self.slots.chunks_mut(BUCKET_SIZE)) {
-            for (word_index, word) in words.iter_mut().enumerate() {
-                for key in iterate_lanes(std::mem::take(word)).map(|bit| 32 * word_index + bit) {
-                    write_varint(&mut values, std::mem::replace(&mut slots[key], PROHIBITED_SLOT));
-                    while keys.len() < values.len() {
-                        keys.push(key as u8);
-                    }
+        let [remote, hosted] = &mut self.bitmaps;
+        let count = remote.iter().map(|word| word.count_ones() as usize).sum();
+        let (mut starts, mut keys, mut values) = (Vec::new(), Vec::with_capacity(count), Vec::with_capacity(count));
+        for (word_index, paths) in self.paths.chunks_mut(32).enumerate() {
+            starts.extend((word_index % (BUCKET_SIZE / 32) == 0).then_some(keys.len() as u32));
+            iterate_lanes(std::mem::take(&mut hosted[word_index])).for_each(|bit| paths[bit] = None);
+            for bit in iterate_lanes(std::mem::take(&mut remote[word_index])) {
+                write_varint(
+                    &mut values,
+                    paths[bit].take().and_then(|mut path| read_varint(&mut path)).unwrap_or(ORIGINATED_SLOT),
+                );
+                while keys.len() < values.len() {
+                    keys.push((32 * word_index + bit) as u8);
                 }
             }
-            starts.push(keys.len() as u32);
         }
+        starts.push(keys.len() as u32);
         RemoteSlots { starts: starts[..].into(), keys: keys.into(), values: values.into() }
     }
 }

@@ -7,6 +7,7 @@ use super::path::Hops;
 use crate::block::Block;
 use crate::graph::Graph;
 use crate::{ClassId, Classes, Model};
+use metaroute_network::RouterId;
 use std::sync::{Arc, Mutex};
 
 /// Everything that determines the stable state of a shard, besides the connections between the other shards.
@@ -40,6 +41,24 @@ impl Context {
 
     pub(super) fn model(&self) -> &Model {
         &self.setup.model
+    }
+
+    /// Calls `visit` with each slot on the path of `router` until it leaves the shard. Returns the import where it does.
+    #[inline]
+    pub(super) fn follow_hosted_hops(
+        &self,
+        block: &Block,
+        router: RouterId,
+        lane: usize,
+        mut visit: impl FnMut(u32),
+    ) -> Option<usize> {
+        let mut hop = self.hops.get_hop(router);
+        while let Some(node) = hop.hosted_node() {
+            let slot = block.get_slot(self.model(), node, lane);
+            hop = self.hops.follow_slot(hop, slot)?;
+            visit(slot);
+        }
+        self.border.find_import(hop.router)
     }
 }
 

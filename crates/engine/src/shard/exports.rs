@@ -4,7 +4,6 @@ use super::border::Advertiser;
 use super::context::Context;
 use super::imports::Imports;
 use super::message::{UpdateHeader, hash_advertisement, write_varint};
-use super::path::write_path;
 use crate::block::Block;
 use crate::simd::{LaneMask, iterate_lanes};
 use crate::table::Findings;
@@ -29,19 +28,14 @@ impl Encoder<'_> {
     /// The path is the chain of hosted next hops, then the path that the first remote one has advertised.
     #[inline]
     fn encode_advertisement(&mut self, block: &Block, router: RouterId, lane: usize, bytes: &mut Vec<u8>) {
-        let (model, Context { hops, border, graph, .. }) = (self.context.model(), self.context);
-        block.encode_weight(model, graph.get_node(router), lane, bytes);
-        self.path.clear();
-        let mut hop = hops.get_hop(router);
-        while let Some(node) = hop.hosted_node() {
-            let slot = block.get_slot(model, node, lane);
-            let Some(next) = hops.follow_slot(hop, slot) else { return write_path(bytes, &self.path) };
-            write_varint(&mut self.path, slot);
-            hop = next;
-        }
-        let import = border.find_import(hop.router).expect("a remote router that has a route is an import");
-        self.path.extend_from_slice(self.imports.get_path(import, lane));
-        write_path(bytes, &self.path);
+        let Self { context, imports, path } = self;
+        block.encode_weight(context.model(), context.graph.get_node(router), lane, bytes);
+        path.clear();
+        let import = context.follow_hosted_hops(block, router, lane, |slot| write_varint(path, slot));
+        let suffix = import.map_or(&[][..], |import| imports.get_path(import, lane));
+        write_varint(bytes, (path.len() + suffix.len()) as u32);
+        bytes.extend_from_slice(path);
+        bytes.extend_from_slice(suffix);
     }
 }
 

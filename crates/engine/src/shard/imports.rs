@@ -1,20 +1,21 @@
 //! The advertisements that an open block has received, and the check of their paths.
 //!
-//! The kernel compares weights, not paths. It refuses a path that contains a router as long as that router's own route
-//! ranks before the advertised one. Where that stops being true the advertisement is stale, and is *suspended*: the routes
-//! that extend it are withdrawn before any of them is advertised, and it is not used until it is replaced or is safe again.
+//! The kernel compares weights, not paths. A path that contains a router ranks after some earlier route of that router, so
+//! the kernel refuses it unless the router's route has got worse. Only such routers inspect the path that they select. If
+//! it contains them, its advertisement is stale and is *suspended*: the routes that extend it are withdrawn before any of
+//! them leaves the shard, and it is not used until it is replaced or the router has a better route again.
 
 use super::UpdateError;
 use super::border::Advertiser;
-use super::class_routes::{ClassRoutes, PathForest, RemoteSlots};
+use super::class_routes::{ClassRoutes, PathMerger, PathTracer, RemoteSlots};
 use super::context::{BlockPool, Context};
 use super::message::{UpdateHeader, hash_advertisement};
 use super::path::{PathArena, PathId, read_path, write_path};
 use crate::block::{Block, NO_ROUTES, ranks_before};
 use crate::graph::NodeIndex;
 use crate::simd::{LaneMask, Word, iterate_lanes};
-use crate::{LANE_COUNT, Table, ViolationKind};
-use std::{ops::Range, sync::Arc};
+use crate::{ClassId, LANE_COUNT, Table, ViolationKind};
+use std::sync::Arc;
 
 /// Each vector of masks or paths has an entry for each import of the border.
 pub(super) struct Imports {
@@ -24,27 +25,18 @@ pub(super) struct Imports {
     suspended: Vec<LaneMask>,
     paths: Vec<[PathId; LANE_COUNT]>,
     arena: PathArena,
-    crossings: Vec<Crossing>,
-    /// The crossings from this index on have not been checked yet.
-    checked_count: usize,
     suspensions: Vec<Suspension>,
     /// The weights of the update in progress.
     row: Vec<Word>,
 }
 
-/// A hosted node on an advertised path. Those of one path are adjacent.
-#[derive(Clone, Copy)]
-struct Crossing {
-    node: NodeIndex,
-    import: u32,
-    lane: u8,
-    path: PathId,
-}
-
 struct Suspension {
-    /// The crossings of the advertisement.
-    indexes: Range<usize>,
+    import: usize,
+    lane: usize,
+    path: PathId,
     weight: Vec<u8>,
+    /// The hosted node that is on the path.
+    node: NodeIndex,
 }
 
 impl Imports {
@@ -55,13 +47,12 @@ impl Imports {
             paths: vec![[0; LANE_COUNT]; advertised.len()],
             advertised,
             arena: PathArena::default(),
-            crossings: Vec::new(),
-            checked_count: 0,
             suspensions: Vec::new(),
             row: vec![NO_ROUTES; context.model().layout.word_count],
         }
     }
 
+    #[inline]
     pub(super) fn get_path(&self, import: usize, lane: usize) -> &[u8] {
         self.arena.get_path(self.paths[import][lane])
     }
@@ -75,12 +66,12 @@ impl Imports {
         routes: &[Arc<ClassRoutes>],
     ) {
         let (model, full_graph) = (context.model(), &*context.full_graph);
-        let (mut forest, mut bytes) = (PathForest::new(context), Vec::new());
+        let (mut tracer, mut bytes) = (PathTracer::new(context), Vec::new());
         for (lane, routes) in routes.iter().enumerate() {
-            forest.load_routes(routes);
+            tracer.load_routes(routes);
             for import in self.list_advertised(lane) {
-                forest.trace_path(context.border.imports[import].router, &mut bytes);
-                self.insert_path(context, import, lane, &bytes);
+                tracer.trace_path(context.border.imports[import].router, &mut bytes);
+                self.paths[import][lane] = self.arena.insert_path(&bytes);
             }
         }
         pool.with_overlay(context, (&block.classes().to_vec(), routes), |overlay| {
@@ -107,23 +98,7 @@ impl Imports {
         imports
     }
 
-    /// Stores `path` with its crossings. Returns its last router, or `None` if the network has no such path.
-    #[inline]
-    fn insert_path(&mut self, context: &Context, import: usize, lane: usize, path: &[u8]) -> Option<u32> {
-        let id = self.arena.insert_path(path);
-        self.paths[import][lane] = id;
-        let mut add_crossing = |node: Option<NodeIndex>| {
-            if let Some(node) = node {
-                self.crossings.push(Crossing { node, import: import as u32, lane: lane as u8, path: id });
-            }
-        };
-        let router = context.border.imports[import].router;
-        let origin = context.hops.walk_path(router, path, |hop, _| add_crossing(hop.hosted_node()))?;
-        add_crossing(origin.hosted_node());
-        Some(origin.router)
-    }
-
-    /// Checks and applies the `updates` of one section from `peer`.
+    /// Applies the `updates` of one section from `peer`.
     pub(super) fn receive_updates(
         &mut self,
         context: &Context,
@@ -153,11 +128,7 @@ impl Imports {
                 {
                     continue;
                 }
-                let origin = self.insert_path(context, import, lane, path);
-                let destination = context.classes.get_destinations(block.classes()[lane])[0];
-                if !model.network().get_originations(destination).iter().any(|entry| Some(entry.router) == origin) {
-                    return Err(UpdateError::InvalidPath(worker));
-                }
+                self.paths[import][lane] = self.arena.insert_path(path);
                 changed |= 1 << lane;
                 withdrawn |= LaneMask::from(ranks_before(&model.layout, old, &self.row, lane)) << lane;
             }
@@ -168,85 +139,63 @@ impl Imports {
         Ok(())
     }
 
-    /// Suspends the advertisements that are not safe, or else resumes those that are. `changes` has, for each node, at least
-    /// the lanes that have changed since the last call. Returns false if there were none of either kind.
-    pub(super) fn check_paths(&mut self, context: &Context, block: &mut Block, changes: &[LaneMask]) -> bool {
-        let (model, suspension_count) = (context.model(), self.suspensions.len());
-        let checked_count = std::mem::replace(&mut self.checked_count, self.crossings.len());
-        for (index, &crossing) in self.crossings.iter().enumerate() {
-            let (import, lane) = (crossing.import as usize, usize::from(crossing.lane));
-            if index < checked_count && changes[crossing.node as usize] >> lane & 1 == 0 {
-                continue;
-            }
-            let node = context.border.imports[import].node;
-            if !self.is_current(crossing)
-                || self.suspended[import] >> lane & 1 == 1
-                || block.get_routes(model, node)[0].0[lane] == NO_ROUTES.0[lane]
-                || ranks_before(
-                    &model.layout,
-                    block.get_routes(model, crossing.node),
-                    block.get_routes(model, node),
-                    lane,
-                )
-            {
-                continue;
-            }
-            let find_start = |path| self.crossings.partition_point(|other| other.path < path);
-            let mut weight = Vec::new();
-            block.encode_weight(model, node, lane, &mut weight);
-            block.withdraw_routes(model, &context.graph, node, 1 << lane);
-            self.suspended[import] |= 1 << lane;
-            self.suspensions
-                .push(Suspension { indexes: find_start(crossing.path)..find_start(crossing.path + 1), weight });
+    /// Suspends the advertisement that the route of the hosted `node` extends, if its path contains `node`.
+    pub(super) fn refuse_loop(&mut self, context: &Context, block: &mut Block, node: NodeIndex, lane: usize) -> bool {
+        let (model, router) = (context.model(), context.graph.routers[node as usize]);
+        let Some(import) = context.follow_hosted_hops(block, router, lane, drop) else { return false };
+        let (advertiser, mut has_loop) = (context.border.imports[import], false);
+        let origin = context
+            .hops
+            .walk_path(advertiser.router, self.get_path(import, lane), |hop| has_loop |= hop.router == router);
+        if !has_loop && origin.is_some_and(|origin| origin.router != router) {
+            return false;
         }
-        self.suspensions.len() > suspension_count || self.resume_advertisements(context, block)
+        let mut weight = Vec::new();
+        block.encode_weight(model, advertiser.node, lane, &mut weight);
+        block.withdraw_routes(model, &context.graph, advertiser.node, 1 << lane);
+        self.suspended[import] |= 1 << lane;
+        self.suspensions.push(Suspension { import, lane, path: self.paths[import][lane], weight, node });
+        true
     }
 
-    fn is_current(&self, Crossing { import, lane, path, .. }: Crossing) -> bool {
-        self.advertised[import as usize] >> lane & 1 == 1 && self.paths[import as usize][usize::from(lane)] == path
-    }
-
-    fn resume_advertisements(&mut self, context: &Context, block: &mut Block) -> bool {
+    /// Ends each suspension whose node now refuses the advertisement by its weight. Returns false if there is none.
+    pub(super) fn resume_advertisements(&mut self, context: &Context, block: &mut Block) -> bool {
         let (model, mut has_resumed) = (context.model(), false);
-        for suspension in std::mem::take(&mut self.suspensions) {
-            let crossings = &self.crossings[suspension.indexes.clone()];
-            let (import, lane) = (crossings[0].import as usize, usize::from(crossings[0].lane));
-            if !self.is_current(crossings[0]) {
-                continue;
+        self.suspensions.retain(|&Suspension { import, lane, path, ref weight, node }| {
+            if self.suspended[import] >> lane & 1 == 0 || self.paths[import][lane] != path {
+                return false;
             }
-            block.decode_weight(model, &mut &*suspension.weight, &mut self.row, lane);
-            let is_safe = |crossing: &Crossing| {
-                ranks_before(&model.layout, block.get_routes(model, crossing.node), &self.row, lane)
-            };
-            if !crossings.iter().all(is_safe) {
-                self.suspensions.push(suspension);
-                continue;
+            block.decode_weight(model, &mut &weight[..], &mut self.row, lane);
+            if !ranks_before(&model.layout, block.get_routes(model, node), &self.row, lane) {
+                return true;
             }
-            let node = context.border.imports[import].node;
-            copy_lane(block.get_routes_mut(model, node), &self.row, lane);
-            block.request_advertisement(node, 1 << lane);
+            let sender = context.border.imports[import].node;
+            copy_lane(block.get_routes_mut(model, sender), &self.row, lane);
+            block.request_advertisement(sender, 1 << lane);
             self.suspended[import] &= !(1 << lane);
             has_resumed = true;
-        }
+            false
+        });
         has_resumed
     }
 
-    /// Returns the paths of `lane` at rest. Each that contradicts another, or `table`, is added to its violations.
-    pub(super) fn save_paths(
-        &self,
+    /// Returns the paths of `lane` at rest. Each that is not valid in a stable state is added to the violations of `table`.
+    pub(super) fn save_paths<'a>(
+        &'a self,
         context: &Context,
-        forest: &mut PathForest,
-        lane: usize,
+        merger: &mut PathMerger<'a>,
+        (lane, class): (usize, ClassId),
         table: &mut Table,
     ) -> RemoteSlots {
-        forest.load_table(table);
-        for import in self.list_advertised(lane) {
-            let router = context.border.imports[import].router;
-            if !forest.insert_path(router, self.get_path(import, lane)) {
+        let originations = context.model().network().get_originations(context.classes.get_destinations(class)[0]);
+        // Independent loads overlap their cache misses.
+        let get_entry = |import: usize| (context.border.imports[import].router, self.get_path(import, lane));
+        for (router, path) in self.list_advertised(lane).into_iter().map(get_entry).collect::<Vec<_>>() {
+            if merger.insert_path(router, path, table, originations).is_none() {
                 table.findings.violations.push((router, ViolationKind::WrongExtension));
             }
         }
-        forest.take_remote_slots()
+        merger.take_remote_slots()
     }
 
     /// Returns, for each peer, the checksum of the updated advertisements as the block has them.

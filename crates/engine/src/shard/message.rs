@@ -16,8 +16,6 @@ pub enum UpdateError {
     NotConnected(WorkerIndex),
     #[error("the updates from worker {0} are malformed")]
     Malformed(WorkerIndex),
-    #[error("worker {0} advertised a path that does not lead to an origin of its destination")]
-    InvalidPath(WorkerIndex),
 }
 
 /// The changed routes of one router in one block.

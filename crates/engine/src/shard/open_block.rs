@@ -1,6 +1,6 @@
 //! One block of a shard while it has weights: from its first change until its group is quiescent.
 
-use super::class_routes::{ClassRoutes, PathForest, pack_advertised, unpack_advertised};
+use super::class_routes::{ClassRoutes, PathMerger, pack_advertised, unpack_advertised};
 use super::context::{BlockPool, Context};
 use super::exports::Exports;
 use super::imports::Imports;
@@ -8,7 +8,7 @@ use super::{UpdateError, WorkerIndex};
 use crate::ClassId;
 use crate::block::Block;
 use crate::graph::NodeIndex;
-use crate::simd::LaneMask;
+use crate::simd::{LaneMask, iterate_lanes};
 use crate::table::{Findings, PROHIBITED_SLOT};
 use itertools::{Itertools, izip};
 use std::sync::Arc;
@@ -62,13 +62,18 @@ impl OpenBlock {
     ) -> Result<Vec<Vec<u8>>, UpdateError> {
         let Self { block, imports, exports, unchecked_lanes } = self;
         sections.iter().try_for_each(|&(peer, updates)| imports.receive_updates(context, block, peer, updates))?;
-        let mut changes = vec![0; context.graph.routers.len()];
+        let (mut changes, mut inspected) = (vec![0; context.graph.routers.len()], Vec::new());
         loop {
             block.converge(context.model(), &context.graph);
             while let Some((node, lanes)) = block.pop_change() {
                 changes[node as usize] |= lanes;
+                if context.graph.is_hosted(node) {
+                    inspected.extend(iterate_lanes(lanes & block.get_withdrawn_lanes(node)).map(|lane| (node, lane)));
+                }
             }
-            if !imports.check_paths(context, block, &changes) {
+            let loop_count =
+                inspected.drain(..).filter(|&(node, lane)| imports.refuse_loop(context, block, node, lane)).count();
+            if loop_count == 0 && !imports.resume_advertisements(context, block) {
                 return Ok(exports.send_updates(context, (block, imports), &changes, std::mem::take(unchecked_lanes)));
             }
         }
@@ -78,10 +83,11 @@ impl OpenBlock {
     pub(super) fn close(mut self, context: &Context, pool: &BlockPool) -> (Vec<(ClassRoutes, u64)>, Imbalances) {
         let mut tables = self.block.save_tables(context.model(), &context.graph);
         let imbalances = self.audit_border(context, tables.iter_mut().map(|table| &mut table.findings).collect());
-        let (mut forest, advertised) =
-            (PathForest::new(context), [&*self.imports.advertised, &self.exports.advertised].concat());
+        let (mut merger, advertised) =
+            (PathMerger::new(context), [&*self.imports.advertised, &self.exports.advertised].concat());
         let save_class = |(lane, mut table)| {
-            let remote_slots = self.imports.save_paths(context, &mut forest, lane, &mut table);
+            let remote_slots =
+                self.imports.save_paths(context, &mut merger, (lane, self.block.classes()[lane]), &mut table);
             ClassRoutes { table: Arc::new(table), remote_slots, advertised: pack_advertised(&advertised, lane) }
         };
         let routes = tables.into_iter().enumerate().map(save_class).zip(self.block.change_counts()).collect();

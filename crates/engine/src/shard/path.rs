@@ -12,6 +12,8 @@ pub(super) struct Hop {
     pub(super) router: RouterId,
     /// `NodeIndex::MAX` unless the router is hosted.
     node: NodeIndex,
+    /// The index of a hosted router in a table.
+    pub(super) table_index: u32,
     /// Where the router's own incoming arcs are in [`Hops::senders`].
     start: u32,
     arc_count: u32,
@@ -37,7 +39,8 @@ impl Hops {
             let arc_count = network.get_incoming_arcs(router).len() as u32;
             end += arc_count;
             let node = graph.find_hosted_node(router).unwrap_or(NodeIndex::MAX);
-            Hop { router, node, start: end - arc_count, arc_count }
+            let table_index = graph.format.routers.partition_point(|&other| other < router) as u32;
+            Hop { router, node, table_index, start: end - arc_count, arc_count }
         };
         let routers: Vec<_> = ids.clone().map(create_hop).collect();
         let arcs = ids.flat_map(|router| network.get_incoming_arcs(router));
@@ -56,14 +59,14 @@ impl Hops {
         (index < hop.arc_count).then(|| self.senders[(hop.start + index) as usize])
     }
 
-    /// Calls `visit` with each router of the `path` of `router` but the origin, and its slot. Returns the origin, or
+    /// Calls `visit` with each router of the `path` of `router` but the origin. Returns the origin, or
     /// `None` if the network has no such path.
     #[inline]
-    pub(super) fn walk_path(&self, router: RouterId, mut path: &[u8], mut visit: impl FnMut(Hop, u32)) -> Option<Hop> {
+    pub(super) fn walk_path(&self, router: RouterId, mut path: &[u8], mut visit: impl FnMut(Hop)) -> Option<Hop> {
         let mut hop = self.get_hop(router);
         while !path.is_empty() {
             let slot = read_varint(&mut path)?;
-            visit(hop, slot);
+            visit(hop);
             hop = self.follow_slot(hop, slot)?;
         }
         Some(hop)

@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The memory for the weights of one open group, on the shard that has the most nodes.
-const GROUP_BYTES: usize = 8 << 20;
+const GROUP_BYTES: usize = 5 << 20;
 /// Bounds the messages of shards that have few routers and many peers.
 const MAX_BLOCKS_PER_GROUP: usize = 32;
 

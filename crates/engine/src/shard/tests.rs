@@ -64,7 +64,10 @@ fn a_path_must_lead_to_an_origin() {
         let mut message = advertise_origin(&mut runs);
         assert_eq!(message[message.len() - 2..], [1, 2], "the path is one hop, over the first link");
         *message.last_mut().unwrap() = slot;
-        assert_eq!(runs[2].run_group(0, &[(1, message)]), Err(UpdateError::InvalidPath(1)));
+        let [.., mut run] = runs;
+        run.run_group(0, &[(1, message)]).unwrap();
+        run.close_group(0);
+        assert_eq!(run.finish(None).closing_audit().totals.violations[0].router, 1);
     }
     let mut runs = start_runs();
     let message = advertise_origin(&mut runs);
