@@ -7,6 +7,7 @@ mod encoded_job;
 mod manifest;
 mod messages;
 mod network_cache;
+mod partitioner;
 mod placement;
 mod report;
 pub mod types;

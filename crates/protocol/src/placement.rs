@@ -1,4 +1,4 @@
-//! Assignment of routers to workers by greedy graph growing.
+//! Assignment of routers to workers. Later changes move few routers, by greedy graph growing.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -8,18 +8,32 @@ use metaroute_network::Network;
 use serde::{Deserialize, Serialize};
 
 use crate::WorkerId;
+use crate::partitioner::partition_graph;
 
 /// A worker's load may differ from its target by one part in this many, to keep a region whole. A split region costs
 /// more than the imbalance: see `journal/reconvergence.md`.
 const TOLERANCE_DIVISOR: usize = 5;
+
+/// Beyond this many workers, one hosts routers only if each gets [`MIN_ROUTERS_PER_HOST`]. Smaller shares cost more in
+/// advertisements than they save. The other workers stand by, and run jobs.
+const MAX_SMALL_HOST_COUNT: usize = 32;
+const MIN_ROUTERS_PER_HOST: usize = 150;
 
 /// What placement needs to know about a network.
 #[derive(Clone, Debug, Default)]
 pub struct Topology {
     /// The region index of each router. All are equal in a network without regions.
     pub regions: Vec<usize>,
-    /// The two routers of each link, whether it is up or down.
-    pub links: Vec<(u32, u32)>,
+    /// Every link, whether it is up or down.
+    pub links: Vec<TopologyLink>,
+}
+
+/// A link of a [`Topology`].
+#[derive(Clone, Copy, Debug)]
+pub struct TopologyLink {
+    pub routers: [u32; 2],
+    /// An estimate of the share of its routes that each router offers to the other.
+    pub offered_percents: [usize; 2],
 }
 
 impl From<&Network> for Topology {
@@ -30,10 +44,20 @@ impl From<&Network> for Topology {
             *indexes.entry(network.get_router_attribute(router, "region")).or_insert(region_count)
         });
         let arcs = (0..network.arc_count() as u32).step_by(2);
-        Self {
-            regions: regions.collect(),
-            links: arcs.map(|arc| (network.get_receiver(arc), network.get_sender(arc))).collect(),
-        }
+        // Most policies accept only a customer's or a peer's own routes from it.
+        let estimate_percent =
+            |arc| match network.get_link_attribute(arc, "relation").map(str::to_ascii_lowercase).as_deref() {
+                Some("customer" | "peer") => 3,
+                _ => 100,
+            };
+        let create_link = |arc: u32| {
+            let arcs = [arc ^ 1, arc];
+            TopologyLink {
+                routers: arcs.map(|arc| network.get_sender(arc)),
+                offered_percents: arcs.map(estimate_percent),
+            }
+        };
+        Self { regions: regions.collect(), links: arcs.map(create_link).collect() }
     }
 }
 
@@ -67,14 +91,24 @@ impl Placement {
         get_previous_owner: impl Fn(u32) -> Option<WorkerId>,
     ) -> Self {
         assert!(!addresses.is_empty(), "addresses must contain at least one worker");
-        let workers: Vec<_> = addresses.keys().copied().collect();
-        let mut partition = Partition::new(topology, workers.len());
-        for router in 0..topology.regions.len() {
-            if let Some(part) = get_previous_owner(router as u32).and_then(|owner| workers.binary_search(&owner).ok()) {
-                partition.assign_router(router, part);
+        let previous_owners: Vec<_> = (0..topology.regions.len() as u32)
+            .map(|router| get_previous_owner(router).filter(|owner| addresses.contains_key(owner)))
+            .collect();
+        let previous_hosts: BTreeSet<_> = previous_owners.iter().flatten().collect();
+        let mut workers: Vec<_> = addresses.keys().copied().collect();
+        workers.sort_by_key(|worker| !previous_hosts.contains(worker));
+        let host_count = MAX_SMALL_HOST_COUNT.max(topology.regions.len() / MIN_ROUTERS_PER_HOST);
+        let mut partition = Partition::new(topology, host_count.clamp(previous_hosts.len(), workers.len()));
+        if previous_hosts.is_empty() {
+            for (router, part) in partition_graph(topology, partition.loads.len()).into_iter().flatten().enumerate() {
+                partition.assign_router(router, part as usize);
             }
-        }
-        if partition.parts.iter().any(Option::is_some) {
+        } else {
+            for (router, owner) in previous_owners.iter().enumerate() {
+                if let Some(part) = owner.and_then(|owner| workers[..previous_hosts.len()].binary_search(&owner).ok()) {
+                    partition.assign_router(router, part);
+                }
+            }
             partition.distribute_unassigned_regions();
         }
         partition.distribute_unassigned_routers();
@@ -86,7 +120,7 @@ impl Placement {
             .map(|(&worker, address)| (worker, Member { address: address.clone(), neighbors: BTreeSet::new() }))
             .collect();
         let mut placement = Self { owners, members };
-        for &(router, neighbor) in &topology.links {
+        for &TopologyLink { routers: [router, neighbor], .. } in &topology.links {
             placement.connect_workers(placement.owners[router as usize], placement.owners[neighbor as usize]);
         }
         placement.connect_components(&workers);
@@ -125,7 +159,7 @@ impl Placement {
     }
 }
 
-/// A partial assignment of routers to parts, which are indexes into the sorted list of workers.
+/// A partial assignment of routers to parts, which are indexes into the list of hosts.
 struct Partition<'a> {
     regions: &'a [usize],
     region_routers: BTreeMap<usize, Vec<usize>>,
@@ -140,7 +174,7 @@ impl<'a> Partition<'a> {
     fn new(topology: &'a Topology, part_count: usize) -> Self {
         let router_count = topology.regions.len();
         let mut neighbors = vec![Vec::new(); router_count];
-        for &(router, neighbor) in &topology.links {
+        for &TopologyLink { routers: [router, neighbor], .. } in &topology.links {
             neighbors[router as usize].push(neighbor as usize);
             neighbors[neighbor as usize].push(router as usize);
         }

@@ -13,10 +13,12 @@ fn create_topology() -> Topology {
 fn place_routers(topology: &Topology, workers: impl Iterator<Item = WorkerId>, previous: &[WorkerId]) -> Placement {
     let addresses = workers.map(|worker| (worker, String::new())).collect();
     let placement = Placement::compute(topology, &addresses, |router| previous.get(router as usize).copied());
-    let mean_load = topology.regions.len() as f64 / addresses.len() as f64;
-    for &worker in addresses.keys() {
+    let hosts = BTreeSet::from_iter(&placement.owners);
+    assert_eq!(hosts.len(), addresses.len().min(topology.regions.len()).min(40), "the other workers stand by");
+    let mean_load = topology.regions.len() as f64 / hosts.len() as f64;
+    for &worker in hosts {
         let load = placement.list_routers(worker).count() as f64;
-        assert!((load - mean_load).abs() <= 1.0 + 0.25 * mean_load, "load {load}, mean load {mean_load}");
+        assert!((0.5 * mean_load..=1.0 + 1.25 * mean_load).contains(&load), "load {load}, mean load {mean_load}");
     }
     let (mut visited, mut stack) = (BTreeSet::new(), vec![placement.owners[0]]);
     while let Some(worker) = stack.pop() {
@@ -29,7 +31,7 @@ fn place_routers(topology: &Topology, workers: impl Iterator<Item = WorkerId>, p
 }
 
 fn count_cut_links<T: Eq>(topology: &Topology, labels: &[T]) -> usize {
-    topology.links.iter().filter(|&&(router, neighbor)| labels[router as usize] != labels[neighbor as usize]).count()
+    topology.links.iter().filter(|link| labels[link.routers[0] as usize] != labels[link.routers[1] as usize]).count()
 }
 
 fn list_moves(before: &Placement, after: &Placement) -> Vec<(WorkerId, WorkerId)> {

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metaroute_engine::{Shard, ShardPlan, ShardRun, ShardSetup, Totals, UpdateError};
+use metaroute_network::Network;
 use metaroute_protocol::{Placement, ViewId, WorkerId};
 
 use super::groups::Groups;
-use super::message::{Body, Increment, StateId};
+use super::message::{Body, Start, StateId};
 use super::peer_sessions::PeerSessions;
 use super::view::View;
 
@@ -20,7 +21,9 @@ pub(super) struct StableState {
     pub(super) id: StateId,
     pub(super) view: View,
     pub(super) placement: Arc<Placement>,
-    pub(super) shard: Shard,
+    pub(super) network: Network,
+    /// `None` on a worker with no routers.
+    pub(super) shard: Option<Shard>,
     pub(super) totals: Totals,
     pub(super) convergence_time: Duration,
 }
@@ -31,28 +34,30 @@ enum Stage {
     Joining,
     Planning,
     /// Waits for the proposals of the children.
-    Proposing(Option<Increment>),
+    Proposing(Start),
     /// Waits for the decision.
     Proposed,
-    Starting(Option<Increment>),
+    Starting(Start),
+    /// Has no routers, and waits for the children that do.
+    Relaying,
     Running(Box<ShardRun>, ViewId),
     /// Waits for the checksums of the peers.
-    Comparing(Shard, ViewId),
+    Comparing(Option<Shard>, ViewId),
 }
 
 pub(super) enum Progress {
     Blocked,
     Advanced,
     /// With the audited totals and the [`StateId::first_view`].
-    Finished(Shard, Totals, ViewId),
+    Finished(Option<Shard>, Totals, ViewId),
 }
 
 #[derive(Default)]
 pub(super) struct ViewConvergence {
     stage: Stage,
     plan: Option<Arc<ShardPlan>>,
-    proposals: Vec<Option<Increment>>,
-    decision: Option<Option<Increment>>,
+    proposals: Vec<Start>,
+    decision: Option<Start>,
     groups: Groups,
     checksums: BTreeMap<WorkerId, u64>,
 }
@@ -60,7 +65,10 @@ pub(super) struct ViewConvergence {
 impl ViewConvergence {
     pub(super) fn handle_message(&mut self, peer: WorkerId, body: Body) {
         match body {
-            Body::Proposal(proposal) => self.proposals.push(proposal),
+            Body::Proposal(proposal) => {
+                self.groups.children.extend((!matches!(proposal, Start::Standby)).then_some(peer));
+                self.proposals.push(proposal);
+            }
             Body::Decision(decision) => self.decision = Some(decision),
             Body::Group { group, message } => self.groups.handle_message(peer, group, message),
             Body::Checksum(checksum) => _ = self.checksums.insert(peer, checksum),
@@ -72,7 +80,7 @@ impl ViewConvergence {
     pub(super) fn run_step(
         &mut self,
         (view, sessions): (&mut View, &mut PeerSessions),
-        setup: &ShardSetup,
+        setup: Option<&ShardSetup>,
         base: Option<&StableState>,
         plans: &mut Option<(StateId, Option<Arc<ShardPlan>>)>,
     ) -> Result<Progress, UpdateError> {
@@ -80,17 +88,19 @@ impl ViewConvergence {
             Stage::Joining if view.collect_children(sessions) => Stage::Planning,
             Stage::Planning => {
                 let base = base.filter(|base| base.view.peers == view.peers && base.totals.violation_count == 0);
-                self.plan = base.and_then(|base| {
+                self.plan = base.zip(setup).and_then(|(base, setup)| {
+                    let shard = base.shard.as_ref()?;
                     plans.take_if(|(id, _)| *id != base.id);
-                    plans.get_or_insert_with(|| (base.id, ShardPlan::new(&base.shard, setup).map(Arc::new))).1.clone()
+                    plans.get_or_insert_with(|| (base.id, ShardPlan::new(shard, setup).map(Arc::new))).1.clone()
                 });
-                let parts = base.zip(self.plan.as_ref());
-                Stage::Proposing(
-                    parts.map(|(base, plan)| Increment { base: base.id, workload: plan.workload().clone() }),
-                )
+                Stage::Proposing(match base.zip(self.plan.as_ref()) {
+                    Some((base, plan)) => Start::StableState { base: base.id, workload: plan.workload().clone() },
+                    None if setup.is_some() => Start::EmptyTables,
+                    None => Start::Standby,
+                })
             }
             Stage::Proposing(own) if self.proposals.len() == view.get_children().len() => {
-                let proposal = self.proposals.drain(..).fold(own, merge_proposals);
+                let proposal = self.proposals.drain(..).fold(own, Start::merge);
                 match view.parent {
                     Some(parent) => sessions.send_message(parent, view.header, Body::Proposal(proposal)),
                     None => self.decision = Some(proposal),
@@ -98,20 +108,25 @@ impl ViewConvergence {
                 Stage::Proposed
             }
             Stage::Proposed if self.decision.is_some() => {
-                let decision = self.decision.take().flatten();
+                let decision = self.decision.take().expect("the guard has checked it");
                 for &child in view.get_children() {
                     sessions.send_message(child, view.header, Body::Decision(decision.clone()));
                 }
                 Stage::Starting(decision)
             }
-            Stage::Starting(decision) => match decision.zip(self.plan.take()) {
-                Some((Increment { base, workload }, plan)) => {
+            Stage::Starting(decision) => match (decision, self.plan.take(), setup) {
+                (Start::StableState { base, workload }, Some(plan), _) => {
                     Stage::Running(Box::new(ShardRun::from_plan(plan, &workload)), base.first_view)
                 }
-                None => Stage::Running(Box::new(ShardRun::new(setup.clone())), view.header.view),
+                (.., Some(setup)) => Stage::Running(Box::new(ShardRun::new(setup.clone())), view.header.view),
+                (.., None) => Stage::Relaying,
             },
+            Stage::Relaying if self.groups.children.iter().all(|child| self.checksums.contains_key(child)) => {
+                view.peers.iter().for_each(|&peer| sessions.send_message(peer, view.header, Body::Checksum(0)));
+                Stage::Comparing(None, view.header.view)
+            }
             Stage::Running(run, first_view) if self.groups.is_finished(&run) => {
-                let shard = run.finish(base.map(|base| &base.shard));
+                let shard = run.finish(base.and_then(|base| base.shard.as_ref()));
                 for &peer in &view.peers {
                     sessions.send_message(
                         peer,
@@ -119,14 +134,17 @@ impl ViewConvergence {
                         Body::Checksum(get_checksum(&shard, [sessions.local, peer])),
                     );
                 }
-                Stage::Comparing(shard, first_view)
+                Stage::Comparing(Some(shard), first_view)
             }
             Stage::Running(mut run, first_view) => {
                 let has_progress = self.groups.run_step(&mut run, view, sessions)?;
                 self.stage = Stage::Running(run, first_view);
                 return Ok(if has_progress { Progress::Advanced } else { Progress::Blocked });
             }
-            Stage::Comparing(shard, first_view) if self.checksums.len() == view.peers.len() => {
+            Stage::Comparing(None, first_view) if self.checksums.len() == view.peers.len() => {
+                return Ok(Progress::Finished(None, Totals::default(), first_view));
+            }
+            Stage::Comparing(Some(shard), first_view) if self.checksums.len() == view.peers.len() => {
                 let mut totals = shard.closing_audit().totals.clone();
                 for (&peer, checksum) in &self.checksums {
                     if checksum.wrapping_add(get_checksum(&shard, [peer, sessions.local])) != 0 {
@@ -134,21 +152,18 @@ impl ViewConvergence {
                         totals.violation_count += 1;
                     }
                 }
-                return Ok(Progress::Finished(shard, totals, first_view));
+                return Ok(Progress::Finished(Some(shard), totals, first_view));
             }
             stage => {
+                if matches!(stage, Stage::Relaying) {
+                    self.groups.relay_messages(view, sessions);
+                }
                 self.stage = stage;
                 return Ok(Progress::Blocked);
             }
         };
         Ok(Progress::Advanced)
     }
-}
-
-fn merge_proposals(left: Option<Increment>, right: Option<Increment>) -> Option<Increment> {
-    let (mut left, right) = left.zip(right).filter(|(left, right)| left.base == right.base)?;
-    left.workload.merge(&right.workload);
-    Some(left)
 }
 
 fn get_checksum(shard: &Shard, session: [WorkerId; 2]) -> u64 {

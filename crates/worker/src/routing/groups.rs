@@ -35,6 +35,8 @@ struct Group {
 
 #[derive(Default)]
 pub(super) struct Groups {
+    /// The children whose subtrees host routers.
+    pub(super) children: Vec<WorkerId>,
     groups: BTreeMap<usize, Group>,
     opened_count: usize,
     closed_count: usize,
@@ -66,7 +68,7 @@ impl Groups {
         sessions: &mut PeerSessions,
     ) -> Result<bool, UpdateError> {
         for (&index, group) in self.groups.range_mut(..self.opened_count) {
-            group.report_progress(index, view, sessions);
+            group.report_progress(index, (view, &self.children), sessions);
         }
         if !sessions.outputs.is_empty() {
             return Ok(true);
@@ -76,22 +78,32 @@ impl Groups {
             self.closed_count += 1;
             return Ok(true);
         }
-        let Some(index) = self.open_group(run, view, sessions.local).or_else(|| self.select_group()) else {
+        let can_open = self.opened_count < run.group_count().min(self.closed_count + MAX_OPEN_GROUP_COUNT);
+        let Some(index) = can_open.then(|| self.open_group(view, sessions.local)).or_else(|| self.select_group())
+        else {
             return Ok(false);
         };
         self.groups.entry(index).or_default().apply_updates(index, run, view, sessions)?;
         Ok(true)
     }
 
-    fn open_group(&mut self, run: &ShardRun, view: &View, local: WorkerId) -> Option<usize> {
-        let index = self.opened_count;
-        (index < run.group_count() && index - self.closed_count < MAX_OPEN_GROUP_COUNT).then(|| {
-            let group = self.groups.entry(index).or_default();
-            group.engaging_worker = Some(view.parent.unwrap_or(local));
-            group.awaited_count += view.get_children().len() as i64;
-            self.opened_count += 1;
-            index
-        })
+    /// On a worker with no routers, passes the children's acknowledgments up the tree, and the end of each group down.
+    pub(super) fn relay_messages(&mut self, view: &View, sessions: &mut PeerSessions) {
+        while self.groups.range(self.opened_count..).next().is_some() {
+            self.open_group(view, sessions.local);
+        }
+        self.groups.retain(|&index, group| {
+            group.report_progress(index, (view, &self.children), sessions);
+            !group.is_closing
+        });
+    }
+
+    fn open_group(&mut self, view: &View, local: WorkerId) -> usize {
+        let group = self.groups.entry(self.opened_count).or_default();
+        group.engaging_worker = Some(view.parent.unwrap_or(local));
+        group.awaited_count += self.children.len() as i64;
+        self.opened_count += 1;
+        self.opened_count - 1
     }
 
     fn select_group(&mut self) -> Option<usize> {
@@ -127,7 +139,7 @@ impl Group {
     }
 
     /// Sends the acknowledgments that are due, and the end of the group.
-    fn report_progress(&mut self, index: usize, view: &View, sessions: &mut PeerSessions) {
+    fn report_progress(&mut self, index: usize, (view, children): (&View, &[WorkerId]), sessions: &mut PeerSessions) {
         match self.engaging_worker.take_if(|_| self.awaited_count == 0 && self.inbox.is_empty()) {
             Some(worker) if worker == sessions.local => self.is_quiescent = true,
             Some(peer) => *self.owed_counts.entry(peer).or_default() += 1,
@@ -139,7 +151,7 @@ impl Group {
             send_message(peer, GroupMessage::Updates { acknowledged_count, updates: Bytes::new() });
         }
         if self.is_quiescent && !std::mem::replace(&mut self.is_closing, true) {
-            view.get_children().iter().for_each(|&child| send_message(child, GroupMessage::Close));
+            children.iter().for_each(|&child| send_message(child, GroupMessage::Close));
         }
     }
 }

@@ -24,10 +24,10 @@ pub(super) enum Body {
     Join(Join),
     /// The sender has dropped its table of this version.
     Leave,
-    /// To the parent: how the sender's subtree can converge. `None` is from empty tables.
-    Proposal(Option<Increment>),
+    /// To the parent: how the sender's subtree can converge.
+    Proposal(Start),
     /// To the children: how the component converges.
-    Decision(Option<Increment>),
+    Decision(Start),
     Group {
         group: usize,
         message: GroupMessage,
@@ -57,11 +57,31 @@ pub(super) struct StateId {
     pub(super) configuration_hash: BlobId,
 }
 
-/// A convergence that continues from a stable state.
+/// What some workers start a convergence from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Increment {
-    pub(super) base: StateId,
-    pub(super) workload: Workload,
+pub(super) enum Start {
+    /// They host no routers.
+    Standby,
+    EmptyTables,
+    StableState {
+        base: StateId,
+        workload: Workload,
+    },
+}
+
+impl Start {
+    pub(super) fn merge(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Standby, start) | (start, Self::Standby) => start,
+            (Self::StableState { base, mut workload }, Self::StableState { base: other, workload: added })
+                if base == other =>
+            {
+                workload.merge(&added);
+                Self::StableState { base, workload }
+            }
+            _ => Self::EmptyTables,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

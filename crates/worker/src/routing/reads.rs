@@ -102,9 +102,7 @@ impl Reads {
                 && self.in_progress.values().filter(|read| read.requester.is_none()).count() < MAX_STARTED_COUNT
             {
                 let membership = state.placement.members.get(&local).ok_or(ReadError::NotMember(local));
-                if let Err(error) =
-                    membership.and_then(|_| request.query.check_size(state.shard.setup().model.network()))
-                {
+                if let Err(error) = membership.and_then(|_| request.query.check_size(&state.network)) {
                     sessions.outputs.push_back(RoutingOutput::Read(number, Err(error)));
                     continue;
                 }
@@ -145,7 +143,7 @@ impl Reads {
                 );
             } else if let Some((report, state)) = report.zip(read.state) {
                 self.requests.remove(&key.1);
-                let (network, placement) = (state.shard.setup().model.network().clone(), state.placement.clone());
+                let (network, placement) = (state.network.clone(), state.placement.clone());
                 sessions
                     .outputs
                     .push_back(RoutingOutput::Read(key.1, Ok(Box::new(LocalReport { report, network, placement }))));
@@ -155,21 +153,20 @@ impl Reads {
 }
 
 fn read_state(
-    StableState { view, placement, shard, totals, convergence_time, .. }: &StableState,
+    StableState { view, placement, network, shard, totals, convergence_time, .. }: &StableState,
     query: &Query,
     local: WorkerId,
 ) -> ComponentReport {
     let Header { version, epoch, .. } = view.header;
-    let mut audit = match query {
-        Query::Audit => shard.run_audit(),
+    let mut audit = match (query, shard) {
+        (Query::Audit, Some(shard)) => shard.run_audit(),
         _ => ShardAudit { totals: totals.clone(), ..ShardAudit::default() },
     };
     audit.totals.route_change_count = totals.route_change_count;
     let mut report =
         ComponentReport { version, epoch, audit, convergence_time: *convergence_time, ..ComponentReport::default() };
     report.connectivity.add_member(local, &view.missing_peers);
-    if let Query::Routes(lookups) = query {
-        let network = shard.setup().model.network();
+    if let (Query::Routes(lookups), Some(shard)) = (query, shard) {
         let destinations = find_destinations(network, lookups);
         for router in placement.list_routers(local).filter(|&router| network.is_router_live(router)) {
             let selections = destinations.iter().map(|&destination| shard.get_selection(router, destination));

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use metaroute_engine::{Model, ShardPlan, ShardSetup};
+use metaroute_network::Network;
+use metaroute_policy::compile;
 use metaroute_protocol::{Blob, BlobStore, Configuration, Convergence, NetworkCache, Placement, TableStatus, WorkerId};
 
 use super::convergence::{Progress, StableState, ViewConvergence};
@@ -17,8 +19,9 @@ pub(super) struct VersionTable {
     configuration: Configuration,
     identity: TableIdentity,
     placement: Arc<Placement>,
-    /// Has the peers of `view`.
-    setup: ShardSetup,
+    network: Network,
+    /// Has the peers of `view`. A worker with no routers has none, and so compiles no policy.
+    setup: Option<ShardSetup>,
     view: Option<View>,
     /// Present until `view` has converged.
     convergence: Option<ViewConvergence>,
@@ -42,14 +45,17 @@ impl VersionTable {
             Some(table) if table.configuration == configuration => return Ok(table),
             other => other.filter(|table| table.configuration.sources == configuration.sources),
         };
-        let policy = match &previous {
-            Some(table) => table.setup.model.policy().clone(),
-            None => Arc::new(
-                metaroute_policy::compile(&blobs.decode(configuration.sources)?).map_err(|error| anyhow!("{error}"))?,
-            ),
-        };
-        let model = Arc::new(Model::new(policy, networks.load_network(&configuration.network, blobs)?)?);
+        let network = networks.load_network(&configuration.network, blobs)?;
         let placement = Arc::new(blobs.decode::<Placement>(configuration.placement)?);
+        let mut setup = None;
+        if placement.owners.contains(&local) {
+            let policy = match previous.as_ref().and_then(|table| table.setup.as_ref()) {
+                Some(setup) => setup.model.policy().clone(),
+                None => Arc::new(compile(&blobs.decode(configuration.sources)?).map_err(|error| anyhow!("{error}"))?),
+            };
+            let model = Arc::new(Model::new(policy, network.clone())?);
+            setup = Some(ShardSetup { model, owners: (*placement.owners).into(), local, peers: Vec::new() });
+        }
         let identity = TableIdentity {
             version: configuration.version,
             epoch: configuration.epoch,
@@ -57,7 +63,8 @@ impl VersionTable {
             neighbors: placement.members.get(&local).into_iter().flat_map(|member| member.neighbors.clone()).collect(),
         };
         Ok(Self {
-            setup: ShardSetup { model, owners: (*placement.owners).into(), local, peers: Vec::new() },
+            setup,
+            network,
             stable: previous.and_then(|table| table.stable),
             configuration,
             identity,
@@ -107,7 +114,7 @@ impl VersionTable {
     ) -> bool {
         if let Some(view) = View::select_next(&self.identity, self.view.as_ref(), sessions) {
             view.send_joins(&self.identity, sessions);
-            self.setup.peers.clone_from(&view.peers);
+            self.setup.iter_mut().for_each(|setup| setup.peers.clone_from(&view.peers));
             (self.view, self.convergence) = (Some(view), Some(ViewConvergence::default()));
             self.convergence_start_time.get_or_insert(now);
             return true;
@@ -115,7 +122,7 @@ impl VersionTable {
         let (Some(view), Some(convergence)) = (&mut self.view, &mut self.convergence) else { return false };
         let (base, TableIdentity { version, epoch, configuration_hash, .. }) =
             (self.stable.as_deref().or(fallback), &self.identity);
-        match convergence.run_step((view, sessions), &self.setup, base, &mut self.plans) {
+        match convergence.run_step((view, sessions), self.setup.as_ref(), base, &mut self.plans) {
             Ok(Progress::Blocked) => return false,
             Ok(Progress::Advanced) => {}
             Ok(Progress::Finished(shard, mut totals, first_view)) => {
@@ -124,8 +131,9 @@ impl VersionTable {
                 let id = StateId { first_view, configuration_hash: *configuration_hash };
                 let earlier = base.filter(|base| base.id.configuration_hash == id.configuration_hash);
                 totals.route_change_count += earlier.map_or(0, |base| base.totals.route_change_count);
-                let (view, placement) = (view.clone(), self.placement.clone());
-                self.stable = Some(Arc::new(StableState { id, view, placement, shard, totals, convergence_time }));
+                let (view, placement, network) = (view.clone(), self.placement.clone(), self.network.clone());
+                self.stable =
+                    Some(Arc::new(StableState { id, view, placement, network, shard, totals, convergence_time }));
                 (self.convergence, self.plans) = (None, None);
             }
             Err(error) => {
