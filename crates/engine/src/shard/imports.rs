@@ -2,15 +2,16 @@
 //!
 //! The kernel compares weights, not paths. A path that contains a router ranks after some earlier route of that router, so
 //! the kernel refuses it unless the router's route has got worse. Only such routers inspect the path that they select. If
-//! it contains them, its advertisement is stale and is *suspended*: the routes that extend it are withdrawn before any of
-//! them leaves the shard, and it is not used until it is replaced or the router has a better route again.
+//! it contains them, or another hosted router whose route is no longer better, its advertisement is stale and is
+//! *suspended*: the routes that extend it are withdrawn before any of them leaves the shard, and it is not used until
+//! it is replaced or the router has a better route again.
 
 use super::UpdateError;
 use super::border::Advertiser;
 use super::class_routes::{ClassRoutes, PathMerger, PathTracer, RemoteSlots};
 use super::context::{BlockPool, Context};
 use super::message::{UpdateHeader, hash_advertisement};
-use super::path::{PathArena, PathId, read_path, write_path};
+use super::path::{Hop, PathArena, PathId, read_path, write_path};
 use crate::block::{Block, NO_ROUTES, ranks_before};
 use crate::graph::NodeIndex;
 use crate::simd::{LaneMask, Word, iterate_lanes};
@@ -139,17 +140,26 @@ impl Imports {
         Ok(())
     }
 
-    /// Suspends the advertisement that the route of the hosted `node` extends, if its path contains `node`.
-    pub(super) fn refuse_loop(&mut self, context: &Context, block: &mut Block, node: NodeIndex, lane: usize) -> bool {
+    /// Suspends the advertisement that the route of the hosted `node` extends, unless every hosted router on its path
+    /// ranks before it. That is never true of `node` itself.
+    pub(super) fn refuse_stale_path(
+        &mut self,
+        context: &Context,
+        block: &mut Block,
+        node: NodeIndex,
+        lane: usize,
+    ) -> bool {
         let (model, router) = (context.model(), context.graph.routers[node as usize]);
         let Some(import) = context.follow_hosted_hops(block, router, lane, drop) else { return false };
-        let (advertiser, mut has_loop) = (context.border.imports[import], false);
-        let origin = context
-            .hops
-            .walk_path(advertiser.router, self.get_path(import, lane), |hop| has_loop |= hop.router == router);
-        if !has_loop && origin.is_some_and(|origin| origin.router != router) {
-            return false;
-        }
+        let (advertiser, mut stale_node) = (context.border.imports[import], None);
+        let advertised = block.get_routes(model, advertiser.node);
+        let mut check_hop = |hop: Hop| {
+            let is_stale = |&node: &_| !ranks_before(&model.layout, block.get_routes(model, node), advertised, lane);
+            stale_node = stale_node.or_else(|| hop.hosted_node().filter(is_stale));
+        };
+        let origin = context.hops.walk_path(advertiser.router, self.get_path(import, lane), &mut check_hop);
+        origin.into_iter().for_each(check_hop);
+        let Some(node) = stale_node else { return false };
         let mut weight = Vec::new();
         block.encode_weight(model, advertiser.node, lane, &mut weight);
         block.withdraw_routes(model, &context.graph, advertiser.node, 1 << lane);

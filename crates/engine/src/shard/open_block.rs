@@ -71,9 +71,11 @@ impl OpenBlock {
                     inspected.extend(iterate_lanes(lanes & block.get_withdrawn_lanes(node)).map(|lane| (node, lane)));
                 }
             }
-            let loop_count =
-                inspected.drain(..).filter(|&(node, lane)| imports.refuse_loop(context, block, node, lane)).count();
-            if loop_count == 0 && !imports.resume_advertisements(context, block) {
+            let stale_count = inspected
+                .drain(..)
+                .filter(|&(node, lane)| imports.refuse_stale_path(context, block, node, lane))
+                .count();
+            if stale_count == 0 && !imports.resume_advertisements(context, block) {
                 return Ok(exports.send_updates(context, (block, imports), &changes, std::mem::take(unchecked_lanes)));
             }
         }
