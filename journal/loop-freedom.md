@@ -18,6 +18,8 @@ prohibits many extensions, they add 1.25 to 3.18.
 
 ## Choice across workers
 
+[Paths between workers](path-vector.md) later replaced this choice.
+
 Considered on paper, not built:
 
 - Paths on offers and fully asynchronous updates. Stale routes still explore the simple paths among border routers, and

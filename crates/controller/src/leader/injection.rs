@@ -5,7 +5,7 @@ use std::time::Duration;
 use metaroute_analysis::PhaseReport;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::{Event, Network};
-use metaroute_protocol::{Blob, BlobId, InjectReport, InjectRequest};
+use metaroute_protocol::{Blob, InjectReport, InjectRequest};
 use metaroute_transport::NodeId;
 
 use super::acknowledgments::check_health;

@@ -16,7 +16,7 @@ use crate::{Input, Pool, Routing, RoutingInput, TaskId, TaskRunner, WorkerOption
 
 /// Workers on one machine together get this many threads for each core in a pool, because their loads are uneven.
 const THREADS_PER_CORE: usize = 2;
-/// Jobs yield the cores to routing, whose lockstep rounds wait for the slowest thread: see `journal/reconvergence.md`.
+/// Jobs yield the cores to routing, whose convergence waits for the slowest thread: see `journal/reconvergence.md`.
 const JOB_NICE_INCREMENT: i32 = 10;
 const BACKGROUND_NICE_INCREMENT: i32 = 19;
 
@@ -42,7 +42,7 @@ impl Compute {
             ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |index| format!("{name}-{index}"))
         };
         let routing = Routing::new(options.id, options.boot_id, networks.clone());
-        // Lockstep rounds bound this queue.
+        // The limit on open groups bounds this queue.
         let ((routing_inputs, receiver), outputs) = (mpsc::unbounded_channel(), inputs.clone());
         // rayon aborts the process if this panics, so a worker never sends heartbeats without routing.
         configure_pool("routing", thread_count).build()?.spawn(move || run_routing(routing, receiver, &outputs));
