@@ -1,7 +1,7 @@
 """Times the running network of a temporary cluster: its start, edits, a link failure, an audit and a new policy.
 
-Prints the wall time of each step with the workers' processor time, both in seconds. A rollout compares the digest of the
-running network with that of its dry run.
+Prints the wall time of each step with the workers' processor time, both in seconds. A rollout compares the digest of
+the running network with that of its dry run.
 """
 
 import contextlib

@@ -70,7 +70,9 @@ fn count_links(network: &Network, routers: &[(String, bool)], outage: &Outage) -
     let mut links = BTreeMap::new();
     for arc in (0..network.arc_count() as u32).step_by(2) {
         let ends = [network.get_receiver(arc), network.get_sender(arc)];
-        let is_up = network.is_arc_up(arc) && !missing_links.contains(&ends.map(|end| network.get_router_name(end)));
+        let [first, second] = ends.map(|end| network.get_router_name(end));
+        let is_up = network.is_arc_up(arc)
+            && ![[first, second], [second, first]].iter().any(|ends| missing_links.contains(ends));
         let mut ends = ends.map(|router| &routers[router as usize]);
         ends.sort();
         let [(region, is_router_live), (neighbor, is_neighbor_live)] = ends;

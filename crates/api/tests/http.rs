@@ -229,7 +229,7 @@ fn region_graph_counts_live_routers_and_links() {
         ],
         "links": [
             { "region": "east", "neighbor": "east", "link_count": 1, "up_count": 1 },
-            { "region": "east", "neighbor": "west", "link_count": 2, "up_count": 1 },
+            { "region": "east", "neighbor": "west", "link_count": 3, "up_count": 1 },
         ],
     });
     assert_eq!(fetch_json(&MockCluster::start(false), 1, "/v1/regions"), expected);

@@ -151,7 +151,9 @@ impl NetworkReader for MockController {
         };
         let nodes =
             vec![create_worker(1, NodeState::Up, &["a", "b", "c"]), create_worker(2, NodeState::Stopped, &["d"])];
-        Ok(Status { policy_name: self.id.to_string(), nodes, ..Status::default() })
+        let links = vec![["c".to_owned(), "a".to_owned()]];
+        let outage = Outage { routers: vec!["d".to_owned()], links, ..Outage::default() };
+        Ok(Status { policy_name: self.id.to_string(), nodes, outage, ..Status::default() })
     }
 
     async fn audit_network(&self, _: AuditRequest) -> ApiResult<AuditReport> {
@@ -210,7 +212,7 @@ impl ControlPlane for MockController {
     }
 
     async fn get_network(&self) -> ApiResult<Network> {
-        let (routers, links) = ("name,region\na,east\nb,east\nc,west\nd,west", "router,neighbor\na,b\nc,a\nb,d");
+        let (routers, links) = ("name,region\na,east\nb,east\nc,west\nd,west", "router,neighbor\na,b\nc,a\nb,c\nb,d");
         Network::from_csv(routers, links, "prefix,router\n10.0.0.0/8,a").map_err(ApiError::internal)
     }
 
