@@ -75,7 +75,8 @@ impl Imports {
                 self.paths[import][lane] = self.arena.insert_path(&bytes);
             }
         }
-        pool.with_overlay(context, (&block.classes().to_vec(), routes), |overlay| {
+        let class_ids = block.classes().to_vec();
+        pool.with_overlay(context, (&class_ids, routes), |overlay| {
             for (&Advertiser { router, node, .. }, &lanes) in context.border.imports.iter().zip(&self.advertised) {
                 let source = full_graph.get_node(router);
                 for lane in iterate_lanes(overlay.restore_node(model, full_graph, source, lanes)) {

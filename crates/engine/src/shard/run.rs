@@ -40,7 +40,8 @@ impl ShardRun {
         let classes = Classes::new(&setup.model, &setup.model.network().list_destinations().collect_vec());
         let (full_graph, class_ids) = (setup.model.full_graph().clone(), classes.list_ids());
         let context = Arc::new(Context::new(setup, full_graph, classes));
-        let routes = vec![Arc::new(ClassRoutes::new_empty(&context)); class_ids.len()];
+        let no_routes = Arc::new(ClassRoutes::new_empty(&context));
+        let routes = vec![no_routes; class_ids.len()];
         Self::from_parts(context, None, class_ids, routes)
     }
 

@@ -45,6 +45,7 @@ enum Stage {
     Comparing(Option<Shard>, ViewId),
 }
 
+#[expect(clippy::large_enum_variant, reason = "it is a return value and is never stored")]
 pub(super) enum Progress {
     Blocked,
     Advanced,
