@@ -35,3 +35,22 @@ causes too. `Policy::mix_version` instead builds one program that branches on `r
 
 The first `survives` skipped every prefix that the change cannot affect. `assertions set` compares the newest version with
 itself, and so reported that a violated `survives` held. An unchanged version is now swept whole.
+
+## Measurements
+
+One run each on an AMD EPYC with AVX2, with 6,000 routers, 17,406 links and the 2,700-rule policy. The last two rows ran at the
+same time on separate cores.
+
+| sweep | cores | wall time | CPU time |
+|---|---|---|---|
+| all links | 8 | 38 s | 287 s |
+| all links, with 1,000,000 random demands | 8 | 64 s | 481 s |
+| the 58,311 pairs of the 342 links between regions | 24 | stopped at 100 s | over 2,650 s |
+
+One SIMD kernel, presumably the protocol, takes 68% of the first. A large gain therefore needs less repair for each failure:
+the whole subtree is withdrawn and selected again, even where its next hops stay. Pairs could also continue from the state
+under their first link. Neither has been tried.
+
+`verify --sweep` of a new origin filter first exceeded its 90 s timeout. The rule has `not prefix in LIST`, so it seemed to
+affect every other prefix. Its `route.hops == 0` holds only for a route that the sender originates, which
+`list_affected_destinations` now uses. That case has not been timed again at this size.
