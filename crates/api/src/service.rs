@@ -8,7 +8,7 @@ use crate::ApiResult;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
-use metaroute_analysis::{Explanation, SweepReport};
+use metaroute_analysis::{Explanation, LinkLoad, SweepReport};
 use metaroute_network::{EventScript, Network};
 use metaroute_protocol::types::*;
 use tokio::sync::watch;
@@ -121,6 +121,9 @@ pub trait ControlPlane: NetworkReader {
     /// Returns the intended network, from which the server derives the region graph.
     async fn get_network(&self) -> ApiResult<Network>;
 
-    /// Lists the last few hundred convergences that this controller observed, oldest first.
+    /// Waits for convergence, then lists the link directions that carry traffic; none if the network has no demands.
+    async fn list_link_loads(&self, caller: Caller, request: AuditRequest) -> ApiResult<Vec<LinkLoad>>;
+
+    /// Lists the last few hundred convergences that any leader observed, oldest first.
     async fn list_convergence_samples(&self) -> ApiResult<Vec<ConvergenceSample>>;
 }

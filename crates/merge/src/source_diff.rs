@@ -46,8 +46,18 @@ pub(crate) fn align_files<const N: usize>(policies: [&Sources; N]) -> impl Itera
 impl SourceDiff {
     /// Compares `new` with `old`.
     pub fn compute(old: &Sources, new: &Sources) -> Self {
+        Self::compare_files(old, new, align_files([old, new]))
+    }
+
+    /// Returns one diff for each file that differs, each with its own size limit.
+    pub fn compute_by_file(old: &Sources, new: &Sources) -> Vec<Self> {
+        let diffs = align_files([old, new]).map(|file| Self::compare_files(old, new, std::iter::once(file)));
+        diffs.filter(|diff| diff.changed_file_count > 0).collect()
+    }
+
+    fn compare_files<'a>(old: &Sources, new: &Sources, files: impl Iterator<Item = FileVersions<'a, 2>>) -> Self {
         let mut result = Self::default();
-        for FileVersions { name, texts } in align_files([old, new]).filter(|file| file.texts[0] != file.texts[1]) {
+        for FileVersions { name, texts } in files.filter(|file| file.texts[0] != file.texts[1]) {
             result.changed_file_count += 1;
             let [old_count, new_count] = texts.map(|text| count_lines(text.unwrap_or_default()));
             if old_count.max(new_count) > MAX_LINE_COUNT {

@@ -169,6 +169,10 @@ impl ComparisonOutput {
         self.counts.merge(other.counts);
     }
 
+    pub(crate) fn list_link_loads(&self, network: &Network) -> Vec<LinkLoad> {
+        self.traffic.as_ref().map(|output| output.finish(network).list_links()).unwrap_or_default()
+    }
+
     /// Ranks the merged output. `network` is the changed inventory, with or without events.
     pub fn finish(self, assertions: &Assertions, network: &Network) -> Comparison {
         let PathCounts { mut violations, lost, base_leak_count, origin_changed_count, unreachable_count, latency } =

@@ -37,6 +37,14 @@ pub(super) struct StateOutput {
     pub(super) phase_lost_count: u64,
 }
 
+impl crate::JobOutput {
+    /// Returns the load of each link direction that carries traffic in phase 0. Only a dry run has loads.
+    pub fn list_link_loads(&self, network: &Network) -> Vec<crate::LinkLoad> {
+        let crate::job::TaskOutput::DryRun(output) = &*self.0 else { return Vec::new() };
+        output.states.get(&Some(0)).map(|state| state.comparison.list_link_loads(network)).unwrap_or_default()
+    }
+}
+
 impl DryRunOutput {
     /// Adds `seconds` to every recorded time.
     pub(crate) fn shift_clock(&mut self, seconds: f64) {

@@ -2,6 +2,7 @@
 
 use super::body::{Input, Operation, QueryInput, create_csv_response};
 use super::request_context::WriteQuery;
+use crate::regions::{RegionDetail, RegionQuery};
 use crate::{ApiResult, Caller, ControlPlane, RegionGraph, SourceReport, run_computation, validation::Validate};
 use axum::{
     Extension, Json,
@@ -10,14 +11,14 @@ use axum::{
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
-use metaroute_analysis::{Explanation, SweepReport};
+use metaroute_analysis::{Explanation, LinkLoad, SweepReport};
 use metaroute_network::EventScript;
 use metaroute_policy::Sources;
 use metaroute_protocol::types::*;
 use std::sync::Arc;
 use tokio_util::io::ReaderStream;
 
-type Plane = State<Arc<dyn ControlPlane>>;
+pub(super) type Plane = State<Arc<dyn ControlPlane>>;
 
 /// This controller's knowledge of the leader; never forwarded
 #[utoipa::path(get, path = "/v1/leader", responses((status = OK, body = Leadership)))]
@@ -196,4 +197,22 @@ pub(super) async fn get_regions(plane: Plane) -> ApiResult<Json<RegionGraph>> {
 #[utoipa::path(get, path = "/v1/convergence", responses((status = OK, body = Vec<ConvergenceSample>)))]
 pub(super) async fn list_convergence_samples(plane: Plane) -> ApiResult<Json<Vec<ConvergenceSample>>> {
     plane.list_convergence_samples().await.map(Json)
+}
+
+/// The routers and the links of one region, with their state
+#[utoipa::path(get, path = "/v1/region", params(RegionQuery), responses((status = OK, body = RegionDetail)))]
+pub(super) async fn get_region(plane: Plane, query: QueryInput<RegionQuery>) -> ApiResult<Json<RegionDetail>> {
+    let name = query?.0.name;
+    let (network, status) = tokio::try_join!(plane.get_network(), plane.get_status())?;
+    run_computation(move || RegionDetail::from_network(&network, &status, &name).map(Json)).await
+}
+
+/// Wait for convergence, then compute the load of each link direction that carries traffic
+#[utoipa::path(get, path = "/v1/loads", params(AuditRequest), responses((status = OK, body = Vec<LinkLoad>)))]
+pub(super) async fn list_link_loads(
+    plane: Plane,
+    caller: Extension<Caller>,
+    query: QueryInput<AuditRequest>,
+) -> ApiResult<Json<Vec<LinkLoad>>> {
+    plane.list_link_loads(caller.0, query?.0).await.map(Json)
 }

@@ -8,6 +8,7 @@ use super::{
     metrics::measure_request,
     read_handlers as read,
     request_context::{ComputationQueues, attach_context},
+    review_handlers as review,
     web_page::build_page_router,
 };
 use crate::{ApiError, ControlPlane, NetworkReader, ProgressUpdate, Right};
@@ -85,10 +86,15 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
         .routes(routes!(control::get_verdict))
         .routes(routes!(control::get_assertions))
         .routes(routes!(control::get_regions))
+        .routes(routes!(control::get_region))
+        .routes(routes!(control::list_link_loads))
+        .routes(routes!(review::list_versions))
+        .routes(routes!(review::diff_sources))
         .routes(routes!(control::list_convergence_samples));
     let verify_routes = OpenApiRouter::new()
         .routes(routes!(control::verify_policy))
         .routes(routes!(control::stream_diff))
+        .routes(routes!(review::merge_edit))
         .routes(routes!(control::sweep_failures));
     let deploy_routes = OpenApiRouter::new()
         .routes(routes!(control::roll_out))

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures_util::StreamExt;
-use metaroute_analysis::{Explanation, SweepReport};
+use metaroute_analysis::{Explanation, LinkLoad, SweepReport};
 use metaroute_api::*;
 use metaroute_network::{EventScript, Network};
 use metaroute_transport::{ClusterConfig, NodeId, Settings, allocate_local_nodes, create_cluster};
@@ -261,6 +261,10 @@ impl ControlPlane for MockController {
     }
 
     async fn list_tokens(&self) -> ApiResult<TokenList> {
+        refuse_operation()
+    }
+
+    async fn list_link_loads(&self, _: Caller, _: AuditRequest) -> ApiResult<Vec<LinkLoad>> {
         refuse_operation()
     }
 

@@ -12,6 +12,7 @@ mod network;
 mod peers;
 mod read_barrier;
 mod restart_gate;
+mod samples;
 mod snapshot;
 mod startup;
 mod state_machine;
@@ -23,6 +24,7 @@ mod witnesses;
 pub(crate) use backup::restart_history;
 pub use backup::verify_backup;
 pub(crate) use database::FILE_NAME as DATABASE_FILE_NAME;
+pub(crate) use samples::SAMPLE_POLL_INTERVAL;
 pub(crate) use types::{Applied, Record, ReplicatedState};
 
 use anyhow::Context;
@@ -30,7 +32,7 @@ use database::{Database, read_value};
 use fragments::{MAX_FRAGMENT_BYTES, split_command};
 use log_store::LogStore;
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{Bytes, Leadership, LogPosition, WorkerId, WorkerStatus, encode_value};
+use metaroute_protocol::{Bytes, ConvergenceSample, Leadership, LogPosition, WorkerId, WorkerStatus, encode_value};
 use metaroute_transport::{ClusterConfig, Endpoint, NodeId, Role, catch_database_panic};
 use network::Network;
 use openraft::{Instant as _, Raft, ReadPolicy, async_runtime::WatchReceiver};
@@ -57,6 +59,8 @@ pub(crate) struct Consensus<S: ReplicatedState> {
     state_machine: StateMachine<S>,
     gate: watch::Sender<RestartGate>,
     peers: watch::Sender<BTreeMap<NodeId, peers::PeerHealth>>,
+    /// The convergence history, oldest first.
+    samples: watch::Sender<Vec<ConvergenceSample>>,
     read_barrier: tokio::sync::Mutex<read_barrier::ReadBarrier>,
     /// Held exclusively while the fragments of a command are proposed, which keeps them consecutive.
     proposal_lock: tokio::sync::RwLock<()>,
@@ -109,6 +113,7 @@ impl<S: ReplicatedState> Consensus<S> {
             database,
             gate: watch::Sender::new(gate),
             peers: watch::Sender::default(),
+            samples: watch::Sender::default(),
             read_barrier: Default::default(),
             proposal_lock: Default::default(),
             last_acknowledgment: watch::Sender::default(),

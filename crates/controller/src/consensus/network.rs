@@ -3,10 +3,11 @@
 use super::{
     fragments::MAX_FRAGMENT_BYTES,
     restart_gate::PeerReport,
+    samples::SampleDigest,
     snapshot::{Snapshot, SnapshotData},
     types::{RaftTypes, Record, SnapshotMeta, Vote, to_position},
 };
-use metaroute_protocol::{Bytes, LogPosition};
+use metaroute_protocol::{Bytes, ConvergenceSample, LogPosition};
 use metaroute_transport::{ClusterConfig, Connection, Endpoint, NodeId, encode_message};
 use openraft::{
     EmptyNode, RaftNetworkFactory, RaftNetworkV2,
@@ -44,6 +45,8 @@ pub(super) enum Request {
         vote: Vote,
         meta: SnapshotMeta,
     },
+    /// Answered by the convergence history, or by an empty list if that has this digest.
+    ListSamples(SampleDigest),
 }
 
 #[derive(Clone)]
@@ -95,6 +98,10 @@ impl PeerClient {
 
     pub(super) async fn contains_position(mut self, position: LogPosition) -> io::Result<bool> {
         self.exchange_messages(Request::ContainsPosition(position)).await
+    }
+
+    pub(super) async fn fetch_samples(&mut self, digest: SampleDigest) -> io::Result<Vec<ConvergenceSample>> {
+        self.exchange_messages(Request::ListSamples(digest)).await
     }
 
     async fn call_peer<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Unreachable<RaftTypes>> {

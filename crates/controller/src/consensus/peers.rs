@@ -134,6 +134,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 let snapshot = Snapshot { meta, snapshot: SnapshotData::Received { state, archive } };
                 encode_message(&raft?.install_full_snapshot(vote, snapshot).await?)
             }
+            Request::ListSamples(digest) => encode_message(&self.list_samples_for_peer(&digest)),
         }?)
     }
 }

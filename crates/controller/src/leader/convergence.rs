@@ -10,8 +10,6 @@ use metaroute_protocol::{
 
 use super::Leader;
 
-const MAX_SAMPLE_COUNT: usize = 300;
-
 /// The convergence of the running network, as the workers' statuses show it.
 #[derive(Clone, Default)]
 pub(super) struct Monitor {
@@ -83,7 +81,7 @@ impl Leader {
             monitor.convergence_time = self.now - start_time;
         }
         if let Some(cause) = cause {
-            monitor.samples.drain(..(monitor.samples.len() + 1).saturating_sub(MAX_SAMPLE_COUNT));
+            monitor.samples.drain(..(monitor.samples.len() + 1).saturating_sub(ConvergenceSample::MAX_COUNT));
             monitor.samples.push_back(ConvergenceSample {
                 time: self.options.environment.get_timestamp(),
                 cause,

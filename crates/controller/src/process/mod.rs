@@ -8,6 +8,7 @@ mod jobs;
 mod metrics;
 mod reads;
 mod rollout_ages;
+mod samples;
 mod service;
 mod verify;
 mod workers;
@@ -85,6 +86,7 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
             result = wait_for_termination() => Ok(result?),
             result = consensus_task => result?,
             result = controller.rollout_ages.track_rollouts(controller.consensus.watch_state()) => result,
+            () = controller.replicate_samples() => Ok(()),
             result = metrics::update_metrics(&controller) => result,
             result = metaroute_api::serve_controller(&controller.config, id, Arc::new(service::Service(controller.clone()))) => result,
         }

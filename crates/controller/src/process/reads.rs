@@ -2,7 +2,7 @@
 
 use super::{Controller, service::expect_variant};
 use crate::leader::{Request, Response, RunningState};
-use metaroute_analysis::{AssertionResult, ExplainQuery, Explanation, JobReport, Task, Traffic};
+use metaroute_analysis::{AssertionResult, Assertions, ExplainQuery, Explanation, JobReport, LinkLoad, Task, Traffic};
 use metaroute_api::{ApiError, ApiResult, Caller, run_computation};
 use metaroute_network::EventScript;
 use metaroute_protocol::{Query, ReadError, Timeout};
@@ -30,6 +30,18 @@ impl Controller {
         expect_variant!(JobReport::Explain, self.run_job(caller, plan).await?)
     }
 
+    /// Returns the load of each link direction that carries traffic in `state`.
+    pub(super) async fn compute_link_loads(&self, caller: &Caller, state: RunningState) -> ApiResult<Vec<LinkLoad>> {
+        state.local.require_members()?;
+        let intent = run_computation(move || state.to_intent()).await?;
+        if intent.network.demands().is_none() {
+            return Ok(Vec::new());
+        }
+        let plan = intent.plan_job(intent.policy.clone(), create_dry_run(intent.version, Assertions::default()));
+        let output = self.run_slices(caller, &plan).await?;
+        run_computation(move || Ok(output.list_link_loads(&plan.intent.network))).await
+    }
+
     /// Checks the stored assertions and sums the traffic in `state`. Both need whole paths, which no worker's tables have, so a job
     /// recomputes the routes, and the digest shows that they are the audited ones.
     pub(super) async fn audit_paths(&self, state: RunningState) -> ApiResult<(Vec<AssertionResult>, Option<Traffic>)> {
@@ -37,14 +49,8 @@ impl Controller {
         let plan = run_computation(move || {
             let intent = state.to_intent()?;
             let (version, assertions) = (intent.version, intent.parse_assertions(None)?);
-            let task = (!assertions.is_empty() || intent.network.demands().is_some()).then(|| Task::DryRun {
-                sweep: None,
-                overrides: Default::default(),
-                version,
-                base: None,
-                events: EventScript::default(),
-                assertions,
-            });
+            let task = (!assertions.is_empty() || intent.network.demands().is_some())
+                .then(|| create_dry_run(version, assertions));
             Ok(task.map(|task| intent.plan_job(intent.policy.clone(), task)))
         });
         let Some(plan) = plan.await? else { return Ok(Default::default()) };
@@ -56,5 +62,17 @@ impl Controller {
             )));
         }
         Ok((report.assertions, report.phases[0].traffic.clone()))
+    }
+}
+
+/// A dry run of the current state, with no base.
+fn create_dry_run(version: u64, assertions: Assertions) -> Task {
+    Task::DryRun {
+        sweep: None,
+        overrides: Default::default(),
+        version,
+        base: None,
+        events: EventScript::default(),
+        assertions,
     }
 }

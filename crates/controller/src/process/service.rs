@@ -6,7 +6,7 @@ use crate::{
     state::State,
 };
 use itertools::Itertools;
-use metaroute_analysis::{Explanation, JobReport, SweepReport, Task, parse_lookups};
+use metaroute_analysis::{Explanation, JobReport, LinkLoad, SweepReport, Task, parse_lookups};
 use metaroute_api::*;
 use metaroute_network::{EventScript, Network};
 use metaroute_protocol::Query;
@@ -200,6 +200,15 @@ impl ControlPlane for Service {
     }
 
     async fn list_convergence_samples(&self) -> ApiResult<Vec<ConvergenceSample>> {
-        expect_variant!(Response::Samples, self.send_request(Request::ListSamples).await?)
+        self.0.collect_samples().await
+    }
+
+    async fn list_link_loads(
+        &self,
+        caller: Caller,
+        AuditRequest { timeout }: AuditRequest,
+    ) -> ApiResult<Vec<LinkLoad>> {
+        let state = self.0.read_network(Query::Totals, timeout).await??;
+        limit_time(timeout.to_duration(), self.0.compute_link_loads(&caller, state)).await
     }
 }

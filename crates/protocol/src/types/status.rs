@@ -162,3 +162,8 @@ pub struct ConvergenceSample {
     pub routed_count: u64,
     pub prohibited_count: u64,
 }
+
+impl ConvergenceSample {
+    /// The length of the convergence history.
+    pub const MAX_COUNT: usize = 300;
+}

@@ -1,0 +1,68 @@
+//! The endpoints for reviewing a change: lists of versions, source diffs and merges.
+
+use super::body::{Input, QueryInput};
+use super::control_handlers::Plane;
+use crate::{ApiError, ApiResult, History, HistoryQuery, run_computation};
+use axum::Json;
+use metaroute_merge::{SourceDiff, merge_sources};
+use metaroute_policy::Sources;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// Selects two committed versions.
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SourceDiffQuery {
+    old_version: u64,
+    new_version: u64,
+}
+
+/// An edit of `base_version`, to be applied to `target_version`.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct MergeRequest {
+    policy: Sources,
+    base_version: u64,
+    target_version: u64,
+}
+
+/// A policy with both edits.
+#[derive(Serialize, ToSchema)]
+pub(super) struct MergeReport {
+    /// At each conflict it has the text of the request.
+    policy: Sources,
+    /// Both sides of each of the first 10 conflicts.
+    conflicts: Vec<String>,
+}
+
+async fn read_sources(plane: &Plane, version: u64) -> ApiResult<Sources> {
+    let mut history = plane.get_history(HistoryQuery { limit: 1, max_version: Some(version) }).await?;
+    let record = history.versions.pop().filter(|record| record.version == version);
+    Ok(record.ok_or_else(|| ApiError::bad_input(format!("version {version} does not exist")))?.source)
+}
+
+/// Committed versions without their files, newest first
+#[utoipa::path(get, path = "/v1/versions", params(HistoryQuery), responses((status = OK, body = History)))]
+pub(super) async fn list_versions(plane: Plane, query: QueryInput<HistoryQuery>) -> ApiResult<Json<History>> {
+    let mut history = plane.get_history(query?.0).await?;
+    history.versions.iter_mut().for_each(|record| record.source.files.clear());
+    Ok(Json(history))
+}
+
+/// One diff for each file that differs between two versions
+#[utoipa::path(get, path = "/v1/source-diff", params(SourceDiffQuery), responses((status = OK, body = Vec<SourceDiff>)))]
+pub(super) async fn diff_sources(plane: Plane, query: QueryInput<SourceDiffQuery>) -> ApiResult<Json<Vec<SourceDiff>>> {
+    let SourceDiffQuery { old_version, new_version } = query?.0;
+    let (old, new) = tokio::try_join!(read_sources(&plane, old_version), read_sources(&plane, new_version))?;
+    run_computation(move || Ok(Json(SourceDiff::compute_by_file(&old, &new)))).await
+}
+
+/// Merge an edit into another version, changing nothing
+#[utoipa::path(post, path = "/v1/merge", request_body = MergeRequest, responses((status = OK, body = MergeReport)))]
+pub(super) async fn merge_edit(plane: Plane, Input(request): Input<MergeRequest>) -> ApiResult<Json<MergeReport>> {
+    let (base, target) =
+        tokio::try_join!(read_sources(&plane, request.base_version), read_sources(&plane, request.target_version))?;
+    let merge = run_computation(move || Ok(merge_sources(&base, &request.policy, &target))).await?;
+    Ok(Json(MergeReport { policy: merge.result, conflicts: merge.conflicts.iter().map(ToString::to_string).collect() }))
+}
