@@ -10,12 +10,20 @@ type NodeStatus = {
   role: string;
   state: string;
   pid: number | null;
+  api_url: string | null;
   is_leader: boolean;
   version: number | null;
   routers: string[];
   error: string | null;
 };
-type RolloutStatus = { author: string; message: string; policy_name: string; stage: string; pending_workers: string[] };
+type RolloutStatus = {
+  request_id: string;
+  version: number | null;
+  author: string;
+  message: string;
+  stage: string;
+  pending_workers: string[];
+};
 type Outage = { workers: string[]; routers: string[]; links: string[][]; partitions: string[][] };
 type Status = {
   deployed_version: number;
@@ -33,7 +41,10 @@ type Status = {
 type Region = { name: string; routers: string[]; live_router_count: number; versions: number[]; workers: string[] };
 type RegionLink = { region: string; neighbor: string; link_count: number; up_count: number };
 type RegionGraph = { regions: Region[]; links: RegionLink[] };
+type RouterLink = { router: string; neighbor: string; link_count: number; up_count: number };
+type RegionDetail = { routers: { name: string; worker: string | null; is_live: boolean }[]; links: RouterLink[] };
 type ConvergenceSample = {
+  cause: string;
   time: string;
   version: number;
   convergence_seconds: number;
@@ -55,7 +66,45 @@ type SourceReport = { diagnostics: Diagnostic[]; check: { accepted: boolean; der
 type ChangeCounts = { lost_count: number; gained_count: number; changed_count: number };
 type DiffGroup = ChangeCounts & { name: string };
 type LinkLoadChange = { router: string; neighbor: string; route_count_change: number };
+type LinkLoad = { router: string; neighbor: string; load_mbps: number; utilization: number | null };
+type MovedDemand = { router: string; destination: string; mbps: number; cause: string };
+type TrafficChange = {
+  moved_mbps: number;
+  newly_dropped_mbps: number;
+  newly_delivered_mbps: number;
+  base_max_utilization: number;
+  links: { link: LinkLoad; old_load_mbps: number; old_utilization: number; demands: MovedDemand[] }[];
+};
+type LatencyChange = {
+  distribution: {
+    min_change_us: number | null;
+    max_change_us: number | null;
+    path_count: number;
+    mbps: number | null;
+  }[];
+  mean_change_us: number;
+  worst_increases: {
+    from_region: string;
+    to_region: string;
+    old_delay_us: number;
+    delay_us: number;
+    example: RouteExample;
+  }[];
+};
+type FailureTraffic = { dropped_mbps: number; overload_mbps: number };
+type FailureImpact = {
+  kind: string;
+  name: string;
+  lost_count: number;
+  kept_count: number;
+  broken_assertions: AssertionResult[];
+  traffic: FailureTraffic | null;
+  base_traffic: FailureTraffic | null;
+};
+type SweepReport = { failure_count: number; failures: FailureImpact[] };
 type Diff = ChangeCounts & {
+  traffic: TrafficChange | null;
+  latency: LatencyChange | null;
   origin_changed_count: number;
   unreachable_count: number;
   regions: DiffGroup[];
@@ -65,7 +114,7 @@ type Diff = ChangeCounts & {
   links_losing: LinkLoadChange[];
   samples: { kind: string; prefix: string; router: string; old_path: string[]; new_path: string[] }[];
 };
-type RouteExample = { prefix: string; router: string; path: string[] };
+type RouteExample = { prefix: string; router: string; path: string[]; failure?: string | null };
 type RouteCount = { count: number; example: RouteExample | null };
 type StateComparison = {
   phase: number | null;
@@ -73,6 +122,7 @@ type StateComparison = {
   lost_count: number;
   unexpected_losses: RouteCount;
   leaks: RouteCount;
+  overloads: { count: number; example: LinkLoad | null };
 };
 type AssertionResult = {
   text: string;
@@ -88,26 +138,34 @@ type AssertionResult = {
 type SourceDiff = { added_line_count: number; removed_line_count: number; text: string; is_truncated: boolean };
 type TableDiff = { added_count: number; removed_count: number; changed_count: number; samples: string[] };
 type InventoryDiff = Record<string, TableDiff>;
-type Allowance = "leak" | "unknown-name" | "assertion";
+type Allowance = "leak" | "unknown-name" | "overload" | "assertion";
 type Overrides = { allow_loss: boolean; allow_loss_to: string[]; allow: Allowance[] };
 type Verdict = {
   state: string;
   reason: string | null;
   policy_name: string;
   base_version: number;
+  request_id: string | null;
+  rollback_version: number | null;
+  sweep: SweepReport | null;
   merge_base_version: number | null;
   source_diff: SourceDiff | null;
   inventory_diff: InventoryDiff | null;
   overrides: Overrides;
   version: number | null;
-  phases: { convergence_seconds: number; routed_count: number; violation_count: number }[];
+  phases: {
+    convergence_seconds: number;
+    routed_count: number;
+    violation_count: number;
+    traffic: { max_utilization: number } | null;
+  }[];
   diff: Diff | null;
   comparisons: StateComparison[];
   assertions: AssertionResult[];
   warnings: string[];
   events: string[];
 };
-type VersionSource = { version: number; source: Sources };
+type VersionSource = { version: number; source: Sources; verdict?: Verdict };
 type VersionRecord = VersionSource & { author: string; message: string; time: string; verdict: Verdict };
 
 type Candidate = {
@@ -133,6 +191,10 @@ type Explanation = {
 };
 
 // The page's own types.
+
+type LinkCounts = { upCount: number; count: number };
+/** `internal` counts the links within the region, and `external` those to other regions. */
+type RegionHealth = Region & { internal: LinkCounts; external: LinkCounts; tone: string; state: string };
 
 /** The state of a verify or rollout request; empty if there is none. */
 type Submission = { progress?: ProgressUpdate; verdict?: Verdict; error?: Error; mayComplete?: boolean };

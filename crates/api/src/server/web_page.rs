@@ -18,8 +18,10 @@ const FILES: &[(&str, &str, &str)] = embed_files! {
     "text/css; charset=utf-8" => ["style.css"],
     "image/svg+xml" => ["icon.svg"],
     "text/javascript; charset=utf-8" => [
-        "api.js", "diff.js", "dom.js", "draft.js", "editor.js", "explorer.js", "history.js", "layout.js", "main.js",
-        "map.js", "overrides.js", "overview.js", "plot.js", "review.js", "submission.js", "verdict.js",
+        "api.js", "connection.js", "diff.js", "dom.js", "draft.js", "editor.js", "explanation.js", "explorer.js",
+        "health.js", "history.js", "layout.js", "location.js", "main.js", "map.js", "merge.js", "overrides.js",
+        "overview.js", "plot.js", "proof.js", "region.js", "review.js", "rollouts.js", "storage.js", "submission.js",
+        "table.js", "traffic.js", "undo.js", "verdict.js", "version.js",
     ],
 };
 

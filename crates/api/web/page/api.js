@@ -4,11 +4,17 @@ const TOKEN_KEY = "metaroute-token";
 const RIGHTS = ["read", "verify", "deploy", "admin"];
 const RETRY_DELAY_MS = 500;
 const RETRY_TIMEOUT_MS = 90_000;
+/** Longer than the server's own timeout, whose error names the cause. */
+const REQUEST_TIMEOUT_MS = 200_000;
+const NO_LEADER_MESSAGE =
+  "The controller that serves this page has no contact with a leader. " +
+  "An election is in progress, or a majority of the controllers is stopped or unreachable.";
 
 export class ApiError extends Error {
   /** @param {{ kind: string, message: string }} body */
   constructor({ kind, message }) {
-    super(message);
+    // The server describes a missing leader by the connection that failed, which does not name the cause.
+    super(kind === "unavailable" && /leader|^the connection to/.test(message) ? NO_LEADER_MESSAGE : message);
     this.kind = kind;
   }
 }
@@ -18,8 +24,9 @@ export const getToken = () => sessionStorage.getItem(TOKEN_KEY) ?? "";
 /** @param {string} token */
 export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 
-/** @type {(identity: Identity, right: Right) => boolean} */
-export const hasRight = (identity, right) => RIGHTS.indexOf(identity.right) >= RIGHTS.indexOf(right);
+/** Returns why `action` is disabled, or "" if `identity` has `right`. @type {(identity: Identity, right: Right, action: string) => string} */
+export const describeMissingRight = (identity, right, action) =>
+  RIGHTS.indexOf(identity.right) < RIGHTS.indexOf(right) ? `${action} needs a token with the right "${right}".` : "";
 
 /** @returns {never} */
 function throwUnavailable() {
@@ -29,13 +36,13 @@ function throwUnavailable() {
 /** @type {(path: string, body: object | undefined, accept: string, signal?: AbortSignal) => Promise<Response>} */
 const sendRequest = async (path, body, accept, signal) => {
   const headers = new Headers({
-    Authorization: `Bearer ${getToken()}`,
+    Authorization: `Bearer ${encodeURI(getToken())}`,
     Accept: accept,
     "Content-Type": "application/json",
   });
   const options = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal };
   const response = await fetch(`v1/${path}`, options).catch(throwUnavailable);
-  if (!response.ok) throw new ApiError(await response.json());
+  if (!response.ok) throw new ApiError(await response.json().catch(throwUnavailable));
   return response;
 };
 
@@ -43,9 +50,20 @@ const sendRequest = async (path, body, accept, signal) => {
  * Sends a GET request, or a POST request if there is a `body`.
  * @param {string} path
  * @param {object} [body]
+ * @param {AbortSignal} [signal]
  */
-export async function requestJson(path, body, timeoutMs = RETRY_TIMEOUT_MS) {
-  return (await sendRequest(path, body, "application/json", AbortSignal.timeout(timeoutMs))).json();
+export async function requestJson(path, body, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS)) {
+  return (await sendRequest(path, body, "application/json", signal)).json().catch(throwUnavailable);
+}
+
+/**
+ * Fetches a version with its source; by default the newest.
+ * @param {number} [version]
+ * @returns {Promise<VersionRecord | undefined>}
+ */
+export async function fetchVersion(version) {
+  const [record] = (await requestJson(`history?limit=1${version ? `&max_version=${version}` : ""}`)).versions;
+  return !version || record?.version === version ? record : undefined;
 }
 
 /**

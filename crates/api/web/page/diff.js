@@ -1,20 +1,44 @@
 // What a change does to the source, the inventory and the routes.
 
-import { createBadge, createCard, createElement, createPath, createTableCard, createTile } from "./dom.js";
+import { requestJson } from "./api.js";
+import {
+  createBadge,
+  createCard,
+  createElement,
+  createPath,
+  createScrollArea,
+  createTableCard,
+  createTile,
+} from "./dom.js";
+import { formatUrl } from "./location.js";
 
+const UNCHANGED_TITLE = "The source is unchanged";
 /** The class of a line of a unified diff, by its first character. @type {Record<string, string>} */
 const LINE_TONES = { "+": "good", "-": "bad", "@": "active" };
 
-/** @param {SourceDiff} diff */
+/** Returns one card for each file. @param {SourceDiff} diff */
 export function createSourceDiff({ text, added_line_count, removed_line_count, is_truncated }) {
-  if (!text) return createCard("The source is unchanged");
-  const lines = text.split("\n").map((line) => createElement(`div.${LINE_TONES[line[0]] ?? ""}`, line));
-  return createCard(
-    ["Source lines: ", added_line_count, " added, ", removed_line_count, " removed"],
-    createElement("pre.source-diff", lines),
-    is_truncated && createElement("p.notice.warning", "Only the start of the diff is shown."),
-  );
+  if (!text) return createCard(UNCHANGED_TITLE);
+  const cards = text.split(/^(?=--- .*\n\+\+\+ .*\n@@)/m).map((file) => {
+    const [oldHeader, newHeader, ...lines] = file.trimEnd().split("\n");
+    const name = (newHeader === "+++ /dev/null" ? oldHeader : newHeader).slice("+++ ".length);
+    const countLines = (/** @type {string} */ sign) => lines.filter((line) => line[0] === sign).length;
+    const rows = lines.map((line) => createElement(`div.${LINE_TONES[line[0]] ?? ""}`, line));
+    return createCard(
+      [`${name}: `, countLines("+"), " added, ", countLines("-"), " removed"],
+      createScrollArea(`Diff of ${name}`, createElement("pre.source-diff", rows)),
+    );
+  });
+  const totals = [added_line_count, " added and ", removed_line_count, " removed lines."];
+  return [cards, is_truncated && createElement("p.notice.warning", "This is only the start of a diff with ", totals)];
 }
+
+/** @type {(oldVersion: number, newVersion: number) => Promise<Content>} */
+export const fetchSourceDiffs = async (oldVersion, newVersion) => {
+  /** @type {SourceDiff[]} */
+  const diffs = await requestJson(formatUrl("source-diff", { old_version: oldVersion, new_version: newVersion }));
+  return diffs.length ? diffs.map(createSourceDiff) : createCard(UNCHANGED_TITLE);
+};
 
 /** @param {InventoryDiff} diff */
 export function createInventoryDiff(diff) {

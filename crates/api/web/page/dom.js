@@ -1,12 +1,25 @@
 // Builds elements. Strings only ever become text nodes, so names and messages cannot add markup.
 
+import { ApiError } from "./api.js";
+
 /** The class that gives each state its color. */
 const TONES = new Map(
   Object.entries({
-    good: ["up", "passed", "deployed", "accepted", "holds", "routed", "selected", "gained", "converged"],
-    warning: ["recovering", "committed", "unknown", "converging", "down", "warning"],
-    bad: ["unreachable", "rejected", "refused", "fails", "prohibited", "lost", "error", "incomplete", "split"],
-    active: ["changed", "leader", "verifying", "preparing", "activating"],
+    good: ["up", "passed", "deployed", "accepted", "holds", "routed", "selected", "gained", "converged", "recovery"],
+    warning: ["recovering", "committed", "unknown", "converging", "down", "warning", "events"],
+    bad: [
+      "unreachable",
+      "rejected",
+      "refused",
+      "fails",
+      "prohibited",
+      "lost",
+      "error",
+      "incomplete",
+      "split",
+      "failure",
+    ],
+    active: ["changed", "leader", "verifying", "preparing", "activating", "rollout"],
   }).flatMap(([tone, states]) => states.map((state) => [state, tone])),
 );
 
@@ -23,7 +36,7 @@ export const getElement = (id) => /** @type {HTMLElement} */ (document.getElemen
 export const getControl = (id) => /** @type {HTMLInputElement} */ (getElement(id));
 
 /**
- * Replaces the children of `element`.
+ * Replaces the children of `element`. If one had the focus, the equal link or button among the new ones gets it.
  * @template {Element} T
  * @param {T} element
  * @param {Content[]} content
@@ -35,7 +48,14 @@ export function setContent(element, ...content) {
     if (typeof item === "number") return [formatCount(item)];
     return item ? [item] : [];
   };
+  const focused = element.contains(document.activeElement) ? document.activeElement : null;
   element.replaceChildren(...listNodes(content));
+  if (focused && !focused.isConnected) {
+    const getKey = (/** @type {Element} */ control) =>
+      control.getAttribute("href") ?? control.ariaLabel ?? control.textContent;
+    const controls = /** @type {HTMLElement[]} */ ([...element.querySelectorAll("a, button")]);
+    controls.find((control) => getKey(control) === getKey(focused))?.focus({ preventScroll: true });
+  }
   return element;
 }
 
@@ -74,12 +94,23 @@ export const createTile = (label, value, isBad) =>
     createElement("strong", value),
   );
 
-/** @type {(label: string, onclick: () => void, disabled?: boolean) => HTMLElement} */
-export const createButton = (label, onclick, disabled = false) =>
-  Object.assign(createElement("button", label), { onclick, disabled });
+/** A button with a `disabledReason` is disabled. @type {(label: string, onclick: () => void, disabledReason?: string) => HTMLElement} */
+export const createButton = (label, onclick, disabledReason = "") =>
+  Object.assign(createElement("button", label), { onclick, disabled: Boolean(disabledReason), title: disabledReason });
 
-/** @param {unknown} error */
-export const describeError = (error) => (error instanceof Error ? error.message : String(error));
+/** @type {(href: string, label: string) => HTMLElement} */
+export const createLink = (href, label) => Object.assign(createElement("a", label), { href });
+
+/** Returns an area that the keyboard can scroll. @type {(label: string, ...content: Content[]) => HTMLElement} */
+export const createScrollArea = (label, ...content) =>
+  Object.assign(createElement("div.scroll", content), { tabIndex: 0, role: "group", ariaLabel: label });
+
+/** Returns a message for the user. Any error but an `ApiError` is a bug, and goes to the console. @param {unknown} error */
+export function describeError(error) {
+  if (error instanceof ApiError) return error.message;
+  reportError(error);
+  return "The page cannot show the controller's response. Reload it; the browser's console has the details.";
+}
 
 /** @param {unknown} error */
 export const createErrorNotice = (error) => createElement("pre.notice.bad", describeError(error));
@@ -117,4 +148,4 @@ export function createTable(headers, rows) {
  * @type {(title: string, headers: string[], rows: Content[][]) => Content}
  */
 export const createTableCard = (title, headers, rows) =>
-  rows.length > 0 && createCard(title, createTable(headers, rows));
+  rows.length > 0 && createCard(title, createScrollArea(title, createTable(headers, rows)));

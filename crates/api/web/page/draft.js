@@ -38,8 +38,9 @@ function setDraft(value) {
 /** @param {Partial<Pick<Draft, "message" | "overrides" | "submission">>} fields */
 export const updateDraft = (fields) => setDraft({ ...draft, ...fields });
 
-/** Discards the draft, and starts one from `base`. @param {VersionSource} base */
-export const startDraft = (base) => setDraft(createDraft(base));
+/** Replaces the draft by one with `sources`, which is an edit of `base`. @param {VersionSource} base */
+export const startDraft = (base, sources = base.source, message = "") =>
+  setDraft({ ...createDraft(base), sources, message });
 
 /** @type {(name: string, text: string) => void} */
 export const editFile = (name, text) => {
@@ -55,5 +56,5 @@ export const editFile = (name, text) => {
 export function setNewestVersion(version) {
   const isFollowing = draft.base.version === newest.version && !isEdited() && !isLocked();
   newest = version;
-  setDraft(isFollowing ? createDraft(newest) : { ...draft, overrides: NO_OVERRIDES });
+  setDraft(isFollowing ? { ...createDraft(newest), message: draft.message } : { ...draft, overrides: NO_OVERRIDES });
 }

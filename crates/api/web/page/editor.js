@@ -1,33 +1,41 @@
-// The policy editor: the draft's files, with diagnostics and the derivation tree while typing.
+// The policy editor: the draft's files, with line numbers, search and undo.
 
-import { requestJson } from "./api.js";
-import {
-  createBadge,
-  createCard,
-  createElement,
-  createErrorNotice,
-  createTable,
-  getControl,
-  getElement,
-  getTone,
-  setContent,
-} from "./dom.js";
+import { getControl, getElement, setContent } from "./dom.js";
 import { addDraftListener, editFile, getDraft, getNewestVersion, isEdited, isLocked, startDraft } from "./draft.js";
+import { scheduleCheck } from "./proof.js";
+import { UndoHistory } from "./undo.js";
 
-const CHECK_DELAY_MS = 200;
+/** The size of a character of the font `--mono`, in pixels. */
+const [CHARACTER_WIDTH, LINE_HEIGHT] = [7.82, 20];
 
 const source = getControl("source");
 const fileSelector = getControl("file");
-let shownSources = getDraft().sources;
-/** The timer of the newest check, which also identifies its response. */
-let checkTimer = 0;
+let shownDraft = getDraft();
+let shownLineCount = 0;
+/** By file name. @type {Map<string, UndoHistory>} */
+let undoHistories = new Map();
+
+const getText = () => getDraft().sources.files[fileSelector.value];
 
 export function initializeEditor() {
-  source.oninput = () => editFile(fileSelector.value, source.value);
+  source.oninput = () => {
+    undoHistories.get(fileSelector.value)?.recordEdit(getText());
+    editFile(fileSelector.value, source.value);
+  };
+  source.onkeydown = (event) => {
+    const key = (event.ctrlKey || event.metaKey) && !event.altKey && event.key.toLowerCase();
+    if (key === "z" || key === "y") restoreText(event, key === "y" || event.shiftKey ? "redo" : "undo");
+  };
+  source.onbeforeinput = (event) => {
+    if (event.inputType.startsWith("history")) restoreText(event, event.inputType === "historyUndo" ? "undo" : "redo");
+  };
   source.onscroll = () => (getElement("line-numbers").scrollTop = source.scrollTop);
   fileSelector.onchange = () => showFile(fileSelector.value);
+  getElement("search").onsubmit = (event) => {
+    event.preventDefault();
+    setContent(getElement("search-result"), !selectNextMatch(getControl("search-text").value) && "Not found");
+  };
   getElement("reset").onclick = () => openVersion(getNewestVersion());
-  addEventListener("beforeunload", (event) => isEdited() && event.preventDefault());
   addDraftListener(showDraft);
 }
 
@@ -44,81 +52,62 @@ export function openVersion(version) {
 }
 
 function showDraft() {
-  const { sources, base } = getDraft();
+  const [{ sources, base }, previous] = [getDraft(), shownDraft];
+  shownDraft = getDraft();
   source.readOnly = getControl("reset").disabled = isLocked();
-  if (sources === shownSources) return;
-  shownSources = sources;
-  if (sources === base.source) {
+  if (sources === previous.sources) return;
+  if (base !== previous.base || sources === base.source) {
+    const [names, selectedName] = [Object.keys(sources.files), fileSelector.value];
+    undoHistories = new Map(names.map((name) => [name, new UndoHistory()]));
     setContent(
       fileSelector,
-      Object.keys(sources.files).map((name) => new Option(name, name)),
+      names.map((name) => new Option(name, name)),
     );
-    showFile(sources.root);
+    showFile(names.includes(selectedName) ? selectedName : sources.root);
   }
   showLineNumbers();
-  scheduleCheck();
+  scheduleCheck(sources, selectLocation);
 }
 
 /** @param {string} name */
 function showFile(name) {
   fileSelector.value = name;
-  source.value = getDraft().sources.files[name];
+  source.value = getText();
   showLineNumbers();
 }
 
 function showLineNumbers() {
-  const numbers = source.value.split("\n").map((_, index) => index + 1);
-  setContent(getElement("line-numbers"), numbers.join("\n"));
+  const lines = getText().split("\n");
+  if (lines.length === shownLineCount) return;
+  shownLineCount = lines.length;
+  setContent(getElement("line-numbers"), lines.map((_, index) => index + 1).join("\n"));
 }
 
-function scheduleCheck() {
-  clearTimeout(checkTimer);
-  document.querySelector("#proof h2 .badge")?.replaceWith(createBadge("checking"));
-  const timer = window.setTimeout(async () => {
-    const [notices, proof] = await requestJson("check", shownSources).then(createProof, (error) => [
-      createErrorNotice(error),
-    ]);
-    if (timer !== checkTimer) return;
-    setContent(getElement("diagnostics"), notices);
-    setContent(getElement("proof"), proof);
-  }, CHECK_DELAY_MS);
-  checkTimer = timer;
-}
+/** Replaces the browser's undo or redo in `event`. @type {(event: Event, direction: "undo" | "redo") => void} */
+const restoreText = (event, direction) => {
+  event.preventDefault();
+  const step = !isLocked() && undoHistories.get(fileSelector.value)?.takeStep(direction, getText());
+  if (!step) return;
+  source.value = step.text;
+  editFile(fileSelector.value, step.text);
+  selectRange(step.offset, step.offset);
+};
 
-/** @param {SourceReport} report */
-function createProof({ diagnostics, check }) {
-  const notices = diagnostics.map(({ severity, rendered, location }) => {
-    const notice = createElement(`button.notice.${getTone(severity)}`, createElement("pre", rendered));
-    return Object.assign(notice, { title: "Select in the editor", onclick: () => selectLocation(location) });
-  });
-  const title = ["Derivation ", createBadge(check?.accepted ? "accepted" : "rejected")];
-  const headers = ["Expression", "Monotonic", "Strictly monotonic", "Isotonic"];
-  return [notices, check && createCard(title, createTable(headers, listDerivationRows(check.derivation)))];
-}
-
-/**
- * Returns a row for `node` and each descendant. `branch` precedes its label, and `indent` those of its children.
- * @param {Derivation} node
- * @returns {Content[][]}
- */
-function listDerivationRows({ name, constructor, properties, children }, branch = "", indent = "") {
-  const label = createElement(
-    "pre",
-    createElement("span.muted", branch),
-    name && [createElement("strong", name), " = "],
-    constructor,
-  );
-  const verdicts = [properties.monotonic, properties.strictly_monotonic, properties.isotonic];
-  const descendants = children.flatMap((child, index) =>
-    index < children.length - 1
-      ? listDerivationRows(child, `${indent}├ `, `${indent}│ `)
-      : listDerivationRows(child, `${indent}└ `, `${indent}  `),
-  );
-  // A property that fails is no error, so it has no color.
-  return [
-    [label, ...verdicts.map((verdict) => createBadge(verdict === "fails" ? "" : verdict, verdict))],
-    ...descendants,
-  ];
+/** Searches from the cursor through every file, ignoring case. Returns whether it found `query`. @param {string} query */
+function selectNextMatch(query) {
+  const { files } = getDraft().sources;
+  const names = Object.keys(files);
+  const index = names.indexOf(fileSelector.value);
+  const pattern = new RegExp(query.replace(/\W/g, "\\$&"), "gi");
+  pattern.lastIndex = source.selectionEnd ?? 0;
+  for (const name of [...names.slice(index), ...names.slice(0, index + 1)]) {
+    const match = pattern.exec(files[name]);
+    if (!match) continue;
+    showFile(name);
+    selectRange(match.index, pattern.lastIndex);
+    return true;
+  }
+  return false;
 }
 
 /** @param {SourceLocation} location */
@@ -128,7 +117,16 @@ function selectLocation({ file, line, column, end_line, end_column }) {
   /** @type {(line: number, column: number) => number} */
   const getOffset = (line, column) =>
     [...lines.slice(0, line - 1), [...(lines[line - 1] ?? "")].slice(0, column - 1).join("")].join("\n").length;
-  source.focus();
-  source.setSelectionRange(getOffset(line, column), getOffset(end_line, end_column));
-  source.scrollTop = (source.scrollHeight * line) / lines.length - source.clientHeight / 2;
+  selectRange(getOffset(line, column), getOffset(end_line, end_column));
 }
+
+/** Selects the text between two offsets, and scrolls it to the center. @type {(start: number, end: number) => void} */
+const selectRange = (start, end) => {
+  const lines = getText().slice(0, start).split("\n");
+  source.setSelectionRange(start, end);
+  source.focus();
+  source.scrollTo(
+    lines[lines.length - 1].length * CHARACTER_WIDTH - source.clientWidth / 2,
+    lines.length * LINE_HEIGHT - source.clientHeight / 2,
+  );
+};

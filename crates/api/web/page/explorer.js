@@ -1,65 +1,95 @@
-// The route explorer: the path of one route, and why it won.
+// The route explorer: its form, and the lookup that the URL names.
 
 import { requestJson } from "./api.js";
-import {
-  createBadge,
-  createCard,
-  createElement,
-  createErrorNotice,
-  createPath,
-  createTableCard,
-  getControl,
-  getElement,
-  setContent,
-} from "./dom.js";
+import { createCard, createElement, createErrorNotice, getControl, getElement, setContent } from "./dom.js";
 import { getDraft } from "./draft.js";
+import { createExplanation } from "./explanation.js";
+import { formatUrl, parseLocation } from "./location.js";
 
 /** @typedef {import("./map.js").RegionMap} RegionMap */
 
-const SUGGESTION_LIMIT = 20;
+const SUGGESTION_LIMIT = 200;
+const NO_WORKERS_MESSAGE = "No worker is up, so there are no routes and nothing can be simulated. Start a worker.";
 
-/** The state that lookups describe. `key` differs whenever a route can. @type {{ map: RegionMap, outage: Outage, key: string } | undefined} */
+/** The state that lookups describe. `key` differs whenever a route can. @type {{ map: RegionMap, outage: Outage, hasWorkers: boolean, key: string } | undefined} */
 let network;
-/** The last lookup, with the inputs of its result. @type {{ query: object, policy: Sources | null, key: string } | undefined} */
+/** The last lookup, with the inputs of its result. @type {{ hash: string, policy: Sources | null, key: string } | undefined} */
 let shownLookup;
 
 const getPolicy = () => (getControl("use-draft").checked ? getDraft().sources : null);
 
 /** @type {(status: Status, map: RegionMap) => void} */
-export const setExploredNetwork = ({ committed_version, deployed_version, events, outage, is_quiescent }, map) => {
-  network = { map, outage, key: JSON.stringify([committed_version, deployed_version, events, outage, is_quiescent]) };
+export const setExploredNetwork = (status, map) => {
+  const { committed_version, deployed_version, events, outage, is_quiescent, nodes } = status;
+  const hasWorkers = nodes.some((node) => node.role === "worker" && node.state === "up");
+  const key = JSON.stringify([committed_version, deployed_version, events, outage, is_quiescent, hasWorkers]);
+  network = { map, outage, hasWorkers, key };
   refreshLookup();
 };
 
+const listRouters = () => [...(network?.map.routerRegions.keys() ?? [])];
+
 export function initializeExplorer() {
-  const router = getControl("router");
-  router.oninput = router.onfocus = () => {
-    const names = [...(network?.map.routerRegions.keys() ?? [])].filter((name) => name.includes(router.value));
+  const input = getControl("router");
+  input.oninput = input.onfocus = () => {
+    const query = input.value.trim().toLowerCase();
+    const labels = listRouters().map((name) => [name, `${name} in ${network?.map.findRegionName(name)}`]);
+    const matches = labels.filter(([, label]) => label.toLowerCase().includes(query)).slice(0, SUGGESTION_LIMIT);
     setContent(
       getElement("router-names"),
-      names.slice(0, SUGGESTION_LIMIT).map((name) => new Option(name)),
+      matches.map(([name, label]) => new Option(label, name)),
     );
   };
   getElement("lookup").onsubmit = (event) => {
     event.preventDefault();
-    showLookup({ router: router.value.trim(), destination: getControl("destination").value.trim() });
+    const text = input.value.trim();
+    const matches = listRouters().filter((name) => name.toLowerCase() === text.toLowerCase());
+    const router = matches.length === 1 ? matches[0] : text;
+    shownLookup = undefined;
+    location.hash = formatUrl("#routes", { router, destination: getControl("destination").value.trim() });
+    refreshLookup();
   };
   getElement("use-draft").onchange = refreshLookup;
-  addEventListener("hashchange", refreshLookup);
+  addEventListener("hashchange", showLocation);
+  showLocation();
 }
 
-/** Repeats the last lookup if it is in view and its inputs have changed. */
+/** Fills the form from the URL. The view's link keeps that URL, so that the lookup returns with the view. */
+function showLocation() {
+  const { view, parameters } = parseLocation();
+  if (view !== "routes") return;
+  for (const name of ["router", "destination"]) getControl(name).value = parameters[name] ?? getControl(name).value;
+  getElement("routes-link").setAttribute("href", location.hash);
+  refreshLookup();
+}
+
+/** Runs the lookup that the URL names, unless its result is shown and its inputs are unchanged. */
 function refreshLookup() {
-  if (!shownLookup || location.hash !== "#routes") return;
-  if (shownLookup.key !== network?.key || shownLookup.policy !== getPolicy()) showLookup(shownLookup.query);
+  const {
+    view,
+    parameters: { router, destination },
+  } = parseLocation();
+  if (view !== "routes") return;
+  if (!router || !destination) {
+    shownLookup = undefined;
+    setContent(getElement("explanation"));
+  } else if (
+    shownLookup?.hash !== location.hash ||
+    shownLookup.key !== network?.key ||
+    shownLookup.policy !== getPolicy()
+  ) {
+    showLookup({ router, destination });
+  }
 }
 
 /** @param {object} query */
 async function showLookup(query) {
   if (!network) return;
-  const [{ map, outage, key }, policy] = [network, getPolicy()];
-  const lookup = (shownLookup = { query, policy, key });
-  const output = setContent(getElement("explanation"), createCard("Explaining…", createElement("progress")));
+  const [{ map, outage, hasWorkers, key }, policy] = [network, getPolicy()];
+  const lookup = (shownLookup = { hash: location.hash, policy, key });
+  const output = getElement("explanation");
+  if (!hasWorkers) return void setContent(output, createElement("p.notice.bad", NO_WORKERS_MESSAGE));
+  setContent(output, createCard("Explaining…", createElement("progress")));
   const content = await requestJson("explain", { query, policy }).then(
     (explanation) => createExplanation(explanation, map, outage),
     createErrorNotice,
@@ -67,57 +97,3 @@ async function showLookup(query) {
   const subject = policy ? "The policy in the editor, simulated with every worker up." : "The running network.";
   if (lookup === shownLookup) setContent(output, createElement("p.muted", subject), content);
 }
-
-/** Returns the routers and links of `path` that are in `outage`. @type {(path: string[], outage: Outage) => string[]} */
-const listMissingParts = (path, { routers, links }) => [
-  ...path.filter((name) => routers.includes(name)),
-  ...links
-    .filter((ends) => path.some((name, index) => ends.includes(name) && ends.includes(path[index + 1])))
-    .map((ends) => ends.join(" – ")),
-];
-
-/** Returns a card if packets leave the route's path. @param {Explanation} explanation */
-function createForwarding({ path, forwarding_address, forwarding_path, forwarding_matches }) {
-  if (!forwarding_matches.length || forwarding_path.join(" ") === path.join(" ")) return;
-  return createCard(
-    `Packets to ${forwarding_address} take another path`,
-    createPath(forwarding_path),
-    forwarding_matches.map(({ router, prefix }) => createElement("p.muted", `${router} matches ${prefix}.`)),
-  );
-}
-
-/** @type {(explanation: Explanation, map: RegionMap, outage: Outage) => Content} */
-const createExplanation = (explanation, map, outage) => {
-  const { prefix, router, status, path, origins } = explanation;
-  const missingParts = listMissingParts(path, outage).join(", ");
-  const hops = path.map((name) =>
-    createElement("li.row", createElement("code.grow", name), createElement("span.muted", map.findRegionName(name))),
-  );
-  const summary = createCard(
-    [`${prefix} at ${router} `, createBadge(missingParts ? "down" : status)],
-    missingParts &&
-      createElement("p.notice.bad", `These parts of the path are down in the running network: ${missingParts}.`),
-    explanation.prohibited_longer_matches.map((match) =>
-      createElement("p.notice.warning", `The longer match ${match} is prohibited.`),
-    ),
-    createElement("ol.hops", hops),
-    createElement("p.muted", origins.length ? `Originated by ${origins.join(", ")}.` : "No live router originates it."),
-  );
-  const stops = explanation.stops.map((stop) => [createPath([stop.router, stop.next_hop]), stop.reason]);
-  const candidates = explanation.candidates.map(({ outcome, next_hop, reason, weight, path }) => [
-    createBadge(outcome === "lost" ? "worse" : outcome),
-    createElement("pre", next_hop),
-    [createElement("p", reason), createElement("code.muted", weight)],
-    path.length > 0 && createPath(path),
-  ]);
-  const details = createElement(
-    "div.stack",
-    summary,
-    createForwarding(explanation),
-    createTableCard("Where routes were stopped", ["Link", "Reason"], stops),
-  );
-  return [
-    createElement("div.columns", createCard("Regions on the path", map.drawRoute(explanation)), details),
-    createTableCard("Candidates, best first", ["Outcome", "Next hop", "Reason and weight", "Path"], candidates),
-  ];
-};

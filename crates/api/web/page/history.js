@@ -1,25 +1,40 @@
 // The committed versions, with rollback.
 
-import { hasRight, requestJson } from "./api.js";
-import {
-  createButton,
-  createElement,
-  createErrorNotice,
-  createTable,
-  getControl,
-  getElement,
-  setContent,
-} from "./dom.js";
-import { setNewestVersion } from "./draft.js";
+import { describeMissingRight, fetchVersion, requestJson } from "./api.js";
+import { createButton, createElement, createTable, getControl, getElement, setContent } from "./dom.js";
 import { openVersion } from "./editor.js";
-import { NO_OVERRIDES, OverrideControls, confirmChange, formatOverrides } from "./overrides.js";
+import { formatUrl } from "./location.js";
+import { NO_OVERRIDES, OverrideControls, confirmChange } from "./overrides.js";
 import { showSubmission, submitChange } from "./submission.js";
+import { createVersionLink, createVersionNotes, showHistoryDetail } from "./version.js";
 
 const PAGE_SIZE = 20;
 const HEADERS = ["Version", "Policy", "Author", "Time", "Message", "#Lost", "#Gained", "#Changed", ""];
 
 const output = getElement("history-verdict");
-const overrideControls = new OverrideControls(getElement("rollback-overrides"), ["leak", "unknown-name", "assertion"]);
+const overrideControls = new OverrideControls(getElement("rollback-overrides"), [
+  "leak",
+  "unknown-name",
+  "overload",
+  "assertion",
+]);
+
+/** @param {Error} error */
+const showError = (error) => showSubmission({ error }, output);
+
+export function initializeHistory() {
+  getElement("compare").onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = formatUrl("#history", {
+      base: getControl("old-version").value,
+      version: getControl("new-version").value,
+    });
+  };
+  addEventListener("hashchange", () => {
+    if (!getControl("history-actions").disabled) setContent(output);
+    showHistoryDetail();
+  });
+}
 
 /**
  * Loads and shows the page of versions that follows `newerRecords`.
@@ -30,25 +45,31 @@ export async function loadHistory(identity, newerRecords = []) {
   const oldest = newerRecords.at(-1);
   /** @type {{ versions: VersionRecord[] }} */
   const { versions } = await requestJson(
-    `history?limit=${PAGE_SIZE}${oldest ? `&max_version=${oldest.version - 1}` : ""}`,
+    `versions?limit=${PAGE_SIZE}${oldest ? `&max_version=${oldest.version - 1}` : ""}`,
   );
   const records = [...newerRecords, ...versions];
-  if (!oldest && records.length) setNewestVersion(records[0]);
-
+  const missingRight = describeMissingRight(identity, "deploy", "Roll back");
   const rows = records.map((record, index) => {
-    const { version, author, time, message, verdict } = record;
-    const actions = [
-      createButton("Verdict", () => showSubmission({ verdict }, output)),
-      createButton("Open in editor", () => openVersion(record)),
-      index > 0 &&
-        createButton("Roll back", () => rollBack(version, records[0].version), !hasRight(identity, "deploy")),
+    const { version, author, time, verdict } = record;
+    const buttons = [
+      createButton("Open in editor", () => fetchVersion(version).then((base) => base && openVersion(base), showError)),
+      ...(index ? [createButton("Roll back", () => rollBack(version, records[0].version), missingRight)] : []),
     ];
+    for (const button of buttons) button.ariaLabel = `${button.textContent}: version ${version}`;
     const counts = [verdict.diff?.lost_count, verdict.diff?.gained_count, verdict.diff?.changed_count];
-    const notes = [message, createElement("pre.muted", formatOverrides(verdict.overrides))];
-    return [`v${version}`, verdict.policy_name, author, new Date(time).toLocaleString(), notes, ...counts, actions];
+    return [
+      createVersionLink(version),
+      verdict.policy_name,
+      author,
+      new Date(time).toLocaleString(),
+      createVersionNotes(record),
+      ...counts,
+      createElement("div.actions", buttons),
+    ];
   });
   setContent(getElement("versions"), createTable(HEADERS, rows));
-  const onclick = () => loadHistory(identity, records).catch((error) => setContent(output, createErrorNotice(error)));
+  setContent(getElement("history-rights"), missingRight);
+  const onclick = () => loadHistory(identity, records).catch(showError);
   Object.assign(getElement("older"), { hidden: (versions.at(-1)?.version ?? 1) === 1, onclick });
 }
 

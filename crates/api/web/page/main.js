@@ -1,26 +1,35 @@
 // Signs in, switches between the views, and polls the cluster's state.
 
-import { ApiError, getToken, requestJson, setToken } from "./api.js";
-import { createBadge, describeError, getControl, getElement, setContent } from "./dom.js";
+import { ApiError, fetchVersion, getToken, requestJson, setToken } from "./api.js";
+import { showConnected, showDisconnected } from "./connection.js";
+import { getControl, getElement, setContent } from "./dom.js";
+import { getNewestVersion, isEdited, setNewestVersion, startDraft } from "./draft.js";
 import { initializeEditor } from "./editor.js";
 import { initializeExplorer, setExploredNetwork } from "./explorer.js";
-import { loadHistory } from "./history.js";
+import { initializeHistory, loadHistory } from "./history.js";
+import { parseLocation } from "./location.js";
 import { RegionMap } from "./map.js";
-import { showRegions, showStatus, showTotals } from "./overview.js";
+import { initializeMerge } from "./merge.js";
+import { showStatus, showTotals } from "./overview.js";
+import { showConvergence } from "./plot.js";
+import { initializeRegions, showRegions } from "./region.js";
 import { initializeReview, setEventsInForce } from "./review.js";
+import { showRollouts } from "./rollouts.js";
+import { initializeStorage, restoreDraft } from "./storage.js";
+import { showHistoryDetail } from "./version.js";
 
 const POLL_INTERVAL_MS = 1000;
 const POLL_TIMEOUT_MS = 5000;
 
-/** The JSON text of the state on the page, and the newest version in its history. */
+/** The JSON text of the state on the page, and the committed and deployed versions of its history. */
 let shownState = "";
-let shownVersion = -1;
+let shownVersions = "";
 
 function showView() {
-  const links = [...document.querySelectorAll("a")];
-  const { hash } = links.find((link) => link.hash === location.hash) ?? links[0];
-  for (const link of links) link.ariaCurrent = link.hash === hash ? "page" : null;
-  for (const section of document.querySelectorAll("section")) section.hidden = `#${section.dataset.view}` !== hash;
+  const { view } = parseLocation();
+  for (const link of document.querySelectorAll("nav a"))
+    link.ariaCurrent = link.getAttribute("href")?.startsWith(`#${view}`) ? "page" : null;
+  for (const section of document.querySelectorAll("section")) section.hidden = section.dataset.view !== view;
 }
 
 /** @param {boolean} isSignedIn */
@@ -29,60 +38,71 @@ function showSession(isSignedIn) {
   for (const element of document.querySelectorAll("[data-session]")) element.toggleAttribute("hidden", !isSignedIn);
 }
 
+/** @param {string} path */
+const fetchState = (path) => requestJson(path, undefined, AbortSignal.timeout(POLL_TIMEOUT_MS));
+
 /**
  * Fetches the status, and the larger parts of the state only if that has changed.
  * @param {Identity} identity
  */
 async function refreshState(identity) {
-  const fetchState = (/** @type {string} */ path) => requestJson(path, undefined, POLL_TIMEOUT_MS);
   /** @type {[Status, ConvergenceSample[]]} */
   const [status, samples] = await Promise.all([fetchState("status"), fetchState("convergence")]);
-  const state = JSON.stringify([status, samples]);
-  if (state === shownState) return;
-  showStatus(status);
-  setEventsInForce(status.events);
-  const [graph] = await Promise.all([
-    fetchState("regions"),
-    status.committed_version !== shownVersion && loadHistory(identity),
-  ]);
-  const map = new RegionMap(graph);
-  showTotals(status, graph, samples);
-  showRegions(map);
-  setExploredNetwork(status, map);
-  [shownState, shownVersion] = [state, status.committed_version];
+  const [state, versions] = [
+    JSON.stringify([status, samples]),
+    `${status.committed_version} ${status.deployed_version}`,
+  ];
+  if (state !== shownState) {
+    showStatus(status);
+    showConvergence(samples);
+    setEventsInForce(status.events);
+    const [graph, newest] = await Promise.all([
+      fetchState("regions"),
+      status.committed_version !== getNewestVersion().version && fetchVersion(),
+      showRollouts(status.rollouts),
+    ]);
+    if (newest) setNewestVersion(newest);
+    const map = new RegionMap(graph);
+    showTotals(status, graph);
+    showRegions(map);
+    setExploredNetwork(status, map);
+    if (versions !== shownVersions) await loadHistory(identity);
+    [shownState, shownVersions] = [state, versions];
+  }
+  showConnected(status);
 }
 
-/**
- * Polls until the token is refused.
- * @param {Identity} identity
- */
-async function pollState(identity) {
+async function startSession() {
+  /** @type {Identity} */
+  const identity = await fetchState("identity");
+  await restoreDraft(identity);
+  setContent(getElement("identity"), `${identity.name} (${identity.right})`);
+  initializeReview(identity);
+  initializeMerge(identity);
+  shownVersions = "";
+  showSession(true);
+  showHistoryDetail();
+  return identity;
+}
+
+/** Polls until the token is refused. */
+async function runSession() {
+  /** @type {Identity | undefined} */
+  let identity;
+  getElement("login").hidden = true;
   for (;;) {
     try {
-      if (!document.hidden) await refreshState(identity);
-      setContent(getElement("alert"));
+      identity ??= await startSession();
+      await refreshState(identity);
     } catch (error) {
-      if (error instanceof ApiError && error.kind === "unauthenticated") throw error;
-      setContent(getElement("alert"), `The page shows the last known state. ${describeError(error)}`);
-      setContent(getElement("summary"), createBadge("unknown"));
       shownState = "";
+      if (error instanceof ApiError && error.kind === "unauthenticated") {
+        setContent(getElement("alert"), error.message);
+        return showSession(false);
+      }
+      showDisconnected(error);
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-  }
-}
-
-async function runSession() {
-  try {
-    /** @type {Identity} */
-    const identity = await requestJson("identity");
-    setContent(getElement("identity"), `${identity.name} (${identity.right})`);
-    initializeReview(identity);
-    [shownState, shownVersion] = ["", -1];
-    showSession(true);
-    await pollState(identity);
-  } catch (error) {
-    setContent(getElement("alert"), describeError(error));
-    showSession(false);
   }
 }
 
@@ -93,12 +113,17 @@ getElement("login").onsubmit = (event) => {
   runSession();
 };
 getElement("sign-out").onclick = () => {
-  setToken("");
+  if (isEdited() && !confirm("Sign out and discard the edits in the policy editor?")) return;
+  startDraft(getNewestVersion());
+  sessionStorage.clear();
   location.reload();
 };
+addEventListener("hashchange", showView);
+initializeStorage();
 initializeEditor();
 initializeExplorer();
-addEventListener("hashchange", showView);
+initializeHistory();
+initializeRegions();
 showView();
 if (getToken()) runSession();
 else showSession(false);

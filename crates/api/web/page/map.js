@@ -1,41 +1,65 @@
 // Draws the regions and the links between them.
 
-import { createShape } from "./dom.js";
-import { computeLayout } from "./layout.js";
+import { createButton, createElement, createScrollArea, createShape, setContent } from "./dom.js";
+import { assessRegions, describeRegion, formatVersions } from "./health.js";
+import { computeGridLayout } from "./layout.js";
+import { formatUrl } from "./location.js";
 
-const SIZE = { x: 760, y: 500 };
-const MARGIN = 36;
 const CURVATURE = 0.18;
-const MAX_LABEL_LENGTH = 12;
+/** In pixels at scale 1. */
+const [CHARACTER_WIDTH, MIN_BOX_WIDTH, BOX_HEIGHT, GAP] = [8.5, 62, 36, 12];
+/** Without zoom, the map scrolls instead of shrinking below this scale. */
+const MIN_SCALE = 0.85;
+const ZOOM_FACTOR = 1.3;
+const MAX_ZOOM_LEVEL = 5;
 
-/** @type {(upCount: number, count: number, healthyTone: string) => string} */
-const getHealthTone = (upCount, count, healthyTone) => (upCount === count ? healthyTone : upCount ? "warning" : "bad");
+/** A scroll area with zoom buttons. A new drawing keeps the zoom and the scroll position. */
+export class MapViewport {
+  #zoomLevel = 0;
 
-/** @param {Region} region */
-const formatVersions = (region) => region.versions.map((version) => `v${version}`).join(" ") || "down";
+  /** @param {string} title */
+  constructor(title) {
+    this.area = createScrollArea(title);
+    const buttons = [
+      createButton("Zoom out", () => this.#changeZoom(-1)),
+      createButton("Zoom in", () => this.#changeZoom(1)),
+    ];
+    this.element = createElement(
+      "div.card.map",
+      createElement("div.row", createElement("h2.grow", title), buttons),
+      this.area,
+    );
+  }
 
-/** @param {Region} region */
-export const describeRegion = (region) =>
-  `${region.name}: ${region.live_router_count} of ${region.routers.length} routers live, ` +
-  `${formatVersions(region)}, on ${region.workers.join(", ")}`;
+  /** @param {Element} drawing */
+  showDrawing(drawing) {
+    setContent(this.area, drawing);
+  }
+
+  /** @param {number} levelChange */
+  #changeZoom(levelChange) {
+    if (Math.abs(this.#zoomLevel + levelChange) <= MAX_ZOOM_LEVEL) this.#zoomLevel += levelChange;
+    this.area.style.setProperty("--zoom", String(ZOOM_FACTOR ** this.#zoomLevel));
+  }
+}
 
 export class RegionMap {
   /** @param {RegionGraph} graph */
-  constructor({ regions, links }) {
+  constructor(graph) {
+    const { regions, links } = graph;
     const indexes = new Map(regions.map((region, index) => [region.name, index]));
-    this.regions = regions;
+    this.regions = assessRegions(graph);
     this.links = links
       .filter((link) => link.region !== link.neighbor)
       .map((link) => ({ ...link, ends: [link.region, link.neighbor].map((name) => indexes.get(name) ?? 0) }));
     /** The index of each router's region. */
     this.routerRegions = new Map(regions.flatMap((region, index) => region.routers.map((router) => [router, index])));
-    const spacing = Math.min(Math.sqrt((SIZE.x * SIZE.y) / regions.length) * 1.1, 200);
-    this.radius = Math.min(spacing / 4, 24);
-    this.points = computeLayout(
+    this.boxWidth = Math.max(MIN_BOX_WIDTH, ...regions.map(({ name }) => (name.length + 1) * CHARACTER_WIDTH));
+    const cellSize = { x: this.boxWidth + GAP, y: BOX_HEIGHT + GAP };
+    this.layout = computeGridLayout(
       regions.length,
       this.links.map((link) => link.ends),
-      SIZE,
-      spacing,
+      cellSize,
     );
   }
 
@@ -47,40 +71,39 @@ export class RegionMap {
   /**
    * Draws the health and version of each region, and highlights the links of the selected one.
    * @param {string | undefined} selectedName
-   * @param {(region: Region) => void} onSelect
    */
-  drawHealth(selectedName, onSelect) {
-    const links = this.links.map((link) => {
-      const healthyTone = link.region === selectedName || link.neighbor === selectedName ? "active" : "";
-      const title = `${link.region} – ${link.neighbor}: ${link.up_count} of ${link.link_count} links up`;
-      return this.#drawLink(link.ends, getHealthTone(link.up_count, link.link_count, healthyTone), title);
+  drawHealth(selectedName) {
+    const links = this.links.map(({ region, neighbor, up_count, link_count, ends }) => {
+      const healthyTone = region === selectedName || neighbor === selectedName ? "active" : "";
+      const tone = up_count === link_count ? healthyTone : up_count ? "warning" : "bad";
+      return this.#drawLink(ends, tone, `${region} – ${neighbor}: ${up_count} of ${link_count} links up`);
     });
     const regions = this.regions.map((region, index) => {
-      const tone = getHealthTone(region.live_router_count, region.routers.length, "good");
-      const onkeydown = (/** @type {KeyboardEvent} */ event) => void (event.key === "Enter" && onSelect(region));
-      const properties = { role: "button", tabIndex: 0, onclick: () => onSelect(region), onkeydown };
-      return Object.assign(this.#drawRegion(index, tone, formatVersions(region)), properties);
+      const shape = this.#drawRegion(index, region.tone, region.state === "up" ? formatVersions(region) : region.state);
+      return createShape("a", { href: formatUrl("#network", { region: region.name }) }, shape);
     });
-    return createDrawing("Regions and their links", links, regions);
+    return this.#createDrawing(links, regions);
   }
 
   /**
-   * Draws the regions that a route passes, or those in which it was stopped.
+   * Draws the regions that a route passes. A prohibited route is a dashed line that ends at `stop`.
    * @param {Explanation} explanation
+   * @param {Candidate | undefined} stop
    */
-  drawRoute({ router, path, stops, origins }) {
+  drawRoute({ router, path, origins }, stop) {
     const listRegions = (/** @type {string[]} */ routers) =>
       routers.flatMap((name) => this.routerRegions.get(name) ?? []);
-    const route = listRegions(path.length ? path : (stops[0]?.path ?? []));
-    const stopped = listRegions(stops.map((stop) => stop.router));
-    const captions = Object.entries({ start: listRegions([router]), stopped, origin: listRegions(origins) });
+    const route = listRegions(stop?.path ?? path);
+    const stopped = listRegions(stop ? [stop.router] : []);
+    const captions = Object.entries({ stopped, start: listRegions([router]), origin: listRegions(origins) });
     const regions = this.regions.map((_, index) => {
       const tone = stopped.includes(index) ? "bad" : route.includes(index) ? "active" : "";
       return this.#drawRegion(index, tone, captions.find(([, indexes]) => indexes.includes(index))?.[0]);
     });
-    const hops = route.slice(1).map((region, index) => this.#drawLink([route[index], region], "active"));
-    return createDrawing(
-      "The path of the route",
+    const hops = route
+      .slice(1)
+      .map((region, index) => this.#drawLink([route[index], region], stop ? "bad broken" : "active"));
+    return this.#createDrawing(
       this.links.map((link) => this.#drawLink(link.ends, "")),
       hops,
       regions,
@@ -92,7 +115,7 @@ export class RegionMap {
    * @param {string} tone
    */
   #drawLink(ends, tone, title = "") {
-    const [from, to] = [Math.min(...ends), Math.max(...ends)].map((index) => this.points[index]);
+    const [from, to] = [Math.min(...ends), Math.max(...ends)].map((index) => this.layout.points[index]);
     // A curve, so that a link is not mistaken for two links through a region that lies between its ends.
     const control = [
       (from.x + to.x) / 2 + (to.y - from.y) * CURVATURE,
@@ -107,21 +130,22 @@ export class RegionMap {
    * @param {string} tone
    */
   #drawRegion(index, tone, caption = "") {
-    const [region, { x, y }] = [this.regions[index], this.points[index]];
-    const label = region.name.length > MAX_LABEL_LENGTH ? `${region.name.slice(0, MAX_LABEL_LENGTH)}…` : region.name;
+    const [region, { x, y }, width] = [this.regions[index], this.layout.points[index], this.boxWidth];
     return createShape(
       "g",
-      { class: `region ${tone}`, transform: `translate(${x} ${y}) scale(${this.radius / 24})` },
+      { class: `region ${tone}`, transform: `translate(${x} ${y})` },
       createShape("title", {}, describeRegion(region)),
-      createShape("circle", { r: 24 }),
-      createShape("text", { class: "name", y: caption ? -1 : 4 }, label),
+      createShape("rect", { x: -width / 2, y: -BOX_HEIGHT / 2, width, height: BOX_HEIGHT, rx: 8 }),
+      createShape("text", { class: "name", y: caption ? -2 : 5 }, region.name),
       createShape("text", { y: 12 }, caption),
     );
   }
-}
 
-/** @type {(label: string, ...shapes: Content[]) => Element} */
-const createDrawing = (label, ...shapes) => {
-  const viewBox = `${-MARGIN} ${-MARGIN} ${SIZE.x + 2 * MARGIN} ${SIZE.y + 2 * MARGIN}`;
-  return createShape("svg", { viewBox, "aria-label": label }, shapes);
-};
+  /** @param {Content[]} shapes */
+  #createDrawing(...shapes) {
+    const { x, y } = this.layout.size;
+    const drawing = createShape("svg", { viewBox: `0 0 ${x} ${y}` }, shapes);
+    drawing.style.setProperty("--min-width", `${x * MIN_SCALE}px`);
+    return drawing;
+  }
+}

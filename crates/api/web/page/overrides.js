@@ -9,6 +9,7 @@ export const NO_OVERRIDES = { allow_loss: false, allow_loss_to: [], allow: [] };
 const LABELS = {
   leak: "Allow route leaks",
   "unknown-name": "Allow unknown names",
+  overload: "Allow overloaded links",
   assertion: "Allow assertion violations",
 };
 

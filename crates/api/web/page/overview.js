@@ -1,21 +1,10 @@
-// The state of the running network: totals, regions, nodes, events and rollouts in progress.
+// The state of the running network: the header, totals, nodes and events.
 
-import { createBadge, createElement, createTableCard, createTile, getElement, setContent } from "./dom.js";
-import { describeRegion } from "./map.js";
-import { drawConvergence } from "./plot.js";
+import { createBadge, createElement, createLink, createTile, formatCount, getElement, setContent } from "./dom.js";
+import { FilteredTable } from "./table.js";
 
-const ROW_LIMIT = 12;
-
-/** @type {string | undefined} */
-let selectedRegionName;
-
-/** @type {(title: string, headers: string[], rows: Content[][]) => Content} */
-const createShortTable = (title, headers, rows) =>
-  createTableCard(
-    rows.length > ROW_LIMIT ? `${title} (${ROW_LIMIT} of ${rows.length})` : title,
-    headers,
-    rows.slice(0, ROW_LIMIT),
-  );
+const nodeTable = new FilteredTable(getElement("nodes"), "Nodes", ["Node", "State", "#Version", "#Routers"]);
+const eventTable = new FilteredTable(getElement("events"), "Events in force", ["Event"]);
 
 /** @param {Status} status */
 const listNetworkStates = ({ converged, is_quiescent, outage }) =>
@@ -44,6 +33,15 @@ export function showStatus(status) {
     getElement("summary"),
     summary,
     listNetworkStates(status).map((state) => [createBadge(state), " "]),
+    status.outage.routers.length > 0 && [
+      createBadge("error", `${formatCount(status.outage.routers.length)} routers down`),
+      " ",
+    ],
+    status.committed_version > status.deployed_version && [
+      createBadge("committed", `committed, v${status.deployed_version} deployed`),
+      " ",
+    ],
+    status.events.length > 0 && createLink("#network", `events in force: ${formatCount(status.events.length)}`),
   );
   setContent(getElement("outage"), describeOutage(status.outage));
 
@@ -56,24 +54,16 @@ export function showStatus(status) {
       node.version,
       node.role === "worker" && node.routers.length,
     ]);
-  setContent(getElement("nodes"), createShortTable("Nodes", ["Node", "State", "#Version", "#Routers"], nodes));
+  nodeTable.showRows(nodes);
 
-  const events = status.events.map((event) => [event]);
-  setContent(getElement("events"), createShortTable("Events in force", ["Event"], events));
-
-  const rollouts = status.rollouts.map((rollout) => [
-    createBadge(rollout.stage),
-    rollout.policy_name,
-    rollout.author,
-    rollout.message,
-    createElement("span.muted", rollout.pending_workers.slice(0, ROW_LIMIT).join(", ")),
-  ]);
-  const headers = ["Stage", "Policy", "Author", "Message", "Waiting for"];
-  setContent(getElement("rollouts"), createShortTable("Rollouts in progress", headers, rollouts));
+  const isIsolate = (/** @type {string} */ event) => Number(event.startsWith("isolate"));
+  eventTable.showRows(
+    status.events.toSorted((left, right) => isIsolate(right) - isIsolate(left)).map((event) => [event]),
+  );
 }
 
-/** @type {(status: Status, graph: RegionGraph, samples: ConvergenceSample[]) => void} */
-export const showTotals = (status, { regions, links }, samples) => {
+/** @type {(status: Status, graph: RegionGraph) => void} */
+export const showTotals = (status, { regions, links }) => {
   /** @type {(label: string, counts: number[][]) => Content} */
   const createHealthTile = (label, counts) => {
     const [upCount, count] = [0, 1].map((index) => counts.reduce((sum, pair) => sum + pair[index], 0));
@@ -93,17 +83,4 @@ export const showTotals = (status, { regions, links }, samples) => {
     createTile("Routes", status.routed_count ?? "–"),
     createTile("Prohibited", status.prohibited_count ?? "–"),
   );
-  setContent(getElement("plot"), drawConvergence(samples));
 };
-
-/** @param {import("./map.js").RegionMap} map */
-export function showRegions(map) {
-  const drawing = map.drawHealth(selectedRegionName, ({ name }) => {
-    selectedRegionName = name === selectedRegionName ? undefined : name;
-    showRegions(map);
-  });
-  const region = map.regions.find(({ name }) => name === selectedRegionName);
-  const legend = "Amber: some routers or links are down. Red: all are. Select a region for its links and workers.";
-  setContent(getElement("network-map"), drawing);
-  setContent(getElement("region-detail"), region ? describeRegion(region) : legend);
-}

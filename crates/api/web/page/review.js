@@ -1,13 +1,13 @@
 // The draft's base, message, overrides and verdict, and the buttons that submit it.
 
-import { hasRight } from "./api.js";
+import { describeMissingRight } from "./api.js";
 import { createElement, getControl, getElement, setContent } from "./dom.js";
 import { addDraftListener, getDraft, getNewestVersion, isEdited, isLocked, updateDraft } from "./draft.js";
 import { OverrideControls, confirmChange } from "./overrides.js";
 import { showSubmission, submitChange } from "./submission.js";
 
-const overrideControls = new OverrideControls(getElement("overrides"), ["leak", "unknown-name"]);
-let canDeploy = false;
+const overrideControls = new OverrideControls(getElement("overrides"), ["leak", "unknown-name", "overload"]);
+let missingDeployRight = "";
 /** @type {string[]} */
 let eventsInForce = [];
 /** The submission on the page, or the notice that replaces it. @type {Submission | string} */
@@ -15,11 +15,16 @@ let shownOutput = "";
 
 /** @param {Identity} identity */
 export function initializeReview(identity) {
-  canDeploy = hasRight(identity, "deploy");
+  const missingVerifyRight = describeMissingRight(identity, "verify", "Verify");
+  missingDeployRight = describeMissingRight(identity, "deploy", "Roll out");
+  setContent(getElement("editor-rights"), `${missingVerifyRight} ${missingDeployRight}`.trim());
   getElement("message").oninput = () => updateDraft({ message: getControl("message").value });
   getElement("overrides").oninput = () => updateDraft({ overrides: overrideControls.readOverrides() });
-  getControl("verify").disabled = !hasRight(identity, "verify");
-  getElement("verify").onclick = () => submitDraft("verify", {});
+  Object.assign(getElement("verify"), { disabled: Boolean(missingVerifyRight), title: missingVerifyRight });
+  getElement("verify").onclick = () => {
+    const kind = getControl("failure-kind").value;
+    submitDraft("verify", kind ? { sweep: { kinds: [kind], compare: true } } : {});
+  };
   getElement("roll-out").onclick = () => {
     const { message, overrides } = getDraft();
     if (confirmChange("Verify this change and deploy it to every router?", overrides))
@@ -44,18 +49,12 @@ const submitDraft = (path, fields) => {
 
 function showReview() {
   const { base, message, overrides, submission } = getDraft();
-  const newestVersion = getNewestVersion().version;
-  setContent(getElement("draft-state"), `Version ${base.version}`, isEdited() && ", edited");
-  setContent(
-    getElement("merge-notice"),
-    newestVersion > base.version &&
-      `Version ${newestVersion} is the newest. Verify and Roll out merge your edits into it. ` +
-        `To restore version ${base.version} instead, roll back in History.`,
-  );
+  setContent(getElement("draft-state"), `Based on version ${base.version}`, isEdited() && ", edited");
   getControl("message").value = message;
   overrideControls.showOverrides(overrides);
   getControl("editor-actions").disabled = isLocked();
-  getControl("roll-out").disabled = !canDeploy || !isEdited();
+  const disabledReason = missingDeployRight || (isEdited() ? "" : "The draft has no edits.");
+  Object.assign(getElement("roll-out"), { disabled: Boolean(disabledReason), title: disabledReason });
 
   const output = describeOutdatedVerdict(submission) ?? submission;
   if (output === shownOutput) return;

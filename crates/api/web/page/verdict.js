@@ -1,8 +1,10 @@
 // The gate's answer to a change.
 
 import { createInventoryDiff, createRouteDiff, createSourceDiff } from "./diff.js";
-import { createBadge, createElement, createPath, createTableCard, getTone } from "./dom.js";
+import { createBadge, createElement, createLink, createPath, createTableCard, getTone } from "./dom.js";
+import { formatUrl } from "./location.js";
 import { formatOverrides } from "./overrides.js";
+import { createFailureComparison, createLatencyChange, createTrafficChange } from "./traffic.js";
 
 /** @type {(verdict: Verdict) => Content} */
 export const createVerdict = (verdict) => [
@@ -12,6 +14,9 @@ export const createVerdict = (verdict) => [
   verdict.inventory_diff && createInventoryDiff(verdict.inventory_diff),
   createStates(verdict.comparisons),
   createAssertions(verdict.assertions),
+  verdict.sweep && createFailureComparison(verdict.sweep),
+  verdict.diff?.traffic && createTrafficChange(verdict.diff.traffic, verdict.phases[0]?.traffic?.max_utilization ?? 0),
+  verdict.diff?.latency && createLatencyChange(verdict.diff.latency),
   verdict.diff && createRouteDiff(verdict.diff),
 ];
 
@@ -44,33 +49,49 @@ function createSummary(verdict) {
         verdict.events.length,
         " events in force.",
       ),
+    verdict.request_id && createLink(formatUrl("#history", { verdict: verdict.request_id }), "Link to this verdict"),
   );
 }
 
 /** @param {RouteExample | null} example */
-const createExample = (example) => example && [`${example.prefix} at ${example.router}: `, createPath(example.path)];
+const createExample = (example) =>
+  example && [
+    `${example.prefix} at ${example.router}`,
+    example.failure && ` if ${example.failure} fails`,
+    ": ",
+    createPath(example.path),
+  ];
 
 /** Lists the states of the network in which the change does harm. @param {StateComparison[]} states */
 function createStates(states) {
   const rows = states
-    .filter(({ error, lost_count, leaks }) => error || lost_count + leaks.count > 0)
-    .map(({ phase, error, lost_count, unexpected_losses, leaks }) => [
+    .filter(({ error, lost_count, leaks, overloads }) => error || lost_count + leaks.count + overloads.count > 0)
+    .map(({ phase, error, lost_count, unexpected_losses, leaks, overloads }) => [
       phase === null ? "Without events" : phase === 0 ? "Current" : `Phase ${phase}`,
       lost_count,
       leaks.count,
-      error ?? createExample(unexpected_losses.example ?? leaks.example),
+      overloads.count,
+      error ??
+        createExample(unexpected_losses.example ?? leaks.example) ??
+        (overloads.example && createPath([overloads.example.router, overloads.example.neighbor])),
     ]);
-  return createTableCard("Losses and leaks", ["State of the network", "#Lost", "#Leaked", "Example"], rows);
+  return createTableCard(
+    "Losses, leaks and overloads",
+    ["State of the network", "#Lost", "#Leaked", "#Overloaded links", "Example"],
+    rows,
+  );
 }
 
 /** @param {AssertionResult[]} results */
 function createAssertions(results) {
-  const rows = results.map((result) => [
-    createBadge(result.holds ? "holds" : "fails"),
-    [createElement("code", result.text), createElement("p", result.error ?? result.warning)],
-    [result.violation_count, result.no_alternative_count > 0 && [" (", result.no_alternative_count, " unavoidable)"]],
-    result.preexisting_count,
-    [createExample(result.example), result.measured_value !== null && [", measured ", result.measured_value]],
-  ]);
+  const rows = results
+    .toSorted((left, right) => Number(left.holds) - Number(right.holds))
+    .map((result) => [
+      createBadge(result.holds ? "holds" : "fails"),
+      [createElement("code", result.text), createElement("p", result.error ?? result.warning)],
+      [result.violation_count, result.no_alternative_count > 0 && [" (", result.no_alternative_count, " unavoidable)"]],
+      result.preexisting_count,
+      [createExample(result.example), result.measured_value !== null && [", measured ", result.measured_value]],
+    ]);
   return createTableCard("Assertions", ["Result", "Assertion", "#Violations", "#Also in the base", "Example"], rows);
 }

@@ -10,15 +10,18 @@ import { Cluster } from "./cluster.js";
 export const cluster = new Cluster();
 const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
 const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
-export const page = await browser.newPage({ viewport: { width: 1440, height: 860 } });
+export const page = await browser.newPage({ viewport: { width: 1440, height: 860 }, ignoreHTTPSErrors: true });
 /** Script errors, violations of the content security policy and external requests. @type {string[]} */
 const faults = [];
 let url = "";
+let acceptsNextDialog = true;
+
+export const dismissNextDialog = () => void (acceptsNextDialog = false);
 
 /** @param {string} name */
 export const clickButton = (name) => page.getByRole("button", { name, exact: true }).click();
 /** @param {string} name */
-export const openView = (name) => page.getByRole("link", { name }).click();
+export const openView = (name) => page.getByRole("link", { name, exact: true }).click();
 /** @type {(selector: string, hasText: string | RegExp) => Promise<void>} */
 export const waitForText = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
@@ -50,7 +53,12 @@ export async function explainRoute(router, destination) {
 export async function openPage() {
   const { nodes } = await cluster.runCommand("status");
   url = nodes.find((/** @type {NodeStatus} */ node) => node.role === "controller" && !node.is_leader).api_url;
-  page.on("dialog", (dialog) => (dialog.type() === "alert" ? faults.push(dialog.message()) : dialog.accept()));
+  page.on("dialog", (dialog) => {
+    if (dialog.type() === "alert") faults.push(dialog.message());
+    const response = acceptsNextDialog ? dialog.accept() : dialog.dismiss();
+    acceptsNextDialog = true;
+    return response;
+  });
   page.on("pageerror", (error) => faults.push(error.message));
   page.on("console", (message) => /Content Security Policy/.test(message.text()) && faults.push(message.text()));
   page.on("request", (request) => request.url().startsWith(url) || faults.push(request.url()));

@@ -98,7 +98,7 @@ test("a colleague's rollout survives Verify and Roll out", async () => {
   await submitDraft("Roll out", "deployed");
   const { text, message } = await readNewestVersion();
   assert.match(text, /max = 21[^]*172\.16/);
-  await waitForText("#draft-state", /^Version 3$/);
+  await waitForText("#draft-state", /^Based on version 3$/);
   assert.match(await page.inputValue("#source"), /max = 21[^]*172\.16/);
   assert.deepEqual([message, await page.inputValue("#message")], ["Raise the limit", ""]);
 });
@@ -116,7 +116,7 @@ test("a conflict names the version and author, and keeps the draft", async () =>
 test("an edit of an old version does not undo the later ones", async () => {
   await openView("History");
   await locateVersion(1).getByText("Open in editor").click();
-  await waitForText("#draft-state", /^Version 1$/);
+  await waitForText("#draft-state", /^Based on version 1$/);
   assert.equal(await page.isDisabled("#roll-out"), true);
   await editDraft(addRule("deny prefix in [192.168.0.0/16]"));
   await submitDraft("Roll out", "deployed");
@@ -207,7 +207,7 @@ test("a split is named on every view", async () => {
   await page.route("**/v1/status", (route) => route.fulfill({ json }));
   await waitForText("#summary", "incomplete split");
   await waitForText("#outage", "worker-1 | worker-2");
-  await page.unrouteAll({ behavior: "wait" });
+  await page.unroute("**/v1/status");
 });
 
 test("the header does not say converged while the state is unknown", async () => {

@@ -1,8 +1,9 @@
 // A real cluster in a temporary directory, for the browser tests.
 
-import { execFile } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { networkInterfaces, tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
 
@@ -15,6 +16,8 @@ export const getPolicyPath = (name) => join(ROOT, `examples/policies/${name}.mr`
 
 export class Cluster {
   directory = mkdtempSync(join(tmpdir(), "metaroute-web-"));
+  /** The processes of `startEncrypted`, by node ID. @type {Map<string, import("node:child_process").ChildProcess>} */
+  #processes = new Map();
 
   async startGenerated() {
     await this.runCommand("generate", "--out=network", ...SIZE);
@@ -31,9 +34,31 @@ export class Cluster {
     await this.runCommand("cluster", "up", "--data-dir=cluster", ...options);
   }
 
+  /** Starts two workers for the files in the directory, on an address of this machine that requires HTTPS. */
+  async startEncrypted() {
+    const addresses = Object.values(networkInterfaces()).flat();
+    const host = addresses.find((address) => address?.family === "IPv4" && !address.internal)?.address ?? "localhost";
+    const hosts = [`--controllers=${host},${host},${host}`, `--workers=${host},${host}`];
+    await this.runCommand("cluster", "init", "--data-dir=cluster", `--port=${randomInt(10_000, 30_000)}`, ...hosts);
+    for (const id of ["controller-1", "controller-2", "controller-3", "worker-1", "worker-2"]) {
+      const parameters = ["node", "--config=cluster/cluster.toml", `--id=${id}`, `--data-dir=${id}`];
+      this.#processes.set(id, spawn(BINARY, parameters, { cwd: this.directory, stdio: "ignore" }));
+    }
+    await this.runCommand("rollout", "policy.mr", "--network=.");
+  }
+
+  /**
+   * @param {string} id A node of `startEncrypted`.
+   * @param {NodeJS.Signals} signal
+   */
+  signalNode(id, signal) {
+    this.#processes.get(id)?.kill(signal);
+  }
+
   async stop() {
-    await this.runCommand("cluster", "down", "--data-dir=cluster");
-    rmSync(this.directory, { recursive: true });
+    for (const child of this.#processes.values()) child.kill("SIGKILL");
+    if (!this.#processes.size) await this.runCommand("cluster", "down", "--data-dir=cluster");
+    rmSync(this.directory, { recursive: true, maxRetries: 3 });
   }
 
   /**

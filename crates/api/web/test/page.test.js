@@ -60,7 +60,9 @@ test("an overbroad filter is refused, and the explorer finds its rule", async ()
   await clickButton("Roll out");
   await waitForText("#verdict h2", "refused");
   await waitForText("#verdict td", rule);
+  await waitForText("#refusals tr", /^refused.*--allow-loss/);
   await saveScreenshot("refused");
+  await clickButton("Dismiss");
   await openView("Routes");
   await page.check("#use-draft");
   await explainRoute("r11-edge1", cluster.readFirstPrefix());
@@ -86,6 +88,9 @@ test("a verified policy rolls out, and its message stays text", async () => {
   await page.fill("#source", readPolicy("accepted/delay-first"));
   await clickButton("Verify");
   await waitForText("#verdict .tile", diff.changed_count.toLocaleString("en-US"));
+  await waitForText("#verdict td", diff.traffic.links[0].link.router + diff.traffic.links[0].link.neighbor);
+  await waitForText("#verdict h2", `Latency changes by ${(diff.latency.mean_change_us / 1000).toLocaleString("en-US")} ms`);
+  await saveScreenshot("verdict");
   await page.fill("#message", MARKUP);
   await clickButton("Roll out");
   await waitForText("#verdict h2", "deployed");
@@ -94,7 +99,7 @@ test("a verified policy rolls out, and its message stays text", async () => {
 });
 
 test("a rollback deploys the old source", async () => {
-  await clickButton("Roll back");
+  await clickButton("Roll back: version 1");
   await waitForText("#history-verdict h2", "deployed");
   const { versions } = await cluster.runCommand("history");
   assert.deepEqual([versions.length, versions[0].author, versions[0].source], [3, "alice", versions[2].source]);
@@ -133,6 +138,7 @@ test("a read token cannot submit, and a revoked one ends the session", async () 
   await signIn("bob", "read");
   await openView("Policy");
   assert.deepEqual([await page.isDisabled("#verify"), await page.isDisabled("#roll-out")], [true, true]);
+  await waitForText("#editor-rights", /Verify needs .* "verify". Roll out needs .* "deploy"/);
   await cluster.runCommand("token", "revoke", "bob");
   await page.getByLabel("Token").waitFor();
 });

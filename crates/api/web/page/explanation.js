@@ -1,0 +1,88 @@
+// The path of one route, and why it won or where it was stopped.
+
+import { createBadge, createCard, createElement, createPath, createTableCard } from "./dom.js";
+import { MapViewport } from "./map.js";
+
+/** @typedef {import("./map.js").RegionMap} RegionMap */
+
+const viewport = new MapViewport("Regions on the path");
+
+/** Moves the candidates that the policy prohibits to the front. @param {Candidate[]} candidates */
+const sortProhibitedFirst = (candidates) =>
+  candidates.toSorted((left, right) => Number(right.outcome === "prohibited") - Number(left.outcome === "prohibited"));
+
+/** Lists the routers of the path, with a break at `stop`. @type {(explanation: Explanation, stop: Candidate | undefined, map: RegionMap) => Content} */
+const createHops = ({ router, path }, stop, map) => {
+  const createHop = (/** @type {string} */ name, style = "") =>
+    createElement(
+      `li.row.${style}`,
+      createElement("code.grow", name),
+      createElement("span.muted", map.findRegionName(name)),
+    );
+  if (!stop) return path.map((name) => createHop(name));
+  return [
+    [...new Set([router, stop.router])].map((name) => createHop(name, "unreached")),
+    createElement("li.break.bad", `✕ Stopped between ${stop.next_hop} and ${stop.router}`),
+    stop.path.slice(1).map((name) => createHop(name)),
+  ];
+};
+
+/** Returns the routers and links of `path` that are in `outage`. @type {(path: string[], outage: Outage) => string[]} */
+const listMissingParts = (path, { routers, links }) => [
+  ...path.filter((name) => routers.includes(name)),
+  ...links
+    .filter((ends) => path.some((name, index) => ends.includes(name) && ends.includes(path[index + 1])))
+    .map((ends) => ends.join(" – ")),
+];
+
+/** Returns a card if packets leave the route's path. @param {Explanation} explanation */
+function createForwarding({ path, forwarding_address, forwarding_path, forwarding_matches }) {
+  if (!forwarding_matches.length || forwarding_path.join(" ") === path.join(" ")) return;
+  return createCard(
+    `Packets to ${forwarding_address} take another path`,
+    createPath(forwarding_path),
+    forwarding_matches.map(({ router, prefix }) => createElement("p.muted", `${router} matches ${prefix}.`)),
+  );
+}
+
+/** @type {(explanation: Explanation, map: RegionMap, outage: Outage) => Content} */
+export const createExplanation = (explanation, map, outage) => {
+  const { prefix, router, status, path, origins } = explanation;
+  const missingParts = listMissingParts(path, outage).join(", ");
+  const sortedStops = sortProhibitedFirst(explanation.stops);
+  const stop = sortedStops.at(0);
+  viewport.showDrawing(map.drawRoute(explanation, stop));
+  const summary = createCard(
+    [`${prefix} at ${router} `, createBadge(missingParts ? "down" : status)],
+    stop && createElement("p.notice.bad", `${stop.router}: ${stop.reason}`),
+    missingParts &&
+      createElement("p.notice.bad", `These parts of the path are down in the running network: ${missingParts}.`),
+    explanation.prohibited_longer_matches.map((match) =>
+      createElement("p.notice.warning", `The longer match ${match} is prohibited.`),
+    ),
+    createElement("ol.hops", createHops(explanation, stop, map)),
+    createElement("p.muted", origins.length ? `Originated by ${origins.join(", ")}.` : "No live router originates it."),
+  );
+  const stops = sortedStops.map((stop) => [createPath([stop.router, stop.next_hop]), stop.reason]);
+  const sortedCandidates = stop ? sortProhibitedFirst(explanation.candidates) : explanation.candidates;
+  const candidates = sortedCandidates.map(({ outcome, next_hop, reason, weight, path }) => [
+    createBadge(outcome === "lost" ? "worse" : outcome),
+    createElement("pre", next_hop),
+    [createElement("p", reason), createElement("code.muted", weight)],
+    path.length > 0 && createPath(path),
+  ]);
+  const details = createElement(
+    "div.stack",
+    summary,
+    createForwarding(explanation),
+    createTableCard("Where routes were stopped", ["Link", "Reason"], stops),
+  );
+  return [
+    createElement("div.columns.reversed", details, viewport.element),
+    createTableCard(
+      stop ? "Candidates, prohibited first" : "Candidates, best first",
+      ["Outcome", "Next hop", "Reason and weight", "Path"],
+      candidates,
+    ),
+  ];
+};

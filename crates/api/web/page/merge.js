@@ -1,0 +1,71 @@
+// The versions that were committed after the draft's base, and their merge into the draft.
+
+import { describeMissingRight, requestJson } from "./api.js";
+import { createButton, createElement, createErrorNotice, getControl, getElement, setContent } from "./dom.js";
+import { addDraftListener, getDraft, getNewestVersion, isEdited, isLocked, startDraft } from "./draft.js";
+import { openVersion } from "./editor.js";
+import { fetchComparison } from "./version.js";
+
+const conflictOutput = getElement("conflicts");
+let missingRight = "";
+/** The base and the newest version of the comparison on the page. */
+let shownRange = "";
+/** The sources of the last merge request. @type {Sources | undefined} */
+let mergedSources;
+
+/** @param {Identity} identity */
+export function initializeMerge(identity) {
+  missingRight = describeMissingRight(identity, "verify", "Merging");
+  Object.assign(getElement("merge"), { onclick: mergeDraft, title: missingRight });
+  getElement("load-newest").onclick = () => openVersion(getNewestVersion());
+  addDraftListener(showNewerVersions);
+  showNewerVersions();
+}
+
+async function showNewerVersions() {
+  const [{ base, sources }, newest] = [getDraft(), getNewestVersion()];
+  const range = newest.version > base.version ? `${base.version}-${newest.version}` : "";
+  getElement("newer-versions").hidden = !range;
+  Object.assign(getElement("merge"), { hidden: !isEdited(), disabled: isLocked() || Boolean(missingRight) });
+  getControl("load-newest").disabled = isLocked();
+  if (range !== shownRange || sources !== mergedSources || isLocked()) setContent(conflictOutput);
+  if (range === shownRange) return;
+  shownRange = range;
+  const output = setContent(getElement("newer-changes"));
+  if (!range) return;
+  const restoredVersion = newest.verdict?.rollback_version;
+  setContent(
+    getElement("load-newest"),
+    restoredVersion ? `Load the restored source of version ${restoredVersion}` : `Load version ${newest.version}`,
+  );
+  setContent(
+    getElement("merge-notice"),
+    `Version ${newest.version} is the newest, and the draft is based on version ${base.version}. ` +
+      "Verify and Roll out merge your edits into the newest version.",
+  );
+  const content = await fetchComparison(base.version, newest.version).catch(createErrorNotice);
+  if (range === shownRange) setContent(output, content);
+}
+
+/** Makes the newest version the draft's base. With conflicts, it asks first. */
+async function mergeDraft() {
+  const [{ base, sources }, newest] = [getDraft(), getNewestVersion()];
+  mergedSources = sources;
+  /** @type {{ policy: Sources, conflicts: string[] } | undefined} */
+  const merge = await requestJson("merge", {
+    policy: sources,
+    base_version: base.version,
+    target_version: newest.version,
+  }).catch((error) => void setContent(conflictOutput, createErrorNotice(error)));
+  if (!merge || sources !== getDraft().sources || isLocked()) return;
+  const applyMerge = () => {
+    startDraft(newest, merge.policy, getDraft().message);
+    getElement("source").focus();
+  };
+  if (!merge.conflicts.length) return applyMerge();
+  setContent(
+    conflictOutput,
+    createElement("pre.notice.bad", "These edits conflict (at most 10 are listed):\n\n", merge.conflicts.join("\n\n")),
+    createElement("div.row", createButton("Merge, and keep mine at each conflict", applyMerge)),
+  );
+}

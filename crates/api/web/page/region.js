@@ -1,0 +1,107 @@
+// The map and the list of the regions, and the routers and links of the selected one.
+
+import { requestJson } from "./api.js";
+import { createBadge, createElement, createLink, describeError, getElement, setContent } from "./dom.js";
+import { describeRegion } from "./health.js";
+import { formatUrl, parseLocation } from "./location.js";
+import { MapViewport } from "./map.js";
+import { FilteredTable } from "./table.js";
+import { createUtilization, formatRate } from "./traffic.js";
+
+const TONES_WORST_FIRST = ["bad", "warning", "good"];
+
+const viewport = new MapViewport("Map of the regions");
+const regionTable = new FilteredTable(getElement("regions"), "Regions", ["Region", "State", "#Routers", "#Links"]);
+const routerTable = new FilteredTable(getElement("region-routers"), "Routers", ["Router", "State", "Worker"]);
+const linkTable = new FilteredTable(getElement("region-links"), "Links", [
+  "Link",
+  "State",
+  "#Load →",
+  "#Load ←",
+  "#Utilization",
+]);
+
+/** @type {import("./map.js").RegionMap | undefined} */
+let map;
+/** Cancels the requests for the region that was selected before. */
+let selection = new AbortController();
+
+export function initializeRegions() {
+  setContent(getElement("network-map"), viewport.element);
+  addEventListener("hashchange", () => {
+    for (const table of [routerTable, linkTable]) table.showRows([]);
+    showSelection().then(() => getElement("region").focus());
+  });
+}
+
+/** @param {import("./map.js").RegionMap} newMap */
+export function showRegions(newMap) {
+  map = newMap;
+  const regions = map.regions.toSorted(
+    (left, right) => TONES_WORST_FIRST.indexOf(left.tone) - TONES_WORST_FIRST.indexOf(right.tone),
+  );
+  regionTable.showRows(
+    regions.map(({ name, tone, state, routers, live_router_count, internal, external }) => [
+      createLink(formatUrl("#network", { region: name }), name),
+      createElement(`span.badge.${tone}`, state),
+      [live_router_count, "/", routers.length],
+      [internal.upCount + external.upCount, "/", internal.count + external.count],
+    ]),
+  );
+  showSelection();
+}
+
+/** Shows the region that the URL names. Its loads follow later, because they need a simulation. */
+async function showSelection() {
+  selection.abort();
+  const { signal } = (selection = new AbortController());
+  const { view, parameters } = parseLocation();
+  if (!map || view !== "network") return;
+  const name = parameters.region;
+  viewport.showDrawing(map.drawHealth(name));
+  getElement("region").hidden = name === undefined;
+  if (name === undefined) return;
+  const region = map.regions.find((region) => region.name === name);
+  setContent(getElement("region-detail"), region && describeRegion(region));
+  const notice = setContent(getElement("load-state"), "Computing the loads…");
+  const showError = (/** @type {unknown} */ error) => void (signal.aborted || setContent(notice, describeError(error)));
+  /** @type {RegionDetail | undefined} */
+  const detail = await requestJson(formatUrl("region", { name }), undefined, signal).catch(showError);
+  if (!detail) return;
+  const routers = detail.routers.toSorted((left, right) => Number(left.is_live) - Number(right.is_live));
+  routerTable.showRows(
+    routers.map(({ name, is_live, worker }) => [
+      createLink(formatUrl("#routes", { router: name }), name),
+      createBadge(is_live ? "up" : "down"),
+      worker,
+    ]),
+  );
+  showLinks(detail.links, []);
+  requestJson("loads", undefined, signal).then((/** @type {LinkLoad[]} */ loads) => {
+    setContent(notice, !loads.length && "No link carries traffic. Loads need a demands.csv in the inventory.");
+    showLinks(detail.links, loads);
+  }, showError);
+}
+
+/** Lists the links that are down first, then the busiest. @type {(links: RouterLink[], loads: LinkLoad[]) => void} */
+const showLinks = (links, loads) => {
+  const loadsByDirection = Map.groupBy(loads, (load) => `${load.router}\n${load.neighbor}`);
+  const rows = links.map(({ router, neighbor, link_count, up_count }) => {
+    const directions = [`${router}\n${neighbor}`, `${neighbor}\n${router}`].map(
+      (key) => loadsByDirection.get(key) ?? [],
+    );
+    const utilization = Math.max(0, ...directions.flat().map((load) => load.utilization ?? 0));
+    const downCount = link_count - up_count;
+    const cells = [
+      `${router} – ${neighbor}`,
+      [createBadge(downCount ? "down" : "up"), link_count > 1 && ` ${up_count} of ${link_count} up`],
+      ...directions.map(
+        (parallel) => loads.length > 0 && formatRate(parallel.reduce((sum, load) => sum + load.load_mbps, 0)),
+      ),
+      utilization > 0 && createUtilization(utilization),
+    ];
+    return { downCount, utilization, cells };
+  });
+  rows.sort((left, right) => right.downCount - left.downCount || right.utilization - left.utilization);
+  linkTable.showRows(rows.map((row) => row.cells));
+};

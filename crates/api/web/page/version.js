@@ -1,0 +1,93 @@
+// The version, comparison or verdict that the URL names.
+
+import { ApiError, requestJson } from "./api.js";
+import { fetchSourceDiffs } from "./diff.js";
+import {
+  createBadge,
+  createCard,
+  createElement,
+  createErrorNotice,
+  createLink,
+  getElement,
+  setContent,
+} from "./dom.js";
+import { formatUrl, parseLocation } from "./location.js";
+import { formatOverrides } from "./overrides.js";
+import { createVerdict } from "./verdict.js";
+
+const MAX_LISTED_COUNT = 20;
+
+/** @param {number} version */
+export const createVersionLink = (version) => createLink(formatUrl("#history", { version }), `v${version}`);
+
+/** Returns a version's message, with badges for a rollback, an inventory change, a merge and overrides. @param {VersionRecord} record */
+export function createVersionNotes({ message, verdict }) {
+  const overrides = formatOverrides(verdict.overrides);
+  const badges = [
+    verdict.rollback_version && createBadge("changed", `rollback to v${verdict.rollback_version}`),
+    verdict.inventory_diff && createBadge("changed", "inventory"),
+    verdict.merge_base_version && createBadge("", `merged from v${verdict.merge_base_version}`),
+    overrides && [createBadge("warning", "override"), " ", createElement("code.muted", overrides)],
+  ];
+  return createElement(
+    "p.message",
+    message,
+    badges.map((badge) => badge && [" ", badge]),
+  );
+}
+
+/** @type {(maxVersion: number, limit: number) => Promise<VersionRecord[]>} */
+const fetchRecords = async (maxVersion, limit) =>
+  (await requestJson(formatUrl("versions", { max_version: maxVersion, limit }))).versions;
+
+/**
+ * Returns the versions after the older of two, up to the newer, and the source diff of each file.
+ * @type {(oldVersion: number, newVersion: number) => Promise<Content>}
+ */
+export const fetchComparison = async (oldVersion, newVersion) => {
+  const versionCount = Math.abs(newVersion - oldVersion);
+  const [records, diffs] = await Promise.all([
+    fetchRecords(Math.max(oldVersion, newVersion), Math.min(versionCount, MAX_LISTED_COUNT)),
+    fetchSourceDiffs(oldVersion, newVersion),
+  ]);
+  const omittedCount = versionCount - records.length;
+  return [
+    records.map(createByline),
+    omittedCount > 0 && createElement("p.muted", "Earlier versions not listed: ", omittedCount),
+    diffs,
+  ];
+};
+
+/** @param {VersionRecord} record */
+const createByline = (record) =>
+  createElement(
+    "div.row",
+    createVersionLink(record.version),
+    createElement("strong", record.author),
+    createElement("span.muted", new Date(record.time).toLocaleString()),
+    createVersionNotes(record),
+  );
+
+/** @param {Record<string, string | undefined>} parameters */
+async function fetchDetail({ verdict, version, base }) {
+  if (verdict) return createVerdict(await requestJson(formatUrl("verdict", { request_id: verdict })));
+  if (base) {
+    const comparison = await fetchComparison(Number(base), Number(version));
+    return createCard(`From version ${base} to version ${version}`, createElement("div.stack", comparison));
+  }
+  const [record] = await fetchRecords(Number(version), 1);
+  if (record?.version !== Number(version))
+    throw new ApiError({ kind: "bad_input", message: `Version ${version} does not exist.` });
+  return [createCard(`Version ${version}`, createByline(record)), createVerdict(record.verdict)];
+}
+
+export async function showHistoryDetail() {
+  const [{ view, parameters }, { hash }] = [parseLocation(), location];
+  const output = setContent(getElement("history-detail"));
+  if (view !== "history" || !(parameters.verdict || parameters.version)) return;
+  setContent(output, createCard("Loading…", createElement("progress")));
+  const content = await fetchDetail(parameters).catch(createErrorNotice);
+  if (hash !== location.hash) return;
+  setContent(output, content).focus({ preventScroll: true });
+  output.firstElementChild?.scrollIntoView({ block: "nearest" });
+}
