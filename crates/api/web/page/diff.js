@@ -18,8 +18,8 @@ const LINE_TONES = { "+": "good", "-": "bad", "@": "active" };
 
 /** Returns one card for each file. @param {SourceDiff} diff */
 export function createSourceDiff({ text, added_line_count, removed_line_count, is_truncated }) {
-  if (!text) return createCard(UNCHANGED_TITLE);
-  const cards = text.split(/^(?=--- .*\n\+\+\+ .*\n@@)/m).map((file) => {
+  if (!text && !is_truncated) return createCard(UNCHANGED_TITLE);
+  const cards = text.split(/^(?=--- .*\n\+\+\+ .*\n@@)/m).filter(Boolean).map((file) => {
     const [oldHeader, newHeader, ...lines] = file.trimEnd().split("\n");
     const name = (newHeader === "+++ /dev/null" ? oldHeader : newHeader).slice("+++ ".length);
     const countLines = (/** @type {string} */ sign) => lines.filter((line) => line[0] === sign).length;
@@ -30,7 +30,7 @@ export function createSourceDiff({ text, added_line_count, removed_line_count, i
     );
   });
   const totals = [added_line_count, " added and ", removed_line_count, " removed lines."];
-  return [cards, is_truncated && createElement("p.notice.warning", "This is only the start of a diff with ", totals)];
+  return [cards, is_truncated && createElement("p.notice.warning", "The diff is too large to show in full. It has ", totals)];
 }
 
 /** @type {(oldVersion: number, newVersion: number) => Promise<Content>} */
@@ -40,10 +40,13 @@ export const fetchSourceDiffs = async (oldVersion, newVersion) => {
   return diffs.length ? diffs.map(createSourceDiff) : createCard(UNCHANGED_TITLE);
 };
 
+/** @param {InventoryDiff | null} diff */
+export const listChangedTables = (diff) =>
+  Object.entries(diff ?? {}).filter(([, table]) => table.added_count + table.removed_count + table.changed_count > 0);
+
 /** @param {InventoryDiff} diff */
 export function createInventoryDiff(diff) {
-  const rows = Object.entries(diff)
-    .filter(([, table]) => table.added_count + table.removed_count + table.changed_count > 0)
+  const rows = listChangedTables(diff)
     .map(([name, table]) => [
       name,
       table.added_count,

@@ -61,7 +61,7 @@ export async function loadHistory(identity, newerRecords = []) {
       createVersionLink(version),
       verdict.policy_name,
       author,
-      new Date(time).toLocaleString(),
+      createElement("time", new Date(time).toLocaleString()),
       createVersionNotes(record),
       ...counts,
       createElement("div.actions", buttons),

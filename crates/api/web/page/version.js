@@ -1,7 +1,7 @@
 // The version, comparison or verdict that the URL names.
 
 import { ApiError, requestJson } from "./api.js";
-import { fetchSourceDiffs } from "./diff.js";
+import { fetchSourceDiffs, listChangedTables } from "./diff.js";
 import {
   createBadge,
   createCard,
@@ -25,7 +25,7 @@ export function createVersionNotes({ message, verdict }) {
   const overrides = formatOverrides(verdict.overrides);
   const badges = [
     verdict.rollback_version && createBadge("changed", `rollback to v${verdict.rollback_version}`),
-    verdict.inventory_diff && createBadge("changed", "inventory"),
+    listChangedTables(verdict.inventory_diff).length > 0 && createBadge("changed", "inventory"),
     verdict.merge_base_version && createBadge("", `merged from v${verdict.merge_base_version}`),
     overrides && [createBadge("warning", "override"), " ", createElement("code.muted", overrides)],
   ];

@@ -120,6 +120,7 @@ test("a rollout that stays committed is not shown as deployed", async () => {
 });
 
 test("the convergence history survives the leader", async () => {
+  await openView("Network");
   const rows = page.locator("#convergences tr", { hasText: "events" });
   const expected = await rows.allTextContents();
   assert.ok(expected.length > 0);

@@ -72,7 +72,7 @@ test("a reload restores the draft, its base and its message", async () => {
 });
 
 test("a colleague's version is shown, and merges into the draft", async () => {
-  await waitForText("#newer-changes", /v2admin.*Longer paths/);
+  await waitForText("#newer-changes .row", /^v2admin.*Longer paths$/);
   await waitForText("#newer-changes .good", "max = 30");
   await clickButton("Merge into the draft");
   await waitForText("#conflicts", /yours:.*max = 21[^]*theirs:.*max = 30/);
