@@ -8,6 +8,9 @@ excludes npm's editors, diff viewers and graph layouts, so the server computes d
 The guess was that a `textarea` lays out all of a 1.2 MB policy at each key, and that the page would need a virtualized
 editor. In Chromium 156 a bare `textarea` with the 2,713-line policy took 2 to 3 ms of layout and 27 to 44 ms of CPU time
 in all for each key, on a saturated machine. So the `textarea` stays, and checking and saving wait for a pause.
+In the page a key took 56 to 74 ms of CPU time on that machine, of which 1 ms was the page's script and 4 ms layout. The
+rest is Chromium's handling of the whole value, which only a virtualized editor avoids. Stopping the `selectionchange`
+event, which took 19 ms in a trace, gave 49 to 63 ms, too close to the noise to keep.
 
 The browser has one undo history for the page, and assigning `value` clears it. `undo.js` keeps one for each file.
 

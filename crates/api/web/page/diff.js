@@ -19,18 +19,24 @@ const LINE_TONES = { "+": "good", "-": "bad", "@": "active" };
 /** Returns one card for each file. @param {SourceDiff} diff */
 export function createSourceDiff({ text, added_line_count, removed_line_count, is_truncated }) {
   if (!text && !is_truncated) return createCard(UNCHANGED_TITLE);
-  const cards = text.split(/^(?=--- .*\n\+\+\+ .*\n@@)/m).filter(Boolean).map((file) => {
-    const [oldHeader, newHeader, ...lines] = file.trimEnd().split("\n");
-    const name = (newHeader === "+++ /dev/null" ? oldHeader : newHeader).slice("+++ ".length);
-    const countLines = (/** @type {string} */ sign) => lines.filter((line) => line[0] === sign).length;
-    const rows = lines.map((line) => createElement(`div.${LINE_TONES[line[0]] ?? ""}`, line));
-    return createCard(
-      [`${name}: `, countLines("+"), " added, ", countLines("-"), " removed"],
-      createScrollArea(`Diff of ${name}`, createElement("pre.source-diff", rows)),
-    );
-  });
+  const cards = text
+    .split(/^(?=--- .*\n\+\+\+ .*\n@@)/m)
+    .filter(Boolean)
+    .map((file) => {
+      const [oldHeader, newHeader, ...lines] = file.trimEnd().split("\n");
+      const name = (newHeader === "+++ /dev/null" ? oldHeader : newHeader).slice("+++ ".length);
+      const countLines = (/** @type {string} */ sign) => lines.filter((line) => line[0] === sign).length;
+      const rows = lines.map((line) => createElement(`div.${LINE_TONES[line[0]] ?? ""}`, line));
+      return createCard(
+        [`${name}: `, countLines("+"), " added, ", countLines("-"), " removed"],
+        createScrollArea(`Diff of ${name}`, createElement("pre.source-diff", rows)),
+      );
+    });
   const totals = [added_line_count, " added and ", removed_line_count, " removed lines."];
-  return [cards, is_truncated && createElement("p.notice.warning", "The diff is too large to show in full. It has ", totals)];
+  return [
+    cards,
+    is_truncated && createElement("p.notice.warning", "The diff is too large to show in full. It has ", totals),
+  ];
 }
 
 /** @type {(oldVersion: number, newVersion: number) => Promise<Content>} */
@@ -46,14 +52,13 @@ export const listChangedTables = (diff) =>
 
 /** @param {InventoryDiff} diff */
 export function createInventoryDiff(diff) {
-  const rows = listChangedTables(diff)
-    .map(([name, table]) => [
-      name,
-      table.added_count,
-      table.removed_count,
-      table.changed_count,
-      createElement("pre", table.samples.join("\n")),
-    ]);
+  const rows = listChangedTables(diff).map(([name, table]) => [
+    name,
+    table.added_count,
+    table.removed_count,
+    table.changed_count,
+    createElement("pre", table.samples.join("\n")),
+  ]);
   return createTableCard("Inventory", ["Table", "#Added", "#Removed", "#Changed", "Examples"], rows);
 }
 

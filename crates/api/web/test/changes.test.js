@@ -181,8 +181,7 @@ test("the last verdict is removed when the editor follows a newer version", asyn
 test("a lookup shows where packets leave the route", async () => {
   await explainRoute("edge", "198.51.100.1");
   await waitForText("#explanation p", "core matches 198.51.100.0/25");
-  const card = page.locator("#explanation .card", { hasText: "take another path" });
-  assert.deepEqual(await card.locator("code").allTextContents(), ["edge", "core", "transit", "other"]);
+  await waitForText("#explanation .card:has-text('take another path') .path", /^edgecoretransitother$/);
 });
 
 test("a lookup follows a rollout", async () => {

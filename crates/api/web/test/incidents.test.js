@@ -3,21 +3,37 @@
 import assert from "node:assert/strict";
 import { before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { clickButton, cluster, explainRoute, openPage, openView, page, saveScreenshot, signIn, waitForText } from "./browser.js";
+import {
+  clickButton,
+  cluster,
+  explainRoute,
+  openPage,
+  openView,
+  page,
+  saveScreenshot,
+  signIn,
+  waitForText,
+} from "./browser.js";
 
 const REGIONS = ["ap-southeast-1", "ap-southeast-2", "eu-central-1", "us-east-1"];
 const PREFIXES = Array.from({ length: 32 }, (_, index) => `10.0.${index}.0/24`);
 /** Each region has a core and an edge router, and the cores form a ring. */
 const FILES = {
   "routers.csv": ["name,region", ...REGIONS.flatMap((name, index) => [`core${index},${name}`, `edge${index},${name}`])],
-  "links.csv": ["router,neighbor,bandwidth_mbps", ...REGIONS.flatMap((_, index) => [`core${index},edge${index},1000`, `core${index},core${(index + 1) % 4},1000`])],
+  "links.csv": [
+    "router,neighbor,bandwidth_mbps",
+    ...REGIONS.flatMap((_, index) => [`core${index},edge${index},1000`, `core${index},core${(index + 1) % 4},1000`]),
+  ],
   "destinations.csv": ["prefix,router", ...PREFIXES.map((prefix) => `${prefix},edge1`)],
   "demands.csv": ["router,destination,mbps", "edge0,10.0.0.0/24,250"],
 };
 
 /** @param {string} condition */
 const writePolicy = (condition) =>
-  cluster.writeFile("policy.mr", `policy site = filter(distance(max = 20) { originate 0  extend add 1 }) { deny ${condition} }`);
+  cluster.writeFile(
+    "policy.mr",
+    `policy site = filter(distance(max = 20) { originate 0  extend add 1 }) { deny ${condition} }`,
+  );
 
 /** @returns {Promise<NodeStatus[]>} */
 const listNodes = async () => (await cluster.runCommand("status")).nodes;
@@ -57,7 +73,10 @@ test("labels are whole and readable in a narrow window, and the map zooms", asyn
 test("routers are suggested by region", async () => {
   await openView("Routes");
   await page.fill("#router", "EU-Central");
-  assert.deepEqual(await page.locator("#router-names option").allTextContents(), ["core2 in eu-central-1", "edge2 in eu-central-1"]);
+  assert.deepEqual(await page.locator("#router-names option").allTextContents(), [
+    "core2 in eu-central-1",
+    "edge2 in eu-central-1",
+  ]);
 });
 
 test("a prohibited route starts with its rule, and has a broken path", async () => {
@@ -103,7 +122,9 @@ test("a rollout that stays committed is not shown as deployed", async () => {
     const verdict = await cluster.runCommand("rollout", "policy.mr", "--base-version=1");
     const { request_id, version } = verdict;
     status.committed_version = version;
-    status.rollouts = [{ request_id, version, author: "alice", message: "", stage: "activating", pending_workers: ["worker-2"] }];
+    status.rollouts = [
+      { request_id, version, author: "alice", message: "", stage: "activating", pending_workers: ["worker-2"] },
+    ];
     await route.fulfill({ body: `${JSON.stringify({ result: { ...verdict, state: "committed", reason } })}\n` });
   });
   await openView("Policy");
@@ -153,5 +174,8 @@ test("without a quorum or the serving controller, the page gives the cause, the 
   await saveScreenshot("no-quorum");
   cluster.signalNode(controllers.find(isServing)?.id ?? "", "SIGKILL");
   await waitForText("#alert", /serves this page does not answer.*\d+ s ago/);
-  assert.deepEqual(await page.locator("#alert a").allTextContents(), others.map((node) => node.api_url));
+  assert.deepEqual(
+    await page.locator("#alert a").allTextContents(),
+    others.map((node) => node.api_url),
+  );
 });

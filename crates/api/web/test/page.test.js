@@ -89,7 +89,10 @@ test("a verified policy rolls out, and its message stays text", async () => {
   await clickButton("Verify");
   await waitForText("#verdict .tile", diff.changed_count.toLocaleString("en-US"));
   await waitForText("#verdict td", diff.traffic.links[0].link.router + diff.traffic.links[0].link.neighbor);
-  await waitForText("#verdict h2", `Latency changes by ${(diff.latency.mean_change_us / 1000).toLocaleString("en-US")} ms`);
+  await waitForText(
+    "#verdict h2",
+    `Latency changes by ${(diff.latency.mean_change_us / 1000).toLocaleString("en-US")} ms`,
+  );
   await saveScreenshot("verdict");
   await page.fill("#message", MARKUP);
   await clickButton("Roll out");

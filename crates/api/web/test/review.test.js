@@ -2,7 +2,18 @@
 
 import assert from "node:assert/strict";
 import { before, test } from "node:test";
-import { clickButton, cluster, dismissNextDialog, explainRoute, openPage, openView, page, saveScreenshot, signIn, waitForText } from "./browser.js";
+import {
+  clickButton,
+  cluster,
+  dismissNextDialog,
+  explainRoute,
+  openPage,
+  openView,
+  page,
+  saveScreenshot,
+  signIn,
+  waitForText,
+} from "./browser.js";
 
 const FILES = {
   "routers.csv": "name\nedge\ncore\nowner\n",
@@ -22,7 +33,8 @@ const deployMaximum = async (maxHopCount, message) => {
 };
 
 /** @type {(file: string, oldText: string, newText: string) => Promise<void>} */
-const editFile = async (file, oldText, newText) => page.fill("#source", (await readFile(file)).replace(oldText, newText));
+const editFile = async (file, oldText, newText) =>
+  page.fill("#source", (await readFile(file)).replace(oldText, newText));
 
 /** @param {string} file */
 async function readFile(file) {
