@@ -105,8 +105,10 @@ export class RegionMap {
       .map((region, index) => this.#drawLink([route[index], region], stop ? "bad broken" : "active"));
     return this.#createDrawing(
       this.links.map((link) => this.#drawLink(link.ends, "")),
+      // The route covers the regions that it does not pass, so that it does not seem to enter them.
+      regions.filter((_, index) => !route.includes(index)),
       hops,
-      regions,
+      regions.filter((_, index) => route.includes(index)),
     );
   }
 
