@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use metaroute_analysis::{Assertions, Job, JobOutput, JobReport, Overrides, Slice, Task, validate_new_assertions};
+use metaroute_analysis::{
+    Assertions, Job, JobOutput, JobReport, Overrides, Slice, SweepQuery, Task, validate_new_assertions,
+};
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::{EventScript, Network};
 use metaroute_policy::Sources;
@@ -37,7 +39,8 @@ pub struct Intent {
 /// Slices of a job, with everything that workers need to run them.
 #[derive(Clone, Debug)]
 pub struct JobPlan {
-    pub job: Job,
+    /// It must stay equal to `encoded_job`, which is what workers run.
+    pub(super) job: Job,
     pub(super) encoded_job: EncodedJob,
     /// All slices at first. A caller that streams the output runs a few at a time.
     pub slices: Vec<Slice>,
@@ -137,18 +140,12 @@ impl Intent {
         events: EventScript,
         assertions: Assertions,
         overrides: &Overrides,
+        sweep: Option<SweepQuery>,
     ) -> JobPlan {
         let base = (self.version > 0).then(|| self.policy.clone());
         self.plan_job(
             policy,
-            Task::DryRun {
-                version: self.version + 1,
-                sweep: None,
-                base,
-                events,
-                assertions,
-                overrides: overrides.clone(),
-            },
+            Task::DryRun { version: self.version + 1, sweep, base, events, assertions, overrides: overrides.clone() },
         )
     }
 }

@@ -5,7 +5,6 @@ use crate::history::HistoryReader;
 use crate::leader::Intent;
 use crate::resolution::{Edit, Resolution};
 use crate::state::{Change, Command, compress_verdict};
-use metaroute_analysis::Task;
 use metaroute_api::{ApiError, ApiResult, Caller, Validate, check_policy, run_computation};
 use metaroute_protocol::{Blob, Verdict, VerdictState, VerifyRequest, generate_request_id};
 use std::sync::Arc;
@@ -54,11 +53,7 @@ impl Controller {
                 Some(text) => intent.parse_new_assertions(&text, &events)?,
                 None => intent.parse_assertions(None)?,
             };
-            let mut plan = intent.plan_dry_run(policy, events, assertions, &overrides);
-            if let Task::DryRun { sweep: query, .. } = &mut plan.job.task {
-                *query = sweep;
-            }
-            Ok((check, Some(plan)))
+            Ok((check, Some(intent.plan_dry_run(policy, events, assertions, &overrides, sweep))))
         };
         let (check, plan) = run_computation(plan_dry_run).await?;
         let Some(plan) = plan else { return Ok(check) };

@@ -118,6 +118,7 @@ fn a_burst_does_not_delay_the_dry_run_of_another_author() {
                     Default::default(),
                     Default::default(),
                     &Default::default(),
+                    None,
                 ));
                 let order = order.clone();
                 cluster.start_client(

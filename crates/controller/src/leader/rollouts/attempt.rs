@@ -133,7 +133,7 @@ impl Attempt {
             Arc::make_mut(&mut intent).policy = parent.policy.clone();
         }
         let assertions = intent.parse_assertions(None)?;
-        Ok(intent.plan_dry_run(resolution.policy.clone(), EventScript::default(), assertions, &rollout.overrides))
+        Ok(intent.plan_dry_run(resolution.policy.clone(), EventScript::default(), assertions, &rollout.overrides, None))
     }
 
     pub(super) fn plan_timeout(&self, context: &Context, rollout: &Rollout) -> Option<Change> {

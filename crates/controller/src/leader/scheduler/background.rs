@@ -101,7 +101,7 @@ impl BackgroundJobs {
         if self.round.as_ref().is_none_or(is_outdated) {
             let (policy, assertions) = (&intent.policy, intent.parse_assertions(None).unwrap_or_default());
             let warm_up =
-                intent.plan_dry_run(policy.clone(), EventScript::default(), assertions, &Overrides::default());
+                intent.plan_dry_run(policy.clone(), EventScript::default(), assertions, &Overrides::default(), None);
             let round = Round { warm_up, recheck: intent.plan_job(policy.clone(), Task::Recheck) };
             (self.round, self.change_time) = (Some(round.into()), None);
         }
