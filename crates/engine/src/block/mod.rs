@@ -11,6 +11,7 @@ mod extend;
 mod inputs;
 mod interpreter;
 mod kernel;
+mod lane_counts;
 mod offer;
 mod overlay;
 mod protocol;
@@ -30,6 +31,7 @@ use crate::graph::{Graph, NodeIndex};
 use crate::simd::{InstructionSet, LANE_COUNT, LaneMask, Word};
 use crate::{ClassId, Classes, Model};
 use inputs::Inputs;
+use lane_counts::LaneCounts;
 use worklist::{NodeLanes, Worklist};
 
 pub(crate) const NO_ROUTES: Word = Word([PROHIBITED_KEY; LANE_COUNT]);
@@ -61,7 +63,7 @@ struct State {
     withdrawn_lanes: Vec<LaneMask>,
     /// The routes that may have changed since `load_classes` or `revert_changes`.
     changes: NodeLanes,
-    change_counts: Word,
+    change_counts: LaneCounts,
     /// Set during a repair, in which only some of `routes` are valid.
     overlay: Option<Box<overlay::Overlay>>,
 }
@@ -71,7 +73,7 @@ impl State {
         self.changes.clear();
         self.offered_lanes.fill([offered_lanes; 2]);
         self.origin_groups.clear();
-        self.change_counts = Word([0; LANE_COUNT]);
+        self.change_counts = LaneCounts::ZERO;
     }
 }
 
@@ -89,7 +91,7 @@ impl Block {
             withdrawals: NodeLanes::new(node_count),
             withdrawn_lanes: vec![0; node_count],
             changes: NodeLanes::new(node_count),
-            change_counts: Word([0; LANE_COUNT]),
+            change_counts: LaneCounts::ZERO,
             overlay: None,
         };
         Self { instruction_set: InstructionSet::list_supported()[0], inputs, state, snapshot: Default::default() }
@@ -155,6 +157,6 @@ impl Block {
 
     /// The number of selections that have changed in each lane since `load_classes`.
     pub(crate) fn change_counts(&self) -> [u64; LANE_COUNT] {
-        self.state.change_counts.0
+        self.state.change_counts.compute_counts()
     }
 }

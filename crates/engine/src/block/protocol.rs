@@ -90,7 +90,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         source.copy_from_slice(self.get_row(routes, sender));
         let offered = &mut state.offered_lanes[sender as usize][reach as usize];
         let repeated = lanes & std::mem::replace(offered, *offered | lanes);
-        let mut change_counts = state.change_counts;
+        let change_counts = &mut state.change_counts;
         self.for_each_offer(
             (sender, self.graph.outgoing.get_part(sender, reach)),
             source,
@@ -105,10 +105,9 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
                     false => repeated & !accepted & self.find_slot_lanes(row, edge.get_slot(self.slot_mask)),
                 };
                 worklist.record_offer(edge.node, accepted, worsened);
-                self.add_to_lanes(&mut change_counts, accepted, 1);
+                change_counts.add_lanes(accepted);
             },
         );
-        state.change_counts = change_counts;
     }
 
     /// Removes `lanes` of the routes of `node`, and tells the neighbors whose next hop it is.
@@ -163,7 +162,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     pub(super) fn record_change(self, state: &mut State, node: NodeIndex, lanes: LaneMask) {
         if self.graph.is_hosted(node) {
             state.changes.insert(node, lanes);
-            self.add_to_lanes(&mut state.change_counts, lanes, 1);
+            state.change_counts.add_lanes(lanes);
         }
     }
 }

@@ -51,7 +51,8 @@ impl RuleLists {
     /// Each rule is a test and an action.
     pub(super) fn insert_list(&mut self, rules: &[(TestId, u32)]) -> RuleListId {
         let (id, mut entries, mut unconditional) = (self.lists.len() as RuleListId, Vec::new(), Vec::new());
-        let rules = rules.iter().map(|&(test, action)| (test, action, self.find_required_member(test))).collect_vec();
+        let rules = rules.iter().filter(|&&(test, _)| self.tests[test as usize] != Test::NEVER);
+        let rules = rules.map(|&(test, action)| (test, action, self.find_required_member(test))).collect_vec();
         for run in rules.chunk_by(|left, right| left.2.is_some() && right.2.is_some()) {
             self.append_entries(&mut entries, run);
         }
