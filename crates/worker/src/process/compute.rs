@@ -78,7 +78,10 @@ impl Compute {
             let timer = METRICS.task_seconds.start_timer();
             let result = catch_unwind(AssertUnwindSafe(|| runner.run_task(&task, &progress)))
                 .unwrap_or_else(|_| Err(JobError::Failed("the job panicked; see the worker's log".to_owned())));
-            tracing::debug!(?id, seconds = timer.stop_and_record(), error = ?result.as_ref().err(), "finished a task");
+            // An idle-priority task mostly waits, and no client waits for it.
+            let is_background = matches!(task.request.priority.into(), Pool::Background);
+            let seconds = if is_background { timer.stop_and_discard() } else { timer.stop_and_record() };
+            tracing::debug!(?id, seconds, error = ?result.as_ref().err(), "finished a task");
             if let Err(JobError::Mismatch(mismatch)) = &result {
                 METRICS.recheck_mismatches.inc();
                 tracing::error!(mismatch, "a recheck failed");
