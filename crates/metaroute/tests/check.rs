@@ -66,10 +66,10 @@ fn several_files_report_all_their_errors_and_the_worst_status() {
 fn base_reports_compatibility_and_a_network_that_is_unstable_under_both_versions() {
     let (directory, base) = (TempDir::new().unwrap(), get_policy("rasmark"));
     let text = fs::read_to_string(&base).unwrap();
-    let edited = write_file(&directory, "edited.mr", &text.replace("add link.delay_us", "add 7"));
+    let edited = write_file(&directory, "edited.mr", text.replace("add link.delay_us", "add 7"));
     assert_eq!(run_json(0, &[&"check", &edited, &"--base", &base])["is_compatible"], true);
 
-    let reordered = write_file(&directory, "reordered.mr", &text.replace("regions, delay", "delay, regions"));
+    let reordered = write_file(&directory, "reordered.mr", text.replace("regions, delay", "delay, regions"));
     let network = directory.path().join("network");
     let report = run_json(0, &[&"check", &reordered, &"--base", &base, &"--counterexample", &network]);
     assert_eq!(report["is_compatible"], false);

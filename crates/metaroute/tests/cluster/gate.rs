@@ -70,7 +70,7 @@ fn dry_run_warns_that_a_rollout_event_is_not_judged() {
     let cluster = start_cluster();
     let (policy, events) = (cluster.write_rule(DETOUR), cluster.write_file("events.txt", "rollout hops.mr"));
     let verdict = cluster.run_json(0, &[&"verify", &policy, &"--events", &events]);
-    assert_contains(&verdict["warnings"].to_string(), "events.txt:1: the base gets this rollout too");
+    assert_contains(verdict["warnings"].to_string(), "events.txt:1: the base gets this rollout too");
 }
 
 #[test]
