@@ -80,6 +80,17 @@ Job threads now run at nice 10. The harness keeps routing busy all the time, so 
 to 7.9 s after. In one run each, `status` during a burst fell from 108 to 18 ms and `explain` from 140 to 74 ms. Verdicts also
 yield to other busy processes of the same scheduling group; that cost was not measured.
 
+## Repeated audits
+
+The harness failed in its first fault on `transit` with a 1.2 MB policy, 4 workers and 8 cores. The workers converged 19 s
+after the fault, but only 3 of 53 audits finished within their timeouts. Each audit scanned all 370 million routes on the
+routing thread, which takes 2.3 s on an idle cluster. Requests that arrived during a scan started another, and reads run
+before convergence steps, so polling clients kept that thread busy.
+
+A stable state is immutable, so a worker now reuses its audit of one. The same interval then took 36 s, in one run. The
+result expires after 60 s, so that a later audit still finds a memory error. Moving the scan to the read pool was not tried:
+it would free the routing thread, but not the cores.
+
 ## What is left
 
 The slowest cases are now failure detection plus one or two convergences that share the cores with verdicts. Events that

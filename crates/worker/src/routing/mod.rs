@@ -126,7 +126,7 @@ impl Routing {
     /// Computes one step, and returns false if there is nothing to do. Poll all outputs after each step.
     pub fn run_step(&mut self, now: Duration) -> bool {
         // Reads go first, so that a state is read before the next events end its view.
-        let has_progress = self.reads.run_step(self.active.as_ref(), self.prepared.as_ref(), &mut self.sessions)
+        let has_progress = self.reads.run_step(now, self.active.as_ref(), self.prepared.as_ref(), &mut self.sessions)
             || self.pending_tables.take().map(|table_set| self.configure_tables(*table_set)).is_some()
             || self.advance_tables(now);
         self.update_status();

@@ -5,7 +5,8 @@
 //! starts again in a later view.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use metaroute_engine::ShardAudit;
 use metaroute_protocol::{ComponentReport, LocalReport, Query, ReadError, ReadRequest, WorkerId, find_destinations};
@@ -18,6 +19,21 @@ use crate::RoutingOutput;
 
 /// The most reads of one worker in progress.
 const MAX_STARTED_COUNT: usize = 32;
+/// How long the audit of a stable state answers later requests for that state. An audit can take seconds and delays
+/// convergence, so polling clients must not each start one. The state is immutable: only a memory error changes the result.
+const MAX_AUDIT_AGE: Duration = Duration::from_secs(60);
+
+struct CachedAudit {
+    state: Weak<StableState>,
+    start_time: Duration,
+    report: ComponentReport,
+}
+
+impl CachedAudit {
+    fn is_valid_for(&self, state: &Arc<StableState>, now: Duration) -> bool {
+        self.state.as_ptr() == Arc::as_ptr(state) && now < self.start_time + MAX_AUDIT_AGE
+    }
+}
 
 struct ComponentRead {
     /// `None` on the worker that started the read.
@@ -36,6 +52,7 @@ pub(super) struct Reads {
     /// The reads of this worker's clients by number, each with the view in which it last started.
     pub(super) requests: BTreeMap<u64, (ReadRequest, Option<Header>)>,
     in_progress: BTreeMap<(ReadKey, Header), ComponentRead>,
+    cached_audit: Option<CachedAudit>,
 }
 
 impl Reads {
@@ -65,6 +82,7 @@ impl Reads {
     /// Takes one step, and returns false if none is possible.
     pub(super) fn run_step(
         &mut self,
+        now: Duration,
         active: Option<&VersionTable>,
         prepared: Option<&VersionTable>,
         sessions: &mut PeerSessions,
@@ -90,7 +108,7 @@ impl Reads {
             }
         }
         self.finish_reads(sessions);
-        !sessions.outputs.is_empty() || self.answer_query(sessions.local)
+        !sessions.outputs.is_empty() || self.answer_query(now, sessions.local)
     }
 
     fn start_reads(&mut self, state: &StableState, sessions: &mut PeerSessions) {
@@ -114,13 +132,21 @@ impl Reads {
     }
 
     /// Answers one query from the local table, for every read that waits for it. Returns false if none does.
-    fn answer_query(&mut self, local: WorkerId) -> bool {
+    fn answer_query(&mut self, now: Duration, local: WorkerId) -> bool {
         let mut waiting =
             self.in_progress.iter_mut().filter(|(_, read)| read.state.is_some() && read.local_report.is_none());
         let Some(((_, header), ComponentRead { query, state: Some(state), local_report, .. })) = waiting.next() else {
             return false;
         };
-        let report = local_report.insert(read_state(state, query, local));
+        let report = local_report.insert(match (&*query, &self.cached_audit) {
+            (Query::Audit, Some(audit)) if audit.is_valid_for(state, now) => audit.report.clone(),
+            (Query::Audit, _) => {
+                let report = read_state(state, query, local);
+                let audit = CachedAudit { state: Arc::downgrade(state), start_time: now, report };
+                self.cached_audit.insert(audit).report.clone()
+            }
+            _ => read_state(state, query, local),
+        });
         for (_, other) in waiting.filter(|(key, other)| key.1 == *header && other.query == *query) {
             other.local_report = Some(report.clone());
         }
