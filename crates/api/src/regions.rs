@@ -144,7 +144,8 @@ fn count_links<'a>(
         let ends = [network.get_receiver(arc), network.get_sender(arc)].map(|router| &routers[router as usize]);
         let Some(mut names) = get_names(ends) else { continue };
         names.sort_unstable();
-        let is_missing = missing_links.contains(&names) || missing_links.contains(&[names[1], names[0]]);
+        let [router, neighbor] = ends.map(|end| end.name.as_str());
+        let is_missing = missing_links.contains(&[router, neighbor]) || missing_links.contains(&[neighbor, router]);
         let is_up = network.is_arc_up(arc) && !is_missing;
         let [link_count, up_count] = counts.entry(names).or_default();
         *link_count += 1;
