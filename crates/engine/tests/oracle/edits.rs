@@ -45,6 +45,25 @@ fn shards_run_policies_with_many_rules_and_communities() {
     });
 }
 
+/// Routes no longer carry the tag afterwards, so the old rule's condition cannot be evaluated on them.
+#[test]
+fn each_edit_that_removes_the_last_test_of_a_tag_matches_the_oracle() {
+    let options = GeneratorOptions { destination_count: 20, ..GeneratorOptions::SMALL };
+    let network = generate_network(options).unwrap().files.parse().unwrap();
+    let create_policy = |rule: &str| {
+        Arc::new(compile_policy(&format!(
+            "let marks = tags(0..9, rank = none) {{ originate {{1}}  extend keep }}
+            policy discounted = lex(distance(max = 999) {{ originate 0  extend {rule} add 2 }}, marks)"
+        )))
+    };
+    for_each_seed(12, |seed| {
+        let router = network.get_router_name(seed as u32 % network.router_count() as u32);
+        let rule = format!("if router.name == {router:?} and route.marks has 1 then add 1 else");
+        let before = converge_simulation(&create_policy(&rule), &network);
+        assert_stable_state(&apply_model(&before, derive_model(&before, &create_policy(""), &network)));
+    });
+}
+
 fn apply_denial(simulation: &Simulation, condition: &str) -> Simulation {
     let source =
         RASMARK.replace("policy rasmark = ", "policy rasmark = filter(") + &format!(") {{ deny {condition} }}");
