@@ -47,3 +47,7 @@ and to restoring the paths at the two ends of a changed link in every class, whi
 
 Several offers that a router accepted before its turn used to count as one change. Counting each raised the changes for an
 affected route from at most 2.4 to between 2.7 and 2.9. A full withdrawal still takes exactly one.
+
+The first version added to 32 counters for each link. With AVX2 that took `simulate rasmark.mr` on `carrier` to 0.34 to 0.41 s,
+or 0.22 B. Storing the lane masks and summing them in batches gives 0.28 to 0.31 s, or 0.20 B. The engine that counted once a
+turn took 0.26 to 0.30 s in the same run.
