@@ -43,6 +43,8 @@ pub struct Verdict {
     pub base_version: u64,
     /// The version that was edited, if the edit was merged into `base_version`.
     pub merge_base_version: Option<u64>,
+    /// For each earlier version that the change undoes: its number and author, and the first such lines.
+    pub reversals: Vec<String>,
     /// How the policy differs from that of `base_version`.
     pub source_diff: Option<SourceDiff>,
     /// Whether routers are proved to be able to run the policy and that of `base_version` side by side.

@@ -77,10 +77,8 @@ fn summarize_change(verdict: &Verdict) -> Vec<String> {
         Some(reason) => Some(format!("Compatibility: {reason}.")),
         None => verdict.is_compatible.then(|| "Compatibility: routers can take this change one at a time.".to_owned()),
     };
-    [overrides, source, compatibility, inventory.map(|diff| format!("Inventory: {diff}."))]
-        .into_iter()
-        .flatten()
-        .collect()
+    let lines = [overrides, source, compatibility, inventory.map(|diff| format!("Inventory: {diff}."))];
+    verdict.reversals.iter().cloned().chain(lines.into_iter().flatten()).collect()
 }
 
 fn summarize_effect(report: &DryRunReport) -> Vec<String> {
