@@ -1,7 +1,7 @@
 //! Blocking work on behalf of requests: bounded for each endpoint, and cancelled with its request.
 
 use crate::{ApiError, ApiResult};
-use metaroute_prover::{Cancellation, Cancelled};
+use metaroute_policy::{Cancellation, Cancelled};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 
@@ -14,7 +14,6 @@ const COMPUTATION_TIMEOUT: Duration = Duration::from_secs(600);
 tokio::task_local! {
     /// The queue of the endpoint whose request is being served.
     static QUEUE: ComputationQueue;
-    static CANCELLATION: Cancellation;
 }
 
 /// Each endpoint has its own queue, so that none can starve another.
@@ -56,7 +55,7 @@ pub async fn run_computation<T: Send + 'static>(
     let _guard = scopeguard::guard(cancellation.clone(), |cancellation| cancellation.cancel());
     let task = tokio::task::spawn_blocking(move || {
         let _permit = permit;
-        CANCELLATION.sync_scope(cancellation, compute)
+        cancellation.run(compute)?
     });
     let result = tokio::time::timeout(COMPUTATION_TIMEOUT, task).await.map_err(|_| {
         ApiError::timeout(format!("the request needs more than {COMPUTATION_TIMEOUT:?} of computation"))
@@ -66,7 +65,7 @@ pub async fn run_computation<T: Send + 'static>(
 
 /// Returns the flag of the enclosing [`run_computation`]. Outside one, the flag is never set.
 pub fn get_cancellation() -> Cancellation {
-    CANCELLATION.try_with(Cancellation::clone).unwrap_or_default()
+    Cancellation::get_current()
 }
 
 /// Fails if the request of the enclosing [`run_computation`] is gone. Call it between the steps of a long computation.

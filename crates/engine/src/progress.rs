@@ -20,7 +20,9 @@ impl Progress {
         self.total_count.fetch_add(class_count as u64, Relaxed);
     }
 
+    /// Also polls the cancellation flag of this thread.
     pub fn add_done(&self, class_count: usize) {
+        metaroute_policy::poll_cancellation();
         self.done_count.fetch_add(class_count as u64, Relaxed);
     }
 
@@ -30,6 +32,6 @@ impl Progress {
     }
 
     pub fn is_cancelled(&self) -> bool {
-        self.is_cancelled.load(Relaxed)
+        self.is_cancelled.load(Relaxed) || metaroute_policy::Cancellation::get_current().is_cancelled()
     }
 }

@@ -16,7 +16,6 @@
 //! ```
 
 mod budget;
-mod cancellation;
 mod circuit;
 mod compatibility;
 mod composition;
@@ -35,9 +34,9 @@ mod slice;
 mod summary;
 mod violation;
 
-pub use cancellation::{Cancellation, Cancelled};
 pub use compatibility::{compute_compatibility_key, compute_compatibility_key_cancellable, find_incompatibility};
 pub use invariant::Invariant;
+pub use metaroute_policy::{Cancellation, Cancelled};
 pub use proof::{Finding, Proof, is_accepted, is_accepted_cancellable, prove, prove_cancellable};
 pub use rejection::Rejection;
 pub use report::{
