@@ -188,6 +188,11 @@ impl Network {
         self.origins.get_originations(destination)
     }
 
+    /// Returns a cell of `destinations.csv`; `None` if it is empty or there is no such column.
+    pub fn get_origination_attribute(&self, origination: Origination, column: &str) -> Option<&str> {
+        self.origins.attributes.find_text(origination.profile, column)
+    }
+
     /// Returns an id that is equal for two destinations if and only if their originations are.
     #[inline]
     pub fn get_origin_set(&self, destination: DestinationId) -> OriginSetId {
