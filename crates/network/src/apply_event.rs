@@ -147,7 +147,7 @@ fn order_by_column<'a>(
     let mut values = vec![None; attributes.columns().len()];
     for (name, value) in pairs {
         if values[attributes.require_column(name)?].replace(value.as_str()).is_some() {
-            return Err(Problem::DuplicateColumn(name.clone()));
+            return Err(metaroute_csv::CsvProblem::DuplicateColumn(name.clone()).into());
         }
     }
     Ok(values)

@@ -2,6 +2,7 @@
 
 use crate::demands::MAX_MBPS;
 use ipnet::IpNet;
+use metaroute_csv::CsvProblem;
 use std::{fmt, io, path::PathBuf};
 
 /// A file that cannot be read, written or understood.
@@ -36,22 +37,8 @@ pub enum Problem {
     Encoding,
     #[error("the file is larger than the limit of {0} bytes")]
     FileTooLarge(u64),
-    #[error("no header row with the required columns: {0}")]
-    MissingHeader(String),
-    #[error("duplicate column {0:?}")]
-    DuplicateColumn(String),
-    #[error("cell {0:?} has no column in the header; quote a value that contains the delimiter")]
-    ExtraCell(String),
-    #[error("a quoted cell has no closing quote")]
-    UnclosedQuote,
-    #[error(
-        "a pair of quotes joins this row and the next into one cell; replace ditto marks with the value, or remove the stray quotes or the line break"
-    )]
-    QuotedRows,
-    #[error("{0} may be one number or two cells; write one number without the comma, or two with a space after it")]
-    SplitNumber(String),
-    #[error("a second header row, whose columns differ from those on line {first_line}")]
-    ConflictingHeader { first_line: u32 },
+    #[error(transparent)]
+    Csv(#[from] CsvProblem),
     #[error("{0:?} has no link and looks like a row of totals; remove the row, or rename the router")]
     TotalRow(String),
     #[error("this is a NetBox cable export; convert it with `metaroute import CABLES --devices DEVICES --out DIR`")]

@@ -104,7 +104,10 @@ fn pair_link_columns(file: &CsvFile) -> Result<Vec<LinkColumn>, NetworkError> {
 }
 
 pub(crate) fn parse_links(text: &str, routers: &Routers) -> Result<(Graph, ArcAttributes), NetworkError> {
-    let file = CsvFile::open(LINKS_FILE, text, &["router", "neighbor"])?;
+    let file = CsvFile::open(LINKS_FILE, text, &["router", "neighbor"]).map_err(|error| {
+        let is_netbox_export = text.lines().next().is_some_and(|line| line.contains("Termination A"));
+        if is_netbox_export { Problem::NetboxExport.locate(LINKS_FILE, 1) } else { error }
+    })?;
     let columns = pair_link_columns(&file)?;
     let chunks = file.parse_chunks(|chunk| parse_link_chunk(&file, chunk, &columns, routers))?;
     let merge_attributes = || {

@@ -62,6 +62,7 @@ pub use guard_index::{GuardIndex, RuleIndexes};
 pub use load::{LoadError, read_source_file};
 pub use prefix_list::{PrefixIndex, PrefixList, PrefixRange};
 pub use program::*;
+pub use registry::{DataFile, DataFormat, DataRecord};
 pub use sanitize::sanitize_text;
 pub use sources::{Location, Sources, Span};
 pub use weight::{ComponentValue, Weight};

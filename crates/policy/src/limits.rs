@@ -2,8 +2,8 @@
 
 /// The total size of a policy with its imports and prefix-list files.
 pub const MAX_SOURCE_BYTES: usize = 64 << 20;
-/// The size of a JSON file on disk. An RPKI export counts toward [`MAX_SOURCE_BYTES`] without its unused fields.
-pub const MAX_JSON_BYTES: usize = 256 << 20;
+/// The size of a CSV or JSON file on disk. An RPKI export counts toward [`MAX_SOURCE_BYTES`] without its unused fields.
+pub const MAX_EXPORT_BYTES: usize = 1 << 30;
 /// The number of files of a policy.
 pub const MAX_FILE_COUNT: usize = 10_000;
 /// The number of prefixes written in all the files of a policy.

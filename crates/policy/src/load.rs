@@ -5,8 +5,8 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use crate::limits::{MAX_FILE_COUNT, MAX_JSON_BYTES, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
-use crate::registry::{bgpq4, is_json, rpki};
+use crate::limits::{MAX_EXPORT_BYTES, MAX_FILE_COUNT, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
+use crate::registry::{DataFile, bgpq4, is_json};
 use crate::syntax::lexer::{Lexer, TokenKind};
 use crate::{Diagnostic, Sources, Span};
 
@@ -33,7 +33,7 @@ impl FileKind {
     /// The text to store for the file `name`. A `.json` or `.csv` file of another format must not become a source.
     fn prepare_text(self, name: &str, text: String) -> Result<String, String> {
         match self {
-            Self::Vrps => rpki::normalize_vrps(name, &text),
+            Self::Vrps => Ok(DataFile::parse_vrps(name, &text)?.render()),
             Self::PrefixList if is_json(name) => bgpq4::parse_prefix_list(&text).map(|_| text),
             _ => Ok(text),
         }
@@ -43,7 +43,10 @@ impl FileKind {
 /// Reads a source file within its size limit, without its byte-order mark.
 pub fn read_source_file(path: &Path) -> io::Result<String> {
     let mut bytes = Vec::new();
-    let limit = if is_json(&path.to_string_lossy()) { MAX_JSON_BYTES } else { MAX_SOURCE_BYTES };
+    let is_export = path
+        .extension()
+        .is_some_and(|extension| extension.eq_ignore_ascii_case("csv") || extension.eq_ignore_ascii_case("json"));
+    let limit = if is_export { MAX_EXPORT_BYTES } else { MAX_SOURCE_BYTES };
     if File::open(path)?.take(limit as u64 + 1).read_to_end(&mut bytes)? > limit {
         return Err(io::Error::other(format!("the file exceeds the limit of {} MiB", limit >> 20)));
     }

@@ -19,6 +19,7 @@ use crate::graph::Graph;
 use crate::input::Input;
 use crate::{Assumptions, ImportError};
 use elements::{Element, build_graph};
+use metaroute_csv::CsvProblem;
 use metaroute_network::{NetworkError, Problem, list_content_lines, parse_table};
 use xml_tree::parse_document;
 
@@ -103,7 +104,9 @@ fn read_netbox(
 ) -> Result<Vec<Element>, ImportError> {
     let parse_export = |input: Input, text, columns: &[&str]| {
         parse_table(&input.path.display().to_string(), text, columns).map_err(|error| match error {
-            NetworkError::Invalid { location, problem } if matches!(*problem, Problem::MissingHeader(_)) => {
+            NetworkError::Invalid { location, problem }
+                if matches!(*problem, Problem::Csv(CsvProblem::MissingHeader(_))) =>
+            {
                 ImportError::Invalid {
                     location,
                     message: format!("{problem}; in NetBox, choose Export > All Data, in English"),

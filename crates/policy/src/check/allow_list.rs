@@ -13,8 +13,7 @@ use crate::{Action, Diagnostic, Operation, Span};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum BareItem {
     File(Span),
-    /// Literal prefixes, of which one is `0.0.0.0/0` or `::/0`.
-    DefaultRoute(Span),
+    Literal(Span),
 }
 
 /// A `prefix in LIST` whose list has a [`BareItem`].
@@ -85,19 +84,19 @@ fn can_prohibit(action: &Action) -> bool {
 }
 
 impl Checker<'_> {
-    /// Returns the errors of a new submission, and the warnings.
-    pub(super) fn report_allow_lists(&mut self) -> (Vec<Diagnostic>, Vec<Diagnostic>) {
+    /// Reports the errors of a new submission, and returns the warnings.
+    pub(super) fn report_allow_lists(&mut self) -> Vec<Diagnostic> {
         let AllowLists { candidates, tested_components, .. } = std::mem::take(&mut self.allow_lists);
-        let (mut errors, mut warnings) = (DiagnosticSink::default(), DiagnosticSink::default());
+        let mut warnings = DiagnosticSink::default();
         let mut reported = HashSet::default();
         for (BareTest { item, list_span, .. }, component) in candidates {
-            let (BareItem::File(span) | BareItem::DefaultRoute(span)) = item;
+            let (BareItem::File(span) | BareItem::Literal(span)) = item;
             if component.is_some_and(|component| !tested_components.contains(&component)) || !reported.insert(span) {
                 continue;
             }
             let (sink, diagnostic) = match item {
-                BareItem::File(_) => (&mut errors, describe_bare_file(span, self.files.get_text(span))),
-                BareItem::DefaultRoute(_) => (&mut warnings, describe_bare_default(span)),
+                BareItem::File(_) => (&mut self.submission_errors, describe_bare_file(span, self.files.get_text(span))),
+                BareItem::Literal(_) => (&mut warnings, describe_bare_literal(span)),
             };
             sink.push(if list_span.contains(span) {
                 diagnostic
@@ -105,7 +104,7 @@ impl Checker<'_> {
                 diagnostic.with_related(list_span, "it admits routes here")
             });
         }
-        (errors.into_sorted(), warnings.into_sorted())
+        warnings.into_sorted()
     }
 }
 
@@ -117,7 +116,8 @@ fn describe_bare_file(span: Span, text: &str) -> Diagnostic {
         ))
 }
 
-fn describe_bare_default(span: Span) -> Diagnostic {
-    Diagnostic::warning(span, "a bare prefix of length 0 admits every prefix of its address family")
-        .with_help("add `exact` to admit only the default route, or `orlonger` to admit every prefix")
+fn describe_bare_literal(span: Span) -> Diagnostic {
+    Diagnostic::warning(span, "a bare prefix that admits routes needs `exact` or `orlonger`")
+        .with_label("this also admits every more specific prefix")
+        .with_help("add `exact` to admit only the listed prefixes, or `orlonger` to admit the more specific ones too")
 }

@@ -54,6 +54,8 @@ struct Checker<'a> {
     files: &'a FileTable<'a>,
     syntax_size: SyntaxSize,
     diagnostics: DiagnosticSink,
+    /// See [`Analysis::submission_errors`].
+    submission_errors: DiagnosticSink,
     /// The attributes, symbols and prefix lists so far.
     program: Program,
     symbol_values: HashMap<String, Value>,
@@ -95,7 +97,8 @@ pub(crate) fn check_modules(
     let mut checker = Checker::new(files, syntax_size, diagnostics, modules.iter().any(|module| module.is_incomplete));
     let declaration = checker.declare_modules(modules);
     let policy = declaration.and_then(|declaration| checker.check_policy(declaration));
-    let (submission_errors, mut warnings) = checker.report_allow_lists();
+    let mut warnings = checker.report_allow_lists();
+    let submission_errors = std::mem::take(&mut checker.submission_errors).into_sorted();
     warnings.extend(checker.check_unused_definitions(&modules[0]));
     for definition in modules[0].definitions.iter().chain(declaration) {
         checker.record_reference(definition.name.span, definition);
@@ -116,6 +119,7 @@ impl<'a> Checker<'a> {
             files,
             syntax_size,
             diagnostics,
+            submission_errors: DiagnosticSink::default(),
             program: Program::default(),
             symbol_values: HashMap::default(),
             attribute_types: BTreeMap::new(),

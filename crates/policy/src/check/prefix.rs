@@ -8,7 +8,7 @@ use super::allow_list::BareItem;
 use super::expand::FrameId;
 use super::{Checker, Term};
 use crate::load::FileKind;
-use crate::registry::{bgpq4, is_json};
+use crate::registry::{Entries, bgpq4, is_json};
 use crate::syntax::Parser;
 use crate::syntax::ast::{ExprKind, MatchType, PrefixEntry};
 use crate::{Diagnostic, PrefixList, PrefixListId, PrefixRange, Span};
@@ -89,8 +89,7 @@ impl<'a> Checker<'a> {
             ExprKind::List(items) => (items.as_slice(), match_type),
             ExprKind::Qualified(list, own_type) => (std::slice::from_ref(&**list), Some(*own_type)),
             ExprKind::Prefixes(entries) => {
-                let has_bare_default = entries.iter().any(|entry| entry.is_bare && entry.range.min_length == 0);
-                let bare_item = has_bare_default.then_some(BareItem::DefaultRoute(span));
+                let bare_item = has_bare_block(entries).then_some(BareItem::Literal(span));
                 parts.push(Part { origin: Origin::Literal(span), literal_entries: entries, match_type, bare_item });
                 return Some(());
             }
@@ -122,13 +121,15 @@ impl<'a> Checker<'a> {
         &mut self,
         term: Term<'a>,
         path: &str,
-        result: Result<Vec<T>, String>,
+        result: Result<Entries<T>, String>,
     ) -> Option<Vec<T>> {
-        let report = |cause| {
-            self.diagnostics.push_fatal(Diagnostic::error(term.span(), format!("cannot read `{path}`: {cause}")))
-        };
-        let entries = result.map_err(report).ok()?;
-        self.syntax_size.count_prefixes(entries.len(), term.span(), &mut self.diagnostics).map(|()| entries)
+        let describe_error = |cause| Diagnostic::error(term.span(), format!("cannot read `{path}`: {cause}"));
+        let Entries { items, defect } =
+            result.map_err(|cause| self.diagnostics.push_fatal(describe_error(cause))).ok()?;
+        if let Some(defect) = defect {
+            self.submission_errors.push(describe_error(defect));
+        }
+        self.syntax_size.count_prefixes(items.len(), term.span(), &mut self.diagnostics).map(|()| items)
     }
 
     /// Adds the file that `term` names to the cache, and returns its index.
@@ -149,9 +150,9 @@ impl<'a> Checker<'a> {
         } else {
             Parser::new(text, file, &mut self.syntax_size, &mut self.diagnostics).parse_prefix_file()
         };
-        let has_bare_block =
-            entries.iter().any(|entry| entry.is_bare && entry.range.min_length < entry.range.max_length);
-        self.prefix_lists.entries_by_file.insert(file, PrefixFile { entries, has_bare_block });
+        self.prefix_lists
+            .entries_by_file
+            .insert(file, PrefixFile { has_bare_block: has_bare_block(&entries), entries });
         Some(file)
     }
 
@@ -184,4 +185,9 @@ impl<'a> Checker<'a> {
             self.program.prefix_lists.len() - 1
         })
     }
+}
+
+/// Whether a match type would change the meaning of `entries`.
+fn has_bare_block(entries: &[PrefixEntry]) -> bool {
+    entries.iter().any(|entry| entry.is_bare && entry.range.min_length < entry.range.max_length)
 }

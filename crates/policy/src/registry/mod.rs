@@ -1,13 +1,30 @@
 //! Files that tools export from routing registries: prefix lists from an IRR, and validated ROAs from the RPKI.
 //!
-//! An error never quotes the file. A policy under review can name any `.json` or `.csv` file, including credentials.
+//! An error never quotes a file of another format: a policy under review can name any `.json` or `.csv` file,
+//! including credentials.
 
 pub(crate) mod bgpq4;
+mod data_file;
 pub(crate) mod rpki;
 
 use ipnet::IpNet;
 
 use crate::PrefixRange;
+
+pub use data_file::{DataFile, DataFormat, DataRecord};
+
+/// The content of an exported file.
+pub(crate) struct Entries<T> {
+    pub items: Vec<T>,
+    /// Why a new submission of the file is refused. A stored policy keeps `items`.
+    pub defect: Option<String>,
+}
+
+impl<T> Entries<T> {
+    fn refuse_defect(self) -> Result<Vec<T>, String> {
+        self.defect.map_or(Ok(self.items), Err)
+    }
+}
 
 pub(crate) fn is_json(path: &str) -> bool {
     path.to_ascii_lowercase().ends_with(".json")

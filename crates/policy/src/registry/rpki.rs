@@ -1,13 +1,14 @@
 //! The validated ROA payloads (VRPs) that an RPKI validator exports as CSV or JSON.
 
 use ipnet::IpNet;
-use itertools::Itertools;
+use metaroute_csv::{CsvFile, CsvProblem, Row, RowProblem, normalize_file};
 use serde::Deserialize;
 
-use super::{build_range, is_json, parse_json};
+use super::{Entries, build_range, is_json, parse_json};
 use crate::PrefixRange;
 
-const CSV_COLUMNS: [&str; 3] = ["ASN", "IP Prefix", "Max Length"];
+/// The first names are those of Routinator and rpki-client, and the second ones those of FORT.
+const CSV_COLUMNS: [&str; 3] = ["ASN", "IP Prefix or Prefix", "Max Length or Max prefix length"];
 
 /// The AS `asn` may originate the prefixes of `range`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,34 +38,20 @@ enum Asn {
 }
 
 /// The payloads of the file `path`, sorted and distinct.
-pub(crate) fn parse_vrps(path: &str, text: &str) -> Result<Vec<Vrp>, String> {
-    let mut vrps = if is_json(path) { parse_json_export(text) } else { parse_csv_export(text) }?;
-    if vrps.is_empty() {
-        return Err("the file has no ROA, as after a failed export".to_owned());
+pub(crate) fn parse_vrps(path: &str, text: &str) -> Result<Entries<Vrp>, String> {
+    let mut vrps =
+        if is_json(path) { Entries { items: parse_json_export(text)?, defect: None } } else { parse_csv_export(text)? };
+    if vrps.items.is_empty() {
+        return Err(vrps.defect.unwrap_or_else(|| "the file has no ROA, as after a failed export".to_owned()));
     }
-    vrps.sort_unstable();
-    vrps.dedup();
+    vrps.items.sort_unstable();
+    vrps.items.dedup();
     Ok(vrps)
 }
 
-/// The same payloads in the same format, sorted and without other fields. Expiry times change in every export, and
-/// would give an unchanged policy a new hash and a diff of every line.
-pub(crate) fn normalize_vrps(path: &str, text: &str) -> Result<String, String> {
-    let vrps = parse_vrps(path, text)?;
-    let fields = vrps.iter().map(|vrp| (vrp.asn, vrp.range.prefix, vrp.range.max_length));
-    Ok(if is_json(path) {
-        let rows = fields.format_with(",\n", |(asn, prefix, max), write| {
-            write(&format_args!(r#"{{"asn":{asn},"prefix":"{prefix}","maxLength":{max}}}"#))
-        });
-        format!("{{\"roas\":[\n{rows}\n]}}\n")
-    } else {
-        let rows = fields.format_with("\n", |(asn, prefix, max), write| write(&format_args!("AS{asn},{prefix},{max}")));
-        format!("{}\n{rows}\n", CSV_COLUMNS.join(","))
-    })
-}
-
 fn parse_asn(text: &str) -> Option<u32> {
-    text.strip_prefix("AS").unwrap_or(text).parse().ok()
+    let number = text.split_at_checked(2).filter(|(start, _)| start.eq_ignore_ascii_case("AS"));
+    number.map_or(text, |(_, digits)| digits).parse().ok()
 }
 
 fn build_vrp(asn: u32, prefix: IpNet, max_length: u8) -> Result<Vrp, String> {
@@ -82,23 +69,41 @@ fn parse_json_export(text: &str) -> Result<Vec<Vrp>, String> {
     parse_json::<Export>(text, "an RPKI validator")?.roas.into_iter().map(convert_roa).collect()
 }
 
-fn parse_csv_export(text: &str) -> Result<Vec<Vrp>, String> {
-    let mut reader = csv::Reader::from_reader(text.as_bytes());
-    let header = reader.headers().map_err(|error| error.to_string())?;
-    let [asn, prefix, max_length] = CSV_COLUMNS.map(|name| {
-        header
-            .iter()
-            .position(|cell| cell.trim().eq_ignore_ascii_case(name))
-            .ok_or(format!("the header has no column `{name}`"))
-    });
-    let (columns, mut record, mut vrps) = ([asn?, prefix?, max_length?], csv::StringRecord::new(), Vec::new());
-    while reader.read_record(&mut record).map_err(|error| error.to_string())? {
-        let [asn, prefix, max_length] = columns.map(|column| record[column].trim());
-        let line = record.position().map_or(0, csv::Position::line);
-        let describe_error = |column: usize| format!("line {line} has an invalid `{}`", CSV_COLUMNS[column]);
-        let asn = parse_asn(asn).ok_or_else(|| describe_error(0))?;
-        let prefix = prefix.parse().map_err(|_| describe_error(1))?;
-        vrps.push(build_vrp(asn, prefix, max_length.parse().map_err(|_| describe_error(2))?)?);
+struct RowMessage(String);
+
+impl From<CsvProblem> for RowMessage {
+    fn from(problem: CsvProblem) -> Self {
+        Self(problem.to_string())
     }
+}
+
+impl RowProblem for RowMessage {
+    type Error = String;
+
+    fn into_error(self, _file: &str, line: u32) -> String {
+        format!("line {line}: {}", self.0)
+    }
+}
+
+fn parse_csv_export(text: &str) -> Result<Entries<Vrp>, String> {
+    let text = normalize_file(text);
+    match CsvFile::open("", &text, &CSV_COLUMNS).and_then(read_rows) {
+        Ok(items) => Ok(Entries { items, defect: None }),
+        Err(defect) => match CsvFile::open_unchecked("", &text, &CSV_COLUMNS).and_then(read_rows) {
+            Ok(items) => Ok(Entries { items, defect: Some(defect) }),
+            Err(_) => Err(defect),
+        },
+    }
+}
+
+fn read_rows(file: CsvFile<RowMessage>) -> Result<Vec<Vrp>, String> {
+    let mut vrps = Vec::new();
+    file.for_each_row(|row| parse_row(row).map(|vrp| vrps.push(vrp)).map_err(RowMessage))?;
     Ok(vrps)
+}
+
+fn parse_row(row: &Row) -> Result<Vrp, String> {
+    let asn = parse_asn(row.get_required(0)).ok_or("expected an ASN such as AS64500")?;
+    let prefix = row.get_required(1).parse().map_err(|_| "expected a prefix such as 192.0.2.0/24")?;
+    build_vrp(asn, prefix, row.get_required(2).parse().map_err(|_| "expected a maximum length such as 24")?)
 }

@@ -51,11 +51,12 @@ fn other_files_need_no_match_type() {
 }
 
 #[test]
-fn bare_default_route_that_admits_routes_is_a_warning() {
+fn bare_literal_that_admits_routes_is_a_warning() {
     for (rule, expected_count) in [
         ("deny not prefix in [0.0.0.0/0]", 1),
         ("deny not prefix in [0.0.0.0/0] exact", 0),
-        ("deny not prefix in [10.0.0.0/8]", 0),
+        ("deny not prefix in [10.0.0.0/8]", 1),
+        ("deny not prefix in [10.0.0.0/8 orlonger, 11.0.0.1/32]", 0),
         ("deny prefix in [::/0]", 0),
     ] {
         assert_eq!(compile_text(&build_filter("", rule)).warnings.len(), expected_count, "{rule}");

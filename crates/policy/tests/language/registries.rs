@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use metaroute_policy::{Sources, compile_submission};
+use metaroute_policy::{DataFile, Sources, compile, compile_submission};
 
 use crate::support::{assert_error, build_filter, originate_route};
 
@@ -63,8 +63,8 @@ fn invalid_export_is_reported_and_is_not_a_source() {
     let list = |text| load_sources(&build_filter("", "deny prefix in prefixes(\"list.json\")"), text);
     for (sources, expected) in [
         (load_validator("a.csv", "ASN,IP Prefix,Max Length\n"), "has no ROA"),
-        (load_validator("a.csv", "user,secret\n"), "no column `ASN`"),
-        (load_validator("a.csv", &CSV.replace("AS0", "secret")), "line 4 has an invalid `ASN`"),
+        (load_validator("a.csv", "user,secret\n"), "required columns: ASN"),
+        (load_validator("a.csv", &CSV.replace("AS0", "secret")), "line 4: expected an ASN"),
         (load_validator("a.csv", &CSV.replace(",16,", ",7,")), "invalid length range 8..7"),
         (load_validator("a.json", &JSON[..150]), "truncated"),
         (load_validator("a.json", r#"{"roas": "secret"}"#), "line 1, column"),
@@ -89,4 +89,51 @@ fn bgpq4_json_has_its_own_match_types() {
             compile_submission(&sources).unwrap().program.prefix_lists[0].ranges().to_vec()
         });
     assert_eq!(actual, expected);
+}
+
+#[test]
+fn csv_dialects_give_the_same_source() {
+    for text in [
+        CSV.replace("IP Prefix,Max Length", "Prefix,Max prefix length"),
+        format!("Validated ROAs\n\n{}\n;;;;\n", CSV.replace(',', ";")),
+        CSV.replace("test", "\"a \"\"quoted\"\", name\"").replace("AS6", "as6"),
+        CSV.repeat(2),
+    ] {
+        assert_eq!(load_validator("a.csv", &text), load_validator("a.csv", CSV), "{text}");
+    }
+}
+
+#[test]
+fn stray_quote_is_refused_unless_the_policy_is_stored() {
+    for text in [CSV.replacen(",1\n", ",\"1\n", 1), CSV.replacen("test", "\"", 2), CSV.replacen("test", "\"test", 2)] {
+        let mut sources = load_validator("a.csv", &text);
+        assert_error(&sources, "line 2: a ");
+        // The API stores a text as it was submitted.
+        sources.files.insert("a.csv".to_owned(), text);
+        assert!(compile_submission(&sources).unwrap_err().to_string().contains("quote"));
+        let stored = compile(&sources).unwrap().program;
+        assert_eq!(originate_route(&stored, "10.1.1.0/24", 64500).unwrap(), "invalid");
+    }
+}
+
+#[test]
+fn empty_or_repeated_bgpq4_list_is_refused_unless_the_policy_is_stored() {
+    for (json, expected, range_count) in [
+        (r#"{ "NN": [] }"#, "has no prefix", 0),
+        (r#"{ "NN": [], "NN": [{ "prefix": "10.0.0.0/8", "exact": true }] }"#, "one prefix list, found 2", 1),
+    ] {
+        let sources = load_sources(&build_filter("", "deny prefix in prefixes(\"list.json\")"), json);
+        assert!(compile_submission(&sources).unwrap_err().to_string().contains(expected));
+        assert_eq!(compile(&sources).unwrap().program.prefix_lists[0].ranges().len(), range_count);
+    }
+}
+
+#[test]
+fn rendered_data_file_has_the_same_records() {
+    let list = r#"{ "a\"b": [{ "prefix": "10.0.0.0/8", "exact": true }, { "prefix": "::/0", "exact": false, "less-equal": 9 }] }"#;
+    for (path, text, record_count) in [("a.csv", CSV, 4), ("a.json", JSON, 4), ("a.json", list, 2)] {
+        let file = DataFile::parse(path, text).unwrap();
+        assert_eq!(file.records.len(), record_count);
+        assert_eq!(DataFile::parse(path, &file.render()).unwrap(), file);
+    }
 }

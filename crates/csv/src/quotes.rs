@@ -1,6 +1,6 @@
 //! Detection of stray quotes, which make the CSV parser read several rows as one cell.
 
-use crate::Problem;
+use crate::CsvProblem;
 use csv::ByteRecord;
 
 /// Checks the cells of `record` that span several lines. `source` is the text that `record` was parsed from.
@@ -9,7 +9,7 @@ pub(super) fn check_quotes(
     record: &ByteRecord,
     delimiter: u8,
     column_count: usize,
-) -> Result<(), Problem> {
+) -> Result<(), CsvProblem> {
     let delimiter = char::from(delimiter);
     let is_full_row = |line: &str| {
         // In prose, a space follows each comma.
@@ -19,22 +19,22 @@ pub(super) fn check_quotes(
     if multiline_cells.peek().is_none() {
         let ends_with_lone_quote = source.strip_suffix('"').is_some_and(|rest| rest.ends_with(delimiter))
             && record.iter().next_back().is_some_and(<[u8]>::is_empty);
-        return if ends_with_lone_quote { Err(Problem::UnclosedQuote) } else { Ok(()) };
+        return if ends_with_lone_quote { Err(CsvProblem::UnclosedQuote) } else { Ok(()) };
     }
     let mut remaining = source;
     for (index, cell) in multiline_cells {
         let cell = String::from_utf8_lossy(cell);
         remaining = (remaining.split_once(&format!("\"{}", cell.trim_end().replace('"', "\"\""))))
             .and_then(|(_, rest)| rest.trim_start().strip_prefix('"'))
-            .ok_or(Problem::UnclosedQuote)?;
+            .ok_or(CsvProblem::UnclosedQuote)?;
         let content = cell.trim_matches([' ', '\r']);
         let is_between_ditto_marks = content.starts_with([delimiter, '\n'])
             && content.ends_with(if index == 0 { '\n' } else { delimiter })
             && content.contains(delimiter);
         if is_between_ditto_marks {
-            return Err(Problem::QuotedRows);
+            return Err(CsvProblem::QuotedRows);
         }
     }
     let mut lines = source.trim_start_matches('\n').lines();
-    if lines.next().is_some_and(is_full_row) && lines.any(is_full_row) { Err(Problem::QuotedRows) } else { Ok(()) }
+    if lines.next().is_some_and(is_full_row) && lines.any(is_full_row) { Err(CsvProblem::QuotedRows) } else { Ok(()) }
 }

@@ -1,16 +1,12 @@
 //! CSV files as spreadsheets save them: any common delimiter, a title above the header, padding, empty rows.
 
-mod quotes;
-mod split_numbers;
-
-use crate::text::normalize_file;
-use crate::{NetworkError, Problem};
+use crate::quotes::check_quotes;
+use crate::split_numbers::NumberLayout;
+use crate::{CsvProblem, RowProblem};
 use csv::{ByteRecord, ReaderBuilder, Terminator};
 use itertools::Itertools;
-use quotes::check_quotes;
 use rayon::prelude::*;
-use split_numbers::NumberLayout;
-use std::collections::BTreeMap;
+use std::marker::PhantomData;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The number of non-empty lines that are searched for the header.
@@ -22,27 +18,29 @@ const MIN_CHUNK_BYTES: usize = 128 << 10;
 const MAX_CHUNK_COUNT: usize = 128;
 
 /// A CSV text whose header has been found.
-pub(crate) struct CsvFile<'a> {
-    pub(crate) name: &'a str,
-    pub(crate) header_line: u32,
+pub struct CsvFile<'a, P> {
+    pub name: &'a str,
+    pub header_line: u32,
     /// The names of all columns, in lower case and with `_` for spaces.
-    columns: Vec<String>,
+    pub columns: Vec<String>,
     required_indexes: Vec<usize>,
     delimiter: u8,
     body: Chunk<'a>,
     /// `None` unless the delimiter is a comma.
     number_layout: Option<NumberLayout>,
+    checks_quotes: bool,
+    problem_type: PhantomData<fn() -> P>,
 }
 
 /// Consecutive complete rows.
 #[derive(Clone, Copy)]
-pub(crate) struct Chunk<'a> {
+pub struct Chunk<'a> {
     text: &'a str,
     first_line: u32,
 }
 
-pub(crate) struct Row<'a> {
-    pub(crate) line: u32,
+pub struct Row<'a> {
+    pub line: u32,
     /// The concatenated cells of `record`.
     text: &'a str,
     record: &'a ByteRecord,
@@ -58,19 +56,19 @@ impl<'a> Row<'a> {
 
     /// Returns the trimmed cell, which is empty if the row ends before it.
     #[inline]
-    pub(crate) fn get_cell(&self, column_index: usize) -> &'a str {
+    pub fn get_cell(&self, column_index: usize) -> &'a str {
         self.record.range(column_index).map_or("", |range| trim_cell(&self.text[range]))
     }
 
     /// Returns the cell of the column `required[index]` of [`CsvFile::open`].
     #[inline]
-    pub(crate) fn get_required(&self, index: usize) -> &'a str {
+    pub fn get_required(&self, index: usize) -> &'a str {
         self.get_cell(self.required_indexes[index])
     }
 
     /// Sets `key` to bytes that are equal for two rows only if their cells in `column_indexes` are.
     #[inline]
-    pub(crate) fn write_key(&self, column_indexes: impl Iterator<Item = usize>, key: &mut Vec<u8>) {
+    pub fn write_key(&self, column_indexes: impl Iterator<Item = usize>, key: &mut Vec<u8>) {
         key.clear();
         for index in column_indexes {
             key.extend_from_slice(self.record.get(index).unwrap_or_default());
@@ -83,20 +81,13 @@ impl<'a> Row<'a> {
     }
 }
 
-impl<'a> CsvFile<'a> {
-    /// Finds the first record that, with one of the delimiters, has all `required` columns.
-    pub(crate) fn open(name: &'a str, text: &'a str, required: &[&str]) -> Result<Self, NetworkError> {
-        let mut offset = 0;
-        let tails = (1..).zip(text.split_inclusive('\n')).filter_map(|(first_line, content)| {
-            let tail = Chunk { text: &text[offset..], first_line };
-            offset += content.len();
-            (!content.trim().is_empty()).then_some(tail)
-        });
-        let mut file = (tails.take(HEADER_SEARCH_LINE_COUNT).cartesian_product(DELIMITERS))
-            .find_map(|(tail, delimiter)| Self::parse_header(name, tail, delimiter, required))
-            .unwrap_or_else(|| Err(describe_missing_header(text, required).locate(name, 1)))?;
+impl<'a, P: RowProblem> CsvFile<'a, P> {
+    /// Finds the first record that, with one of the delimiters, has all `required` columns. A column that has several
+    /// names is written `NAME or NAME`. `text` is the result of [`crate::normalize_file`].
+    pub fn open(name: &'a str, text: &'a str, required: &[&str]) -> Result<Self, P::Error> {
+        let mut file = Self::find_header(name, text, required, true)?;
         if let Some(column) = file.columns.iter().filter(|column| !column.is_empty()).duplicates().next() {
-            return Err(Problem::DuplicateColumn(column.clone()).locate(name, file.header_line));
+            return Err(P::from(CsvProblem::DuplicateColumn(column.clone())).into_error(name, file.header_line));
         }
         if file.delimiter == b',' {
             let records = create_reader(file.body.text, b',').into_byte_records().flatten();
@@ -109,39 +100,70 @@ impl<'a> CsvFile<'a> {
         Ok(file)
     }
 
+    /// As [`Self::open`], but accepts stray quotes, duplicate columns and split numbers. Only for stored texts, which
+    /// must keep the meaning that they had without those checks.
+    pub fn open_unchecked(name: &'a str, text: &'a str, required: &[&str]) -> Result<Self, P::Error> {
+        Self::find_header(name, text, required, false)
+    }
+
+    fn find_header(name: &'a str, text: &'a str, required: &[&str], checks_quotes: bool) -> Result<Self, P::Error> {
+        let mut offset = 0;
+        let tails = (1..).zip(text.split_inclusive('\n')).filter_map(|(first_line, content)| {
+            let tail = Chunk { text: &text[offset..], first_line };
+            offset += content.len();
+            (!content.trim().is_empty()).then_some(tail)
+        });
+        (tails.take(HEADER_SEARCH_LINE_COUNT).cartesian_product(DELIMITERS))
+            .find_map(|(tail, delimiter)| Self::parse_header(name, tail, delimiter, required, checks_quotes))
+            .unwrap_or_else(|| Err(P::from(CsvProblem::MissingHeader(required.join(", "))).into_error(name, 1)))
+    }
+
     /// Returns `None` if the first record of `tail` lacks a `required` column.
     fn parse_header(
         name: &'a str,
         tail: Chunk<'a>,
         delimiter: u8,
         required: &[&str],
-    ) -> Option<Result<Self, NetworkError>> {
+        checks_quotes: bool,
+    ) -> Option<Result<Self, P::Error>> {
         let head = &tail.text[..tail.text.ceil_char_boundary(MAX_HEADER_BYTES)];
         let mut reader = create_reader(head, delimiter);
         let record = reader.records().next()?.ok()?;
         let columns: Vec<_> = record.iter().map(normalize_header).collect();
-        let indexes = required.iter().map(|name| columns.iter().position(|column| column == name));
+        let indexes = required.iter().map(|names| {
+            names.split(" or ").map(normalize_header).find_map(|name| columns.iter().position(|column| *column == name))
+        });
         let required_indexes = indexes.collect::<Option<_>>()?;
         let length = Some(reader.position().byte() as usize).filter(|&length| length < MAX_HEADER_BYTES)?;
         let ((source, text), header_line) = (tail.text.split_at(length), tail.first_line);
         let body = Chunk { text, first_line: header_line + source.matches('\n').count() as u32 };
-        Some(match check_quotes(source, record.as_byte_record(), delimiter, columns.len()) {
-            Ok(()) => Ok(Self { name, header_line, columns, required_indexes, delimiter, body, number_layout: None }),
-            Err(problem) => Err(problem.locate(name, header_line)),
-        })
+        if checks_quotes && let Err(problem) = check_quotes(source, record.as_byte_record(), delimiter, columns.len()) {
+            return Some(Err(P::from(problem).into_error(name, header_line)));
+        }
+        Some(Ok(Self {
+            name,
+            header_line,
+            columns,
+            required_indexes,
+            delimiter,
+            body,
+            number_layout: None,
+            checks_quotes,
+            problem_type: PhantomData,
+        }))
     }
 
     /// Returns the index and name of each named column that is not required.
-    pub(crate) fn list_attribute_columns(&self) -> Vec<(usize, String)> {
+    pub fn list_attribute_columns(&self) -> Vec<(usize, String)> {
         let columns = self.columns.iter().cloned().enumerate();
         columns.filter(|(index, name)| !name.is_empty() && !self.required_indexes.contains(index)).collect()
     }
 
     /// Calls `parse_chunk` on one or more chunks in parallel. An error is the first in the file.
-    pub(crate) fn parse_chunks<T: Send>(
+    pub fn parse_chunks<T: Send>(
         &self,
-        parse_chunk: impl Fn(Chunk) -> Result<T, NetworkError> + Send + Sync,
-    ) -> Result<Vec<T>, NetworkError> {
+        parse_chunk: impl Fn(Chunk) -> Result<T, P::Error> + Send + Sync,
+    ) -> Result<Vec<T>, P::Error> {
         let results: Vec<_> = self.split_chunks().into_par_iter().with_max_len(1).map(parse_chunk).collect();
         results.into_iter().collect()
     }
@@ -164,15 +186,11 @@ impl<'a> CsvFile<'a> {
         chunks
     }
 
-    pub(crate) fn for_each_row(&self, visit: impl FnMut(&Row) -> Result<(), Problem>) -> Result<(), NetworkError> {
+    pub fn for_each_row(&self, visit: impl FnMut(&Row) -> Result<(), P>) -> Result<(), P::Error> {
         self.for_each_row_in(self.body, visit)
     }
 
-    pub(crate) fn for_each_row_in(
-        &self,
-        chunk: Chunk,
-        mut visit: impl FnMut(&Row) -> Result<(), Problem>,
-    ) -> Result<(), NetworkError> {
+    pub fn for_each_row_in(&self, chunk: Chunk, mut visit: impl FnMut(&Row) -> Result<(), P>) -> Result<(), P::Error> {
         let mut reader = create_reader(chunk.text, self.delimiter);
         let mut record = ByteRecord::new();
         let mut start = reader.position().clone();
@@ -183,19 +201,19 @@ impl<'a> CsvFile<'a> {
             let first_line = start.line() + source.bytes().take_while(|&byte| byte == b'\n').count() as u64;
             let row = Row::new(chunk.first_line + first_line as u32 - 1, &record, &self.required_indexes);
             let mut process_row = || {
-                if end.byte() as usize == chunk.text.len() || end.line() > first_line + 1 {
+                if self.checks_quotes && (end.byte() as usize == chunk.text.len() || end.line() > first_line + 1) {
                     check_quotes(source, &record, self.delimiter, self.columns.len())?;
                 }
                 if self.is_ignored(&row)? {
                     return Ok(());
                 }
                 if let Some(cell) = row.find_nonempty_cell(self.columns.len()) {
-                    return Err(Problem::ExtraCell(cell.to_owned()));
+                    return Err(CsvProblem::ExtraCell(cell.to_owned()).into());
                 }
                 self.number_layout.iter().try_for_each(|layout| layout.check_row(&record))?;
                 visit(&row)
             };
-            process_row().map_err(|problem| problem.locate(self.name, row.line))?;
+            process_row().map_err(|problem: P| problem.into_error(self.name, row.line))?;
             start = end;
         }
         Ok(())
@@ -203,7 +221,7 @@ impl<'a> CsvFile<'a> {
 
     /// Returns true for an empty row, a `#` comment, a Markdown fence and a repeated header. Refuses any other header.
     #[inline]
-    fn is_ignored(&self, row: &Row) -> Result<bool, Problem> {
+    fn is_ignored(&self, row: &Row) -> Result<bool, CsvProblem> {
         let (first_cell, key_cell) = (row.get_cell(0), row.get_required(0));
         if (first_cell.is_empty() || first_cell.starts_with('#') || first_cell == "```")
             && row.find_nonempty_cell(1).is_none()
@@ -218,31 +236,7 @@ impl<'a> CsvFile<'a> {
             return Ok(true);
         }
         let is_header = self.required_indexes.iter().all(|&index| names.contains(&self.columns[index]));
-        if is_header { Err(Problem::ConflictingHeader { first_line: self.header_line }) } else { Ok(false) }
-    }
-}
-
-/// The line of a row, and its non-empty cells by column name.
-pub type TableRow = (u32, BTreeMap<String, String>);
-
-/// Parses any CSV text by the rules of a network's files. Column names are in lower case, with `_` for spaces.
-pub fn parse_table(name: &str, text: &str, required: &[&str]) -> Result<Vec<TableRow>, NetworkError> {
-    let (text, mut rows) = (normalize_file(text), Vec::new());
-    let file = CsvFile::open(name, &text, required)?;
-    file.for_each_row(|row| {
-        let cells = file.columns.iter().zip((0..row.record.len()).map(|index| row.get_cell(index)));
-        let cells = cells.filter(|(column, cell)| !column.is_empty() && !cell.is_empty());
-        rows.push((row.line, cells.map(|(column, cell)| (column.clone(), cell.to_owned())).collect()));
-        Ok(())
-    })?;
-    Ok(rows)
-}
-
-fn describe_missing_header(text: &str, required: &[&str]) -> Problem {
-    if required.contains(&"neighbor") && text.lines().next().is_some_and(|line| line.contains("Termination A")) {
-        Problem::NetboxExport
-    } else {
-        Problem::MissingHeader(required.join(", "))
+        if is_header { Err(CsvProblem::ConflictingHeader { first_line: self.header_line }) } else { Ok(false) }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Detection of an unquoted number such as `1,500`, which the CSV parser reads as two cells.
 
-use crate::Problem;
+use crate::CsvProblem;
 use csv::ByteRecord;
 use itertools::Itertools;
 
@@ -51,7 +51,7 @@ impl NumberLayout {
     }
 
     #[inline]
-    pub(super) fn check_row(&self, row: &ByteRecord) -> Result<(), Problem> {
+    pub(super) fn check_row(&self, row: &ByteRecord) -> Result<(), CsvProblem> {
         let mut pair = self.nonnumeric_columns.iter().find_map(|&(index, content)| {
             find_digit_pair(row, index).filter(|&pair| match content {
                 ColumnContent::Unnamed => true,
@@ -63,7 +63,7 @@ impl NumberLayout {
             let pairs = self.candidate_indexes.iter().filter_map(|&index| find_digit_pair(row, index));
             pair = pairs.filter(|pair| pair[1].len() <= 3).min_by_key(|&pair| !is_thousands_group(pair));
         }
-        pair.map_or(Ok(()), |pair| Err(Problem::SplitNumber(pair.map(String::from_utf8_lossy).join(","))))
+        pair.map_or(Ok(()), |pair| Err(CsvProblem::SplitNumber(pair.map(String::from_utf8_lossy).join(","))))
     }
 }
 

@@ -1,0 +1,38 @@
+//! The reader of every CSV file that users supply: inventories, NetBox tables and RPKI exports.
+
+mod file;
+mod quotes;
+mod split_numbers;
+mod text;
+
+pub use file::{Chunk, CsvFile, Row};
+pub use text::{is_invisible, normalize_file, normalize_line_ends, normalize_unicode};
+
+/// What is wrong with the structure of a file.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CsvProblem {
+    #[error("no header row with the required columns: {0}")]
+    MissingHeader(String),
+    #[error("duplicate column {0:?}")]
+    DuplicateColumn(String),
+    #[error("cell {0:?} has no column in the header; quote a value that contains the delimiter")]
+    ExtraCell(String),
+    #[error("a quoted cell has no closing quote")]
+    UnclosedQuote,
+    #[error(
+        "a pair of quotes joins this row and the next into one cell; replace ditto marks with the value, or remove the stray quotes or the line break"
+    )]
+    QuotedRows,
+    #[error("{0} may be one number or two cells; write one number without the comma, or two with a space after it")]
+    SplitNumber(String),
+    #[error("a second header row, whose columns differ from those on line {first_line}")]
+    ConflictingHeader { first_line: u32 },
+}
+
+/// What is wrong with a row of one kind of file: its structure, or a value.
+pub trait RowProblem: From<CsvProblem> {
+    type Error: Send;
+
+    /// Attaches the file and line.
+    fn into_error(self, file: &str, line: u32) -> Self::Error;
+}
