@@ -55,6 +55,8 @@ pub(crate) struct Graph {
     pub(crate) directed_edges: Vec<DirectedEdge>,
     /// The traffic from one node to another, in Mbit/s.
     pub(crate) demands: BTreeMap<[usize; 2], f64>,
+    /// SNDlib states in a separate file whether demands are directed.
+    pub(crate) has_sndlib_demands: bool,
     node_indexes: HashMap<String, usize>,
 }
 

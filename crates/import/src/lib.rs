@@ -34,6 +34,8 @@ pub struct ImportOptions<'a> {
     pub destinations: Option<&'a Path>,
     /// A REPETITA or SNDlib traffic matrix, which replaces the demands in `topology`.
     pub demands: Option<&'a Path>,
+    /// Whether each demand flows in both directions. `None` infers it from the files.
+    pub has_undirected_demands: Option<bool>,
     /// NetBox's export of devices, if `topology` is its export of cables.
     pub devices: Option<&'a Path>,
     /// Takes the complete records of a file that ends inside one.
@@ -58,6 +60,7 @@ pub fn import_network(options: ImportOptions) -> Result<ImportedNetwork, ImportE
     if let Some(path) = options.demands {
         formats::read_demands(create_input(path), format, &mut graph, &mut assumptions)?;
     }
+    demands::apply_demand_model(&mut graph, options.has_undirected_demands, &mut assumptions);
     let names = names::assign_names(&graph, &mut assumptions);
     directions::pair_directed_edges(&mut graph, &names, &mut assumptions)
         .map_err(|error| error.locate(options.topology))?;

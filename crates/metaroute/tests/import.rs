@@ -29,3 +29,19 @@ fn invalid_input_writes_nothing() {
     assert!(report["error"].as_str().unwrap().contains("graph.txt:2:"));
     assert!(!output_directory.exists());
 }
+
+#[test]
+fn opposite_flows_of_an_undirected_sndlib_instance_share_the_capacity() {
+    let directory = TempDir::new().unwrap();
+    let text = "?SNDlib native format; type: network; version: 1.0\nNODES (\nx\ny\nz\n)
+        LINKS (\nL1 ( x y ) 100 0 0 0 ( )\nL2 ( y z ) 100 0 0 0 ( )\n)
+        DEMANDS (\nD1 ( x z ) 1 75 UNLIMITED\nD2 ( z y ) 1 50 UNLIMITED\n)";
+    let (path, network) = (write_file(&directory, "instance.txt", text), directory.path().join("out"));
+    let (default, directed): (common::Arguments, common::Arguments) = (&[], &[&"--demand-model=directed", &"--force"]);
+    for (options, expected) in [(default, "y,z,125.0,1.25"), (directed, "y,z,75.0,0.75")] {
+        run_json(0, &[&[&"import" as _, &path as _, &"--out" as _, &network as _], options].concat());
+        let loads = directory.path().join(format!("loads{}.csv", options.len()));
+        common::run_command(&[&"simulate", &get_policy("rasmark"), &"--network", &network, &"--loads-out", &loads]);
+        assert!(std::fs::read_to_string(loads).unwrap().contains(expected));
+    }
+}

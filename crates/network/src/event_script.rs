@@ -149,8 +149,8 @@ fn validate_step(
     match step {
         StepKind::Event(event) => network.apply(event)?,
         StepKind::Rollout(sources) | StepKind::Canary { sources, .. } => {
-            let policy =
-                metaroute_policy::compile(sources).map_err(|error| create_rollout_error(&sources.root, error))?;
+            let policy = metaroute_policy::compile_submission(sources)
+                .map_err(|error| create_rollout_error(&sources.root, error))?;
             network.bind(&policy.program).map_err(|error| create_rollout_error(&sources.root, error))?;
             if let StepKind::Canary { attribute, values, .. } = step {
                 network.match_routers(attribute, values)?;

@@ -1,6 +1,7 @@
 //! Topology files of containerlab (`.clab.yml`).
 
 use super::elements::Element;
+use super::variables::{check_expanded, expand_variables};
 use crate::Assumptions;
 use crate::error::ParseError;
 use itertools::Itertools;
@@ -12,6 +13,7 @@ const EXTERNAL_ENDPOINTS: [&str; 3] = ["host", "mgmt-net", "macvlan"];
 const DURATION_UNITS: [(&str, f64); 5] = [("ns", 1e-3), ("us", 1.0), ("µs", 1.0), ("ms", 1e3), ("s", 1e6)];
 
 pub(super) fn parse_elements(text: &str, assumptions: &mut Assumptions) -> Result<Vec<Element>, ParseError> {
+    let text = &expand_variables(text, assumptions);
     // Otherwise a node named `y` or a region `no` is a boolean.
     let options = serde_saphyr::options! { strict_booleans: true };
     let document: Value = serde_saphyr::from_str_with_options(text, options).map_err(|error| {
@@ -29,6 +31,8 @@ pub(super) fn parse_elements(text: &str, assumptions: &mut Assumptions) -> Resul
     for link in links {
         elements.extend(parse_link(topology, link, assumptions)?);
     }
+    elements.iter().flat_map(Element::list_texts).try_for_each(check_expanded)?;
+    assumptions.record_omission("not used for routing", "every other setting of nodes and links".to_owned());
     Ok(elements)
 }
 
@@ -55,16 +59,20 @@ fn parse_node(
     node: &Value,
     assumptions: &mut Assumptions,
 ) -> Result<Element, ParseError> {
-    if name.contains('$') || name.contains("{{") {
+    if name.contains("{{") {
         return Err(ParseError::new(
             None,
             format!("a containerlab template must be rendered first; node {name:?} has a variable"),
         ));
     }
+    // A group can give the kind and a kind the group, so the kind is looked up without the group of the kind.
+    let find_setting =
+        |key, levels: &[&Value]| levels.iter().find_map(|level| format_scalar(&level[key])).unwrap_or_default();
     let defaults = &topology["defaults"];
-    let group_name = [node, defaults].into_iter().find_map(|level| format_scalar(&level["group"])).unwrap_or_default();
+    let [own_group, default_group] = [node, defaults].map(|level| &topology["groups"][find_setting("group", &[level])]);
+    let kind = &*find_setting("kind", &[node, own_group, default_group, defaults]);
+    let group_name = find_setting("group", &[node, &topology["kinds"][kind], defaults]);
     let group = &topology["groups"][&group_name];
-    let kind = [node, group, defaults].into_iter().find_map(|level| level["kind"].as_str()).unwrap_or_default();
     if matches!(kind, "bridge" | "ovs-bridge") {
         assumptions.record_value("name", "a bridge is modeled as a router", format!("node {name:?}"), "");
     }
@@ -96,18 +104,45 @@ fn parse_link(topology: &Value, link: &Value, assumptions: &mut Assumptions) -> 
         })?;
     let is_external =
         |name: &String| EXTERNAL_ENDPOINTS.contains(&name.as_str()) && topology["nodes"].get(name).is_none();
+    let subject = format!("link {}", ends.join(" "));
     if ends.len() == 1 || ends.iter().any(is_external) {
-        assumptions.record_omission("the other end is not a node", format!("link {}", ends.join(" ")));
+        assumptions.record_omission("the other end is not a node", subject);
         return Ok(None);
     }
     let mut element = Element::new(false, None);
     element.add_attribute("source", &ends[0]);
     element.add_attribute("target", &ends[1]);
     let impairments = [0, 1].map(|index| endpoints[index].get("netem").unwrap_or(&link["netem"][index]));
-    add_impairments(&mut element, impairments, assumptions, format!("link {}", ends.join(" ")))?;
+    add_impairments(&mut element, impairments, assumptions, subject.clone())?;
+    add_addresses(&mut element, link, assumptions, &subject)?;
     add_attributes(&mut element, &link["labels"]);
     add_attributes(&mut element, &link["vars"]);
     Ok(Some(element))
+}
+
+/// A link has one pair of session addresses: those of the first family that both endpoints have.
+fn add_addresses(
+    element: &mut Element,
+    link: &Value,
+    assumptions: &mut Assumptions,
+    subject: &str,
+) -> Result<(), ParseError> {
+    for family in ["ipv4", "ipv6"] {
+        let values = (0..2).map(|index| link["endpoints"][index].get(family).unwrap_or(&link[family][index]));
+        let texts = values.filter_map(format_scalar).filter(|text| !text.is_empty()).collect_vec();
+        let is_used = texts.len() == 2 && element.find_text("router_address").is_none();
+        for (column, text) in ["router_address", "neighbor_address"].into_iter().zip(texts) {
+            check_expanded(&text)?;
+            let interface = (text.parse::<ipnet::IpNet>())
+                .map_err(|_| ParseError::from_mismatch(None, "an address with a prefix length", &text))?;
+            if is_used {
+                element.add_attribute(column, &interface.addr().to_string());
+            } else {
+                assumptions.record_omission("a link has one pair of addresses", format!("address {text} of {subject}"));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The `netem` settings of an endpoint apply to the packets that it sends.
@@ -139,6 +174,7 @@ fn add_impairments(
 }
 
 fn parse_duration_us(text: &str) -> Result<f64, ParseError> {
+    check_expanded(text)?;
     let parse_with_unit = |&(unit, factor): &(&str, f64)| Some(text.strip_suffix(unit)?.parse::<f64>().ok()? * factor);
     (DURATION_UNITS.iter().find_map(parse_with_unit).or((text == "0").then_some(0.0)))
         .ok_or_else(|| ParseError::from_mismatch(None, "a netem delay such as `50ms`", text))

@@ -69,6 +69,11 @@ impl Element {
         self.attributes.get(&normalize_key(name)).map(|[_, value]| value.as_str())
     }
 
+    /// Returns the name and value of each attribute.
+    pub(super) fn list_texts(&self) -> impl Iterator<Item = &str> {
+        self.attributes.values().flatten().map(String::as_str)
+    }
+
     /// Removes the first of `keys` that is present.
     pub(super) fn take_text(&mut self, keys: &[&str]) -> Option<String> {
         keys.iter().find_map(|&key| self.attributes.remove(key)).map(|[_, value]| value)

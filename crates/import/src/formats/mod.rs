@@ -10,6 +10,7 @@ mod netbox;
 mod repetita;
 mod rocketfuel;
 mod sndlib;
+mod variables;
 mod xml_tree;
 
 pub use detect::Format;
@@ -68,6 +69,7 @@ pub(crate) fn read_demands(
 ) -> Result<(), ImportError> {
     let (format, text) = read_file(input, assumptions)?;
     graph.demands.clear();
+    graph.has_sndlib_demands = false;
     let mut add_demands = || {
         match format {
             Format::Repetita if topology_format == format => repetita::add_demands(&text, graph),

@@ -12,7 +12,8 @@ pub(crate) fn import_files(
     let paths = ["destinations", "demands", "devices"].map(|name| directory.path().join(name));
     let [destinations, demands, devices] = paths.each_ref().map(|path| path.exists().then_some(path.as_path()));
     let topology = &directory.path().join(files[0].0);
-    let options = ImportOptions { topology, destinations, demands, devices, allow_truncated };
+    let options =
+        ImportOptions { topology, destinations, demands, has_undirected_demands: None, devices, allow_truncated };
     import_network(options).inspect(|imported| _ = imported.files.parse().unwrap()).map_err(|error| error.to_string())
 }
 

@@ -23,7 +23,10 @@ const DEMANDS: &str = "DEMANDS 2\nlabel src dest bw\ndemand_0 1 0 1500\ndemand_1
 fn both_sndlib_syntaxes_give_the_same_network() {
     for imported in [NATIVE, XML].map(import_text) {
         assert_eq!(list_rows(&imported.files.links), ["a,b,internal,556,,2500,", "b,c,internal,556,,10000,"]);
-        assert_eq!(imported.files.demands.unwrap(), "router,destination,mbps\na,10.0.1.0/24,500.5\n");
+        assert_eq!(
+            imported.files.demands.unwrap(),
+            "router,destination,mbps\na,10.0.1.0/24,500.5\nb,10.0.0.0/24,500.5\n"
+        );
     }
     assert!(import_text(&XML.replace("geographical", "pixel")).files.links.contains("a,b,internal,1000,"));
     let directed = import_text(&NATIVE.replace("( b c )", "( b a )"));
@@ -35,7 +38,7 @@ fn a_separate_matrix_replaces_the_demands_and_keeps_its_prefixes() {
     let matrix = XML.replace("0.5005", "1");
     let imported =
         import_files(&[("topology", NATIVE), ("demands", &matrix), ("destinations", "192.0.2.0/24 1")], false).unwrap();
-    assert_eq!(list_rows(&imported.files.demands.unwrap()), ["a,10.0.1.0/24,1000"]);
+    assert_eq!(list_rows(&imported.files.demands.unwrap()), ["a,10.0.1.0/24,1000", "b,10.0.0.0/24,1000"]);
     assert!(imported.files.destinations.contains("10.0.1.0/24,b,"));
 }
 
@@ -58,4 +61,13 @@ fn incomplete_and_mismatched_files_are_refused() {
         &[("topology", GRAPH), ("demands", &DEMANDS.replace("1 0 1500", "2 0 1"))],
         "demands:3: expected the index",
     );
+}
+
+#[test]
+fn sndlib_demands_are_directed_if_a_demand_or_every_link_has_an_opposite() {
+    let opposite = import_text(&NATIVE.replace("D2 ( a b )", "D2 ( b a )"));
+    assert_eq!(list_rows(&opposite.files.demands.unwrap()), ["a,10.0.1.0/24,500", "b,10.0.0.0/24,0.5"]);
+    assert!(opposite.assumptions.format_csv().contains("each direction has the whole capacity"));
+    let directed = import_text(&NATIVE.replace("( b c )", "( b a )"));
+    assert_eq!(list_rows(&directed.files.demands.unwrap()), ["a,10.0.1.0/24,500.5"]);
 }

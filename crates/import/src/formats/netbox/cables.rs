@@ -1,13 +1,14 @@
 //! The cable table. A link is a chain of cables between two routers, through circuits and patch panels.
 
-use super::devices::{DeviceKind, Devices};
-use super::{get_cell, has_word};
+use super::devices::Devices;
+use super::ports::{Termination, list_port_pairs, strip_label};
+use super::{describe_cable, get_cell, has_word};
 use crate::Assumptions;
 use crate::error::ParseError;
 use crate::formats::elements::Element;
 use itertools::Itertools;
 use metaroute_network::TableRow;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// Ends the trace of cables that form a loop.
 const MAX_CHAIN_LENGTH: usize = 64;
@@ -17,18 +18,11 @@ const NON_DATA_WORDS: [&str; 13] =
 const LENGTH_UNITS: [(&str, f64); 6] =
     [("km", 1.0), ("m", 1e-3), ("cm", 1e-5), ("mi", 1.609_344), ("ft", 3.048e-4), ("in", 2.54e-5)];
 
-/// What one end of a cable is attached to. Devices are row indexes of the device table.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Termination<'a> {
-    Router(usize),
-    Circuit { id: &'a str, is_side_a: bool },
-    PanelPort { panel: usize, is_rear: bool, number: Option<u32> },
-    Other,
-}
-
+/// One pair of ports that a row of the table joins.
 struct Cable<'a> {
     row: &'a TableRow,
     ends: [Termination<'a>; 2],
+    port_names: [&'a str; 2],
 }
 
 /// Returns an edge for each chain of cables between two routers.
@@ -44,23 +38,31 @@ pub(in crate::formats) fn list_links(
         } else if ["type", "termination_a", "termination_b"].iter().any(|column| is_non_data(get_cell(row, column))) {
             assumptions.record_omission("a power, console or management cable", describe_cable(row));
         } else {
-            let [side_a, side_b] = [parse_side(row, "a", devices)?, parse_side(row, "b", devices)?];
-            // A breakout cable has one termination on one side and several on the other.
-            let count = side_a.len().max(side_b.len());
-            let get_ends = |index| [&side_a, &side_b].map(|side| side[index * side.len() / count]);
-            cables.extend((0..count).map(|index| Cable { row, ends: get_ends(index) }));
+            let pairs = list_port_pairs(row, devices, assumptions)?.into_iter();
+            cables.extend(pairs.map(|ports| Cable {
+                row,
+                ends: ports.map(|port| port.termination),
+                port_names: ports.map(|port| port.name),
+            }));
         }
     }
     let end_indexes = cables.iter().flat_map(|cable| cable.ends).zip(0..).into_group_map();
     let (mut edges, mut is_used) = (Vec::new(), vec![false; cables.len()]);
+    // The strands of a duplex cable are one link.
+    let mut linked_interfaces = HashSet::new();
     for (end_index, termination) in cables.iter().flat_map(|cable| cable.ends).enumerate() {
         if let Termination::Router(source) = termination
             && !is_used[end_index / 2]
             && let Some((target, chain)) = trace_chain(&cables, &end_indexes, end_index)
         {
             chain.iter().for_each(|&index| is_used[index] = true);
+            if !linked_interfaces
+                .insert(BTreeSet::from([(source, cables[end_index / 2].port_names[end_index % 2]), target]))
+            {
+                continue;
+            }
             edges.push(create_edge(
-                [source, target],
+                [source, target.0],
                 &chain.iter().map(|&index| &cables[index]).collect_vec(),
                 assumptions,
             )?);
@@ -76,66 +78,47 @@ pub(in crate::formats) fn list_links(
     }
 }
 
-/// Ignores the label that follows a port's name in parentheses.
 fn is_non_data(text: &str) -> bool {
-    has_word(text.split_once(" (").map_or(text, |(name, _)| name), &NON_DATA_WORDS)
+    has_word(strip_label(text), &NON_DATA_WORDS)
 }
 
-fn describe_cable(row: &TableRow) -> String {
-    format!("cable on line {}", row.0)
-}
-
-/// Returns at least one termination. NetBox joins several with commas, in each column of the side.
-fn parse_side<'a>(row: &'a TableRow, side: &str, devices: &Devices) -> Result<Vec<Termination<'a>>, ParseError> {
-    let [ports, names, sites] =
-        ["termination", "device", "site"].map(|column| get_cell(row, &format!("{column}_{side}")));
-    if names.is_empty() {
-        let circuit =
-            ports.rsplit_once(": Termination ").map(|(id, side)| Termination::Circuit { id, is_side_a: side == "A" });
-        return Ok(vec![circuit.unwrap_or(Termination::Other)]);
-    }
-    let count = ports.split(',').count();
-    let split_cell = |cell: &'a str| {
-        Some(cell.split(',').collect_vec()).filter(|parts| parts.len() == count).unwrap_or_else(|| vec![cell; count])
-    };
-    let parse_termination = |(port, name, site): (&str, &str, &str)| {
-        let index = devices.find_device(row.0, name, site)?;
-        Ok(match devices.get_kind(index) {
-            DeviceKind::Router => Termination::Router(index),
-            DeviceKind::PatchPanel => {
-                let number = port.replace(|character: char| !character.is_ascii_digit(), "").parse().ok();
-                Termination::PanelPort { panel: index, is_rear: has_word(port, &["rear", "rearport", "back"]), number }
-            }
-            DeviceKind::Omitted(_) => Termination::Other,
-        })
-    };
-    itertools::izip!(ports.split(','), split_cell(names), split_cell(sites)).map(parse_termination).collect()
-}
-
-/// Follows the cables from end `end_index % 2` of cable `end_index / 2`. Returns the far router and the cable indexes.
+/// Follows the cables from end `end_index % 2` of cable `end_index / 2`. Returns the far router with its port, and the
+/// cable indexes.
 ///
-/// The export lacks the port mapping of a panel. A front port leads to the rear port with its number, or else to a
-/// rear port without a number, which is a trunk that keeps the numbers of the front ports.
-fn trace_chain(
-    cables: &[Cable],
+/// The export lacks the port mapping of a panel. A port takes one cable, so two of one name are a front and its rear.
+/// Otherwise a front port leads to the rear port with its number, or else to a rear port without a number, which is a
+/// trunk that keeps the numbers of the front ports.
+fn trace_chain<'a>(
+    cables: &[Cable<'a>],
     end_indexes: &HashMap<Termination, Vec<usize>>,
     mut end_index: usize,
-) -> Option<(usize, Vec<usize>)> {
+) -> Option<((usize, &'a str), Vec<usize>)> {
     let find_end = |termination| end_indexes.get(&termination)?.iter().copied().exactly_one().ok();
-    let (mut chain, mut front_number) = (Vec::new(), None);
+    let (mut chain, mut trunk_positions) = (Vec::new(), Vec::new());
     while chain.len() < MAX_CHAIN_LENGTH {
         chain.push(end_index / 2);
-        end_index = match cables[end_index / 2].ends[1 - end_index % 2] {
-            Termination::Router(router) => return Some((router, chain)),
+        let (cable, side) = (&cables[end_index / 2], 1 - end_index % 2);
+        let (termination, port_name) = (cable.ends[side], cable.port_names[side]);
+        let has_same_name = |index: &usize| {
+            cables[index / 2].row.0 != cable.row.0 && cables[index / 2].port_names[index % 2] == port_name
+        };
+        let same_name_ends = end_indexes[&termination].iter().copied().filter(has_same_name);
+        end_index = match termination {
+            Termination::Router(router) => return Some(((router, port_name), chain)),
             Termination::Circuit { id, is_side_a } => find_end(Termination::Circuit { id, is_side_a: !is_side_a })?,
+            Termination::PanelPort { .. } if same_name_ends.clone().next().is_some() => {
+                same_name_ends.exactly_one().ok()?
+            }
             Termination::PanelPort { panel, is_rear: true, number } => {
-                find_end(Termination::PanelPort { panel, is_rear: false, number: number.or(front_number) })?
+                let number = number.or_else(|| trunk_positions.pop().flatten());
+                find_end(Termination::PanelPort { panel, is_rear: false, number })?
             }
             Termination::PanelPort { panel, is_rear: false, number } => {
-                front_number = number;
-                [number, None]
-                    .into_iter()
-                    .find_map(|number| find_end(Termination::PanelPort { panel, is_rear: true, number }))?
+                let find_rear = |number| find_end(Termination::PanelPort { panel, is_rear: true, number });
+                number.and_then(|_| find_rear(number)).or_else(|| {
+                    trunk_positions.push(number);
+                    find_rear(None)
+                })?
             }
             Termination::Other => return None,
         };
@@ -151,7 +134,12 @@ fn create_edge(ends: [usize; 2], chain: &[&Cable], assumptions: &mut Assumptions
     edge.add_attribute("label", get_cell(row, "label"));
     let mut terminations = chain.iter().flat_map(|cable| cable.ends);
     if terminations.clone().any(|end| matches!(end, Termination::PanelPort { .. })) {
-        assumptions.record_value("neighbor", "patch panels join ports with the same number", describe_cable(row), "");
+        assumptions.record_value(
+            "neighbor",
+            "patch panels join ports with the same name or number",
+            describe_cable(row),
+            "",
+        );
     }
     let lengths: Vec<_> = chain.iter().map(|cable| parse_length_km(cable.row)).try_collect()?;
     match terminations.find(|end| matches!(end, Termination::Circuit { .. })) {

@@ -45,6 +45,7 @@ impl<'a> Devices<'a> {
     }
 
     /// Returns the row index of the device that the cable on `line` names. A name is unique only within its site.
+    /// `site` may be several sites, joined by commas.
     pub(super) fn find_device(&self, line: u32, name: &str, site: &str) -> Result<usize, ParseError> {
         // The cable table appends the asset tag, which the device table may lack.
         let indexes = self.indexes.get(name).or_else(|| self.indexes.get(name.rsplit_once(" (")?.0));
@@ -52,7 +53,8 @@ impl<'a> Devices<'a> {
             None => Err(ParseError::new(line, format!("device {name:?} is not in the --devices file"))),
             Some(&[index]) => Ok(index),
             Some(indexes) => {
-                let in_site = indexes.iter().copied().filter(|&index| get_cell(&self.rows[index], "site") == site);
+                let is_listed = |own_site| own_site == site || site.split(',').contains(&own_site);
+                let in_site = indexes.iter().copied().filter(|&index| is_listed(get_cell(&self.rows[index], "site")));
                 in_site.exactly_one().map_err(|_| {
                     ParseError::new(
                         line,

@@ -71,6 +71,13 @@ impl Instance<'_> {
         let ends: foldhash::HashSet<_> = graph.edges.iter().map(|edge| edge.ends).collect();
         if ends.iter().all(|&[source, target]| ends.contains(&[target, source])) {
             graph.directed_edges = graph.edges.drain(..).map(Into::into).collect();
+        } else {
+            assumptions.record_value(
+                "bandwidth_mbps",
+                "each direction has the whole capacity",
+                "every link".to_owned(),
+                "",
+            );
         }
         assumptions.record_omission("planning data", "every cost, hop limit and admissible path".to_owned());
         self.add_demands(&mut graph, assumptions)?;
@@ -79,6 +86,7 @@ impl Instance<'_> {
 
     pub(super) fn add_demands(&self, graph: &mut Graph, assumptions: &mut Assumptions) -> Result<(), ParseError> {
         let unit_mbps = self.get_unit_mbps()?;
+        graph.has_sndlib_demands = true;
         if self.unit.is_none() {
             assumptions.record_value("unit", "none in the file", "every capacity and demand".to_owned(), "Mbit/s");
         }

@@ -33,7 +33,7 @@ pub(crate) struct BirdArguments {
 impl BirdArguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<()> {
         let refuse = |message| anyhow::Error::new(StatusError { status: ExitStatus::NegativeVerdict, message });
-        let policy = metaroute_policy::compile(&Sources::load(&self.policy)?)?;
+        let policy = metaroute_policy::compile_submission(&Sources::load(&self.policy)?)?;
         if !metaroute_prover::is_accepted(&policy) {
             return Err(refuse(format!(
                 "only an accepted policy is exported\n\n{}",

@@ -21,12 +21,21 @@ pub(crate) struct Arguments {
     /// A REPETITA or SNDlib traffic matrix, for demands.csv [default: the demands in an SNDlib network]
     #[arg(long, value_name = "FILE")]
     demands: Option<PathBuf>,
+    /// Whether a demand flows one way or both [default: undirected for SNDlib files with no opposite demands or links]
+    #[arg(long, value_name = "MODEL")]
+    demand_model: Option<DemandModel>,
     /// NetBox's CSV export of devices, which its export of cables needs
     #[arg(long, value_name = "FILE")]
     devices: Option<PathBuf>,
     /// Take the complete records of a truncated file
     #[arg(long)]
     allow_truncated: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum DemandModel {
+    Directed,
+    Undirected,
 }
 
 #[derive(serde::Serialize)]
@@ -44,6 +53,7 @@ impl Arguments {
             topology: &self.file,
             destinations: self.destinations.as_deref(),
             demands: self.demands.as_deref(),
+            has_undirected_demands: self.demand_model.map(|model| model == DemandModel::Undirected),
             devices: self.devices.as_deref(),
             allow_truncated: self.allow_truncated,
         })?;
