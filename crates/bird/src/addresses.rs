@@ -1,6 +1,7 @@
 //! Session addresses, and the prefixes that BIRD does not route.
 
 use crate::ExportError;
+use crate::links::LinkIdentity;
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network};
@@ -15,13 +16,12 @@ const UNROUTABLE_BLOCKS: [&str; 7] =
     ["0.0.0.0/8", "127.0.0.0/8", "224.0.0.0/4", "255.255.255.255/32", "::/64", "fe80::/10", "ff00::/8"];
 
 /// Returns the address of the receiver of each arc.
-pub(crate) fn assign_addresses(network: &Network, link_numbers: &[u32]) -> Result<Vec<IpAddr>, ExportError> {
+pub(crate) fn assign_addresses(network: &Network, links: &[LinkIdentity]) -> Result<Vec<IpAddr>, ExportError> {
     let arcs = 0..network.arc_count() as ArcId;
-    let read_link = |(arc, &number)| {
-        read_link_addresses(network, arc, number).map_err(|message| create_link_error(network, arc, &message))
+    let read_link = |(arc, &link)| {
+        read_link_addresses(network, arc, link).map_err(|message| create_link_error(network, arc, &message))
     };
-    let addresses =
-        arcs.clone().step_by(2).zip(link_numbers).map(read_link).collect::<Result<Vec<_>, _>>()?.into_flattened();
+    let addresses = arcs.clone().step_by(2).zip(links).map(read_link).collect::<Result<Vec<_>, _>>()?.into_flattened();
     let duplicate = arcs.duplicates_by(|&arc| (network.get_receiver(arc), addresses[arc as usize ^ 1])).next();
     match duplicate {
         Some(arc) => {
@@ -33,7 +33,7 @@ pub(crate) fn assign_addresses(network: &Network, link_numbers: &[u32]) -> Resul
 }
 
 /// Returns the addresses of `router` and `neighbor` of the link whose first arc is `arc`.
-fn read_link_addresses(network: &Network, arc: ArcId, number: u32) -> Result<[IpAddr; 2], String> {
+fn read_link_addresses(network: &Network, arc: ArcId, link: LinkIdentity) -> Result<[IpAddr; 2], String> {
     let [router, neighbor] = ADDRESS_COLUMNS.map(|column| {
         let parse_address =
             |text: &str| text.parse::<IpAddr>().map_err(|_| format!("{column} {text:?} is not an IP address"));
@@ -42,7 +42,8 @@ fn read_link_addresses(network: &Network, arc: ArcId, number: u32) -> Result<[Ip
     let is_link_local = |address| matches!(address, IpAddr::V6(address) if address.is_unicast_link_local());
     let requirement = match (router?, neighbor?) {
         (None, None) => {
-            return Ok([0, 1].map(|end| Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + 2 * number + end).into()));
+            let offsets = [link.is_reversed, !link.is_reversed].map(|is_odd| 2 * link.number + u32::from(is_odd));
+            return Ok(offsets.map(|offset| Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + offset).into()));
         }
         (None, _) | (_, None) => "must both be given or both be empty",
         (Some(router), Some(neighbor)) if router == neighbor || router.is_ipv4() != neighbor.is_ipv4() => {
@@ -56,7 +57,7 @@ fn read_link_addresses(network: &Network, arc: ArcId, number: u32) -> Result<[Ip
     Err(format!("{} {requirement}", ADDRESS_COLUMNS.join(" and ")))
 }
 
-fn create_link_error(network: &Network, arc: ArcId, message: &str) -> ExportError {
+pub(crate) fn create_link_error(network: &Network, arc: ArcId, message: &str) -> ExportError {
     let [router, neighbor] = [arc & !1, arc | 1].map(|arc| network.get_router_name(network.get_receiver(arc)));
     ExportError::UnsupportedNetwork(format!("links.csv: link {router} {neighbor}: {message}"))
 }

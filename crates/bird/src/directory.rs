@@ -44,6 +44,7 @@ impl ExportDirectory<'_> {
             Some(text) => serde_json::from_str(&text).map_err(|error| self.create_error(MANIFEST_FILE, error))?,
             None => Manifest::default(),
         };
+        manifest.upgrade_format(|router| self.read_file(&format_file_name(router)?))?;
         // The key matches components by position, which is safe but would add delays to costs after a reordering.
         let names = policy.program.components.iter().map(|component| &component.name).join(" ");
         manifest.select_generation(&(metaroute_prover::compute_compatibility_key(policy) + &names), finish)?;
@@ -97,17 +98,17 @@ impl ExportDirectory<'_> {
     /// The old generation is copied from the router's file, because its policy need not fit the new inventory.
     fn render_router(&self, export: &Export, manifest: &Manifest, router: RouterId) -> Result<String, ExportError> {
         let name = export.network.get_router_name(router);
-        let Some((old, hash)) = manifest.old_generation.as_ref().zip(manifest.file_hashes.get(name)) else {
-            return Ok(export.render_router(router, None));
-        };
         let file_name = format_file_name(name)?;
         let text = self.read_file(&file_name)?.unwrap_or_default();
+        let Some((old, hash)) = manifest.old_generation.as_ref().zip(manifest.file_hashes.get(name)) else {
+            return Ok(export.render_router(router, &text, None));
+        };
         let section = find_generation(&text, old.number);
         if section.is_none() && format_hash(&text) != *hash {
             let message = format!("generation {} is missing; restore the file from the router", old.number);
             return Err(self.create_error(&file_name, message));
         }
-        Ok(export.render_router(router, section.map(|section| (old.number, section))))
+        Ok(export.render_router(router, &text, section.map(|section| (old.number, section))))
     }
 
     /// Returns whether the file differs from `text`. Fails if it holds other text than the last export wrote.

@@ -1,8 +1,10 @@
 //! The import filter of a session, from the core IR of one direction of a link.
 
 use crate::encoding::{Encoding, encode_rank, render_member};
+use crate::predicate::SharedFunction;
 use crate::prefix_sets::PrefixSets;
 use crate::render_block;
+use indexmap::IndexMap;
 use itertools::Itertools;
 use metaroute_network::{ArcContext, ArcId, Bindings, Network};
 use metaroute_policy::ir::{Part, Shared, Specializer, Statement, Translator, Update};
@@ -42,15 +44,17 @@ pub(crate) fn list_extensions(
 pub(crate) struct FilterWriter<'a> {
     pub(crate) encoding: &'a Encoding,
     pub(crate) prefix_sets: PrefixSets<'a>,
+    /// By the expression that each returns. A function calls only earlier ones.
+    pub(crate) functions: IndexMap<String, SharedFunction>,
 }
 
 impl<'a> FilterWriter<'a> {
     pub(crate) fn new(encoding: &'a Encoding) -> Self {
-        Self { encoding, prefix_sets: PrefixSets::new(&encoding.scope) }
+        Self { encoding, prefix_sets: PrefixSets::new(&encoding.scope), functions: IndexMap::new() }
     }
 
-    /// Returns a filter's variables and body. Of two routes of equal rank, that with the lower `tie_index` wins.
-    pub(crate) fn render_filter(&mut self, extension: &Extension, tie_index: usize) -> String {
+    /// Returns a filter's variables and body.
+    pub(crate) fn render_filter(&mut self, extension: &Extension) -> String {
         let (encoding, scope) = (self.encoding, &self.encoding.scope);
         let mut declarations = "lclist old_communities; int rank; bool is_matched;".to_owned();
         let mut statements =
@@ -66,7 +70,7 @@ impl<'a> FilterWriter<'a> {
             statements.extend(self.render_statement(id, statement));
             statements.push(encoding.render_write(id, "rank"));
         }
-        statements.push(format!("{scope}_store_rank({scope}_compare_with_own(), {tie_index});\naccept;"));
+        statements.push(format!("{scope}_store_rank({scope}_compare_with_own());\naccept;"));
         format!("{declarations}\n{}", render_block(statements))
     }
 

@@ -11,6 +11,7 @@ mod filter;
 mod identities;
 mod library;
 mod limits;
+mod links;
 mod manifest;
 mod originations;
 mod predicate;
@@ -23,7 +24,7 @@ pub use directory::{ExportDirectory, ExportReport};
 
 use encoding::Encoding;
 use manifest::{Generation, Manifest};
-use metaroute_network::{Network, NetworkError, RouterId};
+use metaroute_network::{Network, NetworkError};
 use metaroute_policy::ir::Translator;
 use metaroute_policy::{Diagnostics, Policy};
 use std::net::{IpAddr, Ipv4Addr};
@@ -56,7 +57,7 @@ struct Export<'a> {
     own_routes: Vec<originations::OwnRoutes>,
     router_ids: Vec<Ipv4Addr>,
     asns: Vec<u32>,
-    link_numbers: Vec<u32>,
+    links: Vec<links::LinkIdentity>,
     /// The address of the receiver of each arc.
     addresses: Vec<IpAddr>,
     extensions: Vec<filter::Extension>,
@@ -76,32 +77,19 @@ impl<'a> Export<'a> {
             })?;
         encoding::check_symbol_codes(bindings.symbols())?;
         addresses::check_prefixes(network)?;
-        check_session_counts(network, encoding.layout.max_session_count)?;
-        let (router_numbers, link_numbers) =
-            (manifest.assign_router_numbers(network), manifest.assign_link_numbers(network));
+        let (router_numbers, links) =
+            (manifest.assign_router_numbers(network), manifest.links.identify_links(network)?);
         Ok(Self {
             own_routes: originations::list_own_routes(program, &translator, network, &bindings),
             router_ids: identities::assign_router_ids(network, &router_numbers)?,
             asns: identities::assign_asns(network, &router_numbers)?,
-            addresses: addresses::assign_addresses(network, &link_numbers)?,
+            addresses: addresses::assign_addresses(network, &links)?,
             extensions: filter::list_extensions(program, &translator, network, &bindings),
             network,
             generation,
             encoding,
-            link_numbers,
+            links,
         })
-    }
-}
-
-fn check_session_counts(network: &Network, max_count: u64) -> Result<(), ExportError> {
-    let mut routers = 0..network.router_count() as RouterId;
-    match routers.find(|&router| network.get_incoming_arcs(router).len() as u64 > max_count) {
-        Some(router) => Err(ExportError::UnsupportedNetwork(format!(
-            "router {} has over {max_count} links, and the ranking leaves no bits to break ties among more; \
-             lower a `max` in the policy",
-            network.get_router_name(router)
-        ))),
-        None => Ok(()),
     }
 }
 

@@ -24,7 +24,7 @@ pub(crate) fn compute_max_ranks(program: &Program, symbol_count: u64) -> Result<
                 let unlisted_cost = default_cost * value_count.min(MAX_COMMUNITY_COUNT);
                 (
                     costs.iter().fold(unlisted_cost, |sum, &(_, cost)| sum.saturating_add(cost)),
-                    count_constant_tags(component).unwrap_or(value_count),
+                    count_tags(component).unwrap_or(value_count),
                 )
             }
         };
@@ -65,15 +65,16 @@ fn count_values(program: &Program, members: &MemberDomain) -> u64 {
     }
 }
 
-/// Returns the number of tags that the rules can add, unless one of them comes from an attribute.
-fn count_constant_tags(component: &Component) -> Option<u64> {
+/// Returns the number of tags that a route can have, unless the rules insert the value of an attribute.
+fn count_tags(component: &Component) -> Option<u64> {
     let (mut tags, mut actions) = (HashSet::new(), vec![&component.originate, &component.extend]);
     while let Some(action) = actions.pop() {
         match action {
+            Action::Apply(Operation::Insert(tag), _) if tag.get_attribute().is_some() => return None,
             Action::Apply(Operation::Insert(tag), _) => _ = tags.insert(tag),
             Action::Apply(Operation::SetMembers(members), _) => tags.extend(members),
             _ => actions.extend(action.list_children()),
         }
     }
-    tags.iter().all(|tag| tag.get_attribute().is_none()).then_some(tags.len() as u64)
+    Some(tags.len() as u64)
 }

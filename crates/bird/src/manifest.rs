@@ -1,9 +1,12 @@
 //! `export.json`: what the earlier exports to a directory decided, and later ones must keep.
 
 use crate::ExportError;
-use metaroute_network::{ArcId, Network, RouterId, hash_text};
+use crate::links::LinkRecords;
+use crate::router::format_session_start;
+use itertools::Itertools;
+use metaroute_network::{Network, RouterId, hash_text};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 pub(crate) const MANIFEST_FILE: &str = "export.json";
 
@@ -30,9 +33,11 @@ impl Generation {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 enum FormatVersion {
-    #[default]
     #[serde(rename = "1")]
     First,
+    #[default]
+    #[serde(rename = "2")]
+    Second,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,7 +49,10 @@ pub(crate) struct Manifest {
     pub(crate) old_generation: Option<Generation>,
     /// Removed routers and links keep their entries, so that no number is reused.
     router_numbers: BTreeMap<String, u32>,
-    /// The key is `ROUTER NEIGHBOR INDEX`, with the names sorted. The index counts parallel links.
+    #[serde(default)]
+    pub(crate) links: LinkRecords,
+    /// Only in format 1. The key is `ROUTER NEIGHBOR INDEX`, with the names sorted. The index counts parallel links.
+    #[serde(default, skip_serializing)]
     link_numbers: BTreeMap<String, u32>,
     /// The hash of each router's file.
     pub(crate) file_hashes: BTreeMap<String, String>,
@@ -74,16 +82,26 @@ impl Manifest {
         names.map(|name| assign_number(&mut self.router_numbers, name.to_owned())).collect()
     }
 
-    /// Returns the number of each link. New links get the next numbers, in row order.
-    pub(crate) fn assign_link_numbers(&mut self, network: &Network) -> Vec<u32> {
-        let mut parallel_counts = HashMap::new();
-        let assign_link_number = |arc| {
-            let mut ends = [arc, arc + 1].map(|arc| network.get_router_name(network.get_receiver(arc)));
-            ends.sort_unstable();
-            let index = parallel_counts.entry(ends).and_modify(|count| *count += 1).or_insert(0);
-            assign_number(&mut self.link_numbers, format!("{} {} {index}", ends[0], ends[1]))
-        };
-        (0..network.arc_count() as ArcId).step_by(2).map(assign_link_number).collect()
+    /// Converts a manifest of format 1. `read_router_file` returns the last export's file of a router.
+    pub(crate) fn upgrade_format(
+        &mut self,
+        read_router_file: impl Fn(&str) -> Result<Option<String>, ExportError>,
+    ) -> Result<(), ExportError> {
+        let numbers = std::mem::take(&mut self.link_numbers);
+        let entries = numbers
+            .iter()
+            .filter_map(|(key, &number)| Some((key.split_once(' ')?.0, (number, key.rsplit_once(' ')?.0))));
+        for (router, links) in entries.into_group_map() {
+            let text = read_router_file(router)?;
+            for (number, ends) in links.into_iter().sorted() {
+                let session = format_session_start(self.generation.number, number);
+                let is_exported =
+                    text.as_ref().map_or(self.file_hashes.contains_key(router), |text| text.contains(&session));
+                self.links.add_undescribed_link(ends, number, !is_exported);
+            }
+        }
+        self.format_version = FormatVersion::Second;
+        Ok(())
     }
 }
 

@@ -1,6 +1,7 @@
 //! The static routes of a router, and their comparison with learned routes.
 
 use crate::encoding::encode_rank;
+use crate::prefix_sets::{render_set, render_set_test};
 use crate::{Export, render_block};
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -54,8 +55,8 @@ impl Export<'_> {
                 let store = self.encoding.render_write(id, encode_rank(*rank));
                 std::iter::once(store).chain(self.encoding.render_member_assignment(id, members))
             });
-            let end = format!("write_field(0, {scope}_TAG);\n{scope}_store_rank(1, 0);\naccept;");
-            format!("if net ~ {} then {}", render_prefixes(prefixes), render_block(stores.chain([end])))
+            let end = format!("write_field(0, {scope}_TAG);\n{scope}_store_rank(1);\naccept;");
+            format!("if {} then {}", render_prefix_test(version, prefixes), render_block(stores.chain([end])))
         });
         let filter = render_block(cases.chain(["reject;".to_owned()]));
         let channel = render_block([format!("table {scope}_table{version};\nimport filter {filter};")]);
@@ -72,11 +73,7 @@ impl Export<'_> {
                 let comparison = render_rank_comparison(rank, self.encoding.registers[id].absent);
                 format!("{}\n{comparison}", self.encoding.render_read(id))
             });
-            format!(
-                "if net.type = NET_IP{version} && net ~ {} then {}",
-                render_prefixes(prefixes),
-                render_block(comparisons)
-            )
+            format!("if {} then {}", render_prefix_test(*version, prefixes), render_block(comparisons))
         });
         format!(
             "# Returns 0 if the weight beats this router's own origination of the prefix, and otherwise 2.\n\
@@ -87,8 +84,9 @@ impl Export<'_> {
     }
 }
 
-fn render_prefixes(prefixes: &[IpNet]) -> String {
-    format!("[\n  {}\n]", prefixes.iter().format(",\n  "))
+fn render_prefix_test(version: u8, prefixes: &[IpNet]) -> String {
+    let literal = render_set(prefixes.iter());
+    render_set_test(version, &literal, &literal)
 }
 
 /// Returns a statement of `compare_with_own` that returns unless `rank` ties with `own`.

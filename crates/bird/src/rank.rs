@@ -2,7 +2,7 @@
 
 use crate::encoding::{Encoding, create_refusal};
 use crate::render_block;
-use itertools::{Itertools, iproduct};
+use itertools::Itertools;
 use metaroute_policy::{AbsentRank, Component, ComponentId, Diagnostic};
 
 /// A generation uses the upper half of the preferences. The lower half is for the routes of the one before.
@@ -10,7 +10,6 @@ pub(crate) const PREFERENCES_PER_GENERATION: u64 = 1 << 15;
 /// The number of values in `preference`, `bgp_local_pref` and `bgp_med`. Each value of the first takes three
 /// preferences: BIRD compares a static route with a BGP route by nothing else, so it needs one in between.
 const CAPACITIES: [u64; 3] = [PREFERENCES_PER_GENERATION / 3, 1 << 32, 1 << 32];
-const MAX_TIE_BITS: u32 = 16;
 const KEY_VARIABLES: [&str; 3] = ["major_key", "middle_key", "minor_key"];
 
 /// `rank / divisor` of a component, which is less than `radix`. A later digit holds the remainder.
@@ -23,29 +22,23 @@ struct Digit {
 
 pub(crate) struct RankLayout {
     max_ranks: Vec<u64>,
-    /// The digits of each component, then those of the tie index, which BIRD would otherwise take from the router id.
     digits: Vec<Digit>,
-    /// The number of tie indexes.
-    pub(crate) max_session_count: u64,
 }
 
 impl RankLayout {
     pub(crate) fn new(components: &[Component], max_ranks: Vec<u64>) -> Result<Self, Box<Diagnostic>> {
         let count_ranks = |(component, max): (&Component, &u64)| max + 1 + u64::from(component.absent.is_some());
         let rank_counts = components.iter().zip(&max_ranks).map(count_ranks).collect_vec();
-        let mut id = 0;
         // A component that lies within one attribute is easier to read on a router.
-        for (tie_bits, can_split) in iproduct!((1..=MAX_TIE_BITS).rev(), [false, true]) {
-            match assign_digits(&[&rank_counts[..], &[1 << tie_bits]].concat(), can_split) {
-                Ok(digits) => return Ok(Self { max_ranks, digits, max_session_count: 1 << tie_bits }),
-                Err(index) => id = index.min(components.len() - 1),
-            }
-        }
+        let id = match assign_digits(&rank_counts, false).or_else(|_| assign_digits(&rank_counts, true)) {
+            Ok(digits) => return Ok(Self { max_ranks, digits }),
+            Err(id) => id,
+        };
         let count_bits = |counts: &[u64]| counts.iter().map(|&count| (count as f64).log2()).sum::<f64>();
         let label = format!(
             "the ranking needs {:.1} bits up to here; preference, local preference and MED hold at most {:.1}",
             count_bits(&rank_counts[..=id]),
-            count_bits(&CAPACITIES) - 1.0
+            count_bits(&CAPACITIES)
         );
         Err(Box::new(create_refusal(&components[id], label).with_help("lower a `max`, or remove a component")))
     }
@@ -64,8 +57,6 @@ impl RankLayout {
             }));
             statements.extend(self.render_digits(id));
         }
-        statements.push("rank = tie_index;".to_owned());
-        statements.extend(self.render_digits(self.max_ranks.len()));
         statements.push(
             "preference = 65535 - 3 * major_key - own_order;\n\
              bgp_local_pref = 4294967295 - middle_key;\n\
@@ -75,7 +66,7 @@ impl RankLayout {
         format!(
             "# Stores the rank of the route's weight in the attributes that BIRD compares.\n\
              # own_order is 1 for the router's own origination, 0 for a route that beats it, and otherwise 2.\n\
-             function {}_store_rank(int own_order; int tie_index)\n\
+             function {}_store_rank(int own_order)\n\
              int rank; int major_key; int middle_key; int minor_key;\n{}",
             encoding.scope,
             render_block(statements)

@@ -9,11 +9,23 @@ use crate::rank::PREFERENCES_PER_GENERATION;
 use crate::{Export, render_block};
 use itertools::{Itertools, chain};
 use metaroute_network::{ArcId, RouterId};
+use std::collections::HashSet;
 
 /// Originations go into the kernel, or their packets would follow a covering route. A connected or static route of the
 /// same prefix must outrank them, and Linux gives those a metric of up to 1024. All routes share the metric, because
 /// BIRD 2 leaves the old route behind when it replaces one by a route of another metric.
 const KERNEL_METRIC: u32 = 2048;
+const CONNECT_DELAY: &str = "connect delay time 1;";
+
+pub(crate) fn format_session_start(generation: u32, link_number: u32) -> String {
+    format!("protocol bgp {}_link{link_number} {{", format_scope(generation))
+}
+
+/// Returns each session of a router's file, up to the line [`CONNECT_DELAY`].
+fn list_session_heads(text: &str) -> HashSet<&str> {
+    let tails = text.match_indices("protocol bgp ").map(|(index, _)| &text[index..]);
+    tails.filter_map(|tail| Some(tail.split_once(CONNECT_DELAY)?.0.trim_end())).collect()
+}
 
 fn format_markers(generation: u32) -> [String; 2] {
     ["Start", "End"].map(|word| format!("# {word} of generation {generation}.\n"))
@@ -27,7 +39,7 @@ pub(crate) fn find_generation(text: &str, generation: u32) -> Option<&str> {
 
 impl Export<'_> {
     /// `old` holds the number and the section of a generation that runs beside the exported one.
-    pub(crate) fn render_router(&self, router: RouterId, old: Option<(u32, &str)>) -> String {
+    pub(crate) fn render_router(&self, router: RouterId, previous_text: &str, old: Option<(u32, &str)>) -> String {
         let header = format!(
             "# Router {name:?}. Written by `metaroute export bird`.\n\n\
              router id {id};\n\
@@ -41,14 +53,21 @@ impl Export<'_> {
         // The next hop of a new route has a new route too, so a packet never returns to the old generation.
         let demotion = format!("filter {{ preference = preference - {PREFERENCES_PER_GENERATION}; accept; }}");
         let old = old.into_iter().flat_map(|(number, section)| [section.to_owned(), render_pipes(number, &demotion)]);
-        chain!([header], old, [self.render_generation(router), render_pipes(self.generation.number, "all")]).join("\n")
+        chain!(
+            [header],
+            old,
+            [self.render_generation(router, previous_text), render_pipes(self.generation.number, "all")]
+        )
+        .join("\n")
     }
 
-    fn render_generation(&self, router: RouterId) -> String {
+    fn render_generation(&self, router: RouterId, previous_text: &str) -> String {
         let (scope, own_routes) = (&self.encoding.scope, &self.own_routes[router as usize]);
         let mut writer = FilterWriter::new(&self.encoding);
+        let previous_sessions = list_session_heads(previous_text);
         let arcs = self.network.get_incoming_arcs(router).iter().enumerate();
-        let sessions = arcs.map(|(index, &arc)| self.render_session(&mut writer, arc, index)).collect_vec();
+        let sessions =
+            arcs.map(|(index, &arc)| self.render_session(&mut writer, arc, index, &previous_sessions)).collect_vec();
         let declarations = format!(
             "ipv4 table {scope}_table4;\nipv6 table {scope}_table6;\ndefine {scope}_TAG = {};\n{}",
             self.generation.compute_tag(),
@@ -56,31 +75,52 @@ impl Export<'_> {
         );
         let functions = [self.encoding.layout.render_function(&self.encoding), self.render_own_comparison(own_routes)];
         let originations = [4, 6].map(|version| self.render_originations(own_routes, version));
-        let sections =
-            chain!([declarations], writer.prefix_sets.render_definitions(), functions, originations, sessions);
+        let sections = chain!(
+            [declarations],
+            writer.prefix_sets.definitions,
+            writer.functions.into_values().map(|function| function.definition),
+            functions,
+            originations,
+            sessions
+        );
         let [start, end] = format_markers(self.generation.number);
         format!("{start}{}\n{end}", sections.format("\n\n"))
     }
 
-    fn render_session(&self, writer: &mut FilterWriter, arc: ArcId, tie_index: usize) -> String {
+    /// Of two routes of equal rank, that with the lower `tie_index` wins: BIRD compares the `cost` after the MED.
+    fn render_session(
+        &self,
+        writer: &mut FilterWriter,
+        arc: ArcId,
+        tie_index: usize,
+        previous_sessions: &HashSet<&str>,
+    ) -> String {
         let (scope, port) = (&self.encoding.scope, self.generation.get_port());
-        let name = format!("{scope}_link{}", self.link_numbers[arc as usize / 2]);
+        let (number, cost) = (self.links[arc as usize / 2].number, tie_index + 1);
+        let name = format!("{scope}_link{number}");
         let [local, neighbor] = [arc, arc ^ 1].map(|arc| {
             let asn = self.asns[self.network.get_receiver(arc) as usize];
             format!("{} port {port} as {asn}", self.addresses[arc as usize])
         });
+        let start = format_session_start(self.generation.number, number);
+        let endpoints = format!("local {local};\nneighbor {neighbor};");
+        // BIRD waits 60 s after an error such as `Bad peer AS`. Shortening that restarts a session, so one that was
+        // exported without the option gets it only when a change of its endpoints restarts it anyway.
+        let keeps_default_wait =
+            previous_sessions.contains(&*format!("{start}\n  {}", endpoints.replace('\n', "\n  ")));
+        let error_wait = if keeps_default_wait { "" } else { "\nerror wait time 1, 5;" };
         let options = format!(
-            "local {local};\nneighbor {neighbor};\nconnect delay time 1;\nconnect retry time 5;\n\
+            "{endpoints}{error_wait}\n{CONNECT_DELAY}\nconnect retry time 5;\n\
              path metric off;\nmed metric on;\nenable extended messages on;"
         );
         // Between neighbors on one subnet, BGP would otherwise keep the next hop, and packets would skip this router.
         let channels = [4, 6].map(|version| {
-            format!("ipv{version} {{ table {scope}_table{version}; import filter {name}_extend; export all; next hop self; }};")
+            format!("ipv{version} {{ table {scope}_table{version}; import filter {name}_extend; export all; next hop self; cost {cost}; }};")
         });
         format!(
             "# Neighbor {:?}.\nfilter {name}_extend\n{}\n\nprotocol bgp {name} {}",
             self.network.get_router_name(self.network.get_sender(arc)),
-            writer.render_filter(&self.extensions[arc as usize], tie_index),
+            writer.render_filter(&self.extensions[arc as usize]),
             render_block(std::iter::once(options).chain(channels))
         )
     }

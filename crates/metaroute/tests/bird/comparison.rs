@@ -80,6 +80,14 @@ impl Comparison {
         export_configurations(&self.policy_path, self.directory.path(), options)
     }
 
+    pub(crate) fn write_file(&self, name: &str, text: &str) {
+        write_file(&self.directory, name, text);
+    }
+
+    pub(crate) fn reload_configurations(&self) {
+        self.daemons.iter().for_each(Daemon::reload_configuration);
+    }
+
     pub(crate) fn remove_manifest(&self) {
         std::fs::remove_file(self.directory.path().join("export.json")).unwrap();
     }
@@ -113,7 +121,7 @@ impl Comparison {
         let remaining = rows.filter(|row| !row_starts.iter().any(|start| row.starts_with(start)));
         write_file(&self.directory, "destinations.csv", remaining.collect::<String>());
         export_configurations(&self.policy_path, self.directory.path(), &[]);
-        self.daemons.iter().for_each(Daemon::reload_configuration);
+        self.reload_configurations();
         for start in row_starts {
             self.network.apply(&format!("withdraw {}", start.replace(',', " ")).parse().unwrap()).unwrap();
         }

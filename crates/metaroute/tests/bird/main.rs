@@ -5,6 +5,7 @@ mod changes;
 mod common;
 mod comparison;
 mod daemons;
+mod edits;
 mod forwarding;
 mod limits;
 mod packets;

@@ -123,3 +123,11 @@ fn uses_given_addresses_and_keeps_names_as_text() {
     }
     assert_bird_parses(&path);
 }
+
+#[test]
+fn refuses_what_check_refuses() {
+    let policy =
+        r#"policy p = filter(distance(max = 9) { originate 0 extend add 1 }) { deny not prefix in prefixes("a.txt") }"#;
+    let (output, _) = export_with_files(&[("policy.mr", policy), ("a.txt", "10.0.0.0/8")]);
+    assert!(output.assert_status(2).stderr.contains("needs `exact` or `orlonger`"));
+}

@@ -100,7 +100,7 @@ fn an_edited_file_or_a_damaged_manifest_is_not_replaced() {
     project.assert_refusal(2, "e.conf: exists with other content");
     project.run_export(0, &[&"--force"]);
     assert!(project.read_files()["e.conf"].contains("scan time 5"));
-    project.replace_text("out/export.json", r#""format_version": "1""#, r#""format_version": "2""#);
+    project.replace_text("out/export.json", r#""format_version": "2""#, r#""format_version": "3""#);
     project.assert_refusal(2, "export.json");
 }
 
@@ -120,4 +120,48 @@ fn at_most_two_generations_run_together() {
 
     fs::remove_file(project.0.path().join("out/c.conf")).unwrap();
     project.assert_refusal(2, "generation 1 is missing");
+}
+
+/// Exports with `rows` as the only links. Returns the last byte of each local address of router `b`, in row order.
+fn export_links(project: &Project, rows: &str) -> String {
+    write_links(project, rows);
+    project.run_export(0, &[]);
+    let text = &project.read_files()["b.conf"];
+    text.split("local 100.64.0.").skip(1).map(|tail| tail.split(' ').next().unwrap()).collect::<Vec<_>>().join(" ")
+}
+
+fn write_links(project: &Project, rows: &str) {
+    write_file(
+        &project.0,
+        "links.csv",
+        format!("router,neighbor,circuit,metric,link_number\n{}", rows.replace(' ', "\n")),
+    );
+}
+
+#[test]
+fn parallel_links_keep_their_addresses() {
+    let project = Project::create();
+    for (rows, expected) in [
+        ("b,c,x,1", "0"),
+        ("b,c,y,2 b,c,x,1 b,c,z,3", "6 0 8"),
+        ("b,c,x,1 b,c,z,3", "0 8"),
+        ("b,c,z,1", "8"),
+        ("b,c,z,1 b,c,y,2 b,c,w,2", "8 6 10"),
+        ("c,b,z,1 b,c,renamed,5 b,c,w,2", "8 6 10"),
+    ] {
+        assert_eq!(export_links(&project, rows), expected, "{rows}");
+    }
+}
+
+#[test]
+fn an_ambiguous_edit_of_parallel_links_needs_their_numbers() {
+    let project = Project::create();
+    assert_eq!(export_links(&project, "b,c b,c"), "0 6");
+    write_links(&project, "b,c");
+    project.assert_refusal(2, "numbered them 0, 3");
+    write_links(&project, "b,c,,,3 b,c,,,3");
+    project.assert_refusal(2, "another link has link_number 3");
+    assert_eq!(export_links(&project, "b,c,,7 b,c"), "0 6");
+    assert_eq!(export_links(&project, "b,c,,9,3"), "6");
+    assert_eq!(export_links(&project, "b,c,,9"), "6");
 }

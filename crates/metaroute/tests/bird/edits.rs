@@ -1,0 +1,129 @@
+//! Edits that running daemons must apply to the routes that they already have.
+
+use crate::common::get_repository_path;
+use crate::comparison::{Comparison, start_comparison};
+use crate::wiring::Wiring;
+use itertools::Itertools;
+use std::fs;
+use std::time::{Duration, Instant};
+
+const HOPS: &str = "policy hops = distance(max = 99) { originate 0 extend add 1 }";
+const ROUTERS: &str = "name,asn\na,64501\nb,64502";
+const LINKS: &str = "router,neighbor,circuit\na,b,first\na,b,second";
+/// The first three prefixes share a node of BIRD's trie.
+const DESTINATIONS: &str = "10.7.0.0/22,b\n10.7.4.0/22,b\n10.7.8.0/22,b\n10.7.4.0/22,a";
+
+fn start_pair(policy: &str) -> Option<Comparison> {
+    start_comparison(policy, [ROUTERS, LINKS], DESTINATIONS, Wiring::PointToPoint)
+}
+
+fn deploy_policy(comparison: &mut Comparison, policy: &str) {
+    comparison.export_policy(policy, &[&"--finish"]);
+    comparison.reload_configurations();
+    comparison.assert_agreement(policy);
+}
+
+#[test]
+fn prefix_list_edits_apply_to_learned_and_originated_routes() {
+    let Some(mut comparison) = start_pair(HOPS) else { return };
+    for template in [
+        "policy hops = filter(distance(max = 99) { originate 0 extend add 1 }) { deny prefix in [@] exact }",
+        r#"policy hops = distance(max = 99) { originate if router.name == "b" and prefix in [@] exact then 50 else 0 extend add 1 }"#,
+    ] {
+        for list in ["10.7.0.0/22", "10.7.0.0/22, 10.7.4.0/22", "10.7.0.0/22, 10.7.8.0/22", "10.7.0.0/22"] {
+            let policy = template.replace('@', list);
+            comparison.export_policy(&policy, &[&"--finish"]);
+            deploy_policy(&mut comparison, &policy);
+        }
+    }
+}
+
+#[test]
+fn sessions_share_origin_validation_and_apply_a_refresh() {
+    let Some(mut comparison) = start_pair(HOPS) else { return };
+    let others = (0..400).map(|index| format!("AS{},2001:db8:{index}::/48,48\n", 64_000 + index)).join("");
+    for origin_as in [
+        "origin_preference(max = 65535) { originate router.asn",
+        "tags(router.asn, rank = none) { originate {router.asn}",
+    ] {
+        let policy = format!(
+            r#"attribute router.asn: 1..65535
+            let origin_as = {origin_as} extend keep }}
+            let hops = distance(max = 99) {{ originate 0 extend add 1 }}
+            policy validating = filter(lex(hops, origin_as)) {{ deny rpki_invalid("vrps.csv", route.origin_as) }}"#
+        );
+        for (max_length, route_count) in [(21, 1), (22, 3), (21, 1)] {
+            comparison
+                .write_file("vrps.csv", &format!("ASN,IP Prefix,Max Length\n{others}AS64502,10.7.0.0/20,{max_length}"));
+            let report = comparison.export_policy(&policy, &[&"--finish"]);
+            deploy_policy(&mut comparison, &policy);
+            assert_eq!(comparison.get_daemon("a").read_routes().len(), route_count);
+            let text = fs::read_to_string(format!("{}/a.conf", report["directory"].as_str().unwrap())).unwrap();
+            assert_eq!(text.matches("_LIST200_IP6").count(), 2, "one definition and one test");
+        }
+    }
+}
+
+#[test]
+fn removing_a_parallel_link_keeps_the_session_of_the_other() {
+    let Some(mut comparison) = start_pair(HOPS) else { return };
+    comparison.write_file("links.csv", &LINKS.replace("a,b,first\n", ""));
+    comparison.export_policy(HOPS, &[]);
+    comparison.reload_configurations();
+    comparison.wait_for_agreement("removal", || {
+        let routes = comparison.get_daemon("a").read_kernel_routes();
+        (routes.values().flatten().collect_vec() != [&1, &1]).then(|| format!("{routes:?}"))
+    });
+}
+
+/// Returns the endpoints of the established TCP connections of router `a`.
+fn list_connections(comparison: &Comparison) -> Vec<String> {
+    let path = format!("/proc/{}/net/tcp", comparison.get_daemon("a").get_process_id());
+    let table = fs::read_to_string(path).unwrap();
+    let rows = table.lines().map(|line| line.split_whitespace().skip(1).take(3).join(" "));
+    rows.filter(|row| row.ends_with(" 01")).sorted().collect()
+}
+
+#[test]
+fn an_export_of_format_1_upgrades_without_a_restart_and_a_new_asn_recovers_quickly() {
+    let Some(mut comparison) = start_pair(HOPS) else { return };
+    let fixture = get_repository_path("crates/metaroute/tests/bird/format-1");
+    for name in ["a.conf", "b.conf", "export.json"] {
+        comparison.write_file(name, &fs::read_to_string(fixture.join(name)).unwrap());
+    }
+    let wait_for_sessions = |comparison: &Comparison, state| {
+        comparison.wait_for_agreement(state, || {
+            let sessions = ["a", "b"].map(|router| comparison.get_daemon(router).run_birdc("show protocols")).concat();
+            (sessions.matches(state).count() < 4).then_some(sessions)
+        });
+    };
+    comparison.reload_configurations();
+    wait_for_sessions(&comparison, "Established");
+    let connections = list_connections(&comparison);
+    assert_eq!(connections.len(), 2);
+    deploy_policy(&mut comparison, HOPS);
+    assert_eq!(list_connections(&comparison), connections);
+
+    comparison.write_file("routers.csv", "name,session_asn\na,\nb,64999");
+    comparison.export_policy(HOPS, &[]);
+    comparison.get_daemon("a").reload_configuration();
+    wait_for_sessions(&comparison, "Bad peer AS");
+    let start = Instant::now();
+    comparison.get_daemon("b").reload_configuration();
+    wait_for_sessions(&comparison, "Established");
+    assert!(start.elapsed() < Duration::from_secs(30), "{:?}", start.elapsed());
+}
+
+#[test]
+fn ties_are_broken_when_the_ranks_fill_every_attribute() {
+    let component = |max: u32| format!("distance(max = {max}) {{ originate 0 extend add 1 }}");
+    let policy = format!("policy wide = lex({})", [10_000, 4_000_000_000, 4_000_000_000].map(component).join(", "));
+    // BIRD alone would prefer the lowest router id.
+    let routers = "name,router_id\na,1.0.0.9\nb,1.0.0.8\nc,1.0.0.7\nd,1.0.0.6";
+    let destinations = "10.0.0.0/8,b\n10.0.0.0/8,c\n10.0.0.0/8,d\n2001:db8::/32,c\n2001:db8::/32,d";
+    if let Some(comparison) =
+        start_comparison(&policy, [routers, "router,neighbor\na,d\na,c\na,b"], destinations, Wiring::PointToPoint)
+    {
+        comparison.assert_packet_path("10.0.0.1", &["a", "b"]);
+    }
+}
