@@ -7,7 +7,10 @@ use super::{Checker, Term};
 use crate::load::FileKind;
 use crate::registry::rpki::{Vrp, parse_vrps};
 use crate::syntax::ast::{Call, Expr, ExprKind};
-use crate::{Comparison, ComponentKind, Condition, Diagnostic, Domain, Operand, PrefixList, PrefixListId, PrefixRange};
+use crate::{
+    Comparison, ComponentId, ComponentKind, Condition, Diagnostic, Domain, Operand, PrefixList, PrefixListId,
+    PrefixRange,
+};
 
 /// The expressions that [`build_search`] generates for each AS.
 const EXPRESSIONS_PER_AS: usize = 8;
@@ -35,22 +38,32 @@ impl<'a> Checker<'a> {
             let message = format!("the origin AS must be an integer, but this is {}", value_type.describe_kind());
             return self.report_in(term, Diagnostic::error(origin.span, message));
         }
-        if let Source::Route(id) = source
-            && !matches!(*self.signatures[id].kind, ComponentKind::Number { .. })
-        {
-            let diagnostic =
-                Diagnostic::error(origin.span, "the origin AS must be a number, but this is a set or sequence");
-            return self
-                .report_in(term, diagnostic.with_help("carry the origin AS in an `origin_preference` component"));
-        }
+        let set_id = match source {
+            Source::Route(id) => self.check_origin_component(term.with_expression(origin), id)?.then_some(id),
+            _ => None,
+        };
         let lists = self.load_vrps(term.with_expression(file), path)?;
         let is_covered = Condition::PrefixIn(lists.covered);
         if name == "rpki_not_found" {
             return Some(is_covered.negate());
         }
         self.charge_size(lists.authorized.len() * EXPRESSIONS_PER_AS, term.span())?;
-        let is_valid = build_search(source, &lists.authorized);
+        let is_valid = set_id
+            .map_or_else(|| build_search(source, &lists.authorized), |id| build_member_test(id, &lists.authorized));
         Some(if name == "rpki_valid" { is_valid } else { Condition::conjoin([is_covered, is_valid.negate()]) })
+    }
+
+    /// Returns whether the component `id`, which `term` names as the origin AS, is a tag set.
+    fn check_origin_component(&mut self, term: Term<'a>, id: ComponentId) -> Option<bool> {
+        match &*self.signatures[id].kind {
+            ComponentKind::Number { .. } => Some(false),
+            kind @ ComponentKind::Tags { .. } if !kind.has_symbols() => Some(true),
+            _ => {
+                let diagnostic = Diagnostic::error(term.span(), "the origin AS must be a number or a set of numbers");
+                let help = "carry it in `tags(router.asn, rank = none) { originate {router.asn}  extend keep }`";
+                self.report_in(term, diagnostic.with_help(help))
+            }
+        }
     }
 
     fn load_vrps(&mut self, term: Term<'a>, path: &str) -> Option<Rc<VrpLists>> {
@@ -72,6 +85,13 @@ impl<'a> Checker<'a> {
         self.vrp_lists.insert(file, lists.clone());
         Some(lists)
     }
+}
+
+/// The condition that the list of any AS in the tag set `id` contains the prefix.
+fn build_member_test(id: ComponentId, lists: &[(u32, PrefixListId)]) -> Condition {
+    Condition::disjoin(lists.iter().map(|&(asn, list)| {
+        Condition::conjoin([Condition::RouteHas(id, Operand::Constant(asn.into())), Condition::PrefixIn(list)])
+    }))
 }
 
 /// The condition that the list of the AS `origin` contains the prefix. It is evaluated in logarithmic time.
