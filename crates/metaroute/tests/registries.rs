@@ -25,7 +25,7 @@ fn documented_validation_drops_invalid_routes_and_changes_no_tie() {
     {
         write_file(&directory, "vrps.csv", format!("ASN,IP Prefix,Max Length\n{vrp},8"));
         let phase = simulate_policy(&format!("let origin_as{recipe}"));
-        assert_eq!(phase["digest"] == base["digest"], is_unchanged, "{vrp}");
+        assert_eq!(phase["forwarding_digest"] == base["forwarding_digest"], is_unchanged, "{vrp}");
         assert_eq!(phase["routed_count"], routed_count, "{vrp}");
     }
 }

@@ -4,9 +4,9 @@
 //! configurations. Where a match can only prohibit a route, the difference fails closed. Elsewhere it fails open.
 
 use foldhash::HashSet;
+use itertools::Itertools;
 
 use super::Checker;
-use crate::diagnostic::DiagnosticSink;
 use crate::{Action, Diagnostic, Operation, Span};
 
 /// An item of a prefix list that has bare prefixes and no `exact` or `orlonger`. The more severe variant sorts first.
@@ -87,24 +87,31 @@ impl Checker<'_> {
     /// Reports the errors of a new submission, and returns the warnings.
     pub(super) fn report_allow_lists(&mut self) -> Vec<Diagnostic> {
         let AllowLists { candidates, tested_components, .. } = std::mem::take(&mut self.allow_lists);
-        let mut warnings = DiagnosticSink::default();
-        let mut reported = HashSet::default();
-        for (BareTest { item, list_span, .. }, component) in candidates {
-            let (BareItem::File(span) | BareItem::Literal(span)) = item;
-            if component.is_some_and(|component| !tested_components.contains(&component)) || !reported.insert(span) {
-                continue;
-            }
-            let (sink, diagnostic) = match item {
-                BareItem::File(_) => (&mut self.submission_errors, describe_bare_file(span, self.files.get_text(span))),
-                BareItem::Literal(_) => (&mut warnings, describe_bare_literal(span)),
+        let tests = candidates
+            .into_iter()
+            .filter(|(_, component)| component.is_none_or(|component| tested_components.contains(&component)));
+        let (mut warning, mut literal_count) = (None, 0);
+        let items = tests.map(|(test, _)| (test.item, test.list_span)).sorted_unstable();
+        for (item, list_span) in items.dedup_by(|first, second| first.0 == second.0) {
+            let add_use = |diagnostic: Diagnostic| match list_span.contains(diagnostic.span) {
+                true => diagnostic,
+                false => diagnostic.with_related(list_span, "it admits routes here"),
             };
-            sink.push(if list_span.contains(span) {
-                diagnostic
-            } else {
-                diagnostic.with_related(list_span, "it admits routes here")
-            });
+            match item {
+                BareItem::File(span) => {
+                    self.submission_errors.push(add_use(describe_bare_file(span, self.files.get_text(span))))
+                }
+                BareItem::Literal(span) => {
+                    warning.get_or_insert_with(|| add_use(describe_bare_literal(span)));
+                    literal_count += 1;
+                }
+            }
         }
-        warnings.into_sorted()
+        // A generated policy has one list for each customer, and every verdict repeats the warnings.
+        if let Some(warning) = warning.as_mut().filter(|_| literal_count > 1) {
+            warning.message += &format!(" (the first of {literal_count} such lists)");
+        }
+        warning.into_iter().collect()
     }
 }
 

@@ -55,7 +55,7 @@ fn bare_literal_that_admits_routes_is_a_warning() {
     for (rule, expected_count) in [
         ("deny not prefix in [0.0.0.0/0]", 1),
         ("deny not prefix in [0.0.0.0/0] exact", 0),
-        ("deny not prefix in [10.0.0.0/8]", 1),
+        ("deny not prefix in [10.0.0.0/8]  deny not prefix in [11.0.0.0/8]", 1),
         ("deny not prefix in [10.0.0.0/8 orlonger, 11.0.0.1/32]", 0),
         ("deny prefix in [::/0]", 0),
     ] {
