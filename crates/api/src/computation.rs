@@ -1,11 +1,12 @@
 //! Blocking work on behalf of requests: bounded for each endpoint, and cancelled with its request.
 
 use crate::{ApiError, ApiResult};
-use metaroute_policy::{Cancellation, Cancelled};
+use metaroute_policy::{CancelOnDrop, Cancellation, Cancelled};
+use metaroute_protocol::get_time_slice;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
-/// The computations of one endpoint that run at the same time.
+/// The computations of one endpoint that run at the same time, besides long ones.
 const MAX_RUNNING_COUNT: usize = 4;
 /// The computations of one endpoint that run or wait.
 const MAX_ADMITTED_COUNT: usize = 128;
@@ -21,11 +22,17 @@ tokio::task_local! {
 pub(crate) struct ComputationQueue {
     admitted: Arc<Semaphore>,
     running: Arc<Semaphore>,
+    /// Has a receiver for each long computation.
+    long: watch::Sender<()>,
 }
 
 impl Default for ComputationQueue {
     fn default() -> Self {
-        Self { admitted: Semaphore::new(MAX_ADMITTED_COUNT).into(), running: Semaphore::new(MAX_RUNNING_COUNT).into() }
+        Self {
+            admitted: Semaphore::new(MAX_ADMITTED_COUNT).into(),
+            running: Semaphore::new(MAX_RUNNING_COUNT).into(),
+            long: watch::Sender::new(()),
+        }
     }
 }
 
@@ -52,11 +59,14 @@ pub async fn run_computation<T: Send + 'static>(
     })?;
     let permit = queue.running.acquire_owned().await.map_err(ApiError::internal)?;
     let cancellation = Cancellation::default();
-    let _guard = scopeguard::guard(cancellation.clone(), |cancellation| cancellation.cancel());
-    let task = tokio::task::spawn_blocking(move || {
-        let _permit = permit;
-        cancellation.run(compute)?
-    });
+    let _guard = CancelOnDrop(cancellation.clone());
+    let mut task = tokio::task::spawn_blocking(move || cancellation.run(compute)?);
+    let time_slice = get_time_slice(queue.long.receiver_count());
+    if let Ok(result) = tokio::time::timeout(time_slice, &mut task).await {
+        return result.map_err(ApiError::internal)?;
+    }
+    let _long = queue.long.subscribe();
+    drop(permit);
     let result = tokio::time::timeout(COMPUTATION_TIMEOUT, task).await.map_err(|_| {
         ApiError::timeout(format!("the request needs more than {COMPUTATION_TIMEOUT:?} of computation"))
     })?;
@@ -92,13 +102,23 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn long_computations_do_not_block_a_short_one() {
+        let (queue, mut requests) = (ComputationQueue::default(), tokio::task::JoinSet::new());
+        for _ in 0..2 * MAX_RUNNING_COUNT {
+            requests.spawn(queue.clone().attach_to(run_computation(wait_for_cancellation)));
+        }
+        tokio::task::yield_now().await;
+        assert_eq!(queue.running.available_permits(), 0);
+        assert_eq!(queue.attach_to(run_computation(|| Ok(1))).await, Ok(1));
+    }
+
+    #[tokio::test]
     async fn full_queue_delays_no_other_and_drains_when_its_requests_are_dropped() {
         let (queue, mut requests) = (ComputationQueue::default(), tokio::task::JoinSet::new());
         for _ in 0..=MAX_ADMITTED_COUNT {
             requests.spawn(queue.clone().attach_to(run_computation(wait_for_cancellation)));
         }
         assert_eq!(requests.join_next().await.unwrap().unwrap().unwrap_err().kind, ErrorKind::Busy);
-        assert_eq!(queue.running.available_permits(), 0);
         assert_eq!(ComputationQueue::default().attach_to(run_computation(|| Ok(1))).await, Ok(1));
 
         requests.shutdown().await;

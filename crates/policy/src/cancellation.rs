@@ -67,6 +67,15 @@ impl From<Arc<AtomicBool>> for Cancellation {
     }
 }
 
+/// Cancels a computation whose result is no longer needed.
+pub struct CancelOnDrop(pub Cancellation);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}
+
 /// Unwinds to [`Cancellation::run`] if the flag of this thread is set. The panic hook is not called.
 ///
 /// Call it in each loop that can run for 10 ms, but not while holding a lock that outlives the computation.

@@ -54,7 +54,7 @@ mod syntax;
 mod weight;
 
 pub use algebra::{Algebra, AlgebraKind};
-pub use cancellation::{Cancellation, Cancelled, poll_cancellation};
+pub use cancellation::{CancelOnDrop, Cancellation, Cancelled, poll_cancellation};
 pub use compile::{Analysis, Policy, Reference, analyze, compile, compile_submission};
 pub use diagnostic::{Diagnostic, DiagnosticReport, Diagnostics, RelatedSpan, Severity};
 pub use evaluate::{Context, Prohibition};

@@ -10,8 +10,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-/// Blobs are transferred in chunks of this many bytes, so that a large one never delays a heartbeat for long.
-pub const CHUNK_LENGTH: u64 = 1 << 20;
+/// Blobs are transferred in chunks of this many bytes. A relay passes each on as soon as it has arrived.
+pub const CHUNK_LENGTH: u64 = 128 << 10;
+/// The leader sends a blob up to this length to each worker. A longer one goes to one worker, and the others relay it.
+pub const MAX_DIRECT_LENGTH: u64 = 32 << 10;
 
 /// The first 16 bytes of a blob's SHA-256, and its length.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -93,11 +95,15 @@ pub enum BlobError {
     Malformed(BlobId, postcard::Error),
 }
 
-/// Asks for the chunk of `blob` that starts at `offset`.
+/// Asks for `length` bytes of `blob` from `offset`. A source answers in order, so the answer to a request of length 0,
+/// called a probe, shows whether earlier chunks were lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkRequest {
     pub blob: BlobId,
     pub offset: u64,
+    pub length: u64,
+    /// How often the sender has repeated its requests for `blob`.
+    pub attempt: u32,
 }
 
 /// The response to a [`ChunkRequest`].
@@ -105,6 +111,14 @@ pub struct ChunkRequest {
 pub struct Chunk {
     pub request: ChunkRequest,
     pub bytes: Bytes,
+}
+
+impl ChunkRequest {
+    /// Answers the request from `bytes`, which start the blob, if they reach far enough.
+    pub fn read_chunk(self, bytes: &[u8]) -> Option<Chunk> {
+        let bytes = bytes.get(self.offset as usize..)?.get(..self.length as usize)?;
+        Some(Chunk { request: self, bytes: Bytes::copy_from_slice(bytes) })
+    }
 }
 
 /// A set of blobs in memory.
@@ -146,11 +160,9 @@ impl BlobStore {
         self.0.retain(|id, _| ids.contains(id));
     }
 
-    /// Answers `request`, if the blob is stored and the offset is inside it.
+    /// Answers `request`, if the blob is stored and the range is inside it.
     pub fn read_chunk(&self, request: ChunkRequest) -> Option<Chunk> {
-        let bytes = self.0.get(&request.blob)?;
-        let length = request.blob.length.checked_sub(request.offset)?.min(CHUNK_LENGTH);
-        Some(Chunk { request, bytes: bytes.slice(request.offset as usize..(request.offset + length) as usize) })
+        request.read_chunk(self.0.get(&request.blob)?)
     }
 }
 

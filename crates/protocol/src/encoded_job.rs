@@ -1,81 +1,131 @@
-//! A job in which each large policy is a patch of the deployed one, so that an edit is a small message.
+//! A job as blobs. Each of its policies is a patch of the deployed one, so that an edit is a small message.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use anyhow::Context;
 use metaroute_analysis::Job;
+use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, BlobId, BlobPatch, BlobStore, encode_value};
+use crate::byte_patch::BytePatch;
+use crate::{Blob, BlobId, BlobStore, MAX_DIRECT_LENGTH, encode_value};
 
-/// A shorter policy is sent whole.
-const MIN_PATCHED_LENGTH: u64 = 16 << 10;
-
-/// Cloning is cheap.
+/// Its length is bounded, and cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EncodedJob {
-    /// The `Sources` that decoding needs.
-    pub deployed_sources: Option<BlobId>,
-    /// The encoded [`Contents`].
-    bytes: Bytes,
+    /// A [`Contents`].
+    contents: BlobId,
+    /// The blob `contents`, if it is small.
+    pub inline_contents: Option<Blob>,
+    /// The `Sources` that each of [`Contents::patches`] applies to.
+    source_ids: Vec<BlobId>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Contents {
     /// Its sources are empty.
     job: Job,
-    /// The blob of each of [`Job::sources_mut`].
-    source_ids: Vec<BlobId>,
-    blobs: Vec<Blob>,
-    patches: Vec<BlobPatch>,
+    /// One for each of [`Job::sources_mut`].
+    patches: Vec<SourcesPatch>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SourcesPatch {
+    root: String,
+    /// The files that differ. `None` removes a file.
+    files: BTreeMap<String, Option<BytePatch>>,
 }
 
 impl EncodedJob {
-    pub fn new(job: &Job, deployed_sources: Option<&Blob>) -> Self {
-        let deployed = deployed_sources.filter(|blob| blob.id().length >= MIN_PATCHED_LENGTH);
-        let mut contents = Contents { job: job.clone(), source_ids: vec![], blobs: vec![], patches: vec![] };
-        for sources in contents.job.sources_mut() {
-            let blob = Blob::encode(&std::mem::take(sources));
-            contents.source_ids.push(blob.id());
-            if deployed.is_none_or(|deployed| deployed.id() != blob.id()) {
-                match deployed.and_then(|deployed| BlobPatch::compute(deployed, &blob)) {
-                    Some(patch) => contents.patches.push(patch),
-                    None => contents.blobs.push(blob),
-                }
-            }
-        }
-        Self { deployed_sources: deployed.map(Blob::id), bytes: encode_value(&contents) }
+    /// Adds the blobs that the result names to `blobs`, except that of the `deployed` policy.
+    pub fn new(job: &Job, deployed: Option<&(BlobId, Arc<Sources>)>, blobs: &mut BlobStore) -> Self {
+        let mut job = job.clone();
+        let encode_sources = |sources: Arc<Sources>| {
+            let length: usize = sources.files.values().map(|text| text.len()).sum();
+            let patch = deployed.map(|(id, deployed)| (*id, SourcesPatch::compute(deployed, &sources)));
+            // The blob of a whole policy also serves the prepare that follows its dry run.
+            patch
+                .filter(|(_, patch)| encode_value(patch).len() <= (length / 2).max(MAX_DIRECT_LENGTH as usize))
+                .unwrap_or_else(|| (blobs.insert(Blob::encode(&sources)), SourcesPatch::compute(&sources, &sources)))
+        };
+        let (source_ids, patches) = job.sources_mut().map(std::mem::take).map(encode_sources).unzip();
+        let blob = Blob::encode(&Contents { job, patches });
+        let contents = blobs.insert(blob.clone());
+        Self { contents, inline_contents: (contents.length <= MAX_DIRECT_LENGTH).then_some(blob), source_ids }
     }
 
-    /// `stored_blobs` must contain `deployed_sources`.
-    pub fn decode(&self, stored_blobs: &BlobStore) -> anyhow::Result<Job> {
-        let Contents { mut job, source_ids, blobs, patches } = postcard::from_bytes(&self.bytes)?;
-        let mut blobs: BlobStore = stored_blobs.select_blobs(self.deployed_sources).iter().chain(blobs).collect();
-        patches.iter().for_each(|patch| blobs.apply_patch(patch));
-        for (sources, id) in job.sources_mut().zip(source_ids) {
-            *sources = Arc::new(blobs.decode(id)?);
+    /// Lists the blobs that decoding needs.
+    pub fn list_blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.source_ids.iter().copied().chain([self.contents])
+    }
+
+    /// `load_sources` decodes one of `blobs`, or finds it in a cache.
+    pub fn decode(
+        &self,
+        blobs: &BlobStore,
+        load_sources: impl Fn(BlobId) -> anyhow::Result<Arc<Sources>>,
+    ) -> anyhow::Result<Job> {
+        let Contents { mut job, patches } = blobs.decode(self.contents)?;
+        for ((sources, &id), patch) in job.sources_mut().zip(&self.source_ids).zip(patches) {
+            *sources = patch.apply(load_sources(id)?)?;
         }
         Ok(job)
     }
+}
+
+impl SourcesPatch {
+    fn compute(old: &Sources, new: &Sources) -> Self {
+        let removed = old.files.keys().filter(|name| !new.files.contains_key(*name)).map(|name| (name.clone(), None));
+        let changed = (new.files.iter().filter(|&(name, text)| old.files.get(name) != Some(text)))
+            .map(|(name, text)| (name.clone(), Some(BytePatch::compute(get_bytes(old, name), text.as_bytes()))));
+        Self { root: new.root.clone(), files: removed.chain(changed).collect() }
+    }
+
+    fn apply(self, old: Arc<Sources>) -> anyhow::Result<Arc<Sources>> {
+        if self.files.is_empty() && self.root == old.root {
+            return Ok(old);
+        }
+        let mut files = old.files.clone();
+        for (name, patch) in self.files {
+            let Some(patch) = patch else {
+                files.remove(&name);
+                continue;
+            };
+            let bytes = patch.apply(get_bytes(&old, &name)).with_context(|| format!("invalid patch of `{name}`"))?;
+            files.insert(name, String::from_utf8(bytes)?);
+        }
+        Ok(Sources::new(self.root, files).into())
+    }
+}
+
+fn get_bytes<'a>(sources: &'a Sources, name: &str) -> &'a [u8] {
+    sources.files.get(name).map_or(&[], |text| text.as_bytes())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use metaroute_analysis::Task;
-    use metaroute_policy::Sources;
 
     #[test]
-    fn job_round_trips_and_is_small_for_a_small_edit() {
+    fn job_round_trips_and_needs_few_new_bytes_for_a_small_edit() {
         let text: String = (0..20_000).map(|index| format!("deny rule_{index}\n")).collect();
-        let base = Arc::new(Sources::from_text("base.mr", text.clone()));
+        let create_sources = |root: &str, text: String| {
+            let mut sources = Sources::from_text(root, root);
+            sources.files.append(&mut Sources::from_text("rules.mr", text).files);
+            Arc::new(sources)
+        };
+        let base = create_sources("base.mr", text.clone());
         let deployed = Blob::encode(&base);
         for (text, is_small) in [(text.replace("rule_7\n", "other\n"), true), (text.to_uppercase(), false)] {
             let task = Task::FullDiff { base: base.clone(), filter: Default::default() };
-            let job = Job { policy: Sources::from_text("new.mr", text).into(), task };
-            let encoded = EncodedJob::new(&job, Some(&deployed));
-            assert_eq!(encoded.bytes.len() < 300, is_small);
-            assert_eq!(encoded.decode(&BlobStore::from_iter([deployed.clone()])).unwrap(), job);
+            let (job, mut blobs) = (Job { policy: create_sources("new.mr", text), task }, BlobStore::default());
+            let encoded = EncodedJob::new(&job, Some(&(deployed.id(), base.clone())), &mut blobs);
+            assert!(encode_value(&encoded).len() < 500);
+            assert_eq!(encode_value(&blobs).len() < 500, is_small);
+            blobs.insert(deployed.clone());
+            assert_eq!(encoded.decode(&blobs, |id| Ok(blobs.decode(id)?)).unwrap(), job);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod blob;
 mod blob_patch;
+mod byte_patch;
 mod connectivity;
 mod encoded_job;
 mod manifest;
@@ -9,17 +10,22 @@ mod messages;
 mod network_cache;
 mod partitioner;
 mod placement;
+mod relay_tree;
 mod report;
+mod time_slice;
 pub mod types;
 
 pub use blob::*;
-pub use blob_patch::BlobPatch;
+pub use blob_patch::{BlobPatch, PatchReference};
 pub use bytes::Bytes;
 pub use connectivity::Connectivity;
 pub use encoded_job::EncodedJob;
 pub use manifest::*;
 pub use messages::*;
+pub use metaroute_transport::Lane;
 pub use network_cache::NetworkCache;
 pub use placement::*;
+pub use relay_tree::{Relay, list_relays};
 pub use report::*;
+pub use time_slice::get_time_slice;
 pub use types::*;

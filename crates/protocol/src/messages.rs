@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, BlobId, BlobPatch, Chunk, ChunkRequest, ComponentReport, Configuration, EncodedJob, LogPosition, Manifest,
-    NetworkReference, ReadError, ReadRequest, TableStatus,
+    Blob, BlobId, CHUNK_LENGTH, Chunk, ChunkRequest, ComponentReport, Configuration, EncodedJob, Lane, LogPosition,
+    Manifest, NetworkReference, PatchReference, ReadError, ReadRequest, Relay, TableStatus,
 };
 
 /// A worker sends its status to every controller at this interval, and to the leader whenever it changes.
@@ -37,7 +37,8 @@ pub struct Incarnation {
 pub enum WorkerMessage {
     /// Registration, heartbeat and every acknowledgment.
     Status(Box<WorkerStatus>),
-    /// A controller under load may ignore it: the worker retries, at its peers too.
+    /// Sent to the leader with each periodic status, and when a job becomes long.
+    HeldJobs(HeldJobs),
     FetchChunk(ChunkRequest),
     /// A successful result is a postcard-encoded `JobOutput`.
     JobResult {
@@ -69,6 +70,26 @@ pub enum ControllerMessage {
     },
 }
 
+impl WorkerMessage {
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            Self::JobResult { result: Ok(output), .. } if output.len() as u64 > CHUNK_LENGTH => Lane::Bulk,
+            // `HeldJobs` must not overtake the result of a job that it no longer lists.
+            Self::HeldJobs(_) | Self::ReadResult { .. } => Lane::Bulk,
+            _ => Lane::Control,
+        }
+    }
+}
+
+impl ControllerMessage {
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            Self::Chunk(_) | Self::Read { .. } => Lane::Bulk,
+            _ => Lane::Control,
+        }
+    }
+}
+
 /// The desired state of a worker, which also renews its lease for [`SILENCE_TIMEOUT`].
 ///
 /// A leader with a quorum sends one whenever the content changes, and at least every [`STATUS_INTERVAL`].
@@ -94,8 +115,30 @@ pub struct Directive {
     pub tokens: Option<BlobId>,
     /// Small blobs that are new in this directive. Optional: they save a round trip.
     pub blobs: Vec<Blob>,
-    /// The sources of a new proposal. Optional: it saves their transfer.
-    pub patch: Option<BlobPatch>,
+    /// Gives the sources of the proposal. Optional: it saves their transfer.
+    pub patch: Option<PatchReference>,
+    /// Where to fetch large blobs, best first.
+    pub relays: Vec<Relay>,
+    /// Every job up to this one was sent before the directive.
+    pub last_job_id: JobId,
+}
+
+/// The jobs that a worker has queued or is running for the leader of `term`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldJobs {
+    pub term: u64,
+    /// The newest [`Directive::last_job_id`] seen.
+    pub last_job_id: JobId,
+    pub ids: Vec<JobId>,
+    /// Those of `ids` that no longer delay the start of others.
+    pub long_ids: Vec<JobId>,
+}
+
+impl HeldJobs {
+    /// For a job that was sent to the worker and has no result: whether the request or the result was lost.
+    pub fn is_lost(&self, id: JobId) -> bool {
+        id <= self.last_job_id && !self.ids.contains(&id)
+    }
 }
 
 /// The actual state of a worker.
@@ -127,8 +170,6 @@ pub struct WorkerStatus {
     pub prepared: Option<TableStatus>,
     /// Why the worker cannot follow the directive, such as a full disk.
     pub error: Option<String>,
-    /// The queued and running jobs of the receiving controller.
-    pub jobs: Vec<JobId>,
 }
 
 /// The order in which queued jobs start.
@@ -146,13 +187,20 @@ pub enum JobPriority {
 pub struct JobRequest {
     pub id: JobId,
     pub priority: JobPriority,
-    /// The worker fetches the blobs that it lacks from the sender.
     pub network: NetworkReference,
     /// The network to compare with, if it is not `network`.
     pub base_network: Option<NetworkReference>,
     pub job: EncodedJob,
     pub slice_index: u32,
     pub slice_count: u32,
+}
+
+impl JobRequest {
+    /// Lists the blobs that the job needs. The worker fetches those that it lacks.
+    pub fn list_blobs(&self) -> impl Iterator<Item = BlobId> {
+        let networks = self.base_network.iter().chain([&self.network]);
+        networks.flat_map(NetworkReference::list_blobs).chain(self.job.list_blobs())
+    }
 }
 
 /// Why a job has no output.

@@ -11,6 +11,7 @@ use metaroute_worker::*;
 use rand::Rng;
 
 use crate::route_checks::Intent;
+use crate::uplink::Uplink;
 
 pub(crate) const FAILURE_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -33,6 +34,13 @@ enum Delivery<L> {
     /// A write reaches the disk. A kill before that loses it.
     Write(Box<Snapshot>, bool),
     Callback(Callback<L>),
+}
+
+impl<L> Delivery<L> {
+    fn get_finished_task(&self) -> Option<TaskId> {
+        let Self::Worker(input) = self else { return None };
+        if let Input::TaskFinished(id, _) = **input { Some(id) } else { None }
+    }
 }
 
 struct Process<L> {
@@ -68,6 +76,11 @@ pub(crate) struct Cluster<L> {
     pub(crate) cuts: BTreeSet<(u32, u32)>,
     /// The time that a (sender, receiver) channel needs for each message.
     pub(crate) message_durations: BTreeMap<(u32, u32), Duration>,
+    pub(crate) uplinks: BTreeMap<u32, Uplink>,
+    /// The jobs that take an hour.
+    pub(crate) long_jobs: Vec<EncodedJob>,
+    /// Every job that a worker has started.
+    pub(crate) started_jobs: Vec<(WorkerId, JobRequest)>,
     /// The workers whose jobs take an hour.
     pub(crate) stalled_workers: BTreeSet<WorkerId>,
     /// The probability of each of loss, duplication and reordering.
@@ -79,8 +92,8 @@ pub(crate) struct Cluster<L> {
     processes: BTreeMap<WorkerId, Process<L>>,
     queue: BTreeMap<(Duration, u64), (WorkerId, Delivery<L>)>,
     delivery_count: u64,
-    /// When each channel delivers its last message.
-    channel_times: BTreeMap<(u32, u32), Duration>,
+    /// When each channel delivers its last message: of the control lane, and of either lane.
+    channel_times: BTreeMap<(u32, u32), (Duration, Duration)>,
 }
 
 impl<L: ControlModel> Cluster<L> {
@@ -96,6 +109,9 @@ impl<L: ControlModel> Cluster<L> {
             disks: BTreeMap::new(),
             cuts: BTreeSet::new(),
             message_durations: BTreeMap::new(),
+            uplinks: BTreeMap::new(),
+            long_jobs: Vec::new(),
+            started_jobs: Vec::new(),
             stalled_workers: BTreeSet::new(),
             fault_probability: 0.0,
             convergences: BTreeMap::new(),
@@ -161,6 +177,14 @@ impl<L: ControlModel> Cluster<L> {
         self.disks.entry(id).or_default()
     }
 
+    pub(crate) fn get_uplink(&mut self, node: u32) -> &mut Uplink {
+        self.uplinks.entry(node).or_default()
+    }
+
+    pub(crate) fn count_running_tasks(&self) -> usize {
+        self.queue.values().filter_map(|(_, delivery)| delivery.get_finished_task()).count()
+    }
+
     pub(crate) fn get_status(&self, id: WorkerId) -> &WorkerStatus {
         self.processes[&id].worker.status()
     }
@@ -180,7 +204,7 @@ impl<L: ControlModel> Cluster<L> {
     }
 
     pub(crate) fn send_to_worker(&mut self, controller: ControllerId, id: WorkerId, message: &ControllerMessage) {
-        self.send_lossy((controller, id), id, || {
+        self.send_lossy((controller, id), (message.get_lane(), encode_value(message)), id, || {
             Delivery::Worker(Box::new(Input::Controller(controller, message.clone())))
         });
     }
@@ -264,13 +288,18 @@ impl<L: ControlModel> Cluster<L> {
 
     fn handle_output(&mut self, id: WorkerId, output: Output) {
         match output {
-            Output::Controller(controller, message) => self.send_lossy((id, controller), id, || {
-                let message = message.clone();
-                Delivery::Callback(Box::new(move |cluster| L::handle_message(cluster, controller, id, message)))
-            }),
-            Output::Peer { peer, envelope, .. } => {
-                self.table_message_count += usize::from(!envelope.is_heartbeat());
-                self.send_lossy((id, peer), peer, || Delivery::Worker(Box::new(Input::Peer(id, envelope.clone()))));
+            Output::Controller(controller, message) => {
+                self.send_lossy((id, controller), (message.get_lane(), encode_value(&message)), id, || {
+                    let message = message.clone();
+                    Delivery::Callback(Box::new(move |cluster| L::handle_message(cluster, controller, id, message)))
+                })
+            }
+            Output::Peer { peer, message, .. } => {
+                self.table_message_count +=
+                    usize::from(!matches!(&message, PeerMessage::Session(envelope) if envelope.is_heartbeat()));
+                self.send_lossy((id, peer), (message.get_lane(), encode_value(&message)), peer, || {
+                    Delivery::Worker(Box::new(Input::Peer(id, message.clone())))
+                });
             }
             Output::DisconnectPeer(peer) => _ = self.channel_times.remove(&(id, peer)),
             Output::Store { snapshot, clears_stopped_mark } => {
@@ -280,10 +309,19 @@ impl<L: ControlModel> Cluster<L> {
             Output::StartTask(task_id, task) => {
                 let input =
                     Input::TaskFinished(task_id, self.processes[&id].runner.run_task(&task, &Progress::default()));
-                let duration = Duration::from_millis(if self.stalled_workers.contains(&id) { 3_600_000 } else { 100 });
+                let is_long = self.stalled_workers.contains(&id) || self.long_jobs.contains(&task.request.job);
+                self.started_jobs.push((id, task.request));
+                let duration = Duration::from_millis(if is_long { 3_600_000 } else { 100 });
                 self.schedule_delivery(self.now + duration, id, Delivery::Worker(Box::new(input)));
             }
-            Output::CancelTask(_) => {}
+            Output::CancelTask(task_id) => {
+                let is_task = |_: &_, (owner, delivery): &mut (_, Delivery<L>)| {
+                    *owner == id && delivery.get_finished_task() == Some(task_id)
+                };
+                if self.queue.extract_if(.., is_task).count() > 0 {
+                    self.send_input(id, Input::TaskFinished(task_id, Err(JobError::Busy)));
+                }
+            }
             Output::LocalRead(_, result) => self.read_result = Some(result),
         }
     }
@@ -303,24 +341,44 @@ impl<L: ControlModel> Cluster<L> {
         self.send_input(id, Input::Stored(Ok(())));
     }
 
-    fn send_lossy(&mut self, channel: (u32, u32), id: WorkerId, create_delivery: impl Fn() -> Delivery<L>) {
+    fn send_lossy(
+        &mut self,
+        channel: (u32, u32),
+        (lane, bytes): (Lane, Bytes),
+        id: WorkerId,
+        create_delivery: impl Fn() -> Delivery<L>,
+    ) {
         if self.cuts.contains(&channel) {
             return;
         }
+        let send_time =
+            self.uplinks.entry(channel.0).or_default().transmit_message(self.now, channel.1, lane, bytes.len());
         if self.rng.random_bool(self.fault_probability) {
             let delay = Duration::from_millis(1 << self.rng.random_range(0..12));
-            self.schedule_delivery(self.now + delay, id, create_delivery());
+            self.schedule_delivery(send_time + delay, id, create_delivery());
         }
         if !self.rng.random_bool(self.fault_probability) {
-            self.send_ordered(channel, id, create_delivery());
+            self.send_in_lane(channel, (lane, send_time), id, create_delivery());
         }
     }
 
     fn send_ordered(&mut self, channel: (u32, u32), id: WorkerId, delivery: Delivery<L>) {
-        let arrival_time = self.now + Duration::from_micros(self.rng.random_range(1..500));
-        let last_time = self.channel_times.entry(channel).or_default();
-        *last_time = arrival_time.max(*last_time) + self.message_durations.get(&channel).copied().unwrap_or_default();
-        let time = *last_time;
+        self.send_in_lane(channel, (Lane::Control, self.now), id, delivery);
+    }
+
+    fn send_in_lane(
+        &mut self,
+        channel: (u32, u32),
+        (lane, send_time): (Lane, Duration),
+        id: WorkerId,
+        delivery: Delivery<L>,
+    ) {
+        let arrival_time = send_time + Duration::from_micros(self.rng.random_range(1..500));
+        let (control_time, last_time) = self.channel_times.entry(channel).or_default();
+        let lane_time = if lane == Lane::Control { control_time } else { &mut *last_time };
+        let time = arrival_time.max(*lane_time) + self.message_durations.get(&channel).copied().unwrap_or_default();
+        *lane_time = time;
+        *last_time = time.max(*last_time);
         self.schedule_delivery(time, id, delivery);
     }
 

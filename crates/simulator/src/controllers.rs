@@ -152,6 +152,13 @@ impl Cluster {
         self.send_request(self.leader.request_count);
     }
 
+    /// Disconnects every client.
+    pub(crate) fn cancel_requests(&mut self) {
+        for id in std::mem::take(&mut self.leader.clients).into_keys() {
+            self.drive_leader(self.leader.term, Some(Input::CancelRequest(id)));
+        }
+    }
+
     fn send_request(&mut self, id: RequestId) {
         let request = (self.leader.clients[&id].create_request)();
         self.drive_leader(self.leader.term, Some(Input::Request(id, request)));

@@ -11,4 +11,5 @@ mod fixtures;
 mod promises;
 mod read_checks;
 mod route_checks;
+mod uplink;
 mod worker_tests;

@@ -1,20 +1,38 @@
 //! Length-prefixed postcard messages over an authenticated stream.
+//!
+//! A message of [`Lane::Bulk`] is written in fragments, between which the messages of [`Lane::Control`] pass.
 
 use crate::NodeId;
-use bytes::{Bytes, BytesMut};
-use futures_util::{SinkExt, StreamExt};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use futures_util::{FutureExt, StreamExt};
 use serde::{Serialize, de::DeserializeOwned};
-use std::io;
+use std::{collections::VecDeque, io};
 use tokio::{
-    io::{ReadHalf, WriteHalf},
+    io::{AsyncWriteExt, ReadHalf, WriteHalf},
     net::TcpStream,
 };
-use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 /// The largest message. A snapshot with a network of 1,000,000 prefixes must fit.
 pub const MAX_FRAME_BYTES: usize = 1 << 30;
 /// A buffer would otherwise keep the capacity of the largest message for as long as its connection lasts.
 const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
+/// The most bytes of a bulk message that are written ahead of a control message.
+pub(crate) const FRAGMENT_BYTES: usize = 32 << 10;
+
+/// The first byte of a frame: whether it is a whole message, or the last or another fragment of a bulk message.
+const WHOLE_TAG: u8 = 0;
+const LAST_FRAGMENT_TAG: u8 = 1;
+const FRAGMENT_TAG: u8 = 2;
+
+/// The messages of one lane arrive in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Arrives before every message that is sent later, and overtakes bulk messages.
+    Control,
+    /// The protocol must bound the amount that is queued.
+    Bulk,
+}
 
 type Stream = tokio_rustls::TlsStream<TcpStream>;
 
@@ -40,13 +58,16 @@ impl Connection {
     pub(crate) fn new(peer: NodeId, stream: Stream) -> Self {
         let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
         let (reader, writer) = tokio::io::split(stream);
-        let sender = FrameSender(FramedWrite::new(writer, codec.clone()));
-        Self { peer, sender, receiver: FrameReceiver(FramedRead::new(reader, codec)) }
+        let sender = FrameSender { writer, buffer: Vec::new() };
+        Self { peer, sender, receiver: FrameReceiver { frames: FramedRead::new(reader, codec), fragments: Vec::new() } }
     }
 }
 
 /// The sending half of a connection. A send waits while the peer does not read.
-pub struct FrameSender(FramedWrite<WriteHalf<Stream>, LengthDelimitedCodec>);
+pub struct FrameSender {
+    writer: WriteHalf<Stream>,
+    buffer: Vec<u8>,
+}
 
 impl FrameSender {
     /// Encodes, writes and flushes one message.
@@ -56,17 +77,62 @@ impl FrameSender {
 
     /// Writes and flushes one encoded message.
     pub async fn send_frame(&mut self, frame: Bytes) -> io::Result<()> {
-        let is_large = frame.len() > MAX_RETAINED_BUFFER_BYTES;
-        self.0.send(frame).await?;
-        if is_large {
-            *self.0.write_buffer_mut() = BytesMut::new();
+        self.append_frame(WHOLE_TAG, &frame)?;
+        self.flush_buffer().await
+    }
+
+    /// Writes the encoded `messages` until they end. Those that are ready together share one write.
+    pub async fn send_stream(&mut self, messages: impl futures_util::Stream<Item = (Lane, Bytes)>) -> io::Result<()> {
+        let (mut messages, mut bulk_queue) = (std::pin::pin!(messages.fuse()), VecDeque::new());
+        while !messages.is_done() {
+            let mut next = if bulk_queue.is_empty() { messages.next().await } else { None };
+            while self.buffer.len() < FRAGMENT_BYTES
+                && let Some((lane, message)) = next.take().or_else(|| messages.next().now_or_never()?)
+            {
+                match lane {
+                    Lane::Control => self.append_frame(WHOLE_TAG, &message)?,
+                    Lane::Bulk => bulk_queue.push_back(message),
+                }
+            }
+            if let Some(message) = bulk_queue.front_mut() {
+                let fragment = message.split_to(message.len().min(FRAGMENT_BYTES));
+                let is_last = bulk_queue.pop_front_if(|message| message.is_empty()).is_some();
+                self.append_frame(if is_last { LAST_FRAGMENT_TAG } else { FRAGMENT_TAG }, &fragment)?;
+            }
+            self.flush_buffer().await?;
         }
         Ok(())
     }
+
+    fn append_frame(&mut self, tag: u8, bytes: &[u8]) -> io::Result<()> {
+        check_length(bytes.len())?;
+        self.buffer.put_u32(bytes.len() as u32 + 1);
+        self.buffer.put_u8(tag);
+        self.buffer.put_slice(bytes);
+        Ok(())
+    }
+
+    async fn flush_buffer(&mut self) -> io::Result<()> {
+        self.writer.write_all(&self.buffer).await?;
+        self.buffer.clear();
+        self.buffer.shrink_to(4 * FRAGMENT_BYTES);
+        self.writer.flush().await
+    }
+}
+
+fn check_length(length: usize) -> io::Result<()> {
+    if length < MAX_FRAME_BYTES {
+        return Ok(());
+    }
+    Err(io::Error::other(format!("a message has {length} bytes; the limit is {MAX_FRAME_BYTES}")))
 }
 
 /// The receiving half of a connection. Both methods are cancellation safe, and fail once the peer has closed.
-pub struct FrameReceiver(FramedRead<ReadHalf<Stream>, LengthDelimitedCodec>);
+pub struct FrameReceiver {
+    frames: FramedRead<ReadHalf<Stream>, LengthDelimitedCodec>,
+    /// The start of a bulk message.
+    fragments: Vec<u8>,
+}
 
 impl FrameReceiver {
     /// Reads and decodes the next message.
@@ -76,10 +142,20 @@ impl FrameReceiver {
 
     /// Reads the next message without decoding it.
     pub async fn receive_frame(&mut self) -> io::Result<Bytes> {
-        let frame = self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
-        if frame.len() > MAX_RETAINED_BUFFER_BYTES {
-            *self.0.read_buffer_mut() = BytesMut::from(&self.0.read_buffer()[..]);
+        loop {
+            let mut frame = self.frames.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
+            if frame.len() > MAX_RETAINED_BUFFER_BYTES {
+                *self.frames.read_buffer_mut() = BytesMut::from(&self.frames.read_buffer()[..]);
+            }
+            let tag = frame.try_get_u8()?;
+            if tag == WHOLE_TAG {
+                return Ok(frame.freeze());
+            }
+            self.fragments.extend_from_slice(&frame);
+            check_length(self.fragments.len())?;
+            if tag == LAST_FRAGMENT_TAG {
+                return Ok(std::mem::take(&mut self.fragments).into());
+            }
         }
-        Ok(frame.freeze())
     }
 }

@@ -58,7 +58,7 @@ impl Endpoint {
         let handshake = async {
             let stream = TcpStream::connect(address).await?;
             configure_socket(&stream, &self.settings)?;
-            limit_retransmissions(&stream, &self.settings)?;
+            configure_node_socket(&stream, &self.settings)?;
             self.connector.connect(server_name, stream).await.map_err(|error| explain_handshake_error(peer, error))
         };
         let stream = timeout(self.settings.connect_timeout(), handshake).await??;
@@ -77,9 +77,9 @@ impl Listener {
             let (stream, address) = self.0.accept().await;
             match read_peer_id(&stream) {
                 Some(peer) if check_protocol_version(peer, stream.get_ref().1).is_err() => {}
-                Some(peer) => match limit_retransmissions(stream.get_ref().0, &self.0.settings) {
+                Some(peer) => match configure_node_socket(stream.get_ref().0, &self.0.settings) {
                     Ok(()) => return Connection::new(peer, stream.into()),
-                    Err(error) => tracing::warn!(%peer, %error, "cannot set TCP_USER_TIMEOUT"),
+                    Err(error) => tracing::warn!(%peer, %error, "cannot set the socket's options"),
                 },
                 None => tracing::warn!(%address, "the peer's certificate has no node ID"),
             }
@@ -157,11 +157,15 @@ fn configure_socket(stream: &TcpStream, settings: &Settings) -> io::Result<()> {
 
 /// Makes a connection between nodes fail soon after a partition begins. Otherwise it would sit in TCP's retransmission
 /// backoff for up to two minutes after the partition heals. This also ends a connection whose reader pauses, so it is
-/// not for API clients.
+/// not for API clients. Also limits the unsent bytes in the kernel, which a control message cannot overtake.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-fn limit_retransmissions(stream: &TcpStream, settings: &Settings) -> io::Result<()> {
+fn configure_node_socket(stream: &TcpStream, settings: &Settings) -> io::Result<()> {
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(stream).set_tcp_user_timeout(Some(2 * get_idle_time(settings)))?;
+    {
+        let socket = socket2::SockRef::from(stream);
+        socket.set_tcp_user_timeout(Some(2 * get_idle_time(settings)))?;
+        socket.set_tcp_notsent_lowat(crate::connection::FRAGMENT_BYTES as u32)?;
+    }
     Ok(())
 }
 

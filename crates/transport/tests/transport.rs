@@ -57,6 +57,29 @@ async fn connection_identifies_the_peer_while_another_client_is_silent() {
 }
 
 #[tokio::test]
+async fn control_message_overtakes_a_bulk_message_that_has_started() {
+    let (_directory, config) = create_test_cluster();
+    let mut listener = Endpoint::new(&config, CONTROLLER).unwrap().listen().await.unwrap();
+    let (endpoint, address) = (Endpoint::new(&config, WORKER).unwrap(), &config.get_node(CONTROLLER).unwrap().address);
+    let (client, mut server) = tokio::join!(endpoint.connect(CONTROLLER, address), listener.accept());
+    let (queue, mut messages) = tokio::sync::mpsc::unbounded_channel();
+    let messages = futures_util::stream::poll_fn(move |context| messages.poll_recv(context));
+    tokio::spawn(async { client.unwrap().sender.send_stream(messages).await });
+    let send_text = |lane, text: &str| queue.send((lane, encode_message(&text).unwrap())).unwrap();
+
+    let large = "x".repeat(32 << 20);
+    send_text(Lane::Bulk, &large);
+    send_text(Lane::Bulk, "last");
+    for text in ["first", "second"] {
+        send_text(Lane::Control, text);
+        assert!(server.receiver.receive::<String>().await.unwrap() == text);
+    }
+    for text in [&large, "last"] {
+        assert!(server.receiver.receive::<String>().await.unwrap() == text);
+    }
+}
+
+#[tokio::test]
 async fn dialing_another_node_than_expected_fails() {
     let (_directory, config) = create_test_cluster();
     let address = start_echo_server(&config).await;

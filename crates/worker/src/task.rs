@@ -5,9 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use metaroute_analysis::{AnalysisError, Executor, NetworkState, Slice};
 use metaroute_engine::Progress;
+use metaroute_policy::Sources;
 use metaroute_protocol::{
-    Blob, BlobStore, JobError, JobPriority, JobRequest, NetworkCache, NetworkReference, encode_value,
+    Blob, BlobId, BlobStore, JobError, JobPriority, JobRequest, NetworkCache, NetworkReference, encode_value,
 };
+use quick_cache::sync::Cache;
+
+/// The deployed policy and its predecessor.
+const CACHED_SOURCES_COUNT: usize = 2;
 
 /// A computation, with every blob that it needs.
 #[derive(Debug)]
@@ -16,8 +21,8 @@ pub struct WorkerTask {
     pub blobs: BlobStore,
 }
 
-/// The threads that run a task, so that a short one never waits for a long one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The kind of threads that run a task. Tasks of different kinds never wait for each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pool {
     Read,
     Job,
@@ -37,13 +42,14 @@ impl From<JobPriority> for Pool {
 /// Runs tasks on the current rayon pool. Several calls may run at once.
 pub struct TaskRunner {
     networks: Arc<NetworkCache>,
+    sources: Cache<BlobId, Arc<Sources>>,
     executor: Executor,
 }
 
 impl TaskRunner {
     /// Creates a runner that shares `networks` with routing.
     pub fn new(networks: Arc<NetworkCache>) -> Self {
-        Self { networks, executor: Executor::new() }
+        Self { networks, sources: Cache::new(CACHED_SOURCES_COUNT), executor: Executor::new() }
     }
 
     /// Blocks until `task` has finished or `progress` is cancelled.
@@ -57,7 +63,7 @@ impl TaskRunner {
     }
 
     fn compute_output(&self, WorkerTask { request, blobs }: &WorkerTask, progress: &Progress) -> anyhow::Result<Bytes> {
-        let job = request.job.decode(blobs)?;
+        let job = request.job.decode(blobs, |id| Ok(self.sources.get_or_insert_with(&id, || blobs.decode(id))?))?;
         let slice = Slice { index: request.slice_index, count: request.slice_count };
         let state = self.load_state(&request.network, blobs)?;
         let base_network = match &request.base_network {

@@ -4,20 +4,19 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use metaroute_protocol::{
-    Blob, BlobId, BlobStore, ChunkRequest, Configuration, ControllerMessage, Directive, NodeState, STATUS_INTERVAL,
-    WorkerId,
+    Blob, BlobId, BlobStore, ChunkRequest, Configuration, ControllerMessage, Directive, MAX_DIRECT_LENGTH, NodeState,
+    STATUS_INTERVAL, WorkerId, list_relays,
 };
 
 use super::{Leader, Output};
-
-/// A new blob up to this length is sent with the directive.
-const MAX_INLINE_LENGTH: u64 = 16 << 10;
 
 #[derive(Clone, Default)]
 pub(super) struct Directives {
     /// The last directive, without the fields that differ between workers.
     current: Directive,
     blobs: BlobStore,
+    /// The workers in the relay tree of the last broadcast.
+    relay_tree: Vec<WorkerId>,
     sent_count: u64,
     next_broadcast_time: Duration,
     /// The workers that get a directive before the next broadcast.
@@ -33,14 +32,15 @@ impl Leader {
     pub(super) fn send_directives(&mut self) {
         let (directive, blobs) = self.create_directive();
         let is_inline =
-            |blob: &Blob| blob.id().length <= MAX_INLINE_LENGTH && !self.directives.blobs.contains(blob.id());
+            |blob: &Blob| blob.id().length <= MAX_DIRECT_LENGTH && !self.directives.blobs.contains(blob.id());
         let inline_blobs: Vec<_> = blobs.iter().filter(is_inline).collect();
-        let new_proposal =
-            self.rollouts.get_proposal(&self.state).filter(|_| directive.proposal != self.directives.current.proposal);
-        let patch = new_proposal.and_then(|proposal| proposal.patch.clone());
         let mut recipients = std::mem::take(&mut self.directives.recipients);
         let is_due = self.now >= self.directives.next_broadcast_time;
-        if is_due || directive != self.directives.current {
+        let responsive = self.list_responsive_workers();
+        // A worker must know its relays before a job arrives.
+        let needs_tree = self.scheduler.has_jobs() && responsive != self.directives.relay_tree;
+        if is_due || needs_tree || directive != self.directives.current {
+            self.directives.relay_tree.clone_from(&responsive);
             recipients.extend(self.registry.list_ids());
         }
         if is_due {
@@ -54,12 +54,17 @@ impl Leader {
                 admitted: self.registry.get_admitted(&self.state, worker),
                 confirmed: self.position,
                 blobs: inline_blobs.clone(),
-                patch: patch.clone(),
+                relays: list_relays(&responsive, worker, |id| self.state.workers[&id].address.clone()),
+                last_job_id: self.scheduler.get_last_job_id(),
                 ..directive.clone()
             };
             self.outputs.push(Output::Worker(worker, ControllerMessage::Directive(Box::new(directive))));
         }
         (self.directives.current, self.directives.blobs) = (directive, blobs);
+    }
+
+    pub(super) fn list_responsive_workers(&self) -> Vec<WorkerId> {
+        self.state.workers.keys().copied().filter(|&id| self.registry.is_responsive(self.now, id)).collect()
     }
 
     /// Asks for evidence that the registered process of an unreachable worker has ended.
@@ -74,7 +79,9 @@ impl Leader {
     fn create_directive(&self) -> (Directive, BlobStore) {
         let proposal = self.rollouts.get_proposal(&self.state);
         let (published, tokens) = (&self.published.state, Blob::encode(&self.state.tokens));
+        let patch = proposal.and_then(|proposal| proposal.patch.as_ref());
         let directive = Directive {
+            patch: patch.map(|patch| patch.reference),
             term: self.options.term,
             manifest: published.manifest.clone(),
             proposal: proposal.map(|proposal| proposal.configuration.clone()),
@@ -86,7 +93,7 @@ impl Leader {
             published.blobs.get(id).or_else(|| self.state.blobs.get(id)).or_else(|| proposal?.blobs.get(id))
         };
         let ids = published.get_active().into_iter().chain(&directive.proposal).flat_map(Configuration::list_blobs);
-        let blobs = ids.filter_map(get_blob).chain([tokens]).collect();
+        let blobs = ids.filter_map(get_blob).chain([tokens]).chain(patch.map(|patch| patch.blob.clone())).collect();
         (directive, blobs)
     }
 }

@@ -30,7 +30,7 @@ pub struct Intent {
     pub(super) base_reference: Option<NetworkReference>,
     base_network: Option<Network>,
     /// The committed policy, which workers have stored.
-    deployed_sources: Option<BlobId>,
+    deployed_sources: Option<(BlobId, Arc<Sources>)>,
     /// The blobs of both networks, and `deployed_sources`.
     pub(super) blobs: BlobStore,
     warnings: Vec<String>,
@@ -41,7 +41,9 @@ pub struct Intent {
 pub struct JobPlan {
     /// It must stay equal to `encoded_job`, which is what workers run.
     pub(super) job: Job,
-    pub(super) encoded_job: EncodedJob,
+    pub encoded_job: EncodedJob,
+    /// Every blob that the job needs.
+    pub(super) blobs: BlobStore,
     /// All slices at first. A caller that streams the output runs a few at a time.
     pub slices: Vec<Slice>,
     pub(crate) intent: Arc<Intent>,
@@ -51,17 +53,18 @@ impl Intent {
     /// Loads the committed intent, if a version is committed.
     pub(super) fn load(state: &State, networks: &NetworkCache) -> anyhow::Result<Option<Self>> {
         let Some(active) = state.get_active() else { return Ok(None) };
+        let policy: Arc<Sources> = state.blobs.decode(active.sources)?;
         Ok(Some(Self {
             network: networks.load_network(&active.network, &state.blobs)?,
             version: active.version,
-            policy: state.blobs.decode(active.sources)?,
+            policy: policy.clone(),
             epoch: state.epoch,
             assertions: state.assertions.clone(),
             placement: state.blobs.decode(active.placement)?,
             reference: active.network.clone(),
             base_reference: None,
             base_network: None,
-            deployed_sources: Some(active.sources),
+            deployed_sources: Some((active.sources, policy)),
             blobs: state.blobs.select_blobs(active.network.list_blobs().chain([active.sources])),
             warnings: Vec::new(),
         }))
@@ -86,7 +89,7 @@ impl Intent {
             reference: NetworkReference { inventory: blobs.insert(inventory), event_batches },
             base_reference: current.map(|current| current.reference.clone()),
             base_network: current.map(|current| current.network.clone()),
-            deployed_sources: current.and_then(|current| current.deployed_sources),
+            deployed_sources: current.and_then(|current| current.deployed_sources.clone()),
             warnings: warning.into_iter().collect(),
             network,
             blobs,
@@ -124,10 +127,11 @@ impl Intent {
 
     /// Plans `task` for `policy`, which the prover has accepted.
     pub fn plan_job(self: &Arc<Self>, policy: Arc<Sources>, task: Task) -> JobPlan {
-        let job = Job { policy, task };
+        let (job, mut blobs) = (Job { policy, task }, self.blobs.clone());
         JobPlan {
             slices: job.plan_slices(&self.network, self.placement.members.len() as u32),
-            encoded_job: EncodedJob::new(&job, self.deployed_sources.and_then(|id| self.blobs.get(id)).as_ref()),
+            encoded_job: EncodedJob::new(&job, self.deployed_sources.as_ref(), &mut blobs),
+            blobs,
             job,
             intent: self.clone(),
         }

@@ -237,6 +237,8 @@ impl Leader {
     fn handle_worker_message(&mut self, worker: WorkerId, message: WorkerMessage) {
         match message {
             WorkerMessage::Status(status) => self.handle_status(worker, *status),
+            WorkerMessage::HeldJobs(held) if held.term != self.options.term => {}
+            WorkerMessage::HeldJobs(held) => self.scheduler.handle_held_jobs(worker, &held, &mut self.outputs),
             WorkerMessage::FetchChunk(request) => self.send_chunk(worker, request),
             WorkerMessage::JobResult { id, result } => match self.scheduler.handle_result(self.now, worker, id, result)
             {
@@ -249,14 +251,14 @@ impl Leader {
         }
     }
 
-    fn handle_status(&mut self, worker: WorkerId, mut status: WorkerStatus) {
-        let (incarnation, held_ids) = (status.incarnation, std::mem::take(&mut status.jobs));
+    fn handle_status(&mut self, worker: WorkerId, status: WorkerStatus) {
+        let incarnation = status.incarnation;
         let is_new = self.registry.get_status(worker).is_none_or(|previous| previous.incarnation != incarnation);
         if !status.has_quorum && status.confirmed < self.position {
             self.directives.recipients.insert(worker);
         }
         if self.registry.handle_status(self.now, &self.state, worker, status) {
-            self.scheduler.handle_held_jobs(self.now, worker, &held_ids);
+            self.scheduler.handle_boot_id(worker, incarnation.boot_id);
             self.unconfirmed.extend(is_new.then_some(Unconfirmed::Incarnation(worker, incarnation)));
         }
     }
@@ -289,8 +291,7 @@ impl Leader {
     }
 
     fn dispatch_slices(&mut self) {
-        let is_responsive = |&id: &WorkerId| self.registry.is_responsive(self.now, id);
-        let responsive: Vec<_> = self.state.workers.keys().copied().filter(is_responsive).collect();
+        let responsive = self.list_responsive_workers();
         self.scheduler.dispatch_slices(self.now, &responsive, &mut self.outputs);
         if let Some(intent) = &self.intent {
             self.scheduler.start_background_jobs(self.now, intent, &responsive, &mut self.outputs);

@@ -6,6 +6,7 @@ use crate::{
     leader::{Environment, Input, Leader, LeaderOptions, Output, Request, RequestId, Response},
 };
 use metaroute_api::{ApiResult, Caller};
+use metaroute_policy::{CancelOnDrop, Cancellation};
 use metaroute_protocol::{Bytes, ControllerMessage, Leadership, Timestamp, WorkerMessage};
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 use tokio::{
@@ -76,6 +77,7 @@ pub(super) async fn lead_when_elected(controller: Arc<Controller>) {
                 term,
                 clients: HashMap::new(),
                 next_request_id: 0,
+                resolutions: HashMap::new(),
                 tasks: JoinSet::new(),
             };
             // A leader uses fewer than one number each nanosecond.
@@ -91,6 +93,8 @@ struct Driver {
     term: u64,
     clients: HashMap<RequestId, Client>,
     next_request_id: RequestId,
+    /// The newest [`Output::Resolve`] of each rollout, by request ID.
+    resolutions: HashMap<String, CancelOnDrop>,
     /// Each yields the leader's next input, if any.
     tasks: JoinSet<Option<Input>>,
 }
@@ -120,7 +124,10 @@ impl Driver {
                 _ = applied.changed() => {}
                 () = tokio::time::sleep_until(start + leader.poll_timeout()) => {}
             }
+            // After a long step, workers whose statuses are still in the queue would look silent.
+            messages.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(QUEUE_CAPACITY));
             let Applied { position, state } = applied.borrow_and_update().clone();
+            self.resolutions.retain(|request_id, _| state.find_rollout(request_id).is_some());
             leader.handle_input(start.elapsed(), Input::Applied(position, state));
             messages.drain(..).for_each(|message| leader.handle_input(start.elapsed(), self.convert_message(message)));
             for (id, _) in self.clients.extract_if(|_, client| client.reply.is_closed()) {
@@ -161,7 +168,11 @@ impl Driver {
                     Some(Input::LeadershipConfirmed)
                 });
             }
-            Output::Resolve(task) => _ = self.tasks.spawn_blocking(move || Some(task.resolve_edit(&controller))),
+            Output::Resolve(task) => {
+                let cancellation = Cancellation::default();
+                self.resolutions.insert(task.request_id.clone(), CancelOnDrop(cancellation.clone()));
+                self.tasks.spawn_blocking(move || cancellation.run(|| task.resolve_edit(&controller)).ok());
+            }
             Output::FenceWorker { id, boot_id } => {
                 let input = Input::Worker(id, WorkerMessage::Stopped { boot_id });
                 self.tasks.spawn_blocking(move || controller.fence_worker(id, boot_id).then_some(input));

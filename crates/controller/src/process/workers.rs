@@ -5,7 +5,8 @@ use crate::{
     leader::Input,
     state::{Change, Command},
 };
-use metaroute_protocol::{ControllerMessage, STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus};
+use futures_util::{StreamExt, stream};
+use metaroute_protocol::{ControllerMessage, STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus, encode_value};
 use metaroute_transport::{Connection, FrameReceiver, FrameSender, NodeId, fence_stopped_node};
 use std::{collections::BTreeMap, io, time::Instant};
 use tokio::sync::{mpsc, watch};
@@ -108,8 +109,6 @@ impl Controller {
 }
 
 async fn send_messages(mut messages: mpsc::Receiver<ControllerMessage>, mut sender: FrameSender) -> io::Result<()> {
-    while let Some(message) = messages.recv().await {
-        sender.send(&message).await?;
-    }
-    Ok(())
+    let messages = stream::poll_fn(|context| messages.poll_recv(context));
+    sender.send_stream(messages.map(|message| (message.get_lane(), encode_value(&message)))).await
 }

@@ -177,7 +177,7 @@ impl Cluster {
             return;
         }
         for job in std::mem::take(&mut self.get_machine(id).jobs) {
-            let result = Ok(run_job(&job, || self.fetch_blobs(job.network.list_blobs())));
+            let result = Ok(run_job(&job, || self.fetch_blobs(job.list_blobs())));
             self.send_input(Input::Worker(id, WorkerMessage::JobResult { id: job.id, result }));
         }
     }

@@ -211,7 +211,7 @@ impl Cluster {
     pub(crate) fn fetch_blobs(&self, ids: impl Iterator<Item = BlobId>) -> BlobStore {
         let mut leader = self.leader.clone();
         for blob in ids {
-            let message = WorkerMessage::FetchChunk(ChunkRequest { blob, offset: 0 });
+            let message = WorkerMessage::FetchChunk(ChunkRequest { blob, offset: 0, length: blob.length, attempt: 0 });
             leader.handle_input(self.now, Input::Worker(WORKER_IDS[0], message));
         }
         let blobs = leader.poll_outputs(self.now).into_iter().filter_map(|output| match output {

@@ -1,8 +1,10 @@
 //! Tests of the leader and the workers together.
 
 mod churn;
+mod long_jobs;
 mod mixed_versions;
 mod random_faults;
 mod reads;
 mod scheduling;
+mod transfers;
 mod verdicts;

@@ -12,8 +12,11 @@ fn submit_job(cluster: &mut Cluster, id: JobId, priority: JobPriority, destinati
     let intent = cluster.leader.get_intent();
     let query =
         ExplainQuery { router: intent.network.get_router_name(0).to_owned(), destination: destination.to_owned() };
-    let job =
-        EncodedJob::new(&Job { policy: Arc::new(intent.policy.sources.clone()), task: Task::Explain(query) }, None);
+    let job = EncodedJob::new(
+        &Job { policy: Arc::new(intent.policy.sources.clone()), task: Task::Explain(query) },
+        None,
+        &mut Default::default(),
+    );
     let network = cluster.leader.get_active().network.clone();
     let request = JobRequest { id, priority, network, base_network: None, job, slice_index: 0, slice_count: 1 };
     cluster.send_input(1, Input::Controller(LEADER, ControllerMessage::RunJob(Box::new(request))));

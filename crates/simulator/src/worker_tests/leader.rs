@@ -94,7 +94,9 @@ impl ControlModel for Leader {
         cluster.leader.directive.sequence += 1;
         let reply = match &message {
             WorkerMessage::Status(status) => {
-                let directive = Directive { admitted: Some(status.incarnation), ..cluster.leader.directive.clone() };
+                let relays = list_relays(&cluster.list_running(), id, |relay| relay.to_string());
+                let directive =
+                    Directive { admitted: Some(status.incarnation), relays, ..cluster.leader.directive.clone() };
                 Some(ControllerMessage::Directive(Box::new(directive)))
             }
             WorkerMessage::FetchChunk(request) => {

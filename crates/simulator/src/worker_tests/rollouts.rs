@@ -67,9 +67,8 @@ fn a_new_inventory_is_relayed_between_peers() {
     cluster.leader.commit_proposal();
     cluster.run_seconds(2);
     assert_eq!(cluster.read_component(1, Query::Totals).unwrap().version, 2);
-    let first_chunk = ChunkRequest { blob: cluster.leader.get_active().network.inventory, offset: 0 };
-    let is_request =
-        |message: &&WorkerMessage| matches!(message, WorkerMessage::FetchChunk(request) if *request == first_chunk);
+    let first_chunk = (cluster.leader.get_active().network.inventory, 0);
+    let is_request = |message: &&WorkerMessage| matches!(message, WorkerMessage::FetchChunk(request) if (request.blob, request.offset) == first_chunk);
     assert_eq!(cluster.leader.messages.iter().filter(is_request).count(), 1, "{first_chunk:?}");
 }
 

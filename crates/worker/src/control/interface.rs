@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use metaroute_protocol::{
-    ControllerId, ControllerMessage, JobError, LocalReport, ReadError, ReadId, ReadRequest, WorkerId, WorkerMessage,
+    Chunk, ChunkRequest, ControllerId, ControllerMessage, JobError, Lane, LocalReport, ReadError, ReadId, ReadRequest,
+    WorkerId, WorkerMessage,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{Envelope, RoutingInput, RoutingOutput, Snapshot, TaskId, WorkerTask};
 
@@ -25,6 +27,24 @@ pub struct WorkerOptions {
     pub failure_timeout: Duration,
 }
 
+/// What a worker sends to another worker. Transfers of blobs need no session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    Session(Envelope),
+    /// The answer goes to `address`.
+    FetchChunk {
+        address: String,
+        request: ChunkRequest,
+    },
+    Chunk(Chunk),
+}
+
+impl PeerMessage {
+    pub fn get_lane(&self) -> Lane {
+        if matches!(self, Self::Chunk(_)) { Lane::Bulk } else { Lane::Control }
+    }
+}
+
 /// Something that happened to a worker.
 #[derive(Debug)]
 pub enum Input {
@@ -33,7 +53,7 @@ pub enum Input {
     Controller(ControllerId, ControllerMessage),
     /// Optional: saves the wait for the next periodic status.
     ControllerConnected(ControllerId),
-    Peer(WorkerId, Envelope),
+    Peer(WorkerId, PeerMessage),
     /// Optional: the connection to the peer broke, so envelopes may be lost.
     PeerDisconnected(WorkerId),
     /// Optional: the peer refused a connection. This saves the failure timeout.
@@ -54,7 +74,7 @@ pub enum Output {
     Peer {
         peer: WorkerId,
         address: Arc<str>,
-        envelope: Envelope,
+        message: PeerMessage,
     },
     /// Close the connection to the peer and drop what is queued for it.
     DisconnectPeer(WorkerId),

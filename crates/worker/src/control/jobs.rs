@@ -1,9 +1,12 @@
 //! The bounded priority queue of jobs.
 //!
-//! Each [`Pool`] runs one job at a time.
+//! Each [`Pool`] runs one job at a time, and besides it the jobs that have become long. So a small job overtakes a large one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::{Pool, WorkerTask};
-use metaroute_protocol::{BlobId, BlobStore, ControllerId, JobId, JobPriority, JobRequest, NetworkReference};
+use metaroute_protocol::{BlobId, BlobStore, ControllerId, JobId, JobPriority, JobRequest, get_time_slice};
 
 /// The most jobs of one priority that are queued or running. A burst of sweeps cannot displace a verdict.
 const MAX_JOB_COUNT: usize = 64;
@@ -16,7 +19,14 @@ pub struct TaskId(pub(super) ControllerId, pub(super) JobId);
 struct QueuedJob {
     controller: ControllerId,
     request: JobRequest,
-    is_running: bool,
+    state: JobState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum JobState {
+    Queued,
+    Running { start_time: Duration },
+    Long,
 }
 
 impl QueuedJob {
@@ -24,13 +34,8 @@ impl QueuedJob {
         TaskId(self.controller, self.request.id)
     }
 
-    fn list_blobs(&self) -> impl Iterator<Item = BlobId> {
-        self.request
-            .base_network
-            .iter()
-            .chain([&self.request.network])
-            .flat_map(NetworkReference::list_blobs)
-            .chain(self.request.job.deployed_sources)
+    fn get_pool(&self) -> Pool {
+        self.request.priority.into()
     }
 }
 
@@ -38,14 +43,15 @@ impl QueuedJob {
 pub(super) struct JobQueue {
     /// In order of arrival.
     jobs: Vec<QueuedJob>,
-    /// The blobs of the last verdict, which the prepare that follows it needs.
-    recent_blobs: Vec<BlobId>,
+    /// The blobs of the last job of each priority, which its next slice, its retry or a prepare needs.
+    recent_blobs: BTreeMap<JobPriority, Vec<BlobId>>,
 }
 
 impl JobQueue {
     /// Queues the job unless it is a duplicate. Returns false if the queue is full.
     pub(super) fn push_job(&mut self, controller: ControllerId, request: JobRequest) -> bool {
-        let job = QueuedJob { controller, request, is_running: false };
+        self.recent_blobs.insert(request.priority, request.list_blobs().collect());
+        let job = QueuedJob { controller, request, state: JobState::Queued };
         if self.jobs.iter().any(|other| other.get_task_id() == job.get_task_id()) {
             return true;
         }
@@ -56,7 +62,7 @@ impl JobQueue {
 
     /// Removes the queued jobs that match, and returns the running ones that do.
     pub(super) fn cancel_jobs(&mut self, is_match: impl Fn(ControllerId, JobId) -> bool) -> Vec<TaskId> {
-        self.jobs.retain(|job| job.is_running || !is_match(job.controller, job.request.id));
+        self.jobs.retain(|job| job.state != JobState::Queued || !is_match(job.controller, job.request.id));
         self.jobs.iter().filter(|job| is_match(job.controller, job.request.id)).map(QueuedJob::get_task_id).collect()
     }
 
@@ -64,32 +70,53 @@ impl JobQueue {
         self.jobs.retain(|job| job.get_task_id() != id);
     }
 
-    pub(super) fn list_job_ids(&self, controller: ControllerId) -> Vec<JobId> {
-        self.jobs.iter().filter(|job| job.controller == controller).map(|job| job.request.id).collect()
+    /// Lists the jobs of `controller`: all of them, and the long ones.
+    pub(super) fn list_job_ids(&self, controller: ControllerId) -> (Vec<JobId>, Vec<JobId>) {
+        let jobs = self.jobs.iter().filter(|job| job.controller == controller);
+        let long_jobs = jobs.clone().filter(|job| job.state == JobState::Long);
+        (jobs.map(|job| job.request.id).collect(), long_jobs.map(|job| job.request.id).collect())
     }
 
-    /// Lists the blobs that jobs need, each with a controller that has it.
-    pub(super) fn list_required_blobs(&self) -> impl Iterator<Item = (BlobId, ControllerId)> {
-        self.jobs.iter().flat_map(|job| job.list_blobs().map(|blob| (blob, job.controller)))
+    pub(super) fn list_required_blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.jobs.iter().flat_map(|job| job.request.list_blobs())
     }
 
-    pub(super) fn list_retained_blobs(&self) -> impl Iterator<Item = BlobId> {
-        self.list_required_blobs().map(|(blob, _)| blob).chain(self.recent_blobs.iter().copied())
+    pub(super) fn list_recent_blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.recent_blobs.values().flatten().copied()
+    }
+
+    /// Returns true if a job has become long.
+    pub(super) fn mark_long_jobs(&mut self, now: Duration) -> bool {
+        let mut has_changed = false;
+        for index in 0..self.jobs.len() {
+            if let JobState::Running { start_time } = self.jobs[index].state {
+                let long_count = self.list_started(self.jobs[index].get_pool()).count() - 1;
+                if now - start_time >= get_time_slice(long_count) {
+                    (self.jobs[index].state, has_changed) = (JobState::Long, true);
+                }
+            }
+        }
+        has_changed
     }
 
     /// Starts the most urgent job that has its blobs and a free slot.
-    pub(super) fn poll_task(&mut self, blobs: &BlobStore) -> Option<(TaskId, WorkerTask)> {
-        let running = self.jobs.iter().filter(|job| job.is_running);
-        let busy_pools: Vec<_> = running.map(|job| Pool::from(job.request.priority)).collect();
-        let job = (self.jobs.iter_mut())
-            .filter(|job| !busy_pools.contains(&job.request.priority.into()))
-            .filter(|job| job.list_blobs().all(|blob| blobs.contains(blob)))
-            .min_by_key(|job| job.request.priority)?;
-        job.is_running = true;
-        if job.request.priority == JobPriority::Verdict {
-            self.recent_blobs = job.list_blobs().collect();
-        }
-        let task = WorkerTask { request: job.request.clone(), blobs: blobs.select_blobs(job.list_blobs()) };
+    pub(super) fn poll_task(&mut self, now: Duration, blobs: &BlobStore) -> Option<(TaskId, WorkerTask)> {
+        let can_start = |job: &QueuedJob| {
+            let can_overtake = job.request.priority <= JobPriority::Verdict;
+            job.state == JobState::Queued
+                && self.list_started(job.get_pool()).all(|state| can_overtake && state == JobState::Long)
+                && job.request.list_blobs().all(|blob| blobs.contains(blob))
+        };
+        let candidates = self.jobs.iter().enumerate().filter(|(_, job)| can_start(job));
+        let (index, _) = candidates.min_by_key(|(_, job)| job.request.priority)?;
+        let job = &mut self.jobs[index];
+        job.state = JobState::Running { start_time: now };
+        let task = WorkerTask { request: job.request.clone(), blobs: blobs.select_blobs(job.request.list_blobs()) };
         Some((job.get_task_id(), task))
+    }
+
+    fn list_started(&self, pool: Pool) -> impl Iterator<Item = JobState> {
+        let states = self.jobs.iter().filter(move |job| job.get_pool() == pool).map(|job| job.state);
+        states.filter(|&state| state != JobState::Queued)
     }
 }

@@ -15,15 +15,18 @@ mod transfer;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-pub use interface::{Input, Output, WorkerOptions};
+pub use interface::{Input, Output, PeerMessage, WorkerOptions};
 pub use jobs::TaskId;
 pub use replica::{DurableState, Snapshot};
 pub use session::Envelope;
 
-use self::{fetch::Fetcher, jobs::JobQueue, peers::Peers, reads::PendingRead, replica::Replica, session::Payload};
+use self::{
+    fetch::Source, jobs::JobQueue, peers::Peers, reads::PendingRead, replica::Replica, session::Payload,
+    transfer::Transfers,
+};
 use crate::{RoutingInput, RoutingOutput, RoutingStatus, TableSet};
 use metaroute_protocol::{
-    BlobId, ChunkRequest, ControllerId, ControllerMessage, Directive, JobError, JobId, LogPosition, SILENCE_TIMEOUT,
+    ControllerId, ControllerMessage, Directive, HeldJobs, JobError, JobId, LogPosition, Relay, SILENCE_TIMEOUT,
     STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus,
 };
 
@@ -33,6 +36,7 @@ struct Leader {
     id: ControllerId,
     term_and_sequence: (u64, u64),
     directive_time: Duration,
+    last_job_id: JobId,
 }
 
 /// A quorum's permission for the current incarnation to host routes.
@@ -58,11 +62,7 @@ pub struct Worker {
     admission: Option<Admission>,
     replica: Replica,
     peers: Peers,
-    /// The value of [`Replica::get_first_placement`] when `peers` was configured.
-    first_placement: Option<BlobId>,
-    fetcher: Fetcher,
-    /// Requests of peers, with their deadlines, for blobs that have not arrived yet.
-    chunk_requests: BTreeMap<(WorkerId, BlobId), (ChunkRequest, Duration)>,
+    transfers: Transfers,
     jobs: JobQueue,
     reads: BTreeMap<u64, PendingRead>,
     read_count: u64,
@@ -89,9 +89,7 @@ impl Worker {
             admission: None,
             replica: Replica::new(snapshot),
             peers: Peers::new(&options),
-            first_placement: None,
-            fetcher: Fetcher::default(),
-            chunk_requests: BTreeMap::new(),
+            transfers: Transfers::default(),
             jobs: JobQueue::default(),
             reads: BTreeMap::new(),
             read_count: 0,
@@ -107,7 +105,7 @@ impl Worker {
         worker
     }
 
-    /// The status as last computed, without its jobs.
+    /// The status as last computed.
     pub fn status(&self) -> &WorkerStatus {
         &self.status
     }
@@ -156,12 +154,21 @@ impl Worker {
             Input::Timeout => self.handle_tick(),
             Input::Controller(controller, message) => self.handle_controller_message(controller, message),
             Input::ControllerConnected(controller) => self.send_status(controller),
-            Input::Peer(peer, envelope) => {
+            Input::Peer(id, PeerMessage::FetchChunk { address, request }) => {
+                self.handle_chunk_request(Relay { id, address }, request)
+            }
+            Input::Peer(_, PeerMessage::Chunk(chunk)) => self.handle_chunk(chunk),
+            Input::Peer(peer, PeerMessage::Session(envelope)) => {
                 let payload = self.peers.handle_envelope(self.now, peer, envelope);
                 return payload.is_some_and(|payload| self.handle_payload(peer, payload));
             }
             Input::PeerDisconnected(peer) => self.peers.handle_disconnection(peer),
-            Input::PeerUnreachable(peer) => self.peers.handle_unreachable(self.now, peer),
+            Input::PeerUnreachable(peer) => {
+                self.peers.handle_unreachable(self.now, peer);
+                self.transfers
+                    .fetcher
+                    .expire_sources(|source| matches!(source, Source::Peer(relay) if relay.id == peer));
+            }
             Input::Stored(result) => {
                 self.replica.handle_write_result(self.now, result);
                 self.configure_peers();
@@ -192,8 +199,6 @@ impl Worker {
                 self.peers.outputs.push_back(Output::Routing(RoutingInput::Message(peer, message)));
                 return false;
             }
-            Payload::FetchChunk(request) => self.handle_chunk_request(peer, request),
-            Payload::Chunk(chunk) => self.handle_chunk(chunk),
             Payload::ApiTokens(position, tokens) => self.replica.handle_api_tokens(position, tokens),
         }
         true
@@ -209,6 +214,7 @@ impl Worker {
         if self.now >= self.next_status_time {
             self.next_status_time = self.now + STATUS_INTERVAL;
             self.options.controllers.clone().into_iter().for_each(|controller| self.send_status(controller));
+            self.send_held_jobs();
         }
     }
 
@@ -217,6 +223,7 @@ impl Worker {
             ControllerMessage::Directive(directive) => self.handle_directive(controller, *directive),
             ControllerMessage::Chunk(chunk) => self.handle_chunk(chunk),
             ControllerMessage::RunJob(request) => {
+                request.job.inline_contents.clone().map(|blob| self.replica.blobs.insert(blob));
                 let refusal = WorkerMessage::JobResult { id: request.id, result: Err(JobError::Busy) };
                 if !self.jobs.push_job(controller, *request) {
                     self.outputs.push_back(Output::Controller(controller, refusal));
@@ -232,17 +239,19 @@ impl Worker {
         if self.leader.as_ref().is_some_and(|leader| leader.term_and_sequence > term_and_sequence) {
             return;
         }
-        let previous = self.leader.replace(Leader { id: controller, term_and_sequence, directive_time: self.now });
-        if previous.is_none_or(|previous| previous.term_and_sequence.0 != directive.term) {
+        let leader =
+            Leader { id: controller, term_and_sequence, directive_time: self.now, last_job_id: directive.last_job_id };
+        if self.leader.replace(leader).is_none_or(|previous| previous.term_and_sequence.0 != directive.term) {
             self.cancel_jobs(|owner, _| owner != controller);
+            self.transfers
+                .fetcher
+                .expire_sources(|source| matches!(source, &Source::Controller(id) if id != controller));
             self.send_status(controller);
         }
         for blob in directive.blobs {
             self.replica.blobs.insert(blob);
         }
-        if let Some(patch) = &directive.patch {
-            self.replica.blobs.apply_patch(patch);
-        }
+        (self.transfers.patch, self.transfers.relays) = (directive.patch, directive.relays);
         if let Some(manifest) = directive.manifest {
             self.replica.handle_manifest(self.now, manifest);
         }
@@ -271,7 +280,6 @@ impl Worker {
 
     fn configure_peers(&mut self) {
         self.status.member_count = self.replica.count_members(self.options.id);
-        self.first_placement = self.replica.get_first_placement();
         let neighbors = self.replica.list_neighbors(self.options.id);
         self.peers.configure(self.now, self.replica.stored.manifest.clone(), &neighbors);
     }
@@ -279,9 +287,6 @@ impl Worker {
     /// Takes every step toward the desired state that is possible now.
     fn reconcile_state(&mut self) {
         self.discard_unobtainable_manifest();
-        if self.first_placement != self.replica.get_first_placement() {
-            self.configure_peers();
-        }
         self.transfer_blobs();
         if let Some(snapshot) = self.replica.poll_write(self.now) {
             let clears_stopped_mark = snapshot.state.admitted_boot_id == Some(self.options.boot_id);
@@ -306,7 +311,10 @@ impl Worker {
     }
 
     fn start_tasks(&mut self) {
-        while let Some((id, task)) = self.jobs.poll_task(&self.replica.blobs) {
+        if self.jobs.mark_long_jobs(self.now) {
+            self.send_held_jobs();
+        }
+        while let Some((id, task)) = self.jobs.poll_task(self.now, &self.replica.blobs) {
             self.outputs.push_back(Output::StartTask(id, Box::new(task)));
         }
     }
@@ -332,7 +340,6 @@ impl Worker {
             active: active.filter(|_| self.is_serving()),
             prepared: prepared.filter(|_| self.is_serving()),
             error: self.replica.get_error().or(error),
-            jobs: Vec::new(),
             ..self.status
         };
         if status != self.status {
@@ -345,7 +352,13 @@ impl Worker {
 
     fn send_status(&mut self, controller: ControllerId) {
         self.status.sequence += 1;
-        let status = WorkerStatus { jobs: self.jobs.list_job_ids(controller), ..self.status.clone() };
-        self.outputs.push_back(Output::Controller(controller, WorkerMessage::Status(Box::new(status))));
+        self.outputs.push_back(Output::Controller(controller, WorkerMessage::Status(Box::new(self.status.clone()))));
+    }
+
+    fn send_held_jobs(&mut self) {
+        let Some(Leader { id, term_and_sequence: (term, _), last_job_id, .. }) = self.leader else { return };
+        let (ids, long_ids) = self.jobs.list_job_ids(id);
+        let message = WorkerMessage::HeldJobs(HeldJobs { term, last_job_id, ids, long_ids });
+        self.outputs.push_back(Output::Controller(id, message));
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::session::{Disposition, Heartbeat, Payload, Session, Token};
-use crate::{Envelope, Output, PeerState, RoutingInput, TableMessage, WorkerOptions};
+use crate::{Envelope, Output, PeerMessage, PeerState, RoutingInput, TableMessage, WorkerOptions};
 use metaroute_protocol::{BlobId, LogPosition, Manifest, WorkerId};
 
 #[derive(Debug)]
@@ -67,11 +67,8 @@ impl Peers {
         peers.filter_map(|peer| Some((peer.sponsor_depth?, peer.stored)))
     }
 
-    /// Lists the peers that have no session yet, and are not known to be unreachable.
-    pub(super) fn list_connecting(&self) -> impl Iterator<Item = WorkerId> {
-        let peers =
-            self.peers.iter().filter(|(_, peer)| !peer.session.is_established() && peer.state != PeerState::Down);
-        peers.map(|(&id, _)| id)
+    pub(super) fn get_address(&self, id: WorkerId) -> String {
+        self.peers[&id].address.to_string()
     }
 
     /// Sets the stored manifest and the address of each neighbor, and announces both.
@@ -202,7 +199,7 @@ impl Peers {
     fn transmit_payload(&mut self, id: WorkerId, payload: Payload) {
         let peer = self.get_peer(id);
         let (address, envelope) = (peer.address.clone(), peer.session.wrap_payload(payload));
-        self.outputs.push_back(Output::Peer { peer: id, address, envelope });
+        self.outputs.push_back(Output::Peer { peer: id, address, message: PeerMessage::Session(envelope) });
     }
 
     /// Adds the peer, or updates its address unless the session shows that the current one works.

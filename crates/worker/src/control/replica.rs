@@ -184,22 +184,10 @@ impl Replica {
             .map_or(0, |placement| placement.members.len())
     }
 
-    /// Returns the proposal of a cluster's first version until it is stored.
-    pub(super) fn get_first_proposal(&self) -> Option<&Configuration> {
-        self.desired.proposal.as_ref().filter(|_| self.desired.manifest.is_none() && self.stored.proposal.is_none())
-    }
-
-    /// Returns the placement of [`Self::get_first_proposal`] once its blob has arrived.
-    pub(super) fn get_first_placement(&self) -> Option<BlobId> {
-        self.get_first_proposal().map(|proposal| proposal.placement).filter(|&id| self.blobs.contains(id))
-    }
-
-    /// Returns the address of each neighbor of `worker` in the stored placements, or else in the first one, so that
-    /// neighbors can relay the first inventory too.
+    /// Returns the address of each neighbor of `worker` in the stored placements.
     pub(super) fn list_neighbors(&self, worker: WorkerId) -> BTreeMap<WorkerId, String> {
         let mut addresses = BTreeMap::new();
-        let first_placement = self.get_first_placement().and_then(|id| self.blobs.decode(id).ok());
-        for Placement { members, .. } in self.list_placements().chain(first_placement) {
+        for Placement { members, .. } in self.list_placements() {
             let neighbors = members.get(&worker).into_iter().flat_map(|member| &member.neighbors);
             addresses.extend(neighbors.map(|neighbor| (*neighbor, members[neighbor].address.clone())));
         }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use metaroute_protocol::{Blob, BlobId, Chunk, ChunkRequest, LogPosition, Manifest};
+use metaroute_protocol::{Blob, BlobId, LogPosition, Manifest};
 use serde::{Deserialize, Serialize};
 
 use crate::{PeerState, TableMessage};
@@ -23,7 +23,7 @@ pub(super) struct Token {
     pub(super) is_serving: bool,
 }
 
-/// What a worker sends to another worker. The transport may lose, duplicate or reorder envelopes.
+/// A message of a session. The transport may lose, duplicate or reorder envelopes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
     sender: Token,
@@ -44,8 +44,6 @@ impl Envelope {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Payload {
     Heartbeat(Heartbeat),
-    FetchChunk(ChunkRequest),
-    Chunk(Chunk),
     Table(TableMessage),
     /// The API tokens as of a log position, for a peer whose heartbeat names an older list.
     ApiTokens(LogPosition, Blob),

@@ -1,25 +1,48 @@
 //! Which blobs a worker keeps, where it fetches the missing ones, and how it relays them to peers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use super::fetch::Source;
+use super::fetch::{Fetcher, Source};
 use super::session::Payload;
-use crate::{Output, Worker};
-use metaroute_protocol::{BlobId, Chunk, ChunkRequest, ControllerId, LogPosition, WorkerId, WorkerMessage};
+use crate::{Output, PeerMessage, Worker};
+use metaroute_protocol::{
+    BlobId, Chunk, ChunkRequest, LogPosition, MAX_DIRECT_LENGTH, PatchReference, Relay, WorkerId, WorkerMessage,
+};
 
-/// A longer blob is requested from a peer first, so that the leader sends it to few workers.
-const MAX_DIRECT_LENGTH: u64 = 256 << 10;
+#[derive(Debug, Default)]
+pub(super) struct Transfers {
+    pub(super) fetcher: Fetcher,
+    /// From the newest directive.
+    pub(super) relays: Vec<Relay>,
+    pub(super) patch: Option<PatchReference>,
+    /// The last patch that gave another blob than it should.
+    failed_patch: Option<PatchReference>,
+    uploads: BTreeMap<(Relay, BlobId), Upload>,
+}
+
+/// A peer's download of one blob.
+#[derive(Debug, Default)]
+struct Upload {
+    /// The requests for bytes that have not arrived here yet.
+    requests: VecDeque<ChunkRequest>,
+    probe: Option<ChunkRequest>,
+    deadline: Duration,
+}
 
 impl Worker {
     pub(super) fn handle_chunk(&mut self, chunk: Chunk) {
-        if let Some(blob) = self.fetcher.handle_chunk(chunk) {
+        if let Some(blob) = self.transfers.fetcher.handle_chunk(self.now, chunk) {
             self.replica.blobs.insert(blob);
         }
     }
 
-    /// Holds a peer's request until the blob arrives or the request times out.
-    pub(super) fn handle_chunk_request(&mut self, peer: WorkerId, request: ChunkRequest) {
-        self.chunk_requests.insert((peer, request.blob), (request, self.now + self.options.failure_timeout));
+    /// Holds a peer's request until its bytes arrive or the peer stops asking.
+    pub(super) fn handle_chunk_request(&mut self, peer: Relay, request: ChunkRequest) {
+        let upload = self.transfers.uploads.entry((peer, request.blob)).or_default();
+        upload.deadline = self.now + self.options.failure_timeout;
+        upload.requests.retain(|earlier| earlier.attempt == request.attempt && earlier.offset < request.offset);
+        if request.length == 0 { upload.probe = Some(request) } else { upload.requests.push_back(request) }
     }
 
     /// A partition can begin between a manifest and its blobs. This side then continues on what it has stored.
@@ -43,49 +66,82 @@ impl Worker {
 
     pub(super) fn transfer_blobs(&mut self) {
         self.peers.api_tokens = self.replica.get_api_tokens().map(|(position, tokens)| (position, tokens.id()));
-        self.chunk_requests.retain(|&(peer, _), &mut (request, deadline)| {
-            let Some(chunk) = self.replica.blobs.read_chunk(request) else { return self.now < deadline };
-            self.peers.send_payload(peer, Payload::Chunk(chunk));
-            false
-        });
-        let retained: Vec<_> = self.replica.list_blobs().chain(self.jobs.list_retained_blobs()).collect();
+        self.transfers.uploads.retain(|_, upload| self.now < upload.deadline);
+        // Fetching only for higher identifiers prevents a cycle of requests.
+        let relayed = self.transfers.uploads.keys().filter(|(peer, _)| peer.id > self.options.id);
+        let mut required: Vec<_> = (self.replica.desired.list_blobs().chain(self.jobs.list_required_blobs()))
+            .chain(relayed.map(|&(_, blob)| blob))
+            .collect();
+        let patched = self.apply_patch(&mut required);
+        let retained = self.replica.list_blobs().chain(self.jobs.list_recent_blobs()).chain(required.iter().copied());
+        let retained: Vec<_> = retained.chain(self.transfers.patch.map(|patch| patch.patch)).collect();
         self.replica.blobs.retain_blobs(retained);
 
-        let leader = self.leader.as_ref().map(|leader| leader.id);
-        let missing: BTreeMap<_, _> = (self.replica.desired.list_blobs().map(|blob| (blob, leader)))
-            .chain(self.jobs.list_required_blobs().map(|(blob, controller)| (blob, Some(controller))))
-            .filter(|&(blob, _)| !self.replica.blobs.contains(blob))
-            .map(|(blob, controller)| (blob, self.list_sources(blob, controller)))
-            .collect();
-        for (source, request) in self.fetcher.poll_requests(self.now, &missing) {
-            match source {
-                Source::Peer(peer) => self.peers.send_payload(peer, Payload::FetchChunk(request)),
-                Source::Controller(id) => {
-                    self.outputs.push_back(Output::Controller(id, WorkerMessage::FetchChunk(request)))
+        required.retain(|&blob| !self.replica.blobs.contains(blob) && Some(blob) != patched);
+        let missing = required.into_iter().map(|blob| (blob, self.list_sources(blob))).collect();
+        for (source, request) in self.transfers.fetcher.poll_requests(self.now, &missing) {
+            self.outputs.push_back(match source {
+                Source::Peer(peer) => {
+                    create_output(&peer, PeerMessage::FetchChunk { address: self.options.address.clone(), request })
                 }
+                Source::Controller(id) => Output::Controller(id, WorkerMessage::FetchChunk(request)),
+            });
+        }
+        self.answer_chunk_requests();
+    }
+
+    /// Applies the leader's patch if it gives one of `required`. If the patch is missing, adds it to `required`, and
+    /// returns the blob that it will give.
+    fn apply_patch(&mut self, required: &mut Vec<BlobId>) -> Option<BlobId> {
+        let (patch, blobs) = (self.transfers.patch?, &mut self.replica.blobs);
+        let is_useful = required.contains(&patch.new) && !blobs.contains(patch.new) && blobs.contains(patch.old);
+        if !is_useful || self.transfers.failed_patch == Some(patch) {
+            return None;
+        }
+        if !blobs.contains(patch.patch) {
+            required.push(patch.patch);
+            return Some(patch.new);
+        }
+        self.transfers.failed_patch = (blobs.apply_patch(patch) != Some(patch.new)).then_some(patch);
+        None
+    }
+
+    fn answer_chunk_requests(&mut self) {
+        let Transfers { fetcher, uploads, .. } = &mut self.transfers;
+        for ((peer, _), upload) in uploads {
+            let read_chunk = |request| {
+                let read_partial = || fetcher.read_chunk(self.now, request).filter(|_| peer.id > self.options.id);
+                let chunk = self.replica.blobs.read_chunk(request).or_else(read_partial)?;
+                Some(create_output(peer, PeerMessage::Chunk(chunk)))
+            };
+            while let Some(output) = upload.requests.front().copied().and_then(read_chunk) {
+                upload.requests.pop_front();
+                self.outputs.push_back(output);
+            }
+            if let Some(probe) = upload.probe.take() {
+                let offset = upload.requests.front().unwrap_or(&probe).offset;
+                self.outputs.extend(read_chunk(ChunkRequest { offset, ..probe }));
             }
         }
     }
 
-    fn is_connecting_to_first_relay(&self, blob: BlobId) -> bool {
-        self.replica.get_first_proposal().is_some_and(|proposal| proposal.network.inventory == blob)
-            && (self.first_placement.is_none() || self.peers.list_connecting().any(|peer| peer < self.options.id))
-    }
-
-    /// Lists the peers that have stored the newest manifest, then `controller`.
-    fn list_sources(&self, blob: BlobId, controller: Option<ControllerId>) -> Vec<Source> {
+    /// Lists the peers that have stored `blob`, then the relays if it is large, then the leader.
+    fn list_sources(&self, blob: BlobId) -> Vec<Source> {
         let desired = &self.replica.desired;
         let is_committed = desired.get_active().is_some_and(|active| active.list_blobs().any(|id| id == blob));
         let holders =
             self.peers.list_connected().filter(|&(_, stored)| is_committed && stored == desired.get_position());
-        let mut peers: Vec<_> = holders.map(|(peer, _)| peer).collect();
-        if peers.is_empty() && blob.length > MAX_DIRECT_LENGTH {
-            // A peer probably fetches the same blob now. Asking only a lower identifier prevents a cycle.
-            peers.extend(self.peers.list_connected().map(|(peer, _)| peer).find(|&peer| peer < self.options.id));
-            if peers.is_empty() && self.is_connecting_to_first_relay(blob) {
-                return Vec::new();
+        let mut peers: Vec<_> = holders.map(|(id, _)| Relay { id, address: self.peers.get_address(id) }).collect();
+        for relay in self.transfers.relays.iter().filter(|_| blob.length > MAX_DIRECT_LENGTH) {
+            if !peers.contains(relay) {
+                peers.push(relay.clone());
             }
         }
-        peers.into_iter().map(Source::Peer).chain(controller.map(Source::Controller)).collect()
+        let leader = self.leader.as_ref().map(|leader| Source::Controller(leader.id));
+        peers.into_iter().map(Source::Peer).chain(leader).collect()
     }
+}
+
+fn create_output(peer: &Relay, message: PeerMessage) -> Output {
+    Output::Peer { peer: peer.id, address: peer.address.as_str().into(), message }
 }

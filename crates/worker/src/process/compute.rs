@@ -1,4 +1,4 @@
-//! The threads that compute: routing, long jobs, background jobs and reads each have a pool, so that none waits for another.
+//! The threads that compute: routing and each running job have a pool, so that none waits for another.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use metaroute_engine::Progress;
+use metaroute_policy::Cancellation;
 use metaroute_protocol::{JobError, NetworkCache};
 use metaroute_transport::{ClusterConfig, Role};
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -16,18 +17,23 @@ use crate::{Input, Pool, Routing, RoutingInput, TaskId, TaskRunner, WorkerOption
 
 /// Workers on one machine together get this many threads for each core in a pool, because their loads are uneven.
 const THREADS_PER_CORE: usize = 2;
-/// Jobs yield the cores to routing, whose convergence waits for the slowest thread: see `journal/reconvergence.md`.
-const JOB_NICE_INCREMENT: i32 = 10;
+/// Beside routing, a job gets almost half of a core, so that churn cannot starve verdicts.
+const JOB_NICE_INCREMENT: i32 = 1;
 const BACKGROUND_NICE_INCREMENT: i32 = 19;
 
 pub(super) struct Compute {
     routing_inputs: mpsc::UnboundedSender<RoutingInput>,
-    job_pool: ThreadPool,
-    background_pool: ThreadPool,
-    read_pool: ThreadPool,
+    thread_count: usize,
+    idle_threads: BTreeMap<Pool, TaskThreads>,
     runner: Arc<TaskRunner>,
-    running_tasks: BTreeMap<TaskId, Arc<Progress>>,
+    running_tasks: BTreeMap<TaskId, (Pool, TaskThreads)>,
     inputs: mpsc::Sender<Input>,
+}
+
+/// Threads that run one task at a time, and share its cancellation flag.
+struct TaskThreads {
+    threads: ThreadPool,
+    cancellation: Cancellation,
 }
 
 impl Compute {
@@ -38,9 +44,6 @@ impl Compute {
         inputs: mpsc::Sender<Input>,
     ) -> anyhow::Result<Self> {
         let thread_count = choose_thread_count(config)?;
-        let configure_pool = |name: &'static str, thread_count| {
-            ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |index| format!("{name}-{index}"))
-        };
         let routing = Routing::new(options.id, options.boot_id, networks.clone());
         // The limit on open groups bounds this queue.
         let ((routing_inputs, receiver), outputs) = (mpsc::unbounded_channel(), inputs.clone());
@@ -48,13 +51,8 @@ impl Compute {
         configure_pool("routing", thread_count).build()?.spawn(move || run_routing(routing, receiver, &outputs));
         Ok(Self {
             routing_inputs,
-            job_pool: configure_pool("job", thread_count)
-                .start_handler(|_| lower_thread_priority(JOB_NICE_INCREMENT))
-                .build()?,
-            background_pool: configure_pool("background", 1)
-                .start_handler(|_| lower_thread_priority(BACKGROUND_NICE_INCREMENT))
-                .build()?,
-            read_pool: configure_pool("read", 1).build()?,
+            thread_count,
+            idle_threads: BTreeMap::new(),
             runner: Arc::new(TaskRunner::new(networks)),
             running_tasks: BTreeMap::new(),
             inputs,
@@ -66,21 +64,16 @@ impl Compute {
     }
 
     pub(super) fn start_task(&mut self, id: TaskId, task: Box<WorkerTask>) {
-        let (runner, inputs, progress) = (self.runner.clone(), self.inputs.clone(), Arc::<Progress>::default());
-        self.running_tasks.retain(|_, progress| Arc::strong_count(progress) > 1);
-        self.running_tasks.insert(id, progress.clone());
-        let pool = match task.request.priority.into() {
-            Pool::Read => &self.read_pool,
-            Pool::Job => &self.job_pool,
-            Pool::Background => &self.background_pool,
-        };
-        pool.spawn(move || {
+        let pool = task.request.priority.into();
+        let threads = self.idle_threads.remove(&pool).unwrap_or_else(|| self.start_threads(pool));
+        let (runner, inputs, cancellation) = (self.runner.clone(), self.inputs.clone(), threads.cancellation.clone());
+        threads.threads.spawn(move || {
             let timer = METRICS.task_seconds.start_timer();
-            let result = catch_unwind(AssertUnwindSafe(|| runner.run_task(&task, &progress)))
+            let run_task = || cancellation.run(|| runner.run_task(&task, &Progress::default()));
+            let result = catch_unwind(AssertUnwindSafe(|| run_task().unwrap_or(Err(JobError::Busy))))
                 .unwrap_or_else(|_| Err(JobError::Failed("the job panicked; see the worker's log".to_owned())));
             // An idle-priority task mostly waits, and no client waits for it.
-            let is_background = matches!(task.request.priority.into(), Pool::Background);
-            let seconds = if is_background { timer.stop_and_discard() } else { timer.stop_and_record() };
+            let seconds = if pool == Pool::Background { timer.stop_and_discard() } else { timer.stop_and_record() };
             tracing::debug!(?id, seconds, error = ?result.as_ref().err(), "finished a task");
             if let Err(JobError::Mismatch(mismatch)) = &result {
                 METRICS.recheck_mismatches.inc();
@@ -88,13 +81,39 @@ impl Compute {
             }
             inputs.blocking_send(Input::TaskFinished(id, result)).ok();
         });
+        self.running_tasks.insert(id, (pool, threads));
     }
 
     pub(super) fn cancel_task(&self, id: TaskId) {
-        if let Some(progress) = self.running_tasks.get(&id) {
-            progress.cancel();
+        if let Some((_, threads)) = self.running_tasks.get(&id) {
+            threads.cancellation.cancel();
         }
     }
+
+    /// Keeps the threads of task `id` for the next one, unless their flag is set.
+    pub(super) fn finish_task(&mut self, id: TaskId) {
+        let finished = self.running_tasks.remove(&id);
+        self.idle_threads.extend(finished.filter(|(_, threads)| !threads.cancellation.is_cancelled()));
+    }
+
+    fn start_threads(&self, pool: Pool) -> TaskThreads {
+        let (name, thread_count, nice_increment) = match pool {
+            Pool::Read => ("read", 1, 0),
+            Pool::Job => ("job", self.thread_count, JOB_NICE_INCREMENT),
+            Pool::Background => ("background", 1, BACKGROUND_NICE_INCREMENT),
+        };
+        let cancellation = Cancellation::default();
+        let flag = cancellation.clone();
+        let builder = configure_pool(name, thread_count).start_handler(move |_| {
+            flag.set_current();
+            lower_thread_priority(nice_increment);
+        });
+        TaskThreads { threads: builder.build().expect("cannot start the threads of a job"), cancellation }
+    }
+}
+
+fn configure_pool(name: &'static str, thread_count: usize) -> ThreadPoolBuilder {
+    ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |index| format!("{name}-{index}"))
 }
 
 fn choose_thread_count(config: &ClusterConfig) -> anyhow::Result<usize> {

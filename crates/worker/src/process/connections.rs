@@ -1,27 +1,27 @@
 //! The sockets of a worker: one connection to each controller, and one in each direction to each peer.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_protocol::{ControllerId, WorkerId, WorkerMessage};
-use metaroute_transport::{ClusterConfig, Connection, Endpoint, Listener, NodeId, Role, encode_message};
+use futures_util::{StreamExt, stream};
+use metaroute_protocol::{ControllerId, WorkerId, WorkerMessage, encode_value};
+use metaroute_transport::{ClusterConfig, Connection, Endpoint, Listener, NodeId, Role};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::metrics::METRICS;
-use crate::{Envelope, Input};
+use crate::{Input, PeerMessage};
 
 /// Further messages to a controller that does not read are dropped, which the protocol tolerates.
 const CONTROLLER_QUEUE_LENGTH: usize = 512;
 
-/// The queue is bounded by the session, which ends when the peer stops acknowledging.
+/// The queue is bounded by the session, which ends when the peer stops acknowledging, and by the peer's chunk requests.
 struct PeerConnection {
     address: Arc<str>,
-    queue: mpsc::UnboundedSender<Envelope>,
+    queue: mpsc::UnboundedSender<PeerMessage>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -52,8 +52,8 @@ impl Connections {
         }
     }
 
-    /// Queues `envelope`, and dials `address` unless a connection to it is open.
-    pub(super) fn send_to_peer(&mut self, peer: WorkerId, address: Arc<str>, envelope: Envelope) {
+    /// Queues `message`, and dials `address` unless a connection to it is open.
+    pub(super) fn send_to_peer(&mut self, peer: WorkerId, address: Arc<str>, message: PeerMessage) {
         if self.peers.get(&peer).is_none_or(|connection| connection.queue.is_closed() || connection.address != address)
         {
             let (queue, receiver) = mpsc::unbounded_channel();
@@ -61,8 +61,8 @@ impl Connections {
                 tokio::spawn(dial_peer(self.endpoint.clone(), peer, address.clone(), receiver, self.inputs.clone()));
             self.peers.insert(peer, PeerConnection { address, queue, _task: AbortOnDropHandle::new(task) });
         }
-        // The session detects a lost envelope.
-        self.peers[&peer].queue.send(envelope).ok();
+        // The receiver detects a lost message.
+        self.peers[&peer].queue.send(message).ok();
     }
 
     pub(super) fn disconnect_peer(&mut self, peer: WorkerId) {
@@ -111,18 +111,14 @@ impl ControllerLink {
                 input = Input::Controller(self.id.number, receiver.receive().await?);
             }
         };
-        let send_messages = async {
-            while let Some(message) = self.queue.recv().await {
-                sender.send(&message).await?;
-                if matches!(message, WorkerMessage::Stopped { .. }) {
-                    break;
-                }
-            }
-            Ok(())
-        };
+        let messages = stream::unfold(Some(&mut self.queue), async |mut queue| {
+            let message = queue.as_mut()?.recv().await?;
+            let is_last = matches!(message, WorkerMessage::Stopped { .. });
+            Some(((message.get_lane(), encode_value(&message)), queue.filter(|_| !is_last)))
+        });
         tokio::select! {
             result = receive_messages => result,
-            result = send_messages => result,
+            result = sender.send_stream(messages) => result,
         }
     }
 }
@@ -131,13 +127,13 @@ async fn dial_peer(
     endpoint: Endpoint,
     peer: WorkerId,
     address: Arc<str>,
-    queue: mpsc::UnboundedReceiver<Envelope>,
+    queue: mpsc::UnboundedReceiver<PeerMessage>,
     inputs: mpsc::Sender<Input>,
 ) {
     let input = match endpoint.connect(NodeId::worker(peer), &address).await {
         Ok(connection) => {
-            let Err(error) = send_envelopes(connection, queue).await;
-            tracing::debug!(peer, %error, "lost the connection");
+            let result = send_peer_messages(connection, queue).await;
+            tracing::debug!(peer, ?result, "lost the connection");
             Input::PeerDisconnected(peer)
         }
         Err(error) => {
@@ -148,21 +144,17 @@ async fn dial_peer(
     inputs.send(input).await.ok();
 }
 
-async fn send_envelopes(
-    connection: Connection,
-    mut queue: mpsc::UnboundedReceiver<Envelope>,
-) -> io::Result<Infallible> {
-    let Connection { mut sender, mut receiver, .. } = connection;
-    loop {
-        tokio::select! {
-            Some(envelope) = queue.recv() => {
-                let frame = encode_message(&envelope)?;
-                METRICS.sent_bytes.inc_by(frame.len() as u64);
-                sender.send_frame(frame).await?;
-            }
-            // The peer never writes, so this completes when it closes the connection.
-            result = receiver.receive_frame() => drop(result?),
-        }
+async fn send_peer_messages(
+    Connection { mut sender, mut receiver, .. }: Connection,
+    mut queue: mpsc::UnboundedReceiver<PeerMessage>,
+) -> io::Result<()> {
+    let messages = stream::poll_fn(|context| queue.poll_recv(context))
+        .map(|message| (message.get_lane(), encode_value(&message)))
+        .inspect(|(_, bytes)| METRICS.sent_bytes.inc_by(bytes.len() as u64));
+    tokio::select! {
+        result = sender.send_stream(messages) => result,
+        // The peer never writes, so this completes when it closes the connection.
+        result = receiver.receive_frame() => result.map(drop),
     }
 }
 
@@ -173,8 +165,8 @@ async fn accept_peers(mut listener: Listener, inputs: mpsc::Sender<Input>) {
         let (mut connection, inputs) = (listener.accept().await, inputs.clone());
         let NodeId { role: Role::Worker, number: peer } = connection.peer else { continue };
         let reader = tokio::spawn(async move {
-            while let Ok(envelope) = connection.receiver.receive().await
-                && inputs.send(Input::Peer(peer, envelope)).await.is_ok()
+            while let Ok(message) = connection.receiver.receive().await
+                && inputs.send(Input::Peer(peer, message)).await.is_ok()
             {}
         });
         readers.insert(peer, AbortOnDropHandle::new(reader));

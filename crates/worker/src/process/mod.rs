@@ -105,6 +105,9 @@ impl Process {
                     Input::LocalRead(input_index, request)
                 }
             };
+            if let Input::TaskFinished(id, _) = input {
+                self.compute.finish_task(id);
+            }
             let is_stored = matches!(input, Input::Stored(Ok(())));
             self.worker.handle_input(start_time.elapsed(), input);
             if is_stored {
@@ -123,7 +126,7 @@ impl Process {
     async fn handle_output(&mut self, output: Output) {
         match output {
             Output::Controller(controller, message) => self.connections.send_to_controller(controller, message),
-            Output::Peer { peer, address, envelope } => self.connections.send_to_peer(peer, address, envelope),
+            Output::Peer { peer, address, message } => self.connections.send_to_peer(peer, address, message),
             Output::DisconnectPeer(peer) => self.connections.disconnect_peer(peer),
             Output::Store { snapshot, clears_stopped_mark } => self.start_write(snapshot, clears_stopped_mark).await,
             Output::Routing(input) => self.compute.send_to_routing(input),

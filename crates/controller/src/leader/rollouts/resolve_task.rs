@@ -14,7 +14,7 @@ use crate::state::{Rollout, State};
 /// Work for another thread.
 #[derive(Clone, Debug)]
 pub struct ResolveTask {
-    request_id: String,
+    pub(crate) request_id: String,
     edit: Edit,
     parent: Parent,
     state: Arc<State>,

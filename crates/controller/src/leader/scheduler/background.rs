@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use metaroute_analysis::{DryRunLayout, Overrides, Slice, Task};
 use metaroute_network::EventScript;
-use metaroute_protocol::{ControllerMessage, JobError, JobId, JobPriority, STATUS_INTERVAL, WorkerId};
+use metaroute_protocol::{HeldJobs, JobError, JobId, JobPriority, WorkerId};
 
 use crate::leader::{Intent, JobPlan, Output};
 
@@ -32,8 +32,8 @@ enum Step {
 struct WorkerProgress {
     round: Arc<Round>,
     step: Step,
-    /// The job of `step`, and when it was sent.
-    job: Option<(JobId, Duration)>,
+    /// The job of `step`.
+    job: Option<JobId>,
     /// Whether an earlier round has rechecked the same version.
     is_rechecked: bool,
 }
@@ -57,7 +57,7 @@ impl BackgroundJobs {
 
     /// Lists the plans whose blobs a worker may still fetch.
     pub(super) fn list_plans(&self) -> impl Iterator<Item = &JobPlan> {
-        self.workers.values().map(|progress| &progress.round.warm_up)
+        self.workers.values().flat_map(|progress| [&progress.round.warm_up, &progress.round.recheck])
     }
 
     /// Starts the next job of each of `responsive` that has none. Each job takes the number after `last_id`.
@@ -69,10 +69,7 @@ impl BackgroundJobs {
         last_id: &mut JobId,
         outputs: &mut Vec<Output>,
     ) {
-        // A worker that was silent may have restarted, with empty caches.
-        for (worker, progress) in self.workers.extract_if(.., |worker, _| responsive.binary_search(worker).is_err()) {
-            outputs.extend(progress.job.map(|(id, _)| Output::Worker(worker, ControllerMessage::CancelJob(id))));
-        }
+        self.workers.retain(|worker, _| intent.placement.members.contains_key(worker));
         let Some(round) = self.update_round(now, intent) else { return };
         let members = round.warm_up.intent.placement.members.keys().take(round.warm_up.slices.len());
         for &worker in members.filter(|worker| responsive.binary_search(worker).is_ok()) {
@@ -89,7 +86,7 @@ impl BackgroundJobs {
                 };
                 *last_id += 1;
                 outputs.push(plan.create_request(worker, *last_id, JobPriority::Background, slice));
-                progress.job = Some((*last_id, now));
+                progress.job = Some(*last_id);
             }
         }
     }
@@ -108,16 +105,25 @@ impl BackgroundJobs {
         self.round.clone()
     }
 
-    /// Repeats the job that `worker` should hold by now and does not.
-    pub(super) fn handle_held_jobs(&mut self, now: Duration, worker: WorkerId, held_ids: &[JobId]) {
+    pub(super) fn has_job(&self, worker: WorkerId, id: JobId) -> bool {
+        self.workers.get(&worker).is_some_and(|progress| progress.job == Some(id))
+    }
+
+    /// Starts again for `worker`, whose caches are empty.
+    pub(super) fn reset_worker(&mut self, worker: WorkerId) {
+        self.workers.remove(&worker);
+    }
+
+    /// Repeats the job of `worker` if it is lost.
+    pub(super) fn handle_held_jobs(&mut self, worker: WorkerId, held: &HeldJobs) {
         if let Some(progress) = self.workers.get_mut(&worker) {
-            progress.job.take_if(|(id, time)| now >= *time + STATUS_INTERVAL && !held_ids.contains(id));
+            progress.job.take_if(|id| held.is_lost(*id));
         }
     }
 
     /// Records the end of job `id`, and returns true, if it is a background job.
     pub(super) fn handle_result(&mut self, worker: WorkerId, id: JobId, error: Option<&JobError>) -> bool {
-        let has_job = |progress: &&mut WorkerProgress| progress.job.is_some_and(|(job_id, _)| job_id == id);
+        let has_job = |progress: &&mut WorkerProgress| progress.job == Some(id);
         let Some(progress) = self.workers.get_mut(&worker).filter(has_job) else { return false };
         let version = progress.round.warm_up.intent.version;
         match (progress.step, error) {

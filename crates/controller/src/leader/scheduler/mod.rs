@@ -2,23 +2,21 @@
 
 mod affinity;
 mod background;
+mod loads;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use itertools::Itertools;
 use metaroute_analysis::{JobOutput, Slice, Task};
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{
-    Bytes, Chunk, ChunkRequest, ControllerMessage, JobError, JobId, JobPriority, JobRequest, STATUS_INTERVAL, WorkerId,
+    Bytes, Chunk, ChunkRequest, ControllerMessage, HeldJobs, JobError, JobId, JobPriority, JobRequest, WorkerId,
 };
 
-use self::{affinity::Affinity, background::BackgroundJobs};
+use self::{affinity::Affinity, background::BackgroundJobs, loads::Loads};
 use super::{Intent, JobPlan, Output, RequestId};
 
-/// The slices of one priority that a worker holds: one runs while the next hides the round trip.
-const SLOT_COUNT: usize = 2;
 /// A slice is also given to an idle worker once it has taken this many times as long as the slowest completed slice of
 /// its job, and at least `MIN_HEDGE_DELAY`. A worker that sends heartbeats but barely computes then delays no verdict.
 const HEDGE_FACTOR: u32 = 3;
@@ -43,11 +41,11 @@ struct Rank {
 #[derive(Clone)]
 struct ScheduledJob {
     owner: Owner,
-    author: String,
+    author: Arc<str>,
     plan: JobPlan,
     /// Until then, `plan.slices` may be replaced by shards.
     has_started: bool,
-    /// The slices that no worker holds.
+    /// The slices that no responsive worker holds.
     pending_slices: Vec<Slice>,
     completed_indexes: BTreeSet<u32>,
     /// The longest time from an assignment to its result.
@@ -61,6 +59,9 @@ struct Assignment {
     slice: Slice,
     time: Duration,
     is_hedged: bool,
+    /// Whether the slice became pending again because the worker was unresponsive. The first result counts.
+    is_replaced: bool,
+    is_long: bool,
 }
 
 #[derive(Clone, Default)]
@@ -69,6 +70,7 @@ pub(super) struct Scheduler {
     jobs: BTreeMap<Rank, ScheduledJob>,
     assignments: BTreeMap<(WorkerId, JobId), Assignment>,
     background: BackgroundJobs,
+    boot_ids: BTreeMap<WorkerId, u64>,
 }
 
 impl Scheduler {
@@ -79,19 +81,19 @@ impl Scheduler {
     /// Counts the jobs of the same priority as `plan`: all of them, and those of `author`.
     pub(super) fn count_jobs(&self, plan: &JobPlan, author: &str) -> (usize, usize) {
         let jobs = self.jobs.iter().filter(|(rank, _)| rank.priority == get_priority(plan));
-        (jobs.clone().count(), jobs.filter(|(_, job)| job.author == author).count())
+        (jobs.clone().count(), jobs.filter(|(_, job)| *job.author == *author).count())
     }
 
     pub(super) fn submit_job(&mut self, owner: Owner, author: String, plan: JobPlan) {
         let priority = get_priority(&plan);
         let mut jobs = self.jobs.iter().filter(|(rank, _)| rank.priority == priority);
         let first_round = jobs.clone().next().map_or(0, |(rank, _)| rank.round);
-        let round = jobs.rfind(|(_, job)| job.author == author).map_or(first_round, |(rank, _)| rank.round + 1);
+        let round = jobs.rfind(|(_, job)| *job.author == *author).map_or(first_round, |(rank, _)| rank.round + 1);
         let pending_slices = plan.slices.clone();
         self.next_number += 1;
         let job = ScheduledJob {
             owner,
-            author,
+            author: author.into(),
             plan,
             has_started: false,
             pending_slices,
@@ -100,6 +102,14 @@ impl Scheduler {
             output: None,
         };
         self.jobs.insert(Rank { priority, round, number: self.next_number }, job);
+    }
+
+    pub(super) fn has_jobs(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+
+    pub(super) fn get_last_job_id(&self) -> JobId {
+        self.next_number
     }
 
     pub(super) fn cancel_job(&mut self, owner: &Owner) {
@@ -113,16 +123,32 @@ impl Scheduler {
 
     pub(super) fn read_chunk(&self, request: ChunkRequest) -> Option<Chunk> {
         let mut plans = self.jobs.values().map(|job| &job.plan).chain(self.background.list_plans());
-        plans.find_map(|plan| plan.intent.blobs.read_chunk(request))
+        plans.find_map(|plan| plan.blobs.read_chunk(request))
     }
 
-    /// Takes back the slices that `worker` should hold by now and does not: the request or the result was lost.
-    pub(super) fn handle_held_jobs(&mut self, now: Duration, worker: WorkerId, held_ids: &[JobId]) {
-        self.background.handle_held_jobs(now, worker, held_ids);
-        let lost = self.assignments.extract_if((worker, 0)..=(worker, JobId::MAX), |(_, id), assignment| {
-            now >= assignment.time + STATUS_INTERVAL && !held_ids.contains(id)
-        });
-        for (_, Assignment { rank, slice, .. }) in lost {
+    /// Takes back the slices whose request or result was lost, and repeats lost cancellations.
+    pub(super) fn handle_held_jobs(&mut self, worker: WorkerId, held: &HeldJobs, outputs: &mut Vec<Output>) {
+        let is_needed = |id| self.assignments.contains_key(&(worker, id)) || self.background.has_job(worker, id);
+        let obsolete = held.ids.iter().filter(|&&id| !is_needed(id));
+        outputs.extend(obsolete.map(|&id| Output::Worker(worker, ControllerMessage::CancelJob(id))));
+        self.background.handle_held_jobs(worker, held);
+        self.requeue_slices(worker, |id| held.is_lost(id));
+        for &id in &held.long_ids {
+            self.assignments.entry((worker, id)).and_modify(|assignment| assignment.is_long = true);
+        }
+    }
+
+    /// A worker with a new `boot_id` has lost its jobs and caches.
+    pub(super) fn handle_boot_id(&mut self, worker: WorkerId, boot_id: u64) {
+        if self.boot_ids.insert(worker, boot_id) != Some(boot_id) {
+            self.background.reset_worker(worker);
+            self.requeue_slices(worker, |_| true);
+        }
+    }
+
+    fn requeue_slices(&mut self, worker: WorkerId, is_lost: impl Fn(JobId) -> bool) {
+        let lost = self.assignments.extract_if((worker, 0)..=(worker, JobId::MAX), |&(_, id), _| is_lost(id));
+        for (_, Assignment { rank, slice, .. }) in lost.filter(|(_, assignment)| !assignment.is_replaced) {
             self.jobs.entry(rank).and_modify(|job| job.pending_slices.push(slice));
         }
     }
@@ -182,25 +208,32 @@ impl Scheduler {
         self.background.mismatches.get(&worker).cloned()
     }
 
-    /// Takes slices back from workers that are not `responsive`, and assigns pending ones to free slots.
-    pub(super) fn dispatch_slices(&mut self, now: Duration, responsive: &[WorkerId], outputs: &mut Vec<Output>) {
-        self.assignments.retain(|&(worker, id), assignment| {
-            match self
-                .jobs
-                .get_mut(&assignment.rank)
-                .filter(|job| !job.completed_indexes.contains(&assignment.slice.index))
-            {
-                Some(_) if responsive.binary_search(&worker).is_ok() => return true,
-                Some(job) => job.pending_slices.push(assignment.slice),
-                None => {}
+    /// Cancels the slices that no job needs, and requeues those of workers that are not `responsive`. Such a worker
+    /// keeps its slice, so that it does not start again if it was only slow.
+    fn update_assignments(&mut self, responsive: &[WorkerId], outputs: &mut Vec<Output>) {
+        self.assignments.retain(|&(worker, id), Assignment { rank, slice, is_replaced, .. }| {
+            let Some(job) = self.jobs.get_mut(rank).filter(|job| !job.completed_indexes.contains(&slice.index)) else {
+                outputs.push(Output::Worker(worker, ControllerMessage::CancelJob(id)));
+                return false;
+            };
+            let was_replaced = std::mem::replace(is_replaced, responsive.binary_search(&worker).is_err());
+            if *is_replaced && !was_replaced && !job.pending_slices.contains(slice) {
+                job.pending_slices.push(*slice);
             }
-            outputs.push(Output::Worker(worker, ControllerMessage::CancelJob(id)));
-            false
+            true
         });
+        for Assignment { rank, slice, .. } in self.assignments.values().filter(|assignment| !assignment.is_replaced) {
+            self.jobs.entry(*rank).and_modify(|job| job.pending_slices.retain(|pending| pending != slice));
+        }
+    }
+
+    /// Assigns pending slices to the free slots of `responsive` workers.
+    pub(super) fn dispatch_slices(&mut self, now: Duration, responsive: &[WorkerId], outputs: &mut Vec<Output>) {
+        self.update_assignments(responsive, outputs);
         let mut loads = Loads::default();
-        self.assignments
-            .iter()
-            .for_each(|(&(worker, _), assignment)| loads.add_slice(worker, assignment.rank.priority));
+        for (&(worker, _), Assignment { rank, is_long, .. }) in &self.assignments {
+            loads.add_slice(worker, rank.priority, &self.jobs[rank].author, *is_long);
+        }
         let mut assigned = Vec::new();
         let is_burst = self.jobs.keys().filter(|rank| rank.priority == JobPriority::Verdict).nth(1).is_some();
         for (&rank, job) in self.jobs.iter_mut().filter(|(_, job)| !job.pending_slices.is_empty()) {
@@ -212,9 +245,9 @@ impl Scheduler {
                 {
                     (job.pending_slices, job.plan.slices) = (shards.clone(), shards);
                 }
-                loads.assign_cached_slices(&mut job.pending_slices, &affinity)
+                loads.assign_cached_slices(&mut job.pending_slices, &job.author, &affinity)
             } else {
-                loads.assign_slices(&mut job.pending_slices, rank.priority, responsive)
+                loads.assign_slices(&mut job.pending_slices, rank.priority, &job.author, responsive)
             };
             job.has_started |= !slices.is_empty();
             assigned.extend(slices.into_iter().map(|(slice, worker)| (rank, slice, worker)));
@@ -222,13 +255,17 @@ impl Scheduler {
         let overdue = self.assignments.values_mut().filter(|assignment| {
             let delay =
                 self.jobs[&assignment.rank].max_duration.map(|duration| MIN_HEDGE_DELAY.max(duration * HEDGE_FACTOR));
-            !assignment.is_hedged && delay.is_some_and(|delay| now >= assignment.time + delay)
+            !assignment.is_hedged
+                && !assignment.is_replaced
+                && delay.is_some_and(|delay| now >= assignment.time + delay)
         });
         for assignment in overdue {
-            let priority = assignment.rank.priority;
-            let affinity = Affinity::new(&self.jobs[&assignment.rank].plan.intent, responsive, &self.background);
+            let (priority, job) = (assignment.rank.priority, &self.jobs[&assignment.rank]);
+            let affinity = Affinity::new(&job.plan.intent, responsive, &self.background);
             let candidates = [affinity.list_replicas(assignment.slice), responsive];
-            if let Some(worker) = candidates.into_iter().find_map(|workers| loads.reserve_slot(workers, priority, 1)) {
+            if let Some(worker) =
+                candidates.into_iter().find_map(|workers| loads.reserve_idle_worker(workers, priority, &job.author))
+            {
                 assignment.is_hedged = true;
                 assigned.push((assignment.rank, assignment.slice, worker));
             }
@@ -238,7 +275,10 @@ impl Scheduler {
 
     fn start_slice(&mut self, now: Duration, rank: Rank, slice: Slice, worker: WorkerId) -> Output {
         self.next_number += 1;
-        self.assignments.insert((worker, self.next_number), Assignment { rank, slice, time: now, is_hedged: false });
+        self.assignments.insert(
+            (worker, self.next_number),
+            Assignment { rank, slice, time: now, is_hedged: false, is_replaced: false, is_long: false },
+        );
         self.jobs[&rank].plan.create_request(worker, self.next_number, rank.priority, slice)
     }
 }
@@ -255,52 +295,6 @@ impl JobPlan {
             slice_count: slice.count,
         };
         Output::Worker(worker, ControllerMessage::RunJob(Box::new(request)))
-    }
-}
-
-/// The number of slices of each priority that each worker holds.
-#[derive(Default)]
-struct Loads(BTreeMap<(WorkerId, JobPriority), usize>);
-
-impl Loads {
-    fn add_slice(&mut self, worker: WorkerId, priority: JobPriority) {
-        *self.0.entry((worker, priority)).or_default() += 1;
-    }
-
-    fn get_load(&self, worker: WorkerId, priority: JobPriority) -> usize {
-        self.0.get(&(worker, priority)).copied().unwrap_or(0)
-    }
-
-    /// Gives a slice to the least loaded of `workers` that holds fewer than `slot_count`.
-    fn reserve_slot(&mut self, workers: &[WorkerId], priority: JobPriority, slot_count: usize) -> Option<WorkerId> {
-        let loads = workers.iter().map(|&worker| (self.get_load(worker, priority), worker));
-        let (_, worker) = loads.filter(|&(load, _)| load < slot_count).min()?;
-        self.add_slice(worker, priority);
-        Some(worker)
-    }
-
-    /// A slice of a dry run waits for a worker that caches its base.
-    fn assign_cached_slices(&mut self, slices: &mut Vec<Slice>, affinity: &Affinity) -> Vec<(Slice, WorkerId)> {
-        let mut assigned = Vec::new();
-        slices.retain(|&slice| {
-            let worker = self.reserve_slot(affinity.list_workers(slice), JobPriority::Verdict, SLOT_COUNT);
-            assigned.extend(worker.map(|worker| (slice, worker)));
-            worker.is_none()
-        });
-        assigned
-    }
-
-    /// Any other slice goes to the least loaded worker.
-    fn assign_slices(
-        &mut self,
-        slices: &mut Vec<Slice>,
-        priority: JobPriority,
-        responsive: &[WorkerId],
-    ) -> Vec<(Slice, WorkerId)> {
-        let list_free_slots = |&worker| (self.get_load(worker, priority)..SLOT_COUNT).map(move |load| (load, worker));
-        let slots = responsive.iter().flat_map(list_free_slots).k_smallest(slices.len()).collect_vec();
-        slots.iter().for_each(|&(_, worker)| self.add_slice(worker, priority));
-        slices.drain(..slots.len()).zip(slots).map(|(slice, (_, worker))| (slice, worker)).collect()
     }
 }
 

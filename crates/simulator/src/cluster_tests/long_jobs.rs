@@ -1,0 +1,69 @@
+//! Verdicts beside dry runs that take an hour.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use metaroute_analysis::Overrides;
+use metaroute_controller::leader::{Request, Response};
+
+use crate::cluster::ControlModel;
+use crate::controllers::{Cluster, Controllers};
+use crate::fixtures::{create_network, load_policy};
+
+fn start_busy_cluster(long_job_count: usize) -> Cluster {
+    let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 4);
+    cluster.run_seconds(3);
+    cluster.started_jobs.clear();
+    (0..long_job_count).for_each(|_| start_dry_run(&mut cluster, "ada", true));
+    cluster.run_seconds(5);
+    cluster
+}
+
+fn start_dry_run(cluster: &mut Cluster, author: &'static str, is_long: bool) {
+    let start_job = move |cluster: &mut Cluster, response| {
+        let Ok(Response::Intent(intent)) = response else { panic!("expected the intent: {response:?}") };
+        let overrides = Overrides::from_allow_loss(is_long);
+        let plan = intent.plan_dry_run(intent.policy.clone(), Default::default(), Default::default(), &overrides, None);
+        if is_long {
+            cluster.long_jobs.push(plan.encoded_job.clone());
+        }
+        let request = Request::RunJob { author: author.to_owned(), plan: plan.into() };
+        cluster.start_client(move || request.clone(), |_, response| _ = response.unwrap());
+    };
+    cluster.start_client(|| Request::GetIntent, start_job);
+}
+
+#[test]
+fn a_small_verdict_overtakes_long_ones() {
+    for (long_job_count, author) in [(3, "ada"), (20, "grace")] {
+        let mut cluster = start_busy_cluster(long_job_count);
+        start_dry_run(&mut cluster, author, false);
+        cluster.run_for(Duration::from_millis(300));
+        assert_eq!(cluster.leader.count_clients(), long_job_count);
+    }
+}
+
+#[test]
+fn jobs_stop_with_their_clients_even_if_the_cancellation_is_lost() {
+    let mut cluster = start_busy_cluster(1);
+    assert_eq!(cluster.count_running_tasks(), 4);
+    cluster.partition_nodes(Controllers::CONTROLLERS, &[2]);
+    cluster.cancel_requests();
+    cluster.run_for(Duration::from_millis(10));
+    assert_eq!(cluster.count_running_tasks(), 1);
+    cluster.cuts.clear();
+    cluster.run_seconds(2);
+    assert_eq!(cluster.count_running_tasks(), 0);
+}
+
+#[test]
+fn a_silence_of_all_workers_restarts_no_job() {
+    let mut cluster = start_busy_cluster(1);
+    cluster.partition_nodes(Controllers::CONTROLLERS, &[1, 2, 3, 4]);
+    cluster.run_seconds(10);
+    cluster.cuts.clear();
+    cluster.run_seconds(5);
+    let mut starts = BTreeSet::new();
+    assert!(cluster.started_jobs.iter().all(|(worker, job)| starts.insert((worker, job.slice_index))));
+    assert_eq!(cluster.count_running_tasks(), starts.len());
+}
