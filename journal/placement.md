@@ -8,7 +8,7 @@ link was cut, and each worker compiled the whole policy.
 
 ## Choices
 
-METIS computes the first placement. The true cost is one advertisement for each router and worker that it has a neighbor on,
+METIS originally computed the first placement. The true cost is one advertisement for each router and worker that it has a neighbor on,
 which is a hypergraph cut. Edge weights approximate it: the links of a hub count less, and those from a customer or a peer
 almost nothing. No other weighting was tried. Greedy growing stays for `add-worker` and `evict`, which should move few routers.
 
@@ -26,6 +26,25 @@ Beyond 32 workers, only as many host routers as get 150 each. That number is a g
 run of 1,000 workers on 32 cores, with `carrier` and 2,700 rules, the cluster started in 18 s, two edits were deployed in 3.8 and
 2.2 s, and a reranking policy in 3.1 s. The nodes' peaks still sum to 47 GiB, which counts the shared binary once for each. A
 standby worker's memory was not profiled.
+
+## Replacing METIS
+
+METIS installs process-wide handlers for SIGTERM and SIGABRT that `longjmp`, so a SIGTERM during the first rollout crashed the
+leader. One of its files has an LGPL header, and it uses the C library's `rand`. Running it in a child process would have solved
+only the first problem. `partitioner.rs` is now a multilevel partitioner in safe Rust with the same edge weights: it clusters by
+weight for each router, grows parts from 8 seeds on the coarsest graph, and moves single vertices at each level.
+
+The guess was that it would lose 10 to 20% without hill climbing. It is within 2% or better in all eight cases. With a
+tolerance of 12% instead of 15% it split regions of `carrier` for 9 workers, and needed 807 advertisements for 16.
+The figures are estimated advertisements for each class: one for each router and other worker with a neighbor of it, weighted
+by the share of routes that the relation lets pass. Each placement takes under 40 ms.
+
+| workers | `carrier`: METIS | now | `transit`: METIS | now |
+|--:|--:|--:|--:|--:|
+| 3 | 64 | 46 | 1,522 | 1,454 |
+| 8 | 127 | 124 | 2,694 | 2,586 |
+| 16 | 668 | 643 | 3,323 | 3,296 |
+| 40 | 292 | 292 | 3,846 | 3,888 |
 
 ## The question for separate machines
 

@@ -101,7 +101,7 @@ impl Placement {
         let mut partition = Partition::new(topology, host_count.clamp(previous_hosts.len(), workers.len()));
         if previous_hosts.is_empty() {
             for (router, part) in partition_graph(topology, partition.loads.len()).into_iter().flatten().enumerate() {
-                partition.assign_router(router, part as usize);
+                partition.assign_router(router, part);
             }
         } else {
             for (router, owner) in previous_owners.iter().enumerate() {
