@@ -7,7 +7,7 @@ use crate::render_block;
 use indexmap::IndexMap;
 use itertools::Itertools;
 use metaroute_network::{ArcContext, ArcId, Bindings, Network};
-use metaroute_policy::ir::{Part, Shared, Specializer, Statement, Translator, Update};
+use metaroute_policy::ir::{Part, Predicate, Shared, Specializer, Statement, Translator, Update};
 use metaroute_policy::{ComponentId, Context, Program};
 
 const REJECT: &str = "reject;";
@@ -46,11 +46,18 @@ pub(crate) struct FilterWriter<'a> {
     pub(crate) prefix_sets: PrefixSets<'a>,
     /// By the expression that each returns. A function calls only earlier ones.
     pub(crate) functions: IndexMap<String, SharedFunction>,
+    /// The expression of each lookup in a VRP table.
+    pub(crate) lookups: IndexMap<Predicate, String>,
 }
 
 impl<'a> FilterWriter<'a> {
     pub(crate) fn new(encoding: &'a Encoding) -> Self {
-        Self { encoding, prefix_sets: PrefixSets::new(&encoding.scope), functions: IndexMap::new() }
+        Self {
+            encoding,
+            prefix_sets: PrefixSets::new(&encoding.scope),
+            functions: IndexMap::new(),
+            lookups: IndexMap::new(),
+        }
     }
 
     /// Returns a filter's variables and body.

@@ -36,6 +36,10 @@ impl FilterWriter<'_> {
                 }
             }
             Predicate::PrefixIn(set) => join_expressions(self.prefix_sets.render_tests(set), "||", false),
+            Predicate::Authorizes(table, origin) => self.lookups.get(predicate).cloned().unwrap_or_else(|| {
+                let expression = self.render_predicate(&origin.expand_lookup(&table.split_by_origin()));
+                self.lookups.entry(predicate.clone()).or_insert(expression).clone()
+            }),
             Predicate::RankIn { min: ABSENT_RANK.., .. } => false.to_string(),
             &Predicate::RankIn { register, min, max } => {
                 let old = self.encoding.get_old_variable(register);

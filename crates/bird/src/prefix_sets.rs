@@ -2,13 +2,12 @@
 
 use itertools::Itertools;
 use metaroute_network::hash_text;
-use metaroute_policy::PrefixRange;
-use metaroute_policy::ir::{PrefixSet, Shared};
+use metaroute_policy::{PrefixList, PrefixRange};
 use std::collections::HashMap;
 
 pub(crate) struct PrefixSets<'a> {
     scope: &'a str,
-    tests: HashMap<Shared<PrefixSet>, Vec<String>>,
+    tests: HashMap<PrefixList, Vec<String>>,
     pub(crate) definitions: Vec<String>,
 }
 
@@ -18,7 +17,7 @@ impl<'a> PrefixSets<'a> {
     }
 
     /// Adds `set`, and returns expressions of which one holds if the route's prefix is in it.
-    pub(crate) fn render_tests(&mut self, set: &Shared<PrefixSet>) -> Vec<String> {
+    pub(crate) fn render_tests(&mut self, set: &PrefixList) -> Vec<String> {
         let (scope, index) = (self.scope, self.tests.len());
         let define_set = |(version, ranges): (u8, &[PrefixRange])| {
             let patterns =
@@ -43,8 +42,8 @@ pub(crate) fn render_set_test(version: u8, set: &str, literal: &str) -> String {
     format!("net.type = NET_IP{version} && net ~ {set} && net.len < {}", hash_text(literal) as u32 | 1 << 31)
 }
 
-fn split_by_version(set: &PrefixSet) -> impl Iterator<Item = (u8, &[PrefixRange])> {
+fn split_by_version(set: &PrefixList) -> impl Iterator<Item = (u8, &[PrefixRange])> {
     let get_version = |range: &PrefixRange| if range.prefix.addr().is_ipv4() { 4 } else { 6 };
-    let chunks = set.list.ranges().chunk_by(move |first, second| get_version(first) == get_version(second));
+    let chunks = set.ranges().chunk_by(move |first, second| get_version(first) == get_version(second));
     chunks.map(move |ranges| (get_version(&ranges[0]), ranges))
 }

@@ -1,6 +1,6 @@
 //! The limits of BIRD's two filter stacks. A filter that overflows one loads, and then rejects routes.
 
-use metaroute_policy::limits::MAX_COMPONENT_COUNT;
+use metaroute_policy::limits::{MAX_COMPONENT_COUNT, MAX_PREFIX_COUNT};
 use metaroute_policy::{Action, Condition, Diagnostic, Program};
 
 /// The default size of both stacks in BIRD 3. BIRD 2 does not parse the option that raises it.
@@ -34,6 +34,8 @@ fn measure_condition(condition: &Condition) -> usize {
         Condition::All(operands) | Condition::Any(operands) => {
             1 + operands.iter().map(measure_condition).max().unwrap_or(0)
         }
+        // A binary search has an `or` and an `and` for each level.
+        Condition::Authorizes(..) => 2 * (MAX_PREFIX_COUNT.ilog2() as usize + 1),
         _ => 0,
     }
 }

@@ -1,4 +1,6 @@
 //! Times each stage of the engine for edits of a policy: `benchmark_edits NETWORK POLICY EDITED_POLICY...`.
+//!
+//! With `SLICE_COUNT=8` it runs the destinations of one worker in eight.
 
 use std::{error::Error, path::PathBuf, sync::Arc, time::Instant};
 
@@ -20,7 +22,10 @@ fn time_stage<T>(name: &str, run: impl FnOnce() -> T) -> T {
 fn main() -> Result<(), Box<dyn Error>> {
     let mut paths = std::env::args_os().skip(1).map(PathBuf::from);
     let network = Network::load(paths.next().ok_or("expected a network directory")?)?;
-    let (destinations, mut base) = (network.list_destinations().collect_vec(), None::<Simulation>);
+    let slice_count = std::env::var("SLICE_COUNT").map_or(Ok(1), |count| count.parse())?;
+    let destinations =
+        network.list_destinations().filter(|&destination| network.get_origin_set(destination) % slice_count == 0);
+    let (destinations, mut base) = (destinations.collect_vec(), None::<Simulation>);
     for path in paths {
         let (sources, progress) = (Sources::load(&path)?, Progress::default());
         let policy = Arc::new(time_stage("compile", || compile(&sources))?);

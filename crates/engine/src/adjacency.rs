@@ -67,8 +67,7 @@ impl Adjacency {
         }
         let (edges, arcs): (_, Vec<_>) = sorted.into_iter().unzip();
         let get_leading_operands = |&arc| &model.get_operands(arc)[..model.layout.key_word_count - 1];
-        let insertions =
-            arcs.iter().map(|&arc| model.extensions.get_insertion(model.functions.arcs.ids[arc as usize])).collect();
+        let insertions = arcs.iter().map(|&arc| model.extensions.get_insertion(arc)).collect();
         Self {
             offsets,
             edges,

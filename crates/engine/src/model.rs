@@ -2,22 +2,41 @@
 
 use crate::compile::{ExtensionId, Extensions, Functions, Layout};
 use crate::graph::Graph;
-use metaroute_network::{ArcId, Bindings, Network, NetworkError};
-use metaroute_policy::ir::{Outline, Translator};
-use metaroute_policy::{Policy, PrefixIndex};
+use crate::translation::Translation;
+use metaroute_network::{
+    ArcContext, ArcId, Bindings, Network, NetworkError, OriginContext, Origination, normalize_unicode,
+};
+use metaroute_policy::ir::{ProgramDifference, Translator};
+use metaroute_policy::{Context, Operand, Policy, Value};
 use std::sync::{Arc, OnceLock};
 
 /// The packed weight layout and the extension of each arc. The policy must be strictly monotonic.
 pub struct Model {
-    policy: Arc<Policy>,
-    network: Network,
-    bindings: Bindings,
+    pub(crate) bound: BoundPolicy,
     pub(crate) functions: Functions,
     pub(crate) layout: Layout,
     pub(crate) extensions: Extensions,
-    outline: OnceLock<Outline>,
-    prefix_index: OnceLock<PrefixIndex>,
     pub(crate) full_graph: OnceLock<Arc<Graph>>,
+}
+
+/// A policy with the values that its attributes have in a network.
+pub(crate) struct BoundPolicy {
+    pub(crate) policy: Arc<Policy>,
+    pub(crate) network: Network,
+    pub(crate) bindings: Arc<Bindings>,
+    pub(crate) translator: Arc<Translator>,
+    /// Whether the policy spells each symbol as the network does, so that its key depends on the network alone.
+    has_normal_symbols: bool,
+}
+
+/// How a policy and its network differ from those of an `old` model with the same registers.
+pub(crate) struct Change<'a> {
+    pub(crate) old: &'a Model,
+    pub(crate) new: &'a BoundPolicy,
+    pub(crate) translation: &'a Translation<'a>,
+    pub(crate) programs: ProgramDifference,
+    /// Whether the arcs and their attributes are known to be the same.
+    pub(crate) has_same_arc_values: bool,
 }
 
 impl Model {
@@ -26,63 +45,108 @@ impl Model {
         Self::compile(policy, network, None)
     }
 
-    /// Returns a model with the routes of [`Self::new`]. It is faster after failures, and after an edit of rules for some
-    /// links. Its layout may be wider than necessary, so shards that exchange routes must not use it.
+    /// Returns a model with the layout, the classes and the routes of [`Self::new`]. It shares what has not changed.
     pub fn derive(&self, policy: Arc<Policy>, network: Network) -> Result<Self, NetworkError> {
-        let base = network.shares_attributes_with(&self.network).then_some(self);
-        Self::compile(policy, network, base)
+        Self::compile(policy, network, Some(self))
     }
 
     fn compile(policy: Arc<Policy>, network: Network, base: Option<&Self>) -> Result<Self, NetworkError> {
-        let program = &policy.program;
-        let bindings = network.bind(program)?;
-        let (translator, outline) = (Translator::new(program, bindings.symbols()), OnceLock::new());
-        let derived = base.and_then(|base| {
-            let edit = base.outline().find_keyed_edit(outline.get_or_init(|| Outline::new(&translator)))?;
-            Some((Functions::apply_edit(base, &edit, program, &bindings, &translator)?, base.layout.clone()))
-        });
-        let (functions, layout) = derived.unwrap_or_else(|| {
-            let (functions, specializers) = Functions::new(program, &translator, &network, &bindings);
-            let layout = Layout::new(translator.list_registers(), &network, &functions, &specializers);
-            (functions, layout)
-        });
+        let bound = BoundPolicy::new(policy, network, base.map(|base| &base.bound))?;
+        let translation = base.map(|base| Translation::new(base.network(), &bound.network));
+        let change =
+            base.zip(translation.as_ref()).and_then(|(base, translation)| Change::new(base, &bound, translation));
+        let functions = Functions::new(&bound, change.as_ref());
+        let layout = Layout::new(bound.translator.list_registers(), &bound.network, &functions);
         let extensions = Extensions::new(&functions, &layout);
-        let (prefix_index, full_graph) = Default::default();
-        Ok(Self { policy, network, bindings, functions, layout, extensions, outline, prefix_index, full_graph })
-    }
-
-    fn outline(&self) -> &Outline {
-        self.outline.get_or_init(|| Outline::new(&Translator::new(&self.policy.program, self.bindings.symbols())))
+        Ok(Self { bound, functions, layout, extensions, full_graph: OnceLock::new() })
     }
 
     pub fn policy(&self) -> &Arc<Policy> {
-        &self.policy
+        &self.bound.policy
     }
 
     pub fn network(&self) -> &Network {
-        &self.network
+        &self.bound.network
     }
 
     pub fn bindings(&self) -> &Bindings {
-        &self.bindings
+        &self.bound.bindings
     }
 
     pub(crate) fn get_extension(&self, arc: ArcId) -> ExtensionId {
-        self.extensions.get_extension(self.functions.arcs.ids[arc as usize])
+        self.extensions.get_extension(arc)
     }
 
     /// Returns the operand of `arc` for each key word.
     pub(crate) fn get_operands(&self, arc: ArcId) -> &[u64] {
-        self.extensions.get_operands(self.functions.arcs.ids[arc as usize])
-    }
-
-    /// The index of `extensions.prefix_sets`.
-    pub(crate) fn prefix_index(&self) -> &PrefixIndex {
-        self.prefix_index.get_or_init(|| self.extensions.prefix_sets.build_index())
+        self.extensions.get_operands(arc)
     }
 
     /// The graph that hosts every router. Its schedule depends on this model alone.
     pub(crate) fn full_graph(&self) -> &Arc<Graph> {
         self.full_graph.get_or_init(|| Arc::new(Graph::new_full(self)))
+    }
+}
+
+impl BoundPolicy {
+    fn new(policy: Arc<Policy>, network: Network, base: Option<&Self>) -> Result<Self, NetworkError> {
+        if let Some(base) =
+            base.filter(|base| Arc::ptr_eq(&base.policy, &policy) && base.network.shares_attributes_with(&network))
+        {
+            return Ok(Self {
+                policy,
+                network,
+                bindings: base.bindings.clone(),
+                translator: base.translator.clone(),
+                ..*base
+            });
+        }
+        let (program, bindings) = (&policy.program, Arc::new(network.bind(&policy.program)?));
+        let translator =
+            Arc::new(Translator::with_base(program, bindings.symbols(), base.map(|base| &*base.translator)));
+        let has_normal_symbols = program.symbols.iter().all(|symbol| normalize_unicode(symbol) == *symbol);
+        Ok(Self { policy, network, bindings, translator, has_normal_symbols })
+    }
+
+    /// Returns the function that gives the attribute values of `arc`.
+    #[inline]
+    pub(crate) fn read_arc(&self, arc: ArcId) -> impl Fn(Operand) -> Value {
+        let (program, network, bindings) = (&self.policy.program, &self.network, &*self.bindings);
+        move |operand| ArcContext { program, network, bindings, arc, prefix: Default::default() }.get_value(operand)
+    }
+
+    /// Returns the function that gives the attribute values of `origination`.
+    #[inline]
+    pub(crate) fn read_origination(&self, origination: Origination) -> impl Fn(Operand) -> Value {
+        let (program, bindings) = (&self.policy.program, &*self.bindings);
+        move |operand| OriginContext { program, bindings, origination, prefix: Default::default() }.get_value(operand)
+    }
+
+    /// Whether the originations and their attributes are known to be the same.
+    pub(crate) fn has_same_origin_values(&self, other: &Self) -> bool {
+        self.has_normal_symbols
+            && other.has_normal_symbols
+            && (self.network.shares_originations_with(&other.network)
+                || self.network.shares_attributes_with(&other.network))
+    }
+}
+
+impl<'a> Change<'a> {
+    /// Returns `None` if the registers differ.
+    pub(crate) fn new(old: &'a Model, new: &'a BoundPolicy, translation: &'a Translation<'a>) -> Option<Self> {
+        let programs = ProgramDifference::new(&old.policy().program, &old.bound.translator, &new.translator)?;
+        let has_same_arc_values = old.bound.has_normal_symbols
+            && new.has_normal_symbols
+            && old.network().shares_attributes_with(&new.network);
+        Some(Self { old, new, translation, programs, has_same_arc_values })
+    }
+
+    /// Whether the guard of `part` covers all differences between an old arc and a new one.
+    #[inline]
+    pub(crate) fn has_same_inputs(&self, part: usize, [old_arc, arc]: [ArcId; 2]) -> bool {
+        let (old, new) = (&self.old.bound, self.new);
+        self.has_same_arc_values
+            || self.programs.parts[part]
+                .has_same_inputs((&old.translator, &old.read_arc(old_arc)), (&new.translator, &new.read_arc(arc)))
     }
 }

@@ -106,8 +106,8 @@ impl<'a> ParallelRun<'a> {
         let mut tables = block.save_tables(self.model, self.graph);
         if is_rechecked && tables[0].findings.violations.is_empty() {
             let destination = self.classes.get_destinations(block.classes()[0])[0];
-            let router_count =
-                (RECHECK_RULE_COUNT / (self.model.functions.rule_count + 1)).clamp(1, MAX_RECHECK_ROUTER_COUNT);
+            let router_count = (RECHECK_RULE_COUNT / (self.model.bound.translator.rule_count() + 1))
+                .clamp(1, MAX_RECHECK_ROUTER_COUNT);
             let stride = self.model.network().router_count().div_ceil(router_count);
             tables[0].findings.violations = recheck_table(self.model, destination, &tables[0], stride);
         }

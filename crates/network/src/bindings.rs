@@ -36,6 +36,11 @@ impl Bindings {
         self.values[attribute][profile as usize]
     }
 
+    /// Returns the value of an attribute at each arc, router or origin profile.
+    pub fn get_column(&self, attribute: AttributeId) -> &[Value] {
+        &self.values[attribute]
+    }
+
     /// Returns an exclusive upper bound of [`crate::Origination::profile`].
     pub fn profile_count(&self) -> usize {
         self.profile_count

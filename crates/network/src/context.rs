@@ -29,6 +29,10 @@ impl Context for ArcContext<'_> {
     fn is_prefix_in(&self, list: PrefixListId) -> bool {
         self.program.prefix_lists[list].contains(&self.prefix)
     }
+
+    fn is_origin_authorized(&self, list: PrefixListId, asn: Value) -> bool {
+        self.program.prefix_lists[list].authorizes(&self.prefix, asn)
+    }
 }
 
 /// The context of an origination.
@@ -55,5 +59,9 @@ impl Context for OriginContext<'_> {
 
     fn is_prefix_in(&self, list: PrefixListId) -> bool {
         self.program.prefix_lists[list].contains(&self.prefix)
+    }
+
+    fn is_origin_authorized(&self, list: PrefixListId, asn: Value) -> bool {
+        self.program.prefix_lists[list].authorizes(&self.prefix, asn)
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     ABSENT, Action, Component, ComponentId, ComponentKind, ComponentValue, Condition, Operand, Operation, PrefixListId,
-    Program, RuleIndexes, Span, Value, Weight,
+    Program, RuleIndexes, Source, Span, Value, Weight,
 };
 
 /// The attribute values and the prefix of one origination or extension.
@@ -11,6 +11,10 @@ pub trait Context {
     fn get_value(&self, operand: Operand) -> Value;
     /// Whether the prefix list contains the destination.
     fn is_prefix_in(&self, list: PrefixListId) -> bool;
+    /// Whether the VRP table `list` lets the AS `asn` originate the destination. The default suits a program without one.
+    fn is_origin_authorized(&self, list: PrefixListId, _asn: Value) -> bool {
+        unreachable!("the context has no prefix to look up in the VRP table {list}")
+    }
     /// The rules whose conditions can hold, in the list that starts with `first_condition`; `None` for all.
     fn select_rules(&self, _first_condition: &Condition) -> Option<RuleIndexes> {
         None
@@ -101,6 +105,16 @@ impl Program {
             }
             Condition::In(operand, values) => values.contains(&operand.evaluate(context)),
             Condition::PrefixIn(list) => context.is_prefix_in(*list),
+            &Condition::Authorizes(list, source) => {
+                let is_authorized = |asn| asn != ABSENT && context.is_origin_authorized(list, asn);
+                match source {
+                    Source::Operand(operand) => is_authorized(operand.evaluate(context)),
+                    Source::Route(id) => match &weight.0[id] {
+                        ComponentValue::Set(members) => members.iter().copied().any(is_authorized),
+                        value => is_authorized(self.components[id].measure_value(value)),
+                    },
+                }
+            }
             Condition::RouteCompare(id, comparison, operand) => {
                 comparison.evaluate(self.components[*id].measure_value(&weight.0[*id]), operand.evaluate(context))
             }

@@ -1,11 +1,14 @@
-//! Prefix lists, and an index that finds every list that contains a prefix in one search.
+//! Prefix lists and tables of validated ROA payloads (VRPs).
 
+use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use ipnet::IpNet;
+use itertools::{EitherOrBoth, Itertools};
 
-use crate::PrefixListId;
+use crate::ir::Shared;
+use crate::{PrefixListId, Value};
 
 /// The prefixes within `prefix` whose length is in `min_length..=max_length`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,48 +19,171 @@ pub struct PrefixRange {
     pub max_length: u8,
 }
 
-/// Two writes where the derived implementation has six. Compilation hashes every range of a policy.
+/// One or two writes where the derived implementation has six. Compilation hashes every range of a policy.
 impl Hash for PrefixRange {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        let (family, address) = split_prefix(&self.prefix);
-        state.write_u128(address);
-        state.write_u32(u32::from_le_bytes([self.prefix.prefix_len(), self.min_length, self.max_length, family as u8]));
+        let lengths = u64::from(u32::from_le_bytes([self.prefix.prefix_len(), self.min_length, self.max_length, 0]));
+        match self.prefix {
+            IpNet::V4(prefix) => state.write_u64(u64::from(prefix.addr().to_bits()) << 32 | lengths),
+            IpNet::V6(prefix) => (!lengths, prefix.addr().to_bits()).hash(state),
+        }
     }
 }
 
-/// A set of prefixes. Cloning is cheap.
+impl PrefixRange {
+    /// Whether `prefix` is within the block and has one of the lengths.
+    pub fn contains(&self, prefix: &IpNet) -> bool {
+        self.prefix.contains(prefix) && (self.min_length..=self.max_length).contains(&prefix.prefix_len())
+    }
+
+    /// The derived order, several times faster.
+    #[inline]
+    fn compare(&self, other: &Self) -> Ordering {
+        let get_key =
+            |range: &Self| (split_prefix(&range.prefix), range.prefix.prefix_len(), range.min_length, range.max_length);
+        get_key(self).cmp(&get_key(other))
+    }
+}
+
+/// Identifies the content of a [`PrefixList`] within one process.
+pub type ListKey = u64;
+
+/// A set of prefixes. That of a *VRP table* is the set that its entries cover, and each entry also authorizes an origin
+/// AS. Cloning, hashing and comparing take constant time, and the last two ignore the name.
 #[derive(Clone, Debug, Eq)]
 pub struct PrefixList {
     /// The name of its `let`, or an abbreviation of its source text.
-    pub name: String,
-    pub(crate) ranges: Arc<[PrefixRange]>,
-    /// Built on the first call of [`Self::contains`]. Most lists are only read through an index of all of them.
-    index: Arc<OnceLock<PrefixIndex>>,
+    pub name: Arc<str>,
+    entries: Shared<Entries>,
+}
+
+#[derive(Debug, Hash)]
+struct Entries {
+    ranges: Vec<PrefixRange>,
+    /// One for each range in a VRP table, and otherwise none.
+    authorizations: Vec<Authorization>,
+    /// The distinct lengths of the blocks of IPv4, then of IPv6, in ascending order.
+    block_lengths: [Vec<u8>; 2],
+}
+
+/// The AS `asn` may originate the prefixes of a range up to `max_length`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Authorization {
+    asn: u32,
+    max_length: u8,
 }
 
 impl PartialEq for PrefixList {
     fn eq(&self, other: &Self) -> bool {
-        self.name == other.name && self.ranges == other.ranges
+        self.entries == other.entries
+    }
+}
+
+impl Hash for PrefixList {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.entries.hash(state);
     }
 }
 
 impl PrefixList {
     /// The union of `ranges`, whose prefixes must have no host bits set.
     pub fn new(name: String, mut ranges: Vec<PrefixRange>) -> Self {
-        ranges.sort_unstable();
+        ranges.sort_unstable_by(PrefixRange::compare);
         ranges.dedup();
-        Self { name, ranges: ranges.into(), index: Arc::default() }
+        Self::from_sorted(name, ranges, Vec::new())
     }
 
-    /// The ranges, sorted and distinct.
+    /// The VRP table in which each AS of `vrps` may originate the prefixes of its range.
+    pub fn from_vrps(name: String, vrps: impl IntoIterator<Item = (u32, PrefixRange)>) -> Self {
+        let create_entry = |(asn, range): (u32, PrefixRange)| {
+            let covered = PrefixRange { max_length: range.prefix.max_prefix_len(), ..range };
+            (covered, Authorization { asn, max_length: range.max_length })
+        };
+        let mut entries = vrps.into_iter().map(create_entry).collect_vec();
+        entries.sort_unstable_by(|left, right| left.0.compare(&right.0).then(left.1.cmp(&right.1)));
+        entries.dedup();
+        let (ranges, authorizations) = entries.into_iter().unzip();
+        Self::from_sorted(name, ranges, authorizations)
+    }
+
+    fn from_sorted(name: String, ranges: Vec<PrefixRange>, authorizations: Vec<Authorization>) -> Self {
+        let mut is_used = [[false; 129]; 2];
+        for range in &ranges {
+            is_used[split_prefix(&range.prefix).0][usize::from(range.prefix.prefix_len())] = true;
+        }
+        let block_lengths = is_used.map(|is_used| (0..=128).filter(|&length| is_used[usize::from(length)]).collect());
+        Self { name: name.into(), entries: Shared::new(Entries { ranges, authorizations, block_lengths }) }
+    }
+
+    #[inline]
+    pub fn key(&self) -> ListKey {
+        self.entries.fingerprint() as ListKey
+    }
+
+    /// The ranges, sorted. They are distinct unless this is a VRP table.
     pub fn ranges(&self) -> &[PrefixRange] {
-        &self.ranges
+        &self.entries.ranges
     }
 
-    /// Whether any range contains `prefix`, in logarithmic time.
+    pub fn is_vrp_table(&self) -> bool {
+        !self.entries.authorizations.is_empty()
+    }
+
+    /// Whether any range contains `prefix`.
     pub fn contains(&self, prefix: &IpNet) -> bool {
-        let index = self.index.get_or_init(|| PrefixIndex::from_ranges(self.ranges.iter().map(|range| (0, range))));
-        index.find_matches(prefix).next().is_some()
+        self.find_entries(*prefix).next().is_some()
+    }
+
+    /// The ASes that may originate `prefix`, possibly with repeats.
+    pub fn list_origins(&self, prefix: &IpNet) -> impl Iterator<Item = u32> {
+        let length = prefix.prefix_len();
+        self.find_entries(*prefix).filter_map(move |index| self.get_origin(index, length))
+    }
+
+    /// Whether the AS `asn` may originate `prefix`.
+    pub fn authorizes(&self, prefix: &IpNet, asn: Value) -> bool {
+        self.list_origins(prefix).any(|origin| Value::from(origin) == asn)
+    }
+
+    /// The AS that entry `index` authorizes for the prefixes of `length` in its range. AS 0 is never authorized.
+    #[inline]
+    pub(crate) fn get_origin(&self, index: usize, length: u8) -> Option<u32> {
+        let &Authorization { asn, max_length } = self.entries.authorizations.get(index)?;
+        (asn != 0 && length <= max_length).then_some(asn)
+    }
+
+    /// The indexes of the ranges that contain `prefix`. It takes one binary search for each length of a block.
+    pub(crate) fn find_entries(&self, prefix: IpNet) -> impl Iterator<Item = usize> {
+        let (ranges, lengths) = (self.ranges(), &self.entries.block_lengths[split_prefix(&prefix).0]);
+        lengths.iter().take_while(move |&&length| length <= prefix.prefix_len()).flat_map(move |&length| {
+            let block = IpNet::new_assert(prefix.addr(), length).trunc();
+            let first = PrefixRange { prefix: block, min_length: 0, max_length: 0 };
+            (ranges.partition_point(|range| range.compare(&first).is_lt())..ranges.len())
+                .take_while(move |&index| ranges[index].prefix == block)
+                .filter(move |&index| ranges[index].contains(&prefix))
+        })
+    }
+
+    /// The prefixes that each AS may originate, sorted by AS number.
+    pub fn split_by_origin(&self) -> Vec<(u32, Self)> {
+        let entries = self.entries.authorizations.iter().zip(self.ranges()).filter(|(entry, _)| entry.asn != 0);
+        let ranges =
+            entries.map(|(&Authorization { asn, max_length }, &range)| (asn, PrefixRange { max_length, ..range }));
+        let groups = ranges.into_group_map().into_iter().sorted_unstable_by_key(|&(asn, _)| asn);
+        groups.map(|(asn, ranges)| (asn, Self::new(format!("rpki_as{asn}"), ranges))).collect()
+    }
+
+    /// The ranges of the entries that only one of the lists has. Both give the same answers for any other prefix.
+    pub fn find_difference(&self, other: &Self) -> Self {
+        let [own, others] = [self, other].map(|list| {
+            list.ranges().iter().enumerate().map(|(index, range)| (range, list.entries.authorizations.get(index)))
+        });
+        let entries = own.merge_join_by(others, |left, right| left.0.compare(right.0).then(left.1.cmp(&right.1)));
+        let changed = entries.filter_map(|entry| match entry {
+            EitherOrBoth::Left((range, _)) | EitherOrBoth::Right((range, _)) => Some(*range),
+            EitherOrBoth::Both(..) => None,
+        });
+        Self::from_sorted(format!("changes of {}", other.name), changed.dedup().collect(), Vec::new())
     }
 }
 
@@ -86,7 +212,8 @@ impl Node {
 }
 
 /// The family index and the left-aligned address of `prefix`.
-fn split_prefix(prefix: &IpNet) -> (usize, u128) {
+#[inline]
+pub(crate) fn split_prefix(prefix: &IpNet) -> (usize, u128) {
     match prefix {
         IpNet::V4(prefix) => (0, u128::from(prefix.addr().to_bits()) << 96),
         IpNet::V6(prefix) => (1, prefix.addr().to_bits()),
@@ -101,10 +228,7 @@ fn walk_ancestors(nodes: &[Node]) -> impl Iterator<Item = usize> {
 impl PrefixIndex {
     /// Indexes `lists`, usually [`crate::Program::prefix_lists`].
     pub fn new(lists: &[PrefixList]) -> Self {
-        Self::from_ranges(lists.iter().zip(0..).flat_map(|(list, id)| list.ranges.iter().map(move |range| (id, range))))
-    }
-
-    fn from_ranges<'a>(ranges: impl Iterator<Item = (u32, &'a PrefixRange)>) -> Self {
+        let ranges = lists.iter().zip(0..).flat_map(|(list, id)| list.ranges().iter().map(move |range| (id, range)));
         let mut families = [Vec::new(), Vec::new()];
         for (list, &PrefixRange { prefix, min_length, max_length }) in ranges {
             let (family, address) = split_prefix(&prefix);

@@ -205,10 +205,19 @@ pub enum Condition {
     /// The values are sorted and distinct.
     In(Operand, Vec<Value>),
     PrefixIn(PrefixListId),
+    /// Whether the VRP table lets the AS originate the prefix. Of a tag set, any member suffices.
+    Authorizes(PrefixListId, Source),
     /// Compares [`Component::measure_value`] with the operand.
     RouteCompare(ComponentId, Comparison, Operand),
     /// False if the weight or the operand is absent.
     RouteHas(ComponentId, Operand),
+}
+
+/// What a condition reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Source {
+    Route(ComponentId),
+    Operand(Operand),
 }
 
 /// A comparison operator.
@@ -263,6 +272,14 @@ impl Operand {
             Self::Constant(_) => None,
             Self::Link(id) | Self::Router(id) | Self::Neighbor(id) | Self::Origin(id) => Some(id),
         }
+    }
+
+    /// Replaces the id of the attribute that the operand reads.
+    pub(crate) fn map_attribute(mut self, map: impl FnOnce(AttributeId) -> AttributeId) -> Self {
+        if let Self::Link(id) | Self::Router(id) | Self::Neighbor(id) | Self::Origin(id) = &mut self {
+            *id = map(*id);
+        }
+        self
     }
 }
 

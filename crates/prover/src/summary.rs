@@ -62,6 +62,7 @@ pub(crate) fn reads_components(condition: &Condition, components: &Range<Compone
             operands.iter().any(|operand| reads_components(operand, components))
         }
         Condition::RouteCompare(id, ..) | Condition::RouteHas(id, _) => components.contains(id),
+        Condition::Authorizes(_, metaroute_policy::Source::Route(id)) => components.contains(id),
         _ => false,
     }
 }

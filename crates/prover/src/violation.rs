@@ -45,6 +45,10 @@ impl Context for Label<'_> {
     fn is_prefix_in(&self, list: PrefixListId) -> bool {
         self.program.prefix_lists[list].contains(&self.prefix)
     }
+
+    fn is_origin_authorized(&self, list: PrefixListId, asn: Value) -> bool {
+        self.program.prefix_lists[list].authorizes(&self.prefix, asn)
+    }
 }
 
 impl Violation {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use metaroute_network::{Event, Network, NetworkFiles};
-use metaroute_policy::Policy;
+use metaroute_policy::{Policy, Sources, compile};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -15,14 +15,20 @@ const TEMPLATE: &str = "
 attribute link.delay: 0..20
 attribute link.relation: enum(customer, peer, provider, internal)
 attribute router.region: symbol(6)
+attribute router.asn: 0..30
 attribute origin.class: enum(customer, peer)
 let class = ranked(customer, peer, drained) { originate {} origin.class  extend {} keep }
 let regions = tags(router.region, rank = cost { {} _: 1 }) { originate {router.region}  extend insert router.region }
 let delay = distance(max = 2000) { originate 0  extend do { {} keep, {} add link.delay } }
 let hops = distance(max = 400) { originate 0  extend add 1 }
 let communities = tags(0..999, rank = none) { originate {} { }  extend do { {} keep, keep } }
-policy rules = filter(lex(class, regions, delay, hops, communities)) { deny prefix in [192.0.2.0/24] {} }";
-const SECTION_COUNT: usize = 8;
+let origin_as = origin_preference(max = 30) { originate router.asn  extend keep }
+let origin_set = tags(router.asn, rank = none) { originate {router.asn}  extend keep }
+policy rules = filter(lex(class, regions, delay, hops, communities, origin_as, origin_set)) {
+  deny prefix in [192.0.2.0/24] {}
+  deny link.relation != internal and ({} false) and not ({} false)
+}";
+const SECTION_COUNT: usize = 10;
 
 /// A policy, an inventory and the events in force. Prints them and their history if the test panics.
 pub struct EditSequence {
@@ -30,6 +36,10 @@ pub struct EditSequence {
     pub policy: Arc<Policy>,
     pub network: Network,
     sections: [Vec<String>; SECTION_COUNT],
+    /// The rows of `vrps.csv`.
+    vrps: Vec<String>,
+    /// Whether the policy starts with an attribute that it does not read, which renumbers the others.
+    has_unused_attribute: bool,
     /// The number of distinct communities, which decides how a route stores them.
     community_count: u32,
     schema: Schema,
@@ -55,10 +65,25 @@ impl EditSequence {
                 NetworkShape { router_count: 12, extra_link_count: 15, hub_degree: 0, destination_count: 6, ..shape };
         }
         let files = generate_network(&mut rng, &schema, shape);
-        let (network, (sections, events, log)) = (files.parse().expect("the network is valid"), Default::default());
-        let mut sequence = Self { rng, policy, network, sections, community_count, schema, shape, files, events, log };
+        let (network, (sections, vrps, has_unused_attribute, events, log)) =
+            (files.parse().expect("the network is valid"), Default::default());
+        let mut sequence = Self {
+            rng,
+            policy,
+            network,
+            sections,
+            vrps,
+            has_unused_attribute,
+            community_count,
+            schema,
+            shape,
+            files,
+            events,
+            log,
+        };
         // Without insertions, each set of communities is a constant of the policy.
-        let sections = if seed % 16 == 1 { &[0, 1, 3, 4, 5, 5, 7][..] } else { &[0, 1, 2, 3, 4, 4, 5, 6, 7] };
+        let sections = if seed % 16 == 1 { &[0, 1, 3, 4, 5, 5, 7][..] } else { &[0, 1, 2, 3, 4, 4, 5, 6, 7, 8, 9] };
+        (0..6).for_each(|_| sequence.insert_vrp());
         for _ in 0..rule_count {
             let section = *sections.choose(&mut sequence.rng).expect("there are sections");
             sequence.insert_rule(section);
@@ -82,17 +107,24 @@ impl EditSequence {
         }
     }
 
-    /// Inserts, removes or moves a rule, or changes one of its prefix lists or amounts.
+    /// Inserts, removes or moves a rule, changes one of its conditions, prefix lists or amounts, or changes the VRPs.
     pub fn edit_policy(&mut self) {
         let section = self.rng.random_range(0..SECTION_COUNT);
         let (rule_count, prefix) = (self.sections[section].len(), self.choose_prefix());
         let [index, other] = [(); 2].map(|()| self.rng.random_range(0..rule_count.max(1)));
+        let term = self.generate_term(matches!(section, 0 | 5));
         let rules = &mut self.sections[section];
-        match self.rng.random_range(0..if rule_count == 0 { 1 } else { 7 }) {
+        match self.rng.random_range(0..if rule_count == 0 { 1 } else { 14 }) {
             0..=2 => self.insert_rule(section),
             3 => _ = rules.remove(index),
             4 => rules.swap(index, other),
             5 => rules[index] = rules[index].replacen("prefix in [", &format!("prefix in [{prefix}, "), 1),
+            6 => rules[index] = rules[index].replacen(" and ", &format!(" and {term} and "), 1),
+            7 => rules[index] = rules[index].replacen(" and ", &format!(" or {term} and "), 1),
+            8 => rules[index] = rules[index].replacen(" and ", " and not ", 1),
+            9 | 10 => self.insert_vrp(),
+            11 => self.vrps.retain(|_| self.rng.random_bool(0.7)),
+            12 => self.has_unused_attribute ^= true,
             _ => rules[index] = rules[index].replacen("add ", "add 1", 1),
         }
         self.compile_rules();
@@ -147,8 +179,26 @@ impl EditSequence {
     fn compile_rules(&mut self) {
         let sections = self.sections.iter().map(|rules| rules.iter().map(|rule| format!("\n  {rule}")).collect());
         let source: String = TEMPLATE.split("{}").map(str::to_owned).interleave(sections).collect();
-        self.policy = Arc::new(compile_policy(&source));
-        self.log.push(source);
+        let source =
+            if self.has_unused_attribute { format!("attribute link.unused: optional 0..1{source}") } else { source };
+        let mut sources = Sources::from_text("test.mr", source);
+        let vrps = format!("ASN,IP Prefix,Max Length\nAS1,192.0.2.0/24,24\n{}", self.vrps.concat());
+        sources.files.insert("vrps.csv".to_owned(), vrps);
+        self.log.extend(sources.files.values().map(ToString::to_string));
+        self.policy = Arc::new(compile(&sources).unwrap_or_else(|diagnostics| panic!("{diagnostics}")));
+    }
+
+    /// Inserts a VRP for a destination or its parent block. It often names the AS of an origin.
+    fn insert_vrp(&mut self) {
+        let (network, rng) = (&self.network, &mut self.rng);
+        let destination = rng.random_range(network.list_destinations());
+        let (prefix, origin) = (network.get_prefix(destination), network.get_originations(destination).choose(rng));
+        let asn = origin
+            .filter(|_| rng.random_bool(0.7))
+            .and_then(|origin| network.get_router_attribute(origin.router, "asn"));
+        let block = prefix.supernet().filter(|_| rng.random_bool(0.3)).unwrap_or(prefix);
+        let max_length = rng.random_range(block.prefix_len()..=prefix.prefix_len());
+        self.vrps.push(format!("AS{},{block},{max_length}\n", asn.unwrap_or("0")));
     }
 
     fn insert_rule(&mut self, section: usize) {
@@ -173,6 +223,7 @@ impl EditSequence {
             4 => format!("if {condition} then add {amount} else"),
             5 => format!("if {condition} then {{{community}, {amount}}} else"),
             6 => format!("if {condition} then {} {community} else keep,", if amount < 8 { "remove" } else { "insert" }),
+            8 | 9 => format!("{condition} and {} or", self.generate_term(false)),
             _ => format!("deny {condition} and {}", self.generate_term(false)),
         };
         let index = self.rng.random_range(0..=self.sections[section].len());
@@ -181,6 +232,11 @@ impl EditSequence {
 
     fn generate_term(&mut self, is_origination: bool) -> String {
         let number = self.rng.random_range(0..6);
+        if self.rng.random_bool(0.1) {
+            let origins = ["router.asn", "neighbor.asn", "route.origin_as", "route.origin_set"];
+            let origin = origins[if is_origination { 0 } else { self.rng.random_range(0..origins.len()) }];
+            return format!("rpki_{}(\"vrps.csv\", {origin})", ["valid", "invalid", "not_found"][number % 3]);
+        }
         match self.rng.random_range(0..if is_origination { 6 } else { 13 }) {
             0 | 1 => format!("prefix in [{}]", (0..=number / 2).map(|_| self.choose_prefix()).join(", ")),
             2 => format!("not prefix in [{}]", self.choose_prefix()),

@@ -113,7 +113,7 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     #[inline(always)]
     pub(super) fn create_interpreter(self, source: &'a [Word]) -> Interpreter<'a, S> {
         let (simd, inputs, rule_lists) = (self.simd, self.inputs, &self.model.extensions.rule_lists);
-        Interpreter { simd, rule_lists, inputs, prefix_lanes: &inputs.prefix_lanes, source }
+        Interpreter { simd, rule_lists, inputs, prefixes: &inputs.prefixes, source }
     }
 
     #[inline(always)]

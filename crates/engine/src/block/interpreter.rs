@@ -1,7 +1,7 @@
 //! Runs the steps of an extension on a row of routes.
 
 use super::Inputs;
-use crate::compile::{Bits, EntryAction, RuleListId, RuleLists, SetTable, Stage, Step, Test, TestKind};
+use crate::compile::{Bits, EntryAction, PrefixInputs, RuleListId, RuleLists, SetTable, Stage, Step, Test, TestKind};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
 
 /// What steps read, besides the offer that they build.
@@ -9,8 +9,7 @@ pub(super) struct Interpreter<'a, S> {
     pub(super) simd: S,
     pub(super) rule_lists: &'a RuleLists,
     pub(super) inputs: &'a Inputs,
-    /// The lanes whose prefixes are in each prefix list.
-    pub(super) prefix_lanes: &'a [LaneMask],
+    pub(super) prefixes: &'a PrefixInputs,
     pub(super) source: &'a [Word],
 }
 
@@ -204,7 +203,8 @@ impl<S: Simd> Interpreter<'_, S> {
         let get_word = |stage, bits: Bits| if stage == Stage::Source { &source[bits.word] } else { &offer[bits.word] };
         let passed = match test.kind {
             TestKind::Always => lanes,
-            TestKind::PrefixIn(list) => self.prefix_lanes[list],
+            TestKind::PrefixIn(fact) => self.prefixes.lanes[fact],
+            TestKind::Authorizes(lookup) => self.run_origin_tests(&self.prefixes.origin_tests[lookup], lanes),
             TestKind::InRange { stage, bits, min, max } if min == max => {
                 simd.match_bits(get_word(stage, bits), bits.mask, min)
             }
@@ -236,6 +236,21 @@ impl<S: Simd> Interpreter<'_, S> {
                     }
                 }
                 lanes & !undecided
+            },
+        )
+    }
+
+    /// Returns those of `lanes` that pass one of `tests` that applies to them.
+    #[inline(never)]
+    fn run_origin_tests(&self, tests: &[(Test, LaneMask)], lanes: LaneMask) -> LaneMask {
+        self.simd.vectorize(
+            #[inline(always)]
+            || {
+                let mut passed = 0;
+                for (test, test_lanes) in tests.iter().filter(|(_, test_lanes)| lanes & test_lanes != 0) {
+                    passed |= self.run_test(test, self.source, lanes & test_lanes);
+                }
+                passed
             },
         )
     }

@@ -3,6 +3,7 @@
 use super::interpreter::Interpreter;
 use super::kernel::{Kernel, Variant, dispatch_kernel};
 use super::{Block, State};
+use crate::compile::PrefixInputs;
 use crate::difference::{ArcChange, Difference};
 use crate::graph::{Graph, NodeIndex};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, iterate_lanes};
@@ -41,7 +42,7 @@ impl Block {
         let tables = outdated.iter().map(|outdated| outdated.table.clone() as _).collect();
         self.load_overlay((model, graph), (classes, class_ids), tables, budget);
         let state = &mut self.state;
-        let (prefix_lanes, changes) = difference.list_block_changes(class_ids);
+        let (prefixes, changes) = difference.list_block_changes(class_ids);
         for (lane, outdated) in outdated.iter().enumerate() {
             for &(router, slot) in &outdated.changed_slots {
                 let is_selected = outdated.table.get_slot(router as usize) == slot;
@@ -51,7 +52,7 @@ impl Block {
         }
         for &(change, lanes) in &changes {
             let node = graph.get_node(change.receiver);
-            let [selected, better] = self.assess_change((model, graph), (difference, &prefix_lanes), change, lanes);
+            let [selected, better] = self.assess_change((model, graph), (difference, &prefixes), change, lanes);
             self.request_withdrawal(node, selected);
             if better != 0 {
                 self.state.worklist.schedule_node(node).reselections |= better;
@@ -76,7 +77,7 @@ impl Block {
     pub(crate) fn assess_change(
         &mut self,
         (model, graph): (&Model, &Graph),
-        guards: (&Difference, &[LaneMask]),
+        guards: (&Difference, &PrefixInputs),
         change: &ArcChange,
         lanes: LaneMask,
     ) -> [LaneMask; 2] {
@@ -89,7 +90,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     fn assess_change(
         self,
         state: &mut State,
-        (difference, prefix_lanes): (&Difference, &[LaneMask]),
+        (difference, prefixes): (&Difference, &PrefixInputs),
         change: &ArcChange,
         lanes: LaneMask,
     ) -> [LaneMask; 2] {
@@ -102,7 +103,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
             self.make_resident(overlay, (routes, scratch), sender, lanes);
             let source = self.get_row(routes, sender);
             let (routed, guard) = (self.find_routed_lanes(source), difference.get_guard(change));
-            let interpreter = Interpreter { prefix_lanes, ..self.create_interpreter(source) };
+            let interpreter = Interpreter { prefixes, ..self.create_interpreter(source) };
             selected &= !routed | interpreter.run_test(guard, source, selected & routed);
             let [better, _] = self.check_edge(routes, scratch, (node, index), lanes);
             return [selected, better];

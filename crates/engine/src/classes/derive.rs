@@ -1,25 +1,23 @@
 //! The classes of a model, from those of an earlier one.
 
-use super::{Class, ClassId, Classes, SignatureId, merge_profiles};
-use crate::compile::PrefixSets;
+use super::{Class, ClassId, Classes, SignatureId, find_signatures, merge_profiles};
 use crate::graph::Graph;
 use crate::{IndexSet, Model};
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_network::DestinationId;
-use metaroute_policy::{PrefixIndex, PrefixListId};
+use metaroute_policy::{ListKey, PrefixList, Signature, Signatures, poll_cancellation};
 
-/// Translates signatures, so that a destination is searched only in the prefix lists that the old model lacks.
+/// Updates signatures, so that a destination is looked up only in the prefix lists that the old model lacks.
 struct SignatureMap<'a> {
-    model: &'a Model,
     old: &'a Classes,
-    /// The new index of each old prefix list.
-    kept_lists: Vec<Option<PrefixListId>>,
-    /// The new index of each list in `added_index`.
-    added_lists: Vec<PrefixListId>,
-    added_index: PrefixIndex,
-    /// The new signature for each old one, of a destination in no added list.
-    kept_signatures: Vec<Option<SignatureId>>,
-    signatures: IndexSet<Vec<PrefixListId>>,
+    removed_lists: HashSet<ListKey>,
+    /// The signature of each destination in the added lists.
+    added: Signatures,
+    /// The new signature for each old one with no added facts, and for other pairs of an old and an added one.
+    kept_ids: Vec<Option<SignatureId>>,
+    merged_ids: HashMap<[SignatureId; 2], SignatureId>,
+    signatures: IndexSet<Signature>,
 }
 
 impl Classes {
@@ -32,85 +30,104 @@ impl Classes {
         old: &Self,
         find_old_class: impl Fn(DestinationId) -> Option<ClassId>,
     ) -> Self {
-        let mut map = SignatureMap::new(model, old_model, old);
+        let mut map = SignatureMap::new(model, destinations, old_model, old);
         let has_same_destinations = destinations.len() == old.destinations.len()
             && destinations.iter().all(|&destination| old.get_class(destination).is_some());
         let has_same_originations = model.network().shares_originations_with(old_model.network());
-        let classes = if has_same_destinations && has_same_originations && merge_profiles(model) == old.profiles {
-            map.split_classes(destinations).assign_destinations(model)
+        let has_same_profiles = || {
+            model.bound.translator.has_same_attributes(&old_model.bound.translator)
+                || merge_profiles(model) == old.profiles
+        };
+        let classes = if has_same_destinations && has_same_originations && has_same_profiles() {
+            map.split_classes(model, destinations).assign_destinations(model)
         } else {
-            let find_signature = |destination| map.find_signature(destination, find_old_class(destination));
-            Self::partition(model, destinations, find_signature).sort_by_origins(model, graph)
+            let old_classes = destinations.iter().map(|&destination| find_old_class(destination)).collect_vec();
+            let new_destinations =
+                old_classes.iter().positions(Option::is_none).map(|index| destinations[index]).collect_vec();
+            let new_signatures = find_signatures(model, &model.policy().program.prefix_lists, &new_destinations);
+            let mut new_count = 0;
+            let find_signature = |(index, old_class): (usize, Option<ClassId>)| match old_class {
+                Some(class) => map.update_signature(old.classes[class as usize].signature, map.added.ids[index]),
+                None => {
+                    new_count += 1;
+                    map.signatures.insert_full(new_signatures.get_signature(new_count - 1).clone()).0 as SignatureId
+                }
+            };
+            let ids = old_classes.into_iter().enumerate().map(find_signature).collect_vec();
+            Self::partition(model, destinations, &ids).sort_by_origins(model, graph)
         };
         Self { signatures: map.signatures, ..classes }
     }
 }
 
 impl<'a> SignatureMap<'a> {
-    fn new(model: &'a Model, old_model: &Model, old: &'a Classes) -> Self {
-        let [old_sets, sets] = [old_model, model].map(|model| &model.extensions.prefix_sets.0);
-        let added_lists = sets.iter().positions(|set| !old_sets.contains(set)).collect_vec();
+    fn new(model: &Model, destinations: &[DestinationId], old_model: &Model, old: &'a Classes) -> Self {
+        let [old_lists, lists] = [old_model, model].map(|model| &model.policy().program.prefix_lists);
+        let [old_keys, keys] = [old_lists, lists].map(|lists| HashSet::from_iter(lists.iter().map(PrefixList::key)));
         Self {
-            model,
             old,
-            kept_lists: old_sets.iter().map(|set| sets.get_index_of(set)).collect(),
-            added_index: PrefixSets(added_lists.iter().map(|&list| sets[list].clone()).collect()).build_index(),
-            added_lists,
-            kept_signatures: vec![None; old.signatures.len()],
+            removed_lists: &old_keys - &keys,
+            added: find_signatures(model, lists.iter().filter(|list| !old_keys.contains(&list.key())), destinations),
+            kept_ids: vec![None; old.signatures.len()],
+            merged_ids: HashMap::default(),
             signatures: IndexSet::with_capacity_and_hasher(old.signatures.len(), Default::default()),
         }
     }
 
     /// Copies the old classes, except those with the originations of a destination in an added or removed list.
-    fn split_classes(&mut self, destinations: &[DestinationId]) -> Classes {
-        let (old, network) = (self.old, self.model.network());
-        let has_removed_list = |lists: &Vec<PrefixListId>| lists.iter().any(|&list| self.kept_lists[list].is_none());
+    fn split_classes(&mut self, model: &Model, destinations: &[DestinationId]) -> Classes {
+        let old = self.old;
+        let has_removed_list = |signature: &Signature| {
+            !self.removed_lists.is_empty() && signature.iter().any(|fact| self.removed_lists.contains(&fact.list))
+        };
         let is_outdated = old.signatures.iter().map(has_removed_list).collect_vec();
         let mut is_changed = old.classes.iter().map(|class| is_outdated[class.signature as usize]).collect_vec();
-        for &destination in destinations.iter().take_while(|_| !self.added_lists.is_empty()) {
-            if !self.added_index.find_lists(&network.get_prefix(destination)).is_empty() {
-                is_changed[old.assignments[destination as usize] as usize - 1] = true;
-            }
+        let mut added_ids = vec![0; old.assignments.len()];
+        for (&destination, &id) in destinations.iter().zip(&self.added.ids).filter(|&(_, &id)| id != 0) {
+            is_changed[old.assignments[destination as usize] as usize - 1] = true;
+            added_ids[destination as usize] = id;
         }
         let (mut classes, mut ids) = (Classes { profiles: old.profiles.clone(), ..Classes::default() }, 0..0);
+        let mut members = Vec::new();
         for run in old.classes.chunk_by(|left, right| left.origins == right.origins) {
+            poll_cancellation();
             ids = ids.end..ids.end + run.len() as ClassId;
-            if ids.clone().any(|id| is_changed[id as usize]) {
-                let members =
-                    ids.clone().flat_map(|id| old.get_destinations(id).iter().map(move |&member| (member, id)));
-                let mut members =
-                    members.map(|(member, id)| (self.find_signature(member, Some(id)), member)).collect_vec();
-                classes.push_classes(self.model, run[0].origins, &mut members);
-                continue;
-            }
+            let is_split = ids.clone().any(|id| is_changed[id as usize]);
             for (id, &class) in ids.clone().zip(run) {
-                let signature = self.keep_signature(class.signature);
-                classes.push_class(Class { signature, ..class }, old.get_destinations(id).iter().copied());
+                let destinations = old.get_destinations(id).iter().copied();
+                if is_split {
+                    members
+                        .extend(destinations.map(|member| {
+                            (self.update_signature(class.signature, added_ids[member as usize]), member)
+                        }));
+                } else {
+                    classes.push_class(
+                        Class { signature: self.update_signature(class.signature, 0), ..class },
+                        destinations,
+                    );
+                }
+            }
+            if is_split {
+                classes.push_classes(model, run[0].origins, &mut members);
+                members.clear();
             }
         }
         classes
     }
 
-    fn find_signature(&mut self, destination: DestinationId, old_class: Option<ClassId>) -> SignatureId {
-        let prefix = self.model.network().get_prefix(destination);
-        let Some(old_class) = old_class else {
-            return self.signatures.insert_full(self.model.prefix_index().find_lists(&prefix)).0 as SignatureId;
-        };
-        let (old_signature, added) =
-            (self.old.classes[old_class as usize].signature, self.added_index.find_lists(&prefix));
-        if added.is_empty() { self.keep_signature(old_signature) } else { self.intern_signature(old_signature, &added) }
-    }
-
     #[inline]
-    fn keep_signature(&mut self, old_signature: SignatureId) -> SignatureId {
-        let signature =
-            self.kept_signatures[old_signature as usize].unwrap_or_else(|| self.intern_signature(old_signature, &[]));
-        *self.kept_signatures[old_signature as usize].insert(signature)
-    }
-
-    fn intern_signature(&mut self, old_signature: SignatureId, added: &[PrefixListId]) -> SignatureId {
-        let kept = self.old.signatures[old_signature as usize].iter().filter_map(|&list| self.kept_lists[list]);
-        let lists = kept.chain(added.iter().map(|&list| self.added_lists[list])).sorted_unstable();
-        self.signatures.insert_full(lists.collect()).0 as SignatureId
+    fn update_signature(&mut self, old_id: SignatureId, added_id: SignatureId) -> SignatureId {
+        let intern_signature = || {
+            let (old, added) = (&self.old.signatures[old_id as usize], &self.added.distinct[added_id as usize]);
+            let kept = old.iter().filter(|fact| !self.removed_lists.contains(&fact.list));
+            let is_same = added.is_empty() && (self.removed_lists.is_empty() || kept.clone().count() == old.len());
+            let signature =
+                if is_same { old.clone() } else { Signature::new(kept.merge(added.iter()).copied().collect()) };
+            self.signatures.insert_full(signature).0 as SignatureId
+        };
+        match added_id {
+            0 => *self.kept_ids[old_id as usize].get_or_insert_with(intern_signature),
+            _ => *self.merged_ids.entry([old_id, added_id]).or_insert_with(intern_signature),
+        }
     }
 }

@@ -7,9 +7,10 @@ use crate::{Findings, IndexSet, Model, Totals};
 use itertools::Itertools;
 use metaroute_network::DestinationId;
 use metaroute_policy::ir::TupleSet;
-use metaroute_policy::{PrefixListId, Scope};
+use metaroute_policy::{Fact, PrefixList, Scope, Signature, Signatures, poll_cancellation};
 use rayon::prelude::*;
 use smallvec::SmallVec;
+use std::sync::Arc;
 
 /// An index into [`Classes`].
 pub type ClassId = u32;
@@ -25,10 +26,10 @@ pub struct Classes {
     destinations: Vec<DestinationId>,
     /// For each destination of the network, its class plus 1, or 0.
     assignments: Vec<ClassId>,
-    /// The distinct sets of prefix lists that contain a destination.
-    signatures: IndexSet<Vec<PrefixListId>>,
+    /// The distinct signatures of the destinations in the prefix lists of the policy.
+    signatures: IndexSet<Signature>,
     /// The result of [`merge_profiles`].
-    profiles: Vec<u32>,
+    profiles: Arc<[u32]>,
 }
 
 #[derive(Clone, Copy)]
@@ -51,23 +52,16 @@ impl Classes {
 
     /// Does not run the policy, which may therefore be a rejected one. The result does not support `get_class`.
     pub fn new_unordered(model: &Model, destinations: &[DestinationId]) -> Self {
-        let mut signatures = IndexSet::from_iter([Vec::new()]);
-        let classes = Self::partition(model, destinations, |destination| {
-            let lists = model.prefix_index().find_lists(&model.network().get_prefix(destination));
-            if lists.is_empty() { 0 } else { signatures.insert_full(lists).0 as SignatureId }
-        });
-        Self { signatures, ..classes }
+        let signatures = find_signatures(model, &model.policy().program.prefix_lists, destinations);
+        Self { signatures: signatures.distinct, ..Self::partition(model, destinations, &signatures.ids) }
     }
 
     /// Returns the classes without `assignments` and `signatures`.
-    fn partition(
-        model: &Model,
-        destinations: &[DestinationId],
-        mut find_signature: impl FnMut(DestinationId) -> SignatureId,
-    ) -> Self {
+    fn partition(model: &Model, destinations: &[DestinationId], signatures: &[SignatureId]) -> Self {
         let (network, profiles) = (model.network(), merge_profiles(model));
         let (mut by_origin_set, mut distinct_origins) = (vec![None; network.origin_set_count()], TupleSet::default());
-        let create_entry = |&destination: &DestinationId| {
+        let create_entry = |(&destination, &signature): (&DestinationId, &SignatureId)| {
+            poll_cancellation();
             let origins = *by_origin_set[network.get_origin_set(destination) as usize].get_or_insert_with(|| {
                 let live =
                     network.get_originations(destination).iter().filter(|entry| network.is_router_live(entry.router));
@@ -75,9 +69,9 @@ impl Classes {
                     live.map(|entry| u64::from(entry.router) << 32 | u64::from(profiles[entry.profile as usize])),
                 )
             });
-            (origins, (find_signature(destination), destination))
+            (origins, (signature, destination))
         };
-        let mut entries = destinations.iter().map(create_entry).collect_vec();
+        let mut entries = destinations.iter().zip(signatures).map(create_entry).collect_vec();
         entries.sort_by_key(|&(origins, _)| origins);
         let (mut classes, mut members) = (Self { profiles, ..Self::default() }, Vec::new());
         for entries in entries.chunk_by(|left, right| left.0 == right.0) {
@@ -89,6 +83,7 @@ impl Classes {
 
     /// Appends a class for each signature among `members`, which all have `origins`.
     fn push_classes(&mut self, model: &Model, origins: u32, members: &mut [(SignatureId, DestinationId)]) {
+        poll_cancellation();
         members.sort_unstable();
         let mut chunks: SmallVec<[_; 4]> = members.chunk_by(|left, right| left.0 == right.0).collect();
         // Unlike its signature's id, the first destination of a class does not depend on earlier models.
@@ -165,8 +160,8 @@ impl Classes {
         (0..self.len() as ClassId).collect()
     }
 
-    /// Returns the indexes of the model's prefix sets that contain the destinations of `class`, sorted.
-    pub(crate) fn get_prefix_lists(&self, class: ClassId) -> &[PrefixListId] {
+    /// Returns the facts that hold for the destinations of `class`.
+    pub(crate) fn get_signature(&self, class: ClassId) -> &[Fact] {
         &self.signatures[self.classes[class as usize].signature as usize]
     }
 
@@ -176,8 +171,19 @@ impl Classes {
     }
 }
 
+fn find_signatures<'a>(
+    model: &Model,
+    lists: impl IntoIterator<Item = &'a PrefixList>,
+    destinations: &[DestinationId],
+) -> Signatures {
+    Signatures::new(
+        lists,
+        &destinations.iter().map(|&destination| model.network().get_prefix(destination)).collect_vec(),
+    )
+}
+
 /// Returns an id for each origin profile, equal for profiles that differ only in attributes that the policy ignores.
-fn merge_profiles(model: &Model) -> Vec<u32> {
+fn merge_profiles(model: &Model) -> Arc<[u32]> {
     let attributes = model.policy().program.attributes.iter().positions(|attribute| attribute.scope == Scope::Origin);
     let (bindings, mut distinct_values) = (model.bindings(), TupleSet::default());
     let get_id =

@@ -3,9 +3,10 @@
 use super::members::Members;
 use super::set_table::MemberIndex;
 use super::steps::Bits;
+use super::usage::Usage;
 use itertools::Itertools;
 use metaroute_policy::AbsentRank;
-use metaroute_policy::ir::{Member, Rank, Register, Specializer, Statement, Update};
+use metaroute_policy::ir::{Member, OriginRange, Rank, Register};
 
 /// Where one register is stored, and its codes, of which a smaller one is better.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -24,9 +25,9 @@ pub(super) struct Field {
     pub(super) has_lower_bound: bool,
     /// Unless it is empty, only these ranks have a code. It is sorted.
     pub(super) dictionary: Vec<Rank>,
-    /// The members that a route carries, and those that a condition names. Both are sorted.
+    /// The members that a route carries, and those that a condition names unless one reads all. Both are sorted.
     pub(super) members: Vec<Member>,
-    pub(super) tested_members: Vec<Member>,
+    pub(super) tested_members: Option<Vec<Member>>,
     pub(super) set: SetEncoding,
 }
 
@@ -47,15 +48,11 @@ impl Default for SetEncoding {
 
 impl Field {
     /// Returns the field of `register`, without its position.
-    pub(super) fn new(register: Register, extend: &Specializer, members: &Members, dictionary: Vec<Rank>) -> Self {
-        let has_update = |is_match: fn(&Update) -> bool| {
-            extend.statements().any(|statement| matches!(statement, Statement::Update(update) if is_match(update)))
-        };
+    pub(super) fn new(register: Register, usage: &Usage, members: &Members, dictionary: Vec<Rank>) -> Self {
         let max_rank = register.max_rank.unwrap_or(members.max_cost);
         let code_span = (dictionary.len() as u64).checked_sub(1).unwrap_or(max_rank);
         let min_worst_code = code_span + u64::from(register.absent == Some(AbsentRank::Best));
-        let has_addition = has_update(|update| matches!(update, Update::Add { saturates: false, .. }));
-        let carry = u64::from(has_addition) << count_bits(min_worst_code);
+        let carry = u64::from(usage.has_addition) << count_bits(min_worst_code);
         let worst_code = carry.checked_sub(1).unwrap_or(min_worst_code);
         let absent_code =
             register.absent.map(|rank| if rank == AbsentRank::Worst { worst_code + carry + 1 } else { 0 });
@@ -66,7 +63,7 @@ impl Field {
             worst_code,
             absent_code,
             carry,
-            has_lower_bound: has_update(|update| matches!(update, Update::AtLeast(_))),
+            has_lower_bound: usage.has_lower_bound,
             dictionary,
             members: members.tracked.clone(),
             tested_members: members.tested.clone(),
@@ -82,6 +79,11 @@ impl Field {
     pub(super) fn encode_rank(&self, rank: Rank) -> u64 {
         let index = self.dictionary.partition_point(|&other| other < rank) as u64;
         (self.best_code + if self.dictionary.is_empty() { rank } else { index }) << self.shift
+    }
+
+    /// As [`Self::encode_rank`], with `None` for `absent`.
+    pub(super) fn encode_optional_rank(&self, rank: Option<Rank>) -> u64 {
+        rank.map_or(self.absent_code.unwrap_or(0) << self.shift, |rank| self.encode_rank(rank))
     }
 
     /// Returns the first and last rank in `first..=last` that have a code.
@@ -102,22 +104,12 @@ impl Field {
 
 /// Returns the sorted ranks of a register that only selects among constants, and otherwise none. Originations with
 /// several ranks also give none: announcements change them often, and a new layout discards a shard's routes.
-pub(super) fn list_selected_ranks(originate: &Specializer, extend: &Specializer) -> Vec<Rank> {
-    let list_ranks = |specializer: &Specializer| -> Option<Vec<Rank>> {
-        let get_rank = |statement: &Statement| match *statement {
-            Statement::Assign { rank, .. } => Some(rank),
-            Statement::Update(Update::AtLeast(rank) | Update::AtMost(rank)) => Some(Some(rank)),
-            Statement::Update(_) => None,
-            _ => Some(None),
-        };
-        Some(specializer.statements().map(get_rank).collect::<Option<Vec<_>>>()?.into_iter().flatten().collect())
-    };
-    match (list_ranks(originate), list_ranks(extend)) {
-        (Some(originated), Some(extended)) if originated.len() <= 1 => {
-            originated.into_iter().chain(extended).sorted_unstable().dedup().collect()
-        }
-        _ => Vec::new(),
+pub(super) fn list_selected_ranks(originated: &OriginRange, usage: &Usage) -> Vec<Rank> {
+    if usage.computes_ranks || originated.ranks.len() > 1 || !originated.members.is_empty() {
+        return Vec::new();
     }
+    let assigned = usage.assignments.iter().filter_map(|(rank, _)| rank.as_ref());
+    originated.ranks.iter().chain(&usage.bounds).chain(assigned).copied().sorted_unstable().dedup().collect()
 }
 
 pub(super) fn count_bits(value: u64) -> u32 {

@@ -1,108 +1,104 @@
-//! The core IR of each arc and origination.
+//! The core IR of each arc.
 
-use foldhash::HashMap;
+use super::usage::Usage;
+use crate::IndexSet;
+use crate::model::{BoundPolicy, Change};
 use itertools::Itertools;
-use metaroute_network::{ArcContext, ArcId, Bindings, Network, OriginContext, Origination};
-use metaroute_policy::ir::{Part, Shared, Specializer, Statement, Translator, TupleSet};
-use metaroute_policy::{Context, Program};
+use metaroute_network::ArcId;
+use metaroute_policy::ir::{ConditionSpecializer, OriginRange, Part, Shared, Specializer, Statement};
+use rayon::prelude::*;
+use std::sync::Arc;
 
-/// The statement of each register. That of an arc ends with the statement of the `deny` rules.
-pub(crate) type Function = Shared<Vec<Shared<Statement>>>;
-/// An index into [`FunctionTable::functions`].
-pub(crate) type FunctionId = u32;
-
-/// The functions of some *sites*, which are arcs or originations.
-#[derive(Clone)]
-pub(crate) struct FunctionTable {
-    pub(crate) functions: Vec<Function>,
-    /// The function of each site.
-    pub(crate) ids: Vec<FunctionId>,
+/// The statements of one *part* of the policy: the `extend` action of a component, or the `deny` rules.
+pub(crate) struct PartTable {
+    /// Distinct, in the order of their first arcs.
+    pub(crate) statements: IndexSet<Shared<Statement>>,
+    /// The index of the statement of each arc.
+    pub(crate) ids: Vec<u32>,
+    pub(super) usage: Usage,
 }
 
-#[derive(Clone)]
+/// Models share the tables that a change leaves the same.
 pub(crate) struct Functions {
-    pub(crate) arcs: FunctionTable,
-    pub(crate) originations: FunctionTable,
-    /// The sites of `originations`.
-    pub(crate) origination_sites: Vec<Origination>,
-    pub(super) origination_ids: HashMap<Origination, FunctionId>,
-    /// The number of rules in the policy.
-    pub(crate) rule_count: usize,
-}
-
-/// What built the [`Functions`], in the order of a function's statements.
-pub(crate) struct Specializers<'a> {
-    pub(super) arcs: Vec<Specializer<'a>>,
-    pub(super) originations: Vec<Specializer<'a>>,
+    /// One for each register, then that of the `deny` rules.
+    pub(crate) parts: Vec<Arc<PartTable>>,
+    /// One for each register.
+    pub(super) origin_ranges: Vec<Arc<OriginRange>>,
 }
 
 impl Functions {
-    pub(crate) fn new<'a>(
-        program: &Program,
-        translator: &'a Translator<'a>,
-        network: &Network,
-        bindings: &Bindings,
-    ) -> (Self, Specializers<'a>) {
-        let (registers, prefix) = (0..program.components.len(), Default::default());
-        let create_specializer = |part| Specializer::new(translator, part);
-        let mut specializers = Specializers {
-            arcs: registers.clone().map(Part::Extend).chain([Part::Denials]).map(create_specializer).collect(),
-            originations: registers.map(Part::Originate).map(create_specializer).collect(),
+    /// With a `change`, specializes the policy only for the arcs whose inputs differ or whose guard can hold.
+    pub(crate) fn new(policy: &BoundPolicy, change: Option<&Change>) -> Self {
+        let register_count = policy.policy.program.components.len();
+        let build_part = |index| {
+            let part = if index < register_count { Part::Extend(index) } else { Part::Denials };
+            PartTable::build(policy, Specializer::new(&policy.translator, part), change.map(|change| (change, index)))
         };
-        let contexts =
-            (0..network.arc_count() as ArcId).map(|arc| ArcContext { program, network, bindings, arc, prefix });
-        let arcs = FunctionTable::new(&mut specializers.arcs, contexts);
-        let (origination_sites, mut origination_ids) = list_originations(network);
-        let contexts =
-            origination_sites.iter().map(|&origination| OriginContext { program, bindings, origination, prefix });
-        let originations = FunctionTable::new(&mut specializers.originations, contexts);
-        origination_ids.values_mut().for_each(|id| *id = originations.ids[*id as usize]);
-        let rule_count = specializers.arcs.iter().chain(&specializers.originations).map(Specializer::rule_count).sum();
-        (Self { arcs, originations, origination_sites, origination_ids, rule_count }, specializers)
-    }
-
-    /// Returns the index into `originations.functions` for an origination of some destination.
-    pub(crate) fn get_origination_id(&self, origination: &Origination) -> FunctionId {
-        self.origination_ids[origination]
-    }
-}
-
-impl FunctionTable {
-    #[inline]
-    pub(crate) fn get_function(&self, site: usize) -> &Function {
-        &self.functions[self.ids[site] as usize]
-    }
-
-    fn new(specializers: &mut [Specializer], contexts: impl Iterator<Item = impl Context>) -> Self {
-        let (mut tuples, mut functions) = (TupleSet::default(), Vec::new());
-        let mut tuple = vec![0; specializers.len()];
-        let specialize_site = |context| {
-            let read = |operand| Context::get_value(&context, operand);
-            tuple.iter_mut().zip(&mut *specializers).for_each(|(id, specializer)| *id = specializer.specialize(&read));
-            let id = tuples.intern_tuple(tuple.iter().map(|&id| id.into()));
-            if id as usize == functions.len() {
-                let statements =
-                    tuple.iter().zip(&*specializers).map(|(&id, specializer)| specializer.get_statement(id));
-                functions.push(Shared::new(statements.cloned().collect_vec()));
+        let build_range = |register| {
+            let has_same_range = |Change { old, .. }: &&Change| {
+                policy.has_same_origin_values(&old.bound)
+                    && policy.translator.has_same_origin_range(&old.bound.translator, register)
+            };
+            match change.filter(has_same_range) {
+                Some(change) => change.old.functions.origin_ranges[register].clone(),
+                None => Arc::new(policy.translator.compute_origin_range(register, |id| policy.bindings.get_column(id))),
             }
-            id
         };
-        Self { ids: contexts.map(specialize_site).collect(), functions }
+        Self {
+            parts: (0..=register_count).into_par_iter().map(build_part).collect(),
+            origin_ranges: (0..register_count).into_par_iter().map(build_range).collect(),
+        }
     }
 }
 
-/// Returns the distinct originations of all destinations, and the index of each.
-fn list_originations(network: &Network) -> (Vec<Origination>, HashMap<Origination, u32>) {
-    let mut is_listed = vec![false; network.origin_set_count()];
-    let is_first =
-        |&destination: &_| !std::mem::replace(&mut is_listed[network.get_origin_set(destination) as usize], true);
-    let (mut sites, mut indexes) =
-        (Vec::new(), HashMap::with_capacity_and_hasher(network.origin_set_count(), Default::default()));
-    for &origination in network.list_destinations().filter(is_first).flat_map(|id| network.get_originations(id)) {
-        indexes.entry(origination).or_insert_with(|| {
-            sites.push(origination);
-            sites.len() as u32 - 1
-        });
+impl PartTable {
+    #[inline]
+    pub(crate) fn get_statement(&self, arc: ArcId) -> &Shared<Statement> {
+        &self.statements[self.ids[arc as usize] as usize]
     }
-    (sites, indexes)
+
+    fn build(policy: &BoundPolicy, mut specializer: Specializer, change: Option<(&Change, usize)>) -> Arc<Self> {
+        let old = change.map(|(change, index)| &change.old.functions.parts[index]);
+        let has_same_arcs = change.is_some_and(|(change, _)| change.has_same_arc_values);
+        if let Some((old, (change, index))) = old.zip(change)
+            && has_same_arcs
+            && change.programs.parts[index].is_false()
+        {
+            return old.clone();
+        }
+        let mut guards = ConditionSpecializer::default();
+        let mut find_kept_id = |arc| {
+            let (old, (change, index)) = old.zip(change)?;
+            let old_arc = change
+                .translation
+                .find_old_arc(arc)
+                .filter(|&old_arc| change.has_same_inputs(index, [old_arc, arc]))?;
+            let guard =
+                guards.specialize_guard(&change.programs.parts[index], &policy.translator, &policy.read_arc(arc));
+            guard.is_none().then(|| old.ids[old_arc as usize])
+        };
+        // The ids of the specializer follow those of the old table.
+        let old_count = old.map_or(0, |old| old.statements.len() as u32);
+        let specialize_arc = |arc| {
+            find_kept_id(arc).unwrap_or_else(|| {
+                let id = specializer.specialize(&policy.read_arc(arc));
+                let old_id = old.and_then(|old| old.statements.get_index_of(specializer.get_statement(id)));
+                old_id.map_or(old_count + id, |id| id as u32)
+            })
+        };
+        let mut ids = (0..policy.network.arc_count() as ArcId).map(specialize_arc).collect_vec();
+        if let Some(old) = old.filter(|old| old.ids == ids) {
+            return old.clone();
+        }
+        let mut new_ids = vec![None; ids.iter().max().map_or(0, |&id| id as usize + 1)];
+        let mut statements = IndexSet::with_capacity_and_hasher(old_count as usize, Default::default());
+        for id in &mut ids {
+            *id = *new_ids[*id as usize].get_or_insert_with(|| {
+                let kept = old.and_then(|old| old.statements.get_index(*id as usize));
+                statements.insert_full(kept.unwrap_or_else(|| specializer.get_statement(*id - old_count)).clone()).0
+                    as u32
+            });
+        }
+        Arc::new(Self { usage: Usage::new(&statements), statements, ids })
+    }
 }

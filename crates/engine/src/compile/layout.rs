@@ -5,18 +5,19 @@
 //! slot of the candidate (see `table.rs`). The payload holds the sets.
 
 use super::field::{Field, SetEncoding, count_bits, list_selected_ranks};
-use super::functions::{Functions, Specializers};
+use super::functions::Functions;
 use super::members::Members;
 use super::{Bits, SetTable};
 use crate::table::FIRST_ARC_SLOT;
 use itertools::{Itertools, izip};
 use metaroute_network::Network;
-use metaroute_policy::ir::{Register, Statement};
+use metaroute_policy::ir::{Member, Rank, Register};
 use metaroute_policy::limits::MAX_COMPONENT_COUNT;
 
 /// Each field fits a word, and the slot may need another.
 pub(crate) const MAX_KEY_WORD_COUNT: usize = MAX_COMPONENT_COUNT + 1;
 const KEY_BITS: u32 = 62;
+const SET_ID_BITS: usize = 32;
 /// The value of each key word when there is no route. It ranks after every route.
 pub(crate) const PROHIBITED_KEY: u64 = 1 << KEY_BITS;
 /// A set is interned if it has more members than these: one that no link changes, that few do, and that most do. A change
@@ -32,7 +33,7 @@ pub(crate) struct Layout {
     pub(crate) slot_mask: u64,
     pub(crate) key_masks: Vec<KeyMasks>,
     pub(super) fields: Vec<Field>,
-    /// The interned sets that are constants of the policy. The table of each block starts with them.
+    /// The interned sets that an extension assigns. The table of each block starts with them.
     pub(crate) constant_sets: SetTable,
     /// The ids that may refer to other sets, and so are valid only in one block.
     pub(crate) dynamic_sets: Vec<Bits>,
@@ -48,20 +49,15 @@ pub(crate) struct KeyMasks {
 }
 
 impl Layout {
-    pub(crate) fn new(
-        registers: Vec<Register>,
-        network: &Network,
-        functions: &Functions,
-        specializers: &Specializers,
-    ) -> Self {
-        let members = (0..registers.len()).map(|id| Members::new(id, network, functions, specializers)).collect_vec();
+    pub(crate) fn new(registers: Vec<Register>, network: &Network, functions: &Functions) -> Self {
+        let members = (0..registers.len()).map(|id| Members::new(id, network, functions)).collect_vec();
         let routers = 0..network.router_count() as u32;
         let max_degree = routers.map(|router| network.get_incoming_arcs(router).len()).max().unwrap_or(0);
         let build_keys = |is_compressed| {
-            let parts = izip!(&registers, &specializers.originations, &specializers.arcs, &members);
-            let fields = parts.map(|(&register, originate, extend, members)| {
-                let dictionary = if is_compressed { list_selected_ranks(originate, extend) } else { Vec::new() };
-                Field::new(register, extend, members, dictionary)
+            let parts = izip!(&registers, &functions.origin_ranges, &functions.parts, &members);
+            let fields = parts.map(|(&register, originated, part, members)| {
+                let dictionary = if is_compressed { list_selected_ranks(originated, &part.usage) } else { Vec::new() };
+                Field::new(register, &part.usage, members, dictionary)
             });
             Self::pack_keys(
                 registers.clone(),
@@ -74,7 +70,7 @@ impl Layout {
         if layout.key_word_count > 1 {
             layout = std::cmp::min_by_key(layout, build_keys(true), |layout| layout.key_word_count);
         }
-        layout.pack_sets(&members, specializers);
+        layout.pack_sets(&members, functions);
         layout
     }
 
@@ -109,7 +105,7 @@ impl Layout {
         }
     }
 
-    fn pack_sets(&mut self, members: &[Members], specializers: &Specializers) {
+    fn pack_sets(&mut self, members: &[Members], functions: &Functions) {
         let fits_one_word = members.iter().map(|members| members.tracked.len()).sum::<usize>() <= 64;
         let mut bit_index = 64 * self.key_word_count;
         for (register, (field, members)) in self.fields.iter_mut().zip(members).enumerate() {
@@ -119,23 +115,37 @@ impl Layout {
                 bit_index += field.members.len();
                 continue;
             }
-            for statement in
-                specializers.originations[register].statements().chain(specializers.arcs[register].statements())
-            {
-                if let Statement::Assign { members, .. } = statement {
-                    self.constant_sets.intern_set(members.iter().filter_map(|member| field.find_member(member)));
-                }
+            for (_, members) in functions.parts[register].usage.assignments.iter().sorted_unstable() {
+                self.constant_sets.intern_set(members.iter().filter_map(|member| field.find_member(member)));
             }
-            let id_bit_count =
-                if members.is_dynamic { 32 } else { count_bits(self.constant_sets.len() as u64) as usize };
-            if bit_index % 64 + id_bit_count > 64 {
+            if bit_index % 64 + SET_ID_BITS > 64 {
                 bit_index = bit_index.next_multiple_of(64);
             }
-            let bits = Bits { word: bit_index / 64, mask: ((1 << id_bit_count) - 1) << (bit_index % 64) };
+            let bits = Bits { word: bit_index / 64, mask: ((1 << SET_ID_BITS) - 1) << (bit_index % 64) };
             field.set = SetEncoding::Interned(bits);
-            self.dynamic_sets.extend(members.is_dynamic.then_some(bits));
-            bit_index += id_bit_count;
+            self.dynamic_sets.push(bits);
+            bit_index += SET_ID_BITS;
         }
         self.word_count = bit_index.div_ceil(64);
+    }
+
+    /// Writes a register to the `words` of a route, in which its bits are clear.
+    #[inline]
+    pub(crate) fn encode_register(
+        &self,
+        register: usize,
+        (rank, members): (Option<Rank>, &[Member]),
+        sets: &mut SetTable,
+        words: &mut [u64],
+    ) {
+        let field = &self.fields[register];
+        words[field.word] |= field.encode_optional_rank(rank);
+        let indexes = members.iter().filter_map(|member| field.find_member(member));
+        match field.set {
+            SetEncoding::Interned(bits) => words[bits.word] |= u64::from(sets.intern_set(indexes)) << bits.shift(),
+            SetEncoding::Bitset(first_bit) => indexes
+                .map(|index| Bits::from_index(first_bit + index as usize))
+                .for_each(|bits| words[bits.word] |= bits.mask),
+        }
     }
 }

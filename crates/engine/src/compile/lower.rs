@@ -2,7 +2,7 @@
 
 use super::field::{Field, SetEncoding};
 use super::rule_lists::{RuleListId, RuleLists, TestId};
-use super::{Bits, Insertion, Layout, PredicateLowering, SetTable, Stage, Step, Test};
+use super::{Bits, Insertion, Layout, PrefixTests, SetTable, Stage, Step, Test};
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_policy::ComponentId;
@@ -20,7 +20,8 @@ pub(super) struct Target {
 }
 
 pub(super) struct Lowering<'a> {
-    pub(super) predicates: PredicateLowering<'a>,
+    layout: &'a Layout,
+    pub(super) prefix_tests: PrefixTests,
     pub(super) rule_lists: RuleLists,
     /// Set by each statement that may mask its operand.
     pub(super) has_masked_operand: bool,
@@ -33,7 +34,8 @@ pub(super) struct Lowering<'a> {
 impl<'a> Lowering<'a> {
     pub(super) fn new(layout: &'a Layout) -> Self {
         Self {
-            predicates: PredicateLowering { layout, prefix_sets: Default::default() },
+            layout,
+            prefix_tests: PrefixTests::default(),
             rule_lists: RuleLists::default(),
             has_masked_operand: false,
             constant_sets: layout.constant_sets.clone(),
@@ -44,7 +46,7 @@ impl<'a> Lowering<'a> {
     }
 
     fn get_field(&self, register: ComponentId) -> &'a Field {
-        &self.predicates.layout.fields[register]
+        &self.layout.fields[register]
     }
 
     /// Returns an addition or bound with which `statement` can end. Moving it into the operand lets links that differ
@@ -61,7 +63,7 @@ impl<'a> Lowering<'a> {
                 Some(amount << field.shift)
             }
             Statement::Update(Update::AtLeast(rank))
-                if self.predicates.layout.key_masks[field.word].raised == field.bits().mask =>
+                if self.layout.key_masks[field.word].raised == field.bits().mask =>
             {
                 Some(field.encode_rank(rank))
             }
@@ -78,7 +80,7 @@ impl<'a> Lowering<'a> {
             return None;
         };
         let bits = Bits::from_index(first_bit + field.find_member(member)? as usize);
-        let has_first_words = (field.word, bits.word) == (0, self.predicates.layout.key_word_count);
+        let has_first_words = (field.word, bits.word) == (0, self.layout.key_word_count);
         (has_first_words && field.absent_code.is_none())
             .then_some(Insertion { bit: bits.mask, cost: cost << field.shift })
     }
@@ -114,7 +116,7 @@ impl<'a> Lowering<'a> {
 
     fn mask_operand(&mut self, target: Target) -> Vec<Step> {
         let Bits { word, mask } = self.get_field(target.register).bits();
-        let cleared = Bits { word: self.predicates.layout.word_count + word, mask };
+        let cleared = Bits { word: self.layout.word_count + word, mask };
         self.has_masked_operand |= target.operand.is_some();
         target.operand.iter().map(|_| Step::Update { test: Test::ALWAYS, cleared, addend: 0 }).collect()
     }
@@ -131,8 +133,10 @@ impl<'a> Lowering<'a> {
         }
         let is_first_match = otherwise.is_some();
         lists.iter().flat_map(|list| list.iter()).rfold(otherwise.unwrap_or_default(), |rest, rule| {
-            let (test, then) =
-                (self.predicates.lower_predicate(&rule.predicate), self.lower_statement(&rule.statement, target));
+            let (test, then) = (
+                self.layout.lower_predicate(&rule.predicate, &mut self.prefix_tests),
+                self.lower_statement(&rule.statement, target),
+            );
             if is_first_match {
                 Step::branch(test, then, rest)
             } else {
@@ -153,7 +157,8 @@ impl<'a> Lowering<'a> {
     }
 
     fn lower_test(&mut self, predicate: &Shared<Predicate>) -> TestId {
-        let insert_test = || self.rule_lists.insert_test(self.predicates.lower_predicate(predicate));
+        let insert_test =
+            || self.rule_lists.insert_test(self.layout.lower_predicate(predicate, &mut self.prefix_tests));
         *self.test_ids.entry(predicate.clone()).or_insert_with(insert_test)
     }
 

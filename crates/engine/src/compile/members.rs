@@ -1,6 +1,6 @@
 //! The members of a set that a route has to carry.
 
-use super::functions::{FunctionTable, Functions, Specializers};
+use super::functions::Functions;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, RouterId};
@@ -13,9 +13,9 @@ const MIN_REDUNDANT_COUNT: usize = 64;
 pub(super) struct Members {
     /// Those that can occur and that can affect a rank or a condition. Sorted.
     pub(super) tracked: Vec<Member>,
-    /// Those that a condition names. Sorted.
-    pub(super) tested: Vec<Member>,
-    /// Whether some link inserts or removes a tracked member. Otherwise each set is a constant of the policy.
+    /// Those that a condition names, unless one reads all. Sorted.
+    pub(super) tested: Option<Vec<Member>>,
+    /// Whether some link inserts or removes a tracked member.
     pub(super) is_dynamic: bool,
     /// Whether members are inserted for their cost or to exclude repeats, which most links then do.
     pub(super) is_path: bool,
@@ -24,48 +24,32 @@ pub(super) struct Members {
 }
 
 impl Members {
-    pub(super) fn new(
-        register: ComponentId,
-        network: &Network,
-        functions: &Functions,
-        specializers: &Specializers,
-    ) -> Self {
-        let mut tested = HashSet::default();
-        for predicate in specializers.arcs.iter().flat_map(|specializer| specializer.predicates()) {
-            predicate.for_each_member(&mut |id, member| tested.extend((id == register).then_some(member)));
-        }
-        let [mut assigned, mut changed, mut costed, mut excluded]: [HashSet<&Member>; 4] = Default::default();
-        let (mut inserted_costs, mut max_assigned_cost) = (HashMap::default(), 0);
-        for statement in
-            specializers.arcs[register].statements().chain(specializers.originations[register].statements())
-        {
-            match statement {
-                Statement::Assign { rank, members } => {
-                    assigned.extend(members);
-                    max_assigned_cost = max_assigned_cost.max(rank.unwrap_or(0));
-                }
-                Statement::Update(update @ (Update::Insert { member, cost } | Update::Remove { member, cost })) => {
-                    changed.insert(member);
-                    costed.extend((*cost > 0).then_some(member));
-                    inserted_costs.extend(matches!(update, Update::Insert { .. }).then_some((member, *cost)));
-                }
-                Statement::Update(Update::Exclude(member)) => _ = excluded.insert(member),
-                _ => {}
-            }
-        }
+    pub(super) fn new(register: ComponentId, network: &Network, functions: &Functions) -> Self {
+        let tests = functions.parts.iter().flat_map(|part| &part.usage.tested).filter(|(id, _)| *id == register);
+        let tested: Option<HashSet<_>> = tests.map(|(_, member)| member.as_ref()).collect();
+        let (usage, originated) = (&functions.parts[register].usage, &functions.origin_ranges[register]);
+        let changes = usage.inserted.iter().chain(&usage.removed);
+        let costed: HashSet<_> = changes.filter_map(|(member, &cost)| (cost > 0).then_some(member)).collect();
+        let mut excluded = HashSet::from_iter(&usage.excluded);
         if excluded.len() >= MIN_REDUNDANT_COUNT {
             let repeatable = list_repeatable_members(register, network, functions);
             excluded.retain(|member| repeatable.contains(member));
         }
-        let is_observed = |member: &&Member| [&tested, &costed, &excluded].iter().any(|set| set.contains(member));
-        let tracked = assigned.iter().chain(inserted_costs.keys()).copied().filter(is_observed);
-        let tracked = tracked.sorted_unstable().dedup().cloned().collect_vec();
+        let is_observed = |member: &&Member| {
+            tested.as_ref().is_none_or(|tested| [tested, &costed, &excluded].iter().any(|set| set.contains(member)))
+        };
+        let assigned = usage.assignments.iter().flat_map(|(_, members)| members).chain(originated.members.keys());
+        let tracked =
+            assigned.chain(usage.inserted.keys()).filter(is_observed).cloned().sorted_unstable().dedup().collect_vec();
+        let assigned_ranks = usage.assignments.iter().filter_map(|(rank, _)| rank.as_ref()).chain(&originated.ranks);
         Self {
-            is_dynamic: tracked.iter().any(|member| changed.contains(member)),
+            is_dynamic: tracked
+                .iter()
+                .any(|member| usage.inserted.contains_key(member) || usage.removed.contains_key(member)),
             is_path: !costed.is_empty() || !excluded.is_empty(),
             tracked,
-            tested: tested.into_iter().sorted_unstable().cloned().collect(),
-            max_cost: max_assigned_cost + inserted_costs.values().sum::<u64>(),
+            tested: tested.map(|tested| tested.into_iter().cloned().sorted_unstable().collect()),
+            max_cost: assigned_ranks.max().unwrap_or(&0) + usage.inserted.values().sum::<u64>(),
         }
     }
 }
@@ -84,23 +68,21 @@ fn list_repeatable_members<'a>(
     network: &Network,
     functions: &'a Functions,
 ) -> HashSet<&'a Member> {
-    let (mut member_ends, mut repeatable) = (HashMap::<&Member, CommonEnds>::default(), HashSet::default());
-    let mut add_sites = |table: &'a FunctionTable, site_ends: Vec<CommonEnds>| {
-        let statements = table.ids.iter().map(|&id| &table.functions[id as usize][register]);
-        for (statement, ends) in
-            statements.zip(site_ends).into_grouping_map().reduce(|left, _, right| merge_ends(left, right))
-        {
-            for member in list_added_members(statement, &mut repeatable) {
-                member_ends.entry(member).and_modify(|other| *other = merge_ends(*other, ends)).or_insert(ends);
-            }
+    let originated = functions.origin_ranges[register].members.iter();
+    let mut member_ends: HashMap<_, _> = originated.map(|(member, &router)| (member, [router, None])).collect();
+    let (part, mut repeatable) = (&functions.parts[register], HashSet::default());
+    let mut statement_ends = vec![None; part.statements.len()];
+    for (arc, &id) in (0..network.arc_count() as ArcId).zip(&part.ids) {
+        let (ends, common) =
+            ([Some(network.get_receiver(arc)), Some(network.get_sender(arc))], &mut statement_ends[id as usize]);
+        *common = Some(merge_ends(common.unwrap_or(ends), ends));
+    }
+    for (statement, ends) in part.statements.iter().zip(statement_ends.into_iter().flatten()) {
+        metaroute_policy::poll_cancellation();
+        for member in list_added_members(statement, &mut repeatable) {
+            member_ends.entry(member).and_modify(|other| *other = merge_ends(*other, ends)).or_insert(ends);
         }
-    };
-    let get_ends = |arc| [Some(network.get_receiver(arc)), Some(network.get_sender(arc))];
-    add_sites(&functions.arcs, (0..network.arc_count() as ArcId).map(get_ends).collect());
-    add_sites(
-        &functions.originations,
-        functions.origination_sites.iter().map(|site| [Some(site.router), None]).collect(),
-    );
+    }
     repeatable.extend(member_ends.into_iter().filter_map(|(member, ends)| (ends == [None; 2]).then_some(member)));
     repeatable
 }

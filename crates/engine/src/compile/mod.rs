@@ -1,6 +1,5 @@
-//! Compilation of a policy for one network: the core IR of each arc and origination, the packed layout, and the steps.
+//! Compilation of a policy for one network: the core IR of each arc, the packed layout, and the steps.
 
-mod edit;
 mod extensions;
 mod field;
 mod functions;
@@ -8,15 +7,17 @@ mod layout;
 mod lower;
 mod members;
 mod predicate;
+mod prefix_tests;
 mod rule_lists;
 mod set_table;
 mod steps;
 mod update;
+mod usage;
 
 pub(crate) use extensions::{ExtensionId, Extensions, Insertion};
-pub(crate) use functions::{Function, FunctionId, Functions};
+pub(crate) use functions::Functions;
 pub(crate) use layout::{KeyMasks, Layout, MAX_KEY_WORD_COUNT, PROHIBITED_KEY};
-pub(crate) use predicate::{PredicateLowering, PrefixSets};
+pub(crate) use prefix_tests::{PrefixInputs, PrefixTests};
 pub(crate) use rule_lists::{ActiveRules, EntryAction, RuleListId, RuleLists};
 pub(crate) use set_table::SetTable;
 pub(crate) use steps::{Bits, Stage, Step, Test, TestKind};

@@ -1,54 +1,55 @@
 //! Lowering of predicates to tests of packed routes.
 
 use super::field::{Field, SetEncoding};
-use super::{Bits, Layout, Stage, Test, TestKind};
-use crate::IndexSet;
-use itertools::Itertools;
-use metaroute_policy::PrefixIndex;
-use metaroute_policy::ir::{Member, Predicate, PrefixSet, Rank, Shared};
+use super::{Bits, Layout, PrefixTests, Stage, Test, TestKind};
+use metaroute_policy::Fact;
+use metaroute_policy::ir::{Member, OriginAs, Predicate, Rank};
 
-/// The prefix lists that some tests refer to by index.
-#[derive(Default)]
-pub(crate) struct PrefixSets(pub(crate) IndexSet<Shared<PrefixSet>>);
-
-impl PrefixSets {
-    pub(crate) fn build_index(&self) -> PrefixIndex {
-        PrefixIndex::new(&self.0.iter().map(|set| set.list.clone()).collect_vec())
-    }
-}
-
-pub(crate) struct PredicateLowering<'a> {
-    pub(crate) layout: &'a Layout,
-    pub(crate) prefix_sets: PrefixSets,
-}
-
-impl PredicateLowering<'_> {
-    pub(crate) fn lower_predicate(&mut self, predicate: &Predicate) -> Test {
-        let (fields, stage) = (&self.layout.fields, Stage::Source);
+impl Layout {
+    pub(crate) fn lower_predicate(&self, predicate: &Predicate, prefix_tests: &mut PrefixTests) -> Test {
+        let (fields, stage) = (&self.fields, Stage::Source);
+        let mut lower = |operand| self.lower_predicate(operand, prefix_tests);
         match *predicate {
             Predicate::Constant(value) => Test::from_bool(value),
-            Predicate::Not(ref operand) => self.lower_predicate(operand).negate(),
-            Predicate::All(ref operands) => Test::all(operands.iter().map(|operand| self.lower_predicate(operand))),
-            Predicate::Any(ref operands) => Test::any(operands.iter().map(|operand| self.lower_predicate(operand))),
-            Predicate::PrefixIn(ref set) => TestKind::PrefixIn(self.prefix_sets.0.insert_full(set.clone()).0).into(),
+            Predicate::Not(ref operand) => lower(operand).negate(),
+            Predicate::All(ref operands) => Test::all(operands.iter().map(lower)),
+            Predicate::Any(ref operands) => Test::any(operands.iter().map(lower)),
+            Predicate::PrefixIn(ref list) => prefix_tests.insert_fact(Fact { list: list.key(), origin: None }),
+            Predicate::Authorizes(ref table, OriginAs::Constant(asn)) => {
+                prefix_tests.insert_fact(Fact { list: table.key(), origin: Some(asn) })
+            }
+            Predicate::Authorizes(ref table, origin) => prefix_tests.insert_lookup(table.key(), origin),
             Predicate::RankIn { register, min, max } => fields[register].test_range(stage, min, max),
             Predicate::IsAbsent(register) => fields[register].test_presence(stage).negate(),
             Predicate::Has { register, ref member } => fields[register].test_member(stage, member),
         }
     }
 
-    /// Whether routes carry all that `predicate`, which may be from another policy, reads.
-    pub(crate) fn can_evaluate(&self, predicate: &Predicate) -> bool {
-        let mut is_complete = true;
-        predicate.for_each_member(&mut |register, member| {
-            let field = &self.layout.fields[register];
-            is_complete &= field.find_member(member).is_some() || field.tested_members.binary_search(member).is_ok();
-        });
-        is_complete
+    /// `predicate` may be from another policy, and name members that routes do not carry. Returns one without those, which
+    /// evaluates to `result` wherever `predicate` does.
+    pub(crate) fn weaken_predicate(&self, predicate: &Predicate, result: bool) -> Predicate {
+        let weaken = |operand| self.weaken_predicate(operand, result);
+        match predicate {
+            Predicate::Not(operand) => self.weaken_predicate(operand, !result).negate(),
+            Predicate::All(operands) => Predicate::all(operands.iter().map(weaken)),
+            Predicate::Any(operands) => Predicate::any(operands.iter().map(weaken)),
+            Predicate::Has { register, member } if !self.fields[*register].can_test(member) => {
+                Predicate::Constant(result)
+            }
+            Predicate::Authorizes(_, OriginAs::Member(register)) if self.fields[*register].tested_members.is_some() => {
+                Predicate::Constant(result)
+            }
+            _ => predicate.clone(),
+        }
     }
 }
 
 impl Field {
+    fn can_test(&self, member: &Member) -> bool {
+        self.find_member(member).is_some()
+            || self.tested_members.as_ref().is_none_or(|tested| tested.binary_search(member).is_ok())
+    }
+
     /// Tests whether the rank is in `first..=last`.
     pub(super) fn test_range(&self, stage: Stage, first: Rank, last: Rank) -> Test {
         let Some((first, last)) = self.narrow_range(first, last) else { return Test::NEVER };

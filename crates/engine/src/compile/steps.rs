@@ -4,7 +4,6 @@ use super::rule_lists::RuleListId;
 use super::set_table::MemberIndex;
 use crate::simd::Word;
 use itertools::Itertools;
-use metaroute_policy::PrefixListId;
 use std::sync::Arc;
 
 /// Which route a test reads.
@@ -33,8 +32,10 @@ pub(crate) struct Test {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum TestKind {
     Always,
-    /// The index is into the [`super::PrefixSets`] of the lowering that produced the test.
-    PrefixIn(PrefixListId),
+    /// Whether a fact holds for the prefix. The index is into the [`super::PrefixTests`] that the test was lowered with.
+    PrefixIn(usize),
+    /// Whether a VRP table authorizes the origin AS of the neighbor's route. The index is that of a lookup there.
+    Authorizes(usize),
     /// Whether `min <= bits <= max` in a key word.
     InRange {
         stage: Stage,
@@ -174,14 +175,27 @@ impl Test {
         }
     }
 
-    /// Returns the result for a prefix that is in exactly the sorted `prefix_lists`, unless it depends on the route.
-    pub(crate) fn decide(&self, prefix_lists: &[PrefixListId]) -> Option<bool> {
+    pub(crate) fn count_nodes(&self) -> usize {
+        1 + if let TestKind::Any(tests) = &self.kind { tests.iter().map(Self::count_nodes).sum() } else { 0 }
+    }
+
+    /// Calls `visit` with the index of each `PrefixIn`.
+    pub(crate) fn for_each_fact(&self, visit: &mut impl FnMut(usize)) {
+        match &self.kind {
+            TestKind::PrefixIn(index) => visit(*index),
+            TestKind::Any(tests) => tests.iter().for_each(|test| test.for_each_fact(visit)),
+            _ => {}
+        }
+    }
+
+    /// Returns the result for a prefix with exactly the sorted `facts`, unless it depends on the route.
+    pub(crate) fn decide(&self, facts: &[usize]) -> Option<bool> {
         let passes = match &self.kind {
             TestKind::Always => true,
-            TestKind::PrefixIn(list) => prefix_lists.binary_search(list).is_ok(),
+            TestKind::PrefixIn(index) => facts.binary_search(index).is_ok(),
             TestKind::Any(tests) => {
                 let combine = |left, right| if left == Some(false) || right == Some(true) { right } else { left };
-                tests.iter().map(|test| test.decide(prefix_lists)).fold(Some(false), combine)?
+                tests.iter().map(|test| test.decide(facts)).fold(Some(false), combine)?
             }
             _ => return None,
         };

@@ -24,8 +24,7 @@ impl Field {
                 (0..self.members.len()).map(get_value).coalesce(merge_values).collect()
             }
         };
-        let absent_bits = self.absent_code.unwrap_or(0) << self.shift;
-        values.push((self.bits(), rank.map_or(absent_bits, |rank| self.encode_rank(rank))));
+        values.push((self.bits(), self.encode_optional_rank(rank)));
         values.into_iter().map(|(cleared, addend)| Step::Update { test: Test::ALWAYS, cleared, addend }).collect()
     }
 

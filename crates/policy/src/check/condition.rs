@@ -9,7 +9,7 @@ use super::{Checker, Phase, Term, ValueType, format_list, suggest_name};
 use crate::limits::MAX_INTEGER;
 use crate::load::RPKI_CONDITIONS;
 use crate::syntax::ast::{ExprKind, Name};
-use crate::{Comparison, ComponentId, ComponentKind, Condition, Diagnostic, Domain, Operand};
+use crate::{Comparison, ComponentId, ComponentKind, Condition, Diagnostic, Domain, Operand, Source};
 
 /// The side of a comparison that determines the type of the other.
 pub(super) struct Subject {
@@ -18,14 +18,9 @@ pub(super) struct Subject {
     is_optional: bool,
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum Source {
-    Route(ComponentId),
-    Operand(Operand),
-}
-
 impl Source {
-    pub(super) fn build_comparison(self, comparison: Comparison, right: Operand) -> Condition {
+    /// Returns the condition `self comparison right`.
+    pub fn build_comparison(self, comparison: Comparison, right: Operand) -> Condition {
         match (self, right) {
             (Self::Route(component), _) => Condition::RouteCompare(component, comparison, right),
             (Self::Operand(Operand::Constant(left)), Operand::Constant(right)) => {

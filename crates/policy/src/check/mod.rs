@@ -66,7 +66,7 @@ struct Checker<'a> {
     prefix_lists: PrefixLists,
     allow_lists: AllowLists,
     /// By the index of the exported file.
-    vrp_lists: HashMap<u32, Rc<rpki::VrpLists>>,
+    vrp_lists: HashMap<u32, crate::PrefixListId>,
     /// The optional attributes that the enclosing branches guarantee to have a value.
     present_operands: HashSet<Operand>,
     definitions: BTreeMap<&'a str, &'a Definition>,

@@ -1,7 +1,5 @@
 //! Prefix lists: literals, files and their concatenations.
 
-use std::sync::Arc;
-
 use foldhash::HashMap;
 
 use super::allow_list::BareItem;
@@ -11,7 +9,7 @@ use crate::load::FileKind;
 use crate::registry::{Entries, bgpq4, is_json};
 use crate::syntax::Parser;
 use crate::syntax::ast::{ExprKind, MatchType, PrefixEntry};
-use crate::{Diagnostic, PrefixList, PrefixListId, PrefixRange, Span};
+use crate::{Diagnostic, PrefixList, PrefixListId, Span};
 
 /// Caches that make each file be parsed once, and each list be built once, however many rules use them.
 #[derive(Default)]
@@ -19,7 +17,7 @@ pub(super) struct PrefixLists {
     entries_by_file: HashMap<u32, PrefixFile>,
     by_term: HashMap<(Span, Option<FrameId>), (PrefixListId, Option<BareItem>)>,
     ids_by_parts: HashMap<Vec<(Origin, Option<MatchType>)>, PrefixListId>,
-    ids_by_content: HashMap<Arc<[PrefixRange]>, PrefixListId>,
+    ids_by_content: HashMap<PrefixList, PrefixListId>,
 }
 
 struct PrefixFile {
@@ -180,7 +178,7 @@ impl<'a> Checker<'a> {
 
     /// Adds `list` to the program, unless it has one with the same ranges.
     pub(super) fn add_prefix_list(&mut self, list: PrefixList) -> PrefixListId {
-        *self.prefix_lists.ids_by_content.entry(list.ranges.clone()).or_insert_with(|| {
+        *self.prefix_lists.ids_by_content.entry(list.clone()).or_insert_with(|| {
             self.program.prefix_lists.push(list);
             self.program.prefix_lists.len() - 1
         })

@@ -1,98 +1,320 @@
-//! The condition under which two statements can have different results.
+//! The conditions under which two versions of a policy can compute different results.
+//!
+//! Such a *guard* reads attributes, the prefix and the route, like any other condition. The links for which it is false keep
+//! their statements, and what remains of it for another link selects the routes to repair.
 
 use std::hash::Hash;
 
+use foldhash::{HashMap, HashSet};
 use itertools::{EitherOrBoth, Itertools};
 
-use super::{Predicate, Rule, Shared, Statement};
+use super::alignment::align_items;
+use super::shared::{Fingerprint, compute_fingerprint};
+use super::site::Site;
+use super::term::{
+    ActionKind, ActionTerm, ConditionKind, ConditionTerm, InputMask, List, RuleOrder, UNKNOWN_ATTRIBUTE, UNKNOWN_INPUT,
+    get_input_bit,
+};
+use super::term_builder::Terms;
+use super::{Shared, Translator};
+use crate::{Fact, Operand, Operation, PrefixList, Value, poll_cancellation};
 
-/// Returns a predicate that holds for every prefix and route on which `old` and `new` differ, and possibly for others.
-/// Both must compute the same register.
-pub fn find_difference(old: &Shared<Statement>, new: &Shared<Statement>) -> Predicate {
-    use Statement::{EveryMatch, FirstMatch, Sequence};
-    if old == new {
-        return Predicate::Constant(false);
-    }
-    let [old_rules, new_rules] = [old, new].map(|statement| statement.list_rules().collect_vec());
-    match (&**old, &**new) {
-        (FirstMatch { otherwise: old, .. }, FirstMatch { otherwise: new, .. }) => {
-            Predicate::any([find_difference(old, new), compare_rules(&old_rules, &new_rules, true)])
+/// The difference of two programs that have the same registers.
+pub struct ProgramDifference {
+    /// For the `extend` action of each component, then for the `deny` rules.
+    pub parts: Vec<Guard>,
+    pub originations: Guard,
+}
+
+/// Holds wherever the two versions differ, and possibly elsewhere, provided that [`Self::has_same_inputs`].
+pub struct Guard {
+    pub(super) condition: ConditionTerm,
+    /// The attributes that the old version reads, as an operand of each version.
+    inputs: Vec<[Operand; 2]>,
+}
+
+impl ProgramDifference {
+    /// Returns `None` if the registers differ. `old_program` is that of `old`.
+    pub fn new(old_program: &crate::Program, old: &Translator, new: &Translator) -> Option<Self> {
+        if old.list_registers() != new.list_registers() {
+            return None;
         }
-        (FirstMatch { otherwise, .. }, _) => Predicate::any([find_difference(otherwise, new), match_any(old_rules)]),
-        (_, FirstMatch { .. }) => find_difference(new, old),
-        (EveryMatch { .. }, other) | (other, EveryMatch { .. })
-            if other.is_keep() || matches!(other, EveryMatch { .. }) =>
+        let find_id =
+            |attribute| new.attributes.iter().position(|other| other == attribute).unwrap_or(UNKNOWN_ATTRIBUTE);
+        let ids = old.attributes.iter().map(find_id).collect_vec();
+        let renumbered = (!new.attributes.starts_with(&old.attributes))
+            .then(|| Terms::new(old_program, &old.symbol_keys, &ids, &new.terms));
+        let (old_terms, mut differ) = (renumbered.as_ref().unwrap_or(&old.terms), Differ::default());
+        let has_same_kind = |id: usize| old.components.get(id).is_none_or(|old| old.kind == new.components[id].kind);
+        let has_same_order = old.has_same_order(new);
+        let create_guard = |condition: Option<ConditionTerm>, operands: &[Operand], inputs: InputMask| {
+            let operands = operands.iter().filter(|&&operand| get_input_bit(operand) & inputs != 0);
+            let inputs = operands.map(|&operand| [operand, operand.map_attribute(|id| ids[id])]).collect_vec();
+            match condition
+                .filter(|_| has_same_order && inputs.iter().all(|&[_, new]| get_input_bit(new) != UNKNOWN_INPUT))
+            {
+                Some(condition) => Guard { condition, inputs },
+                None => Guard { condition: create_constant(true), inputs: Vec::new() },
+            }
+        };
+        let compare_part = |part: usize| {
+            let is_comparable = has_same_kind(part)
+                && old.known_members[part].map(|operand| operand.map_attribute(|id| ids[id]))
+                    == new.known_members[part];
+            let condition =
+                is_comparable.then(|| differ.compare_actions(&old_terms.parts[part], &new.terms.parts[part]));
+            let inputs = old.terms.parts[part].inputs | old.known_members[part].map_or(0, get_input_bit);
+            create_guard(condition, &old.link_operands, inputs)
+        };
+        let parts = (0..new.terms.parts.len()).map(compare_part).collect();
+        let pairs = old_terms.originations.iter().zip(&new.terms.originations);
+        let condition = (0..new.components.len())
+            .all(has_same_kind)
+            .then(|| disjoin(pairs.map(|(old, new)| differ.compare_actions(old, new))));
+        let inputs = old.terms.originations.iter().fold(0, |inputs, action| inputs | action.inputs);
+        Some(Self { parts, originations: create_guard(condition, &old.origin_operands, inputs) })
+    }
+}
+
+impl Guard {
+    /// Whether the versions are equal wherever the inputs are.
+    pub fn is_false(&self) -> bool {
+        matches!(self.condition.kind, ConditionKind::Constant(false))
+    }
+
+    /// Whether the attributes that the old version reads have the same values for a site of each version.
+    #[inline]
+    pub fn has_same_inputs(
+        &self,
+        (old, read_old): (&Translator, &impl Fn(Operand) -> Value),
+        (new, read_new): (&Translator, &impl Fn(Operand) -> Value),
+    ) -> bool {
+        let (old, new) = (Site::new(old, read_old, None), Site::new(new, read_new, None));
+        self.inputs.iter().all(|operands| old.read_value(operands[0]) == new.read_value(operands[1]))
+    }
+
+    /// Whether it holds for an origination of the new version, whose prefix has the signature `facts`.
+    #[inline]
+    pub fn holds(&self, new: &Translator, read: &impl Fn(Operand) -> Value, facts: &[Fact]) -> bool {
+        Site::new(new, read, Some(facts)).decide_condition(&self.condition) != Some(false)
+    }
+
+    /// Returns the prefix lists that it reads.
+    pub fn list_prefix_lists(&self) -> Vec<&PrefixList> {
+        let (mut lists, mut visited, mut pending) = (Vec::new(), HashSet::default(), vec![&self.condition]);
+        while let Some(term) = pending.pop() {
+            match &term.kind {
+                ConditionKind::PrefixIn(list) | ConditionKind::Authorizes(list, _) => lists.push(list),
+                kind => pending.extend(kind.children().iter().filter(|child| visited.insert(child.fingerprint()))),
+            }
+        }
+        lists
+    }
+}
+
+type Rule = (ConditionTerm, ActionTerm);
+
+#[derive(Default)]
+struct Differ {
+    results: HashMap<(&'static str, [Fingerprint; 2]), ConditionTerm>,
+    table_changes: HashMap<[PrefixList; 2], ConditionTerm>,
+}
+
+impl Differ {
+    fn compare_terms<T>(
+        &mut self,
+        old: &Shared<T>,
+        new: &Shared<T>,
+        compare: impl FnOnce(&mut Self) -> ConditionTerm,
+    ) -> ConditionTerm {
+        poll_cancellation();
+        let key = (std::any::type_name::<T>(), [old.fingerprint(), new.fingerprint()]);
+        self.results.get(&key).cloned().unwrap_or_else(|| {
+            let result = if old == new { create_constant(false) } else { compare(self) };
+            self.results.entry(key).or_insert(result).clone()
+        })
+    }
+
+    fn compare_actions(&mut self, old: &ActionTerm, new: &ActionTerm) -> ConditionTerm {
+        self.compare_terms(old, new, |differ| {
+            let chains = [old, new].map(get_chain);
+            let [old_steps, new_steps] = [old, new].map(list_steps);
+            let is_sequence =
+                |action: &ActionTerm| get_chain(action).is_none() && !matches!(action.kind, ActionKind::Apply(_));
+            // A chain has become a step of a sequence, unless the sequence has become the default of the chain.
+            let has_common_step = || old_steps.iter().any(|step| new_steps.contains(step));
+            if (is_sequence(old) || is_sequence(new)) && (chains.iter().all(Option::is_none) || has_common_step()) {
+                let keep = Shared::new(ActionKind::Apply(Operation::Keep).into());
+                return differ.compare_rules(&old_steps, &new_steps, Some(&keep));
+            }
+            if chains.iter().all(Option::is_none) {
+                return create_constant(true);
+            }
+            let ((old_rules, old), (new_rules, new)) =
+                (chains[0].unwrap_or((&[], old)), chains[1].unwrap_or((&[], new)));
+            disjoin([differ.compare_rules(old_rules, new_rules, None), differ.compare_actions(old, new)])
+        })
+    }
+
+    /// `replacement` is the action that a version runs in place of a rule that it lacks, if that is known.
+    fn compare_rules(&mut self, old: &[Rule], new: &[Rule], replacement: Option<&ActionTerm>) -> ConditionTerm {
+        let changes = align_items(
+            old,
+            new,
+            &[&compute_fingerprint, &|rule| rule.0.fingerprint(), &|rule| compute_shape(&rule.0), &|rule| {
+                rule.1.fingerprint()
+            }],
+        );
+        disjoin(changes.into_iter().map(|change| match change {
+            EitherOrBoth::Both(old, new) => {
+                let actions = conjoin([new.0.clone(), self.compare_actions(&old.1, &new.1)]);
+                disjoin([self.compare_conditions(&old.0, &new.0), actions])
+            }
+            EitherOrBoth::Left(rule) | EitherOrBoth::Right(rule) => conjoin(
+                [rule.0.clone()].into_iter().chain(replacement.map(|other| self.compare_actions(&rule.1, other))),
+            ),
+        }))
+    }
+
+    fn compare_conditions(&mut self, old: &ConditionTerm, new: &ConditionTerm) -> ConditionTerm {
+        use ConditionKind::{Authorizes, Not, PrefixIn};
+        self.compare_terms(old, new, |differ| match (&old.kind, &new.kind) {
+            (Not(old), Not(new)) => differ.compare_conditions(old, new),
+            (Authorizes(old, old_source), Authorizes(new, source)) if old_source == source => {
+                differ.compare_tables(old, new)
+            }
+            (PrefixIn(old), PrefixIn(new)) if new.is_vrp_table() => differ.compare_tables(old, new),
+            // A changed range can be much larger than the set of prefixes that enter or leave the list.
+            (PrefixIn(old_list), PrefixIn(list)) if have_similar_sizes(old_list, list) => {
+                conjoin([differ.compare_tables(old_list, list), create_differs(old, new)])
+            }
+            _ => [true, false]
+                .into_iter()
+                .find_map(|is_conjunction| differ.compare_operands(old, new, is_conjunction))
+                .unwrap_or_else(|| create_differs(old, new)),
+        })
+    }
+
+    fn compare_tables(&mut self, old: &PrefixList, new: &PrefixList) -> ConditionTerm {
+        let create_test = || Shared::new(ConditionKind::PrefixIn(old.find_difference(new)).into());
+        self.table_changes.entry([old.clone(), new.clone()]).or_insert_with(create_test).clone()
+    }
+
+    /// Compares two conditions as conjunctions or disjunctions. Returns `None` if no operands correspond.
+    fn compare_operands(
+        &mut self,
+        old: &ConditionTerm,
+        new: &ConditionTerm,
+        is_conjunction: bool,
+    ) -> Option<ConditionTerm> {
+        let [old, new] = [old, new].map(|term| match &term.kind {
+            ConditionKind::Junction { is_conjunction: other, operands } if *other == is_conjunction => &operands.items,
+            _ => std::slice::from_ref(term),
+        });
+        if old.len().max(new.len()) == 1 {
+            return None;
+        }
+        let [(common, removed), (_, added)] = [(old, new), (new, old)].map(|(own, others)| {
+            let others = HashSet::from_iter(others);
+            own.iter().cloned().partition::<Vec<_>, _>(|operand| others.contains(operand))
+        });
+        let (mut guards, mut rests) = (Vec::new(), [Vec::new(), Vec::new()]);
+        for change in align_items(&removed, &added, &[&compute_shape]) {
+            match change {
+                EitherOrBoth::Both(old, new) => guards.push(self.compare_conditions(old, new)),
+                EitherOrBoth::Left(old) => rests[0].push(old.clone()),
+                EitherOrBoth::Right(new) => rests[1].push(new.clone()),
+            }
+        }
+        if common.is_empty() && guards.is_empty() {
+            return None;
+        }
+        let is_replacement = rests.iter().all(|rest| rest.len() == 1);
+        let [old, new] = rests.map(|rest| join_operands(rest, is_conjunction));
+        guards.push(if is_replacement || old == new {
+            self.compare_conditions(&old, &new)
+        } else {
+            create_differs(&old, &new)
+        });
+        Some(conjoin([disjoin(guards)].into_iter().chain(common.into_iter().filter(|_| is_conjunction))))
+    }
+}
+
+/// Listing the changes of other pairs would not narrow a guard, and one large list can be in many of them.
+fn have_similar_sizes(old: &PrefixList, new: &PrefixList) -> bool {
+    let [old, new] = [old, new].map(|list| list.ranges().len());
+    old.abs_diff(new) < old.min(new)
+}
+
+/// Returns the rules and the default of a first-match chain.
+fn get_chain(action: &ActionTerm) -> Option<(&[Rule], &ActionTerm)> {
+    match &action.kind {
+        ActionKind::Rules { order, rules, otherwise } if *order != RuleOrder::Every => Some((&rules.items, otherwise)),
+        _ => None,
+    }
+}
+
+/// Returns `action` as steps, each with the condition under which it runs.
+fn list_steps(action: &ActionTerm) -> Vec<Rule> {
+    match &action.kind {
+        ActionKind::Sequence(steps) => steps.iter().flat_map(list_steps).collect(),
+        ActionKind::Rules { order, rules, otherwise }
+            if otherwise.kind.is_keep() && (*order == RuleOrder::Every || rules.items.len() == 1) =>
         {
-            compare_rules(&old_rules, &new_rules, false)
+            rules.items.clone()
         }
-        (Sequence(statements), _) | (_, Sequence(statements)) if !statements.is_empty() => {
-            compare_sequences(list_statements(old), list_statements(new))
+        kind if kind.is_keep() => Vec::new(),
+        _ => vec![(create_constant(true), action.clone())],
+    }
+}
+
+/// Returns a hash of `term` that ignores the contents of its prefix lists.
+fn compute_shape(term: &ConditionTerm) -> Fingerprint {
+    fn hash_parts(term: &ConditionTerm, label: impl Hash) -> Fingerprint {
+        let start = compute_fingerprint(&(std::mem::discriminant(&term.kind), label));
+        term.kind.children().iter().fold(start, |shape, child| compute_fingerprint(&(shape, compute_shape(child))))
+    }
+    match &term.kind {
+        ConditionKind::PrefixIn(_) | ConditionKind::Not(_) => hash_parts(term, ()),
+        ConditionKind::Authorizes(_, source) => hash_parts(term, source),
+        ConditionKind::Junction { is_conjunction, .. } => hash_parts(term, is_conjunction),
+        _ => term.fingerprint(),
+    }
+}
+
+fn create_constant(value: bool) -> ConditionTerm {
+    Shared::new(ConditionKind::Constant(value).into())
+}
+
+fn create_differs(left: &ConditionTerm, right: &ConditionTerm) -> ConditionTerm {
+    match (&left.kind, &right.kind) {
+        (ConditionKind::Constant(false), _) => right.clone(),
+        (ConditionKind::Constant(true), _) => Shared::new(ConditionKind::Not(right.clone()).into()),
+        (_, ConditionKind::Constant(_)) => create_differs(right, left),
+        _ => Shared::new(ConditionKind::Differs([left.clone(), right.clone()]).into()),
+    }
+}
+
+fn conjoin(operands: impl IntoIterator<Item = ConditionTerm>) -> ConditionTerm {
+    join_operands(operands, true)
+}
+
+fn disjoin(operands: impl IntoIterator<Item = ConditionTerm>) -> ConditionTerm {
+    join_operands(operands, false)
+}
+
+/// Folds constants, and drops repeated operands.
+fn join_operands(operands: impl IntoIterator<Item = ConditionTerm>, is_conjunction: bool) -> ConditionTerm {
+    let (mut items, mut fingerprints) = (Vec::new(), HashSet::default());
+    for operand in operands {
+        match operand.kind {
+            ConditionKind::Constant(value) if value == is_conjunction => {}
+            ConditionKind::Constant(_) => return operand,
+            _ => items.extend(fingerprints.insert(operand.fingerprint()).then_some(operand)),
         }
-        _ => Predicate::Constant(true),
     }
-}
-
-fn list_statements(statement: &Shared<Statement>) -> &[Shared<Statement>] {
-    if let Statement::Sequence(statements) = &**statement { statements } else { std::slice::from_ref(statement) }
-}
-
-fn compare_sequences(old: &[Shared<Statement>], new: &[Shared<Statement>]) -> Predicate {
-    let ((old, new), keep) = (trim_common_ends(old, new), Shared::new(Statement::Sequence(Vec::new())));
-    let compare_pair = |pair: EitherOrBoth<_>| {
-        let (old, new) = pair.or(&keep, &keep);
-        find_difference(old, new)
-    };
-    Predicate::any(old.iter().zip_longest(new).map(compare_pair))
-}
-
-fn compare_rules(old: &[&Rule], new: &[&Rule], is_first_match: bool) -> Predicate {
-    let (old, new) = trim_common_ends(old, new);
-    if old.iter().map(|rule| &rule.predicate).eq(new.iter().map(|rule| &rule.predicate)) {
-        return Predicate::any(old.iter().zip(new).map(|(old, new)| {
-            Predicate::all([find_difference(&old.statement, &new.statement), Predicate::clone(&old.predicate)])
-        }));
+    match items.len() {
+        0 | 1 => items.pop().unwrap_or_else(|| create_constant(is_conjunction)),
+        _ => Shared::new(ConditionKind::Junction { is_conjunction, operands: List::new(items) }.into()),
     }
-    let (has_same_order, [removed, added]) = split_common_items(old, new);
-    if is_first_match && old.iter().chain(new).map(|rule| &rule.statement).all_equal() {
-        // All that matters is whether some rule matches, as when a prefix list of a `deny` rule is edited.
-        build_exclusive_or(match_any(removed), match_any(added))
-    } else if has_same_order {
-        match_any(removed.into_iter().chain(added))
-    } else {
-        match_any(old.iter().chain(new).copied())
-    }
-}
-
-/// Factors out the common conjuncts, so that the prefix alone can decide the rest.
-fn build_exclusive_or(left: Predicate, right: Predicate) -> Predicate {
-    let [left, right] = [&left, &right].map(|predicate| match predicate {
-        Predicate::All(conjuncts) => conjuncts,
-        _ => std::slice::from_ref(predicate),
-    });
-    let (left_rest, right_rest) = trim_common_ends(left, right);
-    let common = left.iter().filter(|conjunct| !left_rest.contains(conjunct)).cloned();
-    let [left, right] = [left_rest, right_rest].map(|conjuncts| Predicate::all(conjuncts.iter().cloned()));
-    let only_left = Predicate::all([left.clone(), right.clone().negate()]);
-    let either = Predicate::any([only_left, Predicate::all([right, left.negate()])]);
-    Predicate::all(std::iter::once(either).chain(common))
-}
-
-fn match_any<'a>(rules: impl IntoIterator<Item = &'a Rule>) -> Predicate {
-    Predicate::any(rules.into_iter().map(|rule| Predicate::clone(&rule.predicate)))
-}
-
-/// Returns whether the items that both sequences have are in the same order, and the other items of each.
-pub(super) fn split_common_items<T: Copy + Eq + Hash>(old: &[T], new: &[T]) -> (bool, [Vec<T>; 2]) {
-    let [(old_common, removed), (new_common, added)] = [(old, new), (new, old)].map(|(items, others)| {
-        let others: foldhash::HashSet<_> = others.iter().collect();
-        items.iter().copied().partition::<Vec<T>, _>(|item| others.contains(item))
-    });
-    (old_common == new_common, [removed, added])
-}
-
-pub(super) fn trim_common_ends<'a, T: PartialEq>(old: &'a [T], new: &'a [T]) -> (&'a [T], &'a [T]) {
-    let prefix_length = old.iter().zip(new).take_while(|(old, new)| old == new).count();
-    let (old, new) = (&old[prefix_length..], &new[prefix_length..]);
-    let suffix_length = old.iter().rev().zip(new.iter().rev()).take_while(|(old, new)| old == new).count();
-    (&old[..old.len() - suffix_length], &new[..new.len() - suffix_length])
 }

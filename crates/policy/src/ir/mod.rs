@@ -3,14 +3,16 @@
 //! Each component becomes a [`Register`]. The IR has no base algebras, attributes, symbol ids or spans, so code that
 //! executes or exports it knows none of those, and statements of two programs can be compared in constant time.
 
-mod canonical;
+mod alignment;
 mod difference;
 mod invariant;
-mod outline;
+mod origination;
 mod predicate;
-mod rule_index;
 mod shared;
+mod site;
 mod specialize;
+mod term;
+mod term_builder;
 mod translate;
 mod tuple_set;
 
@@ -18,11 +20,11 @@ use std::sync::Arc;
 
 use crate::AbsentRank;
 
-pub use difference::find_difference;
-pub use outline::{KeyedEdit, Outline};
-pub use predicate::{Predicate, PrefixSet};
+pub use difference::{Guard, ProgramDifference};
+pub use origination::OriginRange;
+pub use predicate::{OriginAs, Predicate};
 pub use shared::Shared;
-pub use specialize::{Part, Specializer, StatementId};
+pub use specialize::{ConditionSpecializer, Part, PredicateId, Specializer, StatementId};
 pub use translate::Translator;
 pub use tuple_set::TupleSet;
 

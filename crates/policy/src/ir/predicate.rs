@@ -1,10 +1,6 @@
 //! Conditions of the core IR.
 
-use std::hash::{Hash, Hasher};
-
-use ipnet::IpNet;
-
-use super::{Member, Rank, Shared};
+use super::{Member, Rank};
 use crate::{ComponentId, PrefixList};
 
 /// A condition on the prefix and on the route before extension.
@@ -14,7 +10,9 @@ pub enum Predicate {
     Not(Box<Predicate>),
     All(Vec<Predicate>),
     Any(Vec<Predicate>),
-    PrefixIn(Shared<PrefixSet>),
+    PrefixIn(PrefixList),
+    /// Whether the VRP table lets the AS originate the prefix.
+    Authorizes(PrefixList, OriginAs),
     /// Whether the register is not absent and its rank is in `min..=max`.
     RankIn {
         register: ComponentId,
@@ -28,22 +26,53 @@ pub enum Predicate {
     },
 }
 
-/// A prefix list that is identified by its ranges alone.
-#[derive(Debug)]
-pub struct PrefixSet {
-    pub list: PrefixList,
+/// Where a lookup in a VRP table takes the origin AS from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum OriginAs {
+    Constant(u32),
+    /// The distance of the register's rank from `zero`, which is the best or the worst rank.
+    Rank {
+        register: ComponentId,
+        zero: Rank,
+    },
+    /// Any member of the register's set.
+    Member(ComponentId),
 }
 
-/// Several times faster than the derived hash of the ranges.
-impl Hash for PrefixSet {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        for range in self.list.ranges() {
-            let lengths = u32::from_le_bytes([range.prefix.prefix_len(), range.min_length, range.max_length, 0]);
-            match range.prefix {
-                IpNet::V4(prefix) => state.write_u64(u64::from(prefix.addr().to_bits()) << 32 | u64::from(lengths)),
-                IpNet::V6(prefix) => (!u64::from(lengths), prefix.addr().to_bits()).hash(state),
-            }
+impl OriginAs {
+    /// Returns the predicate that the origin AS is `asn`.
+    pub fn test_origin(self, asn: u32) -> Predicate {
+        match self {
+            Self::Constant(own) => Predicate::Constant(own == asn),
+            Self::Rank { register, zero } => test_distance(register, zero, [asn, asn]),
+            Self::Member(register) => Predicate::Has { register, member: Member::Integer(asn.into()) },
         }
+    }
+
+    /// Returns a lookup as tests of prefix lists, for a back end without VRP tables. `lists` is the result of
+    /// [`PrefixList::split_by_origin`]. A rank is found by binary search.
+    pub fn expand_lookup(self, lists: &[(u32, PrefixList)]) -> Predicate {
+        let (Self::Rank { register, zero }, [_, _, ..]) = (self, lists) else {
+            let test_list = |(asn, list): &(u32, PrefixList)| {
+                Predicate::all([self.test_origin(*asn), Predicate::PrefixIn(list.clone())])
+            };
+            return Predicate::any(lists.iter().map(test_list));
+        };
+        Predicate::any(lists.chunks(lists.len().div_ceil(2)).map(|half| match half {
+            [(first, _), .., (last, _)] => {
+                Predicate::all([test_distance(register, zero, [*first, *last]), self.expand_lookup(half)])
+            }
+            _ => self.expand_lookup(half),
+        }))
+    }
+}
+
+fn test_distance(register: ComponentId, zero: Rank, bounds: [u32; 2]) -> Predicate {
+    let [first, last] = bounds.map(Rank::from);
+    match zero {
+        0 => Predicate::RankIn { register, min: first, max: last },
+        _ if first > zero => Predicate::Constant(false),
+        _ => Predicate::RankIn { register, min: zero.saturating_sub(last), max: zero - first },
     }
 }
 
@@ -78,15 +107,11 @@ impl Predicate {
         if remaining.len() > 1 { combine(remaining) } else { remaining.pop().unwrap_or(Self::Constant(identity)) }
     }
 
-    /// Calls `visit` with the register and member of each `Has`.
-    pub fn for_each_member<'a>(&'a self, visit: &mut impl FnMut(ComponentId, &'a Member)) {
+    pub fn count_nodes(&self) -> usize {
         match self {
-            Self::Not(operand) => operand.for_each_member(visit),
-            Self::All(operands) | Self::Any(operands) => {
-                operands.iter().for_each(|operand| operand.for_each_member(visit))
-            }
-            Self::Has { register, member } => visit(*register, member),
-            Self::Constant(_) | Self::PrefixIn(_) | Self::RankIn { .. } | Self::IsAbsent(_) => {}
+            Self::Not(operand) => operand.count_nodes(),
+            Self::All(operands) | Self::Any(operands) => 1 + operands.iter().map(Self::count_nodes).sum::<usize>(),
+            _ => 1,
         }
     }
 }

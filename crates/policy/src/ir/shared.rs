@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use foldhash::{SharedSeed, quality::FoldHasher};
 
 /// A 128-bit hash. It has random keys, so it is valid only within one process.
-pub(super) type Fingerprint = [u64; 2];
+pub(crate) type Fingerprint = u128;
 
 #[inline]
 pub(super) fn compute_fingerprint(value: &impl Hash) -> Fingerprint {
@@ -21,7 +21,7 @@ pub(super) fn compute_fingerprint(value: &impl Hash) -> Fingerprint {
         hasher.finish()
     };
     let [first, second] = &*SEEDS;
-    [compute_hash(first), compute_hash(second)]
+    u128::from(compute_hash(first)) << 64 | u128::from(compute_hash(second))
 }
 
 /// A reference-counted value with a fingerprint of its content, which `Eq` and `Hash` use.
@@ -30,7 +30,18 @@ pub struct Shared<T>(Arc<(Fingerprint, T)>);
 
 impl<T: Hash> Shared<T> {
     pub fn new(value: T) -> Self {
-        Self(Arc::new((compute_fingerprint(&value), value)))
+        Self::with_fingerprint(compute_fingerprint(&value), value)
+    }
+}
+
+impl<T> Shared<T> {
+    pub(super) fn with_fingerprint(fingerprint: Fingerprint, value: T) -> Self {
+        Self(Arc::new((fingerprint, value)))
+    }
+
+    #[inline]
+    pub(crate) fn fingerprint(&self) -> Fingerprint {
+        self.0.0
     }
 }
 
@@ -48,6 +59,12 @@ impl<T> Deref for Shared<T> {
     }
 }
 
+impl<T> std::borrow::Borrow<Fingerprint> for Shared<T> {
+    fn borrow(&self) -> &Fingerprint {
+        &self.0.0
+    }
+}
+
 impl<T> PartialEq for Shared<T> {
     fn eq(&self, other: &Self) -> bool {
         self.0.0 == other.0.0
@@ -58,6 +75,6 @@ impl<T> Eq for Shared<T> {}
 
 impl<T> Hash for Shared<T> {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.0.0.iter().for_each(|&half| state.write_u64(half));
+        self.0.0.hash(state);
     }
 }

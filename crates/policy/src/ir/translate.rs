@@ -1,27 +1,135 @@
 //! The meaning of each base algebra in the core IR.
 
-use itertools::Itertools;
+use std::sync::Arc;
 
-use super::canonical::has_symbols;
-use super::{Member, Predicate, PrefixSet, Rank, Register, Shared, Statement, Update};
+use foldhash::HashMap;
+use itertools::Itertools;
+use smallvec::SmallVec;
+
+use super::invariant::find_invariant_member;
+use super::shared::compute_fingerprint;
+use super::term::{ConditionKind, InputMask, get_input_bit};
+use super::term_builder::Terms;
+use super::{Member, OriginAs, Predicate, Rank, Register, Statement, Update};
 use crate::{
-    ABSENT, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Condition, Operand, Operation,
-    Preference, Program, Value,
+    ABSENT, Action, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Domain, MemberDomain, Operand,
+    Operation, Preference, Program, Scope, Source, Value,
 };
 
-/// Translates the operations and conditions of one program.
-pub struct Translator<'a> {
-    pub(super) program: &'a Program,
-    symbols: &'a [String],
-    pub(super) prefix_sets: Vec<Shared<PrefixSet>>,
+/// One program as terms, and what translating them needs. In both, a symbol is its *key*: a hash of its text.
+pub struct Translator {
+    pub(super) terms: Terms,
+    pub(super) attributes: Vec<Declaration>,
+    /// Without their actions and the domains of their members.
+    pub(super) components: Vec<Component>,
+    /// For each part of `terms`, an attribute whose value is in the neighbor's set.
+    pub(super) known_members: Vec<Option<Operand>>,
+    pub(super) symbol_keys: Vec<Value>,
+    /// By key. It is empty unless some set holds symbols.
+    symbols: HashMap<Value, Arc<str>>,
+    /// What an extension can read, and what an origination can.
+    pub(super) link_operands: Vec<Operand>,
+    pub(super) origin_operands: Vec<Operand>,
+    /// Those of `link_operands` that have each bit of an input mask.
+    pub(super) link_inputs: Vec<SmallVec<[Operand; 1]>>,
 }
 
-impl<'a> Translator<'a> {
+#[derive(PartialEq, Eq)]
+pub(super) struct Declaration {
+    scope: Scope,
+    name: String,
+    /// The same cell is read differently as an integer, an enum value and a symbol.
+    domain: std::mem::Discriminant<Domain>,
+    pub(super) is_symbol: bool,
+}
+
+pub(super) fn get_rank(component: &Component, value: Value) -> Rank {
+    component.rank_value(&ComponentValue::Scalar(value)) - 1
+}
+
+fn convert_component(component: &Component, symbol_keys: &[Value]) -> Component {
+    let (mut kind, has_symbols) = (component.kind.clone(), component.kind.has_symbols());
+    let convert_value = |value: &mut Value| *value = if has_symbols { symbol_keys[*value as usize] } else { *value };
+    match &mut kind {
+        ComponentKind::Ranked(values) => values.iter_mut().for_each(convert_value),
+        ComponentKind::Tags { costs, .. } => {
+            costs.iter_mut().for_each(|(member, _)| convert_value(member));
+            costs.sort_unstable();
+        }
+        _ => {}
+    }
+    if let ComponentKind::Tags { members, .. } | ComponentKind::Sequence { members, .. } = &mut kind {
+        let domain = if has_symbols { Domain::Symbol { capacity: 0 } } else { Domain::Integer { min: 0, max: 0 } };
+        *members = MemberDomain { domain, attribute: None };
+    }
+    let [originate, extend] = [(); 2].map(|()| Action::Apply(Operation::Keep, component.span));
+    Component { name: String::new(), kind, originate, extend, ..*component }
+}
+
+impl Translator {
     /// `symbols` extends [`Program::symbols`] with those of the network.
-    pub fn new(program: &'a Program, symbols: &'a [String]) -> Self {
-        let prefix_sets =
-            program.prefix_lists.iter().map(|list| Shared::new(PrefixSet { list: list.clone() })).collect();
-        Self { program, symbols, prefix_sets }
+    pub fn new(program: &Program, symbols: &[String]) -> Self {
+        Self::with_base(program, symbols, None)
+    }
+
+    /// As [`Self::new`], but shares the terms that `base` has too.
+    pub fn with_base(program: &Program, symbols: &[String], base: Option<&Self>) -> Self {
+        let symbol_keys = symbols.iter().map(|symbol| compute_fingerprint(symbol) as Value >> 1).collect_vec();
+        let has_symbol_set =
+            |component: &Component| component.kind.has_symbols() && !matches!(component.kind, ComponentKind::Ranked(_));
+        let members = if program.components.iter().any(has_symbol_set) { symbols } else { &[] };
+        let (mut attributes, mut link_operands, mut origin_operands) = (Vec::new(), Vec::new(), Vec::new());
+        for (id, crate::Attribute { scope, name, domain, .. }) in program.attributes.iter().enumerate() {
+            let is_symbol = !matches!(domain, Domain::Integer { .. });
+            attributes.push(Declaration {
+                scope: *scope,
+                name: name.clone(),
+                domain: std::mem::discriminant(domain),
+                is_symbol,
+            });
+            match scope {
+                Scope::Link => link_operands.push(Operand::Link(id)),
+                Scope::Origin => origin_operands.push(Operand::Origin(id)),
+                Scope::Router => {
+                    link_operands.extend([Operand::Router(id), Operand::Neighbor(id)]);
+                    origin_operands.push(Operand::Router(id));
+                }
+            }
+        }
+        let list_inputs =
+            |bit: u32| link_operands.iter().copied().filter(|&operand| get_input_bit(operand) == 1 << bit).collect();
+        let known_members =
+            program.components.iter().map(|component| find_invariant_member(component).map(Operand::Neighbor));
+        let (ids, no_terms) = ((0..attributes.len()).collect_vec(), Terms::default());
+        Self {
+            terms: Terms::new(program, &symbol_keys, &ids, base.map_or(&no_terms, |base| &base.terms)),
+            components: program.components.iter().map(|component| convert_component(component, &symbol_keys)).collect(),
+            known_members: known_members.chain([None]).collect(),
+            symbols: symbol_keys.iter().zip(members).map(|(&key, symbol)| (key, symbol.as_str().into())).collect(),
+            link_inputs: (0..InputMask::BITS).map(list_inputs).collect(),
+            attributes,
+            symbol_keys,
+            link_operands,
+            origin_operands,
+        }
+    }
+
+    /// The number of rules in the program.
+    pub fn rule_count(&self) -> usize {
+        self.terms.rule_count
+    }
+
+    /// Whether both programs declare the same attributes in the same order, whatever their bounds.
+    pub fn has_same_attributes(&self, other: &Self) -> bool {
+        self.attributes == other.attributes
+    }
+
+    /// Whether a condition on the route means the same in both programs, which have the same registers.
+    pub(super) fn has_same_order(&self, other: &Self) -> bool {
+        self.components.iter().zip(&other.components).all(|(own, other)| match (&own.kind, &other.kind) {
+            (ComponentKind::Tags { members: own, .. }, ComponentKind::Tags { members: other, .. }) => own == other,
+            (own, other) => own == other,
+        })
     }
 
     /// Returns the register of each component.
@@ -34,31 +142,35 @@ impl<'a> Translator<'a> {
             },
             absent: component.absent,
         };
-        self.program.components.iter().map(create_register).collect()
+        self.components.iter().map(create_register).collect()
     }
 
-    pub(super) fn translate_condition(&self, condition: &Condition, read: &impl Fn(Operand) -> Value) -> Predicate {
-        let translate = |operand| self.translate_condition(operand, read);
-        match *condition {
-            Condition::Constant(value) => Predicate::Constant(value),
-            Condition::Not(ref operand) => translate(operand).negate(),
-            Condition::All(ref operands) => Predicate::all(operands.iter().map(translate)),
-            Condition::Any(ref operands) => Predicate::any(operands.iter().map(translate)),
-            Condition::Compare(left, comparison, right) => {
-                Predicate::Constant(comparison.evaluate(read(left), read(right)))
+    /// Translates a test of the prefix or the route.
+    pub(super) fn translate_atom(&self, atom: &ConditionKind, read: &impl Fn(Operand) -> Value) -> Predicate {
+        match *atom {
+            ConditionKind::PrefixIn(ref list) => Predicate::PrefixIn(list.clone()),
+            ConditionKind::Authorizes(ref table, Source::Operand(operand)) => u32::try_from(read(operand))
+                .map_or(Predicate::Constant(false), |asn| {
+                    Predicate::Authorizes(table.clone(), OriginAs::Constant(asn))
+                }),
+            ConditionKind::Authorizes(ref table, Source::Route(register)) => {
+                let origin = match self.components[register].kind {
+                    ComponentKind::Tags { .. } => OriginAs::Member(register),
+                    _ => OriginAs::Rank { register, zero: get_rank(&self.components[register], 0) },
+                };
+                Predicate::Authorizes(table.clone(), origin)
             }
-            Condition::In(operand, ref values) => Predicate::Constant(values.binary_search(&read(operand)).is_ok()),
-            Condition::PrefixIn(list) => Predicate::PrefixIn(self.prefix_sets[list].clone()),
-            Condition::RouteCompare(id, comparison, operand) => self.compare_measure(id, comparison, read(operand)),
-            Condition::RouteHas(_, operand) if read(operand) == ABSENT => Predicate::Constant(false),
-            Condition::RouteHas(register, operand) => {
-                Predicate::Has { register, member: self.get_member(&self.program.components[register], read(operand)) }
+            ConditionKind::RouteCompare(id, comparison, operand) => self.compare_measure(id, comparison, read(operand)),
+            ConditionKind::RouteHas(_, operand) if read(operand) == ABSENT => Predicate::Constant(false),
+            ConditionKind::RouteHas(register, operand) => {
+                Predicate::Has { register, member: self.resolve_member(&self.components[register], read(operand)) }
             }
+            _ => unreachable!("{atom:?} is compound or reads only attributes"),
         }
     }
 
     fn compare_measure(&self, register: ComponentId, comparison: Comparison, value: Value) -> Predicate {
-        let component = &self.program.components[register];
+        let component = &self.components[register];
         let (first, last) = match (comparison, value) {
             (Comparison::NotEqual, _) => return self.compare_measure(register, Comparison::Equal, value).negate(),
             (Comparison::Equal, ABSENT) if component.absent.is_some() => return Predicate::IsAbsent(register),
@@ -81,29 +193,60 @@ impl<'a> Translator<'a> {
         ranks.map_or(Predicate::Constant(false), |(min, max)| Predicate::RankIn { register, min, max })
     }
 
-    /// Returns the statements to run in sequence.
-    pub(super) fn translate_operation(
+    /// Returns the rank that `operation` assigns, and appends the sorted set to `members`. Returns `None` for `prohibit`.
+    pub(super) fn translate_assignment(
         &self,
         component: &Component,
         operation: &Operation,
         read: &impl Fn(Operand) -> Value,
+        members: &mut Vec<Member>,
+    ) -> Option<Option<Rank>> {
+        Some(match operation {
+            Operation::Prohibit => return None,
+            Operation::Clear => None,
+            &Operation::Set(operand) => {
+                Some(read(operand)).filter(|&value| value != ABSENT).map(|value| get_rank(component, value))
+            }
+            Operation::SetMembers(operands) => {
+                let mut values: SmallVec<[_; 8]> = operands.iter().copied().map(read).collect();
+                values.sort_unstable();
+                values.dedup();
+                members.extend(values.iter().map(|&value| self.resolve_member(component, value)));
+                members.sort_unstable();
+                Some(match component.kind {
+                    ComponentKind::Sequence { .. } => operands.len() as Rank,
+                    _ => values.iter().map(|&value| component.kind.get_member_cost(value)).sum(),
+                })
+            }
+            _ => unreachable!("{operation:?} is not an assignment"),
+        })
+    }
+
+    /// Returns the statements to run in sequence. `part` is the index of the component, or follows those.
+    pub(super) fn translate_operation(
+        &self,
+        part: usize,
+        operation: &Operation,
+        read: &impl Fn(Operand) -> Value,
     ) -> Vec<Statement> {
-        let get_rank = |value| component.rank_value(&ComponentValue::Scalar(value)) - 1;
-        let get_member = |operand| self.get_member(component, read(operand));
+        // A rule that an earlier one shadows is specialized too, and may read an attribute that the earlier one narrows.
+        let mut operands = Vec::new();
+        operation.collect_operands(&mut operands);
+        let is_unreachable =
+            !matches!(operation, Operation::Set(_)) && operands.into_iter().map(read).contains(&ABSENT);
+        if is_unreachable || *operation == Operation::Prohibit {
+            return vec![Statement::Prohibit];
+        }
+        let component = &self.components[part];
+        let get_rank = |value| get_rank(component, value);
+        let get_member = |operand| self.resolve_member(component, read(operand));
         let get_cost = |operand| component.kind.get_member_cost(read(operand));
-        let assign = |rank, members| vec![Statement::Assign { rank, members }];
         let updates = match (operation, &component.kind) {
             (Operation::Keep, _) => Vec::new(),
-            (Operation::Prohibit, _) => return vec![Statement::Prohibit],
-            (Operation::Clear, _) => return assign(None, Vec::new()),
-            (&Operation::Set(operand), _) => {
-                return assign(Some(read(operand)).filter(|&value| value != ABSENT).map(get_rank), Vec::new());
-            }
-            (Operation::SetMembers(operands), kind) => {
-                let distinct = operands.iter().copied().unique_by(|&operand| read(operand));
-                let is_sequence = matches!(kind, ComponentKind::Sequence { .. });
-                let rank = if is_sequence { operands.len() as Rank } else { distinct.clone().map(get_cost).sum() };
-                return assign(Some(rank), distinct.map(get_member).sorted_unstable().collect());
+            (Operation::Clear | Operation::Set(_) | Operation::SetMembers(_), _) => {
+                let mut members = Vec::new();
+                let rank = self.translate_assignment(component, operation, read, &mut members).flatten();
+                return vec![Statement::Assign { rank, members }];
             }
             (Operation::Map(pairs), ComponentKind::Ranked(values))
                 if pairs.iter().filter(|(from, to)| from == to).count() == values.len() =>
@@ -142,9 +285,15 @@ impl<'a> Translator<'a> {
 
     /// Returns the member that `value` stands for in the set or sequence `component`.
     pub fn get_member(&self, component: &Component, value: Value) -> Member {
-        match has_symbols(&component.kind) {
-            true => Member::Symbol(self.symbols[value as usize].as_str().into()),
-            false => Member::Integer(value),
-        }
+        self.resolve_member(
+            component,
+            if component.kind.has_symbols() { self.symbol_keys[value as usize] } else { value },
+        )
+    }
+
+    /// As [`Self::get_member`], for a symbol's key.
+    #[inline]
+    pub(super) fn resolve_member(&self, component: &Component, value: Value) -> Member {
+        if component.kind.has_symbols() { Member::Symbol(self.symbols[&value].clone()) } else { Member::Integer(value) }
     }
 }

@@ -1,4 +1,4 @@
-//! Numbers short tuples of integers. Specializing a link takes several such lookups and little else.
+//! Numbers short tuples of integers.
 
 use std::hash::{Hash, Hasher};
 
@@ -28,19 +28,13 @@ fn compute_key(tuple: impl Iterator<Item = u64> + Clone) -> [u64; 2] {
     match tuple.clone().try_fold(1, append_value) {
         Some(key) => [key as u64, (key >> 64) as u64],
         None => {
-            let [low, high] = compute_fingerprint(&Tuple(tuple));
-            [low, high | 1 << 63]
+            let key = compute_fingerprint(&Tuple(tuple));
+            [key as u64, (key >> 64) as u64 | 1 << 63]
         }
     }
 }
 
 impl TupleSet {
-    /// Returns the index of `tuple`, unless it has not been inserted.
-    #[inline]
-    pub fn find_tuple(&self, tuple: impl Iterator<Item = u64> + Clone) -> Option<u32> {
-        self.0.get(&compute_key(tuple)).copied()
-    }
-
     /// Returns the index of `tuple`. That of a new one is the number of earlier ones.
     #[inline]
     pub fn intern_tuple(&mut self, tuple: impl Iterator<Item = u64> + Clone) -> u32 {

@@ -132,6 +132,12 @@ impl Mapping<'_> {
                 self.map_operand(operand, false);
             }
             Condition::PrefixIn(id) => *id = self.prefix_lists[*id],
+            Condition::Authorizes(id, source) => {
+                *id = self.prefix_lists[*id];
+                if let crate::Source::Operand(operand) = source {
+                    self.map_operand(operand, false);
+                }
+            }
             Condition::RouteCompare(id, _, operand) => {
                 self.map_operand(operand, matches!(self.source.components[*id].kind, crate::ComponentKind::Ranked(_)));
             }

@@ -51,6 +51,10 @@ pub(crate) fn originate_route(program: &Program, prefix: &str, value: Value) -> 
         fn is_prefix_in(&self, list: PrefixListId) -> bool {
             self.0.prefix_lists[list].contains(&self.1)
         }
+
+        fn is_origin_authorized(&self, list: PrefixListId, asn: Value) -> bool {
+            self.0.prefix_lists[list].authorizes(&self.1, asn)
+        }
     }
     let weight = program.originate(&Origination(program, prefix.parse().unwrap(), value)).ok()?;
     Some(program.components[0].format_value(&weight.0[0], &program.symbols))

@@ -1,6 +1,6 @@
 //! Attributes, prefixes and conditions.
 
-use metaroute_policy::{ABSENT, Comparison, Condition, Domain, Operand};
+use metaroute_policy::{ABSENT, Comparison, Condition, Domain, Operand, Source};
 
 use super::{Encoder, SymbolicValue};
 use crate::circuit::Bit;
@@ -84,6 +84,16 @@ impl Encoder<'_> {
                 self.circuit.any(matches)
             }
             Condition::PrefixIn(list) => *self.prefix_lists.entry(*list).or_insert_with(|| self.circuit.create_bit()),
+            &Condition::Authorizes(list, source) => {
+                let origin = match source {
+                    Source::Route(id) => self.encode_input(id).clone(),
+                    Source::Operand(operand) => self.encode_operand(operand),
+                };
+                let (is_covered, result) =
+                    (self.encode_condition(&Condition::PrefixIn(list)), self.circuit.create_bit());
+                self.origin_tests.push((list, source, origin, result));
+                self.circuit.and(is_covered, result)
+            }
             Condition::RouteCompare(id, comparison, operand) => {
                 let (left, right) = (self.encode_input(*id).clone(), self.encode_operand(*operand));
                 self.compare_values(&left, *comparison, &right)
@@ -126,7 +136,26 @@ impl Encoder<'_> {
         if self.prefix_lists.is_empty() || !self.prefix_choices.is_empty() {
             return false;
         }
-        let lists: Vec<_> = self.prefix_lists.keys().map(|&id| self.layout.program.prefix_lists[id].clone()).collect();
+        let mut lists: Vec<_> =
+            self.prefix_lists.keys().map(|&id| self.layout.program.prefix_lists[id].clone()).collect();
+        let mut member_bits: Vec<_> = self.prefix_lists.values().copied().collect();
+        for (table, source, origin, result) in std::mem::take(&mut self.origin_tests) {
+            let mut matches = Vec::new();
+            for (asn, list) in self.layout.program.prefix_lists[table].split_by_origin() {
+                let is_origin = match source {
+                    Source::Route(id) if !origin.members.is_empty() => {
+                        origin.members[self.layout.find_probe(id, Operand::Constant(asn.into()))]
+                    }
+                    _ => self.circuit.is_equal(&origin.measure, &self.circuit.build_constant(asn.into())),
+                };
+                let is_member = self.circuit.create_bit();
+                matches.push(self.circuit.all([!origin.is_absent, is_origin, is_member]));
+                member_bits.push(is_member);
+                lists.push(list);
+            }
+            let is_authorized = self.circuit.any(matches);
+            self.circuit.require_equal(result, is_authorized);
+        }
         let charge_work = |work| {
             self.circuit.request_count += work;
             (!self.circuit.is_aborted()).then_some(())
@@ -139,7 +168,7 @@ impl Encoder<'_> {
             lists.iter().for_each(|&list| selectors_by_list[list].push(is_selected));
             self.prefix_choices.push((is_selected, prefix));
         }
-        for (&is_member, selectors) in self.prefix_lists.values().zip(selectors_by_list) {
+        for (&is_member, selectors) in member_bits.iter().zip(selectors_by_list) {
             let is_any_selected = self.circuit.any(selectors);
             self.circuit.require_equal(is_member, is_any_selected);
         }

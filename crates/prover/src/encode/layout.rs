@@ -119,6 +119,12 @@ impl<'a> Layout<'a> {
             Condition::All(operands) | Condition::Any(operands) => {
                 operands.iter().for_each(|operand| self.visit_condition(operand))
             }
+            &Condition::Authorizes(table, metaroute_policy::Source::Route(id))
+                if matches!(self.program.components[id].kind, ComponentKind::Tags { .. }) =>
+            {
+                let origins = self.program.prefix_lists[table].split_by_origin();
+                self.probes[id].extend(origins.iter().map(|&(asn, _)| Operand::Constant(asn.into())))
+            }
             Condition::RouteHas(id, operand) => self.probes[*id].push(*operand),
             _ => {}
         }

@@ -61,6 +61,8 @@ pub(crate) struct Encoder<'a> {
     inputs: BTreeMap<(RouteIndex, ComponentId), Input>,
     /// Whether the prefix is in each list that has been read.
     prefix_lists: BTreeMap<PrefixListId, Bit>,
+    /// Each lookup in a VRP table, with the origin AS and the result.
+    origin_tests: Vec<(PrefixListId, metaroute_policy::Source, SymbolicValue, Bit)>,
     /// After refinement: the candidate prefixes, each with the condition that selects it.
     prefix_choices: Vec<(Bit, IpNet)>,
     applications: Applications,
@@ -79,6 +81,7 @@ impl<'a> Encoder<'a> {
             attributes: BTreeMap::new(),
             inputs: BTreeMap::new(),
             prefix_lists: BTreeMap::new(),
+            origin_tests: Vec::new(),
             prefix_choices: Vec::new(),
             applications: Applications::default(),
             abstract_products: Vec::new(),

@@ -1,26 +1,34 @@
-//! Partial evaluation of a program for the attribute values of a link or an origination.
+//! Partial evaluation of a program for the attribute values of a link.
 //!
-//! The cost is that of the rules whose keys match, and links with equal inputs share one result.
+//! A link visits only the rules whose keys it has. The result of a group of rules is memoized by the values of the
+//! attributes that the group reads, so rules that apply to many links are visited once for all of them.
 
-mod tree;
+mod conditions;
 
-use indexmap::IndexSet;
+use foldhash::HashMap;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use super::invariant::find_invariant_member;
-use super::rule_index::{BucketId, RuleIndex};
-use super::{Predicate, Rule, Shared, Statement, Translator};
-use crate::{ComponentId, Operand, Operation, Value};
-use tree::{Cache, ListNode, Node, NodeKind, RuleNode, SpecializedList, TreeBuilder};
+use super::shared::{Fingerprint, compute_fingerprint};
+use super::site::Site;
+use super::term::{ActionKind, ActionTerm, ConditionTerm, InputMask, List, RuleOrder, get_input_bit};
+use super::{Rule, RuleList, Shared, Statement, Translator};
+use crate::{ComponentId, Operand, Operation, Value, poll_cancellation};
+pub use conditions::{ConditionSpecializer, PredicateId};
+use conditions::{FALSE, TRUE};
 
 /// A first-match rule with more alternatives than this becomes one rule for each.
 const MAX_ALTERNATIVE_COUNT: usize = 8;
 
-/// An index into [`Specializer::statements`].
+/// Identifies a result of one [`Specializer`].
 pub type StatementId = u32;
 
-type Interner<T> = IndexSet<Shared<T>, foldhash::fast::RandomState>;
+type Interner<T> = indexmap::IndexSet<T, foldhash::fast::RandomState>;
+/// The rules of one section that remain for a link, or some of them, each with its index in the list.
+type Fragment = SmallVec<[(u32, PredicateId, StatementId); 2]>;
+/// A section, and an index into [`Specializer::fragments`].
+type SectionFragment = (u64, u32);
+const EMPTY_FRAGMENT: u32 = 0;
 
 /// A part of a program that is specialized on its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,220 +39,223 @@ pub enum Part {
     Extend(ComponentId),
     /// As `Extend`, but valid for a route of any origin.
     ExactExtend(ComponentId),
-    Originate(ComponentId),
 }
 
 /// Specializes one [`Part`], and keeps each distinct result once.
 pub struct Specializer<'a> {
-    root: Node<'a>,
-    index: RuleIndex,
-    rule_count: usize,
-    /// Those of the last site.
-    buckets: Vec<BucketId>,
-    output: Output<'a>,
-}
-
-struct Output<'a> {
-    translator: &'a Translator<'a>,
-    component: ComponentId,
+    translator: &'a Translator,
+    part_index: usize,
     /// An attribute whose value is in the neighbor's set.
     known_member: Option<Operand>,
-    statements: Interner<Statement>,
-    predicates: Interner<Predicate>,
+    /// The input of `known_member`, which any action may read.
+    implicit_inputs: InputMask,
+    conditions: ConditionSpecializer,
+    statements: Interner<Shared<Statement>>,
+    fragments: Interner<Fragment>,
+    /// Indexes into `statements` or `fragments`.
+    results: HashMap<Fingerprint, u32>,
+    /// The rules of some fragments, and the statement of one that always matches and so ends a first-match chain.
+    sections: HashMap<Fingerprint, (Option<RuleList>, Option<StatementId>)>,
 }
 
 impl<'a> Specializer<'a> {
-    pub fn new(translator: &'a Translator<'a>, part: Part) -> Self {
-        let (program, mut builder) = (translator.program, TreeBuilder::default());
-        let (component, root) = match part {
-            Part::Denials => (0, builder.build_denials(&program.denials)),
-            Part::Originate(id) => (id, builder.build_action(&program.components[id].originate)),
-            Part::ExactExtend(id) => (id, builder.build_action(&program.components[id].extend)),
-            Part::Extend(id) => {
-                builder.known_member = find_invariant_member(&program.components[id]).map(Operand::Neighbor);
-                (id, builder.build_action(&program.components[id].extend))
-            }
+    const KEEP: StatementId = 0;
+
+    pub fn new(translator: &'a Translator, part: Part) -> Self {
+        let (part_index, known_member) = match part {
+            Part::Denials => (translator.components.len(), None),
+            Part::Extend(id) => (id, translator.known_members[id]),
+            Part::ExactExtend(id) => (id, None),
         };
-        let TreeBuilder { index, rule_count, known_member, .. } = builder;
-        let (statements, predicates) = Default::default();
         Self {
-            root,
-            index,
-            rule_count,
-            buckets: Vec::new(),
-            output: Output { translator, component, known_member, statements, predicates },
+            translator,
+            part_index,
+            known_member,
+            implicit_inputs: known_member.map_or(0, get_input_bit),
+            conditions: ConditionSpecializer::default(),
+            statements: Interner::from_iter([Shared::new(Statement::Sequence(Vec::new()))]),
+            fragments: Interner::from_iter([Fragment::new()]),
+            results: HashMap::default(),
+            sections: HashMap::default(),
         }
     }
 
-    /// Returns the statement for the attribute values that `read` gives. It must map a constant to its value.
+    /// Returns the statement for the attribute values that `read` gives.
     #[inline]
     pub fn specialize(&mut self, read: &impl Fn(Operand) -> Value) -> StatementId {
-        if let Cache::Constant(Some(id)) = self.root.cache {
-            return id;
-        }
-        self.buckets.clear();
-        self.buckets.extend(self.index.list_buckets(read));
-        let site = Site { index: &self.index, buckets: &self.buckets, read };
-        site.specialize_node(&mut self.root, &mut self.output)
+        poll_cancellation();
+        let translator = self.translator;
+        self.specialize_action(&translator.terms.parts[self.part_index], &Site::new(translator, read, None))
     }
 
     pub fn get_statement(&self, id: StatementId) -> &Shared<Statement> {
-        &self.output.statements[id as usize]
+        &self.statements[id as usize]
     }
 
-    /// The distinct results so far, and the statements inside them.
-    pub fn statements(&self) -> impl Iterator<Item = &Statement> + Clone {
-        self.output.statements.iter().map(|statement| &**statement)
+    #[inline]
+    fn get_or_compute(&mut self, key: Fingerprint, compute: impl FnOnce(&mut Self) -> u32) -> u32 {
+        self.results.get(&key).copied().unwrap_or_else(|| {
+            let id = compute(self);
+            *self.results.entry(key).or_insert(id)
+        })
     }
 
-    /// The distinct predicates of the rules in [`Self::statements`].
-    pub fn predicates(&self) -> impl Iterator<Item = &Predicate> {
-        self.output.predicates.iter().map(|predicate| &**predicate)
-    }
-
-    /// The number of rules in the part.
-    pub fn rule_count(&self) -> usize {
-        self.rule_count
-    }
-}
-
-impl Output<'_> {
     fn intern_statement(&mut self, statement: Statement) -> StatementId {
         self.statements.insert_full(Shared::new(statement)).0 as StatementId
     }
 
-    fn intern_predicate(&mut self, predicate: Predicate) -> Shared<Predicate> {
-        let index = self.predicates.insert_full(Shared::new(predicate)).0;
-        self.predicates[index].clone()
-    }
-
-    fn clone_statement(&self, id: StatementId) -> Shared<Statement> {
-        self.statements[id as usize].clone()
-    }
-
-    fn intern_sequence(&mut self, mut ids: SmallVec<[StatementId; 4]>) -> StatementId {
-        ids.retain(|id| !self.statements[*id as usize].is_keep());
-        match *ids {
-            [id] => id,
-            _ => self.intern_statement(Statement::Sequence(ids.iter().map(|&id| self.clone_statement(id)).collect())),
+    fn intern_sequence(&mut self, mut ids: SmallVec<[StatementId; 8]>) -> StatementId {
+        ids.retain(|id| *id != Self::KEEP);
+        if ids.len() <= 1 {
+            return ids.pop().unwrap_or(Self::KEEP);
         }
-    }
-}
-
-/// One link or origination.
-struct Site<'a, R> {
-    index: &'a RuleIndex,
-    buckets: &'a [BucketId],
-    read: &'a R,
-}
-
-impl<R: Fn(Operand) -> Value> Site<'_, R> {
-    #[inline]
-    fn get_or_compute<T: Clone>(&self, cache: &mut Cache<T>, compute: impl FnOnce() -> T) -> T {
-        match cache {
-            Cache::Disabled => compute(),
-            Cache::Constant(result) => result.get_or_insert_with(compute).clone(),
-            Cache::ByInputs(entry) => {
-                let (inputs, keys, results) = &mut **entry;
-                let values = inputs.operands.iter().map(|&operand| (self.read)(operand));
-                let index = if self.buckets.is_empty() {
-                    keys.intern_tuple(values)
-                } else {
-                    let buckets = self.buckets.iter().filter(|&&bucket| self.index.has_rules(bucket, &inputs.rules));
-                    keys.intern_tuple(values.chain(buckets.map(|&bucket| bucket.into())))
-                };
-                if index as usize == results.len() {
-                    results.push(compute());
-                }
-                results[index as usize].clone()
-            }
-        }
-    }
-
-    #[inline]
-    fn specialize_node(&self, node: &mut Node, output: &mut Output) -> StatementId {
-        self.get_or_compute(&mut node.cache, || self.specialize_kind(&mut node.kind, output))
-    }
-
-    fn specialize_kind(&self, kind: &mut NodeKind, output: &mut Output) -> StatementId {
-        let ids = match kind {
-            NodeKind::Operation(Operation::Insert(tag))
-                if output.known_member.map(self.read) == Some((self.read)(*tag)) =>
-            {
-                SmallVec::new()
-            }
-            NodeKind::Operation(operation) => {
-                let component = &output.translator.program.components[output.component];
-                let statements = output.translator.translate_operation(component, operation, self.read);
-                statements.into_iter().map(|statement| output.intern_statement(statement)).collect()
-            }
-            NodeKind::Sequence(nodes) => nodes.iter_mut().map(|node| self.specialize_node(node, output)).collect(),
-            NodeKind::Rules { lists, otherwise } => {
-                return self.specialize_rules(lists, otherwise.as_deref_mut(), output);
-            }
-        };
-        output.intern_sequence(ids)
-    }
-
-    fn specialize_rules(
-        &self,
-        nodes: &mut [ListNode],
-        otherwise: Option<&mut Node>,
-        output: &mut Output,
-    ) -> StatementId {
-        let (mut lists, mut last) = (Vec::new(), None);
-        for node in nodes {
-            let list = self.specialize_list(node, otherwise.is_some(), output);
-            lists.extend(list.rules);
-            last = list.last;
-            if last.is_some() {
-                break;
-            }
-        }
-        let statement = match last.or_else(|| Some(self.specialize_node(otherwise?, output))) {
-            Some(id) if lists.is_empty() => return id,
-            Some(id) => Statement::FirstMatch { lists, otherwise: output.clone_statement(id) },
-            None if lists.is_empty() => Statement::Sequence(Vec::new()),
-            None => Statement::EveryMatch { lists },
-        };
-        output.intern_statement(statement)
-    }
-
-    fn specialize_list(&self, node: &mut ListNode, is_first_match: bool, output: &mut Output) -> SpecializedList {
-        let ListNode { rules: nodes, unkeyed, keyed, cache } = node;
-        self.get_or_compute(cache, || {
-            let ids = keyed.first().zip(keyed.last()).map_or(0..0, |(first, last)| first.0..last.0 + 1);
-            let matching_ids = self.buckets.iter().flat_map(|&bucket| self.index.get_rules(bucket, &ids));
-            // The other ids belong to nested lists.
-            let matches = matching_ids.filter_map(|id| keyed.binary_search_by_key(id, |&(id, _)| id).ok());
-            let (mut rules, mut last) = (Vec::new(), None);
-            for index in matches.map(|entry| keyed[entry].1).sorted_unstable().merge(unkeyed.iter().copied()) {
-                let Some((predicate, id)) = self.specialize_rule(&mut nodes[index], output) else { continue };
-                let statement = output.clone_statement(id);
-                match &*predicate {
-                    Predicate::Constant(true) if is_first_match => {
-                        last = Some(id);
-                        break;
-                    }
-                    Predicate::Any(alternatives) if is_first_match && alternatives.len() > MAX_ALTERNATIVE_COUNT => {
-                        let predicates = alternatives.iter().map(|operand| output.intern_predicate(operand.clone()));
-                        rules.extend(predicates.map(|predicate| Rule { predicate, statement: statement.clone() }));
-                    }
-                    _ => rules.push(Rule { predicate, statement }),
-                }
-            }
-            SpecializedList { rules: (!rules.is_empty()).then(|| Shared::new(rules)), last }
+        self.get_or_compute(compute_fingerprint(&("do", &ids)), |this| {
+            this.intern_statement(Statement::Sequence(ids.iter().map(|&id| this.get_statement(id).clone()).collect()))
         })
     }
 
-    /// Returns `None` if the rule never matches.
-    fn specialize_rule(&self, rule: &mut RuleNode, output: &mut Output) -> Option<(Shared<Predicate>, StatementId)> {
-        let predicate = self.get_or_compute(&mut rule.predicate, || {
-            let conjuncts =
-                rule.conjuncts.iter().map(|conjunct| output.translator.translate_condition(conjunct, self.read));
-            let predicate = Predicate::all(conjuncts);
-            (predicate != Predicate::Constant(false)).then(|| output.intern_predicate(predicate))
-        })?;
-        Some((predicate, self.specialize_node(&mut rule.action, output)))
+    fn specialize_action(&mut self, term: &ActionTerm, site: &Site<impl Fn(Operand) -> Value>) -> StatementId {
+        let read = |operand| site.read_value(operand);
+        match term.kind {
+            ActionKind::Apply(Operation::Keep) => Self::KEEP,
+            ActionKind::Apply(Operation::Insert(tag)) if self.known_member.map(read) == Some(read(tag)) => Self::KEEP,
+            ActionKind::Apply(ref operation) => {
+                self.get_or_compute(site.compute_key(term.fingerprint(), None, term.inputs), |this| {
+                    let statements = site.translator.translate_operation(this.part_index, operation, &read);
+                    let ids = statements.into_iter().map(|statement| this.intern_statement(statement)).collect();
+                    this.intern_sequence(ids)
+                })
+            }
+            ActionKind::Sequence(ref steps) => {
+                let ids = steps.iter().map(|step| self.specialize_action(step, site)).collect();
+                self.intern_sequence(ids)
+            }
+            ActionKind::Rules { order, ref rules, ref otherwise } => {
+                let (fragments, last) = self.specialize_list(term.fingerprint(), order, rules, site);
+                let otherwise = last.unwrap_or_else(|| self.specialize_action(otherwise, site));
+                if fragments.is_empty() {
+                    return otherwise;
+                }
+                let key = compute_fingerprint(&("rules", order, &fragments, otherwise));
+                self.get_or_compute(key, |this| this.build_rules(order, fragments, otherwise))
+            }
+        }
+    }
+
+    /// Returns the rules that remain, and possibly the statement of a later one that always matches.
+    fn specialize_list(
+        &mut self,
+        fingerprint: Fingerprint,
+        order: RuleOrder,
+        rules: &List<(ConditionTerm, ActionTerm)>,
+        site: &Site<impl Fn(Operand) -> Value>,
+    ) -> (SmallVec<[SectionFragment; 8]>, Option<StatementId>) {
+        let mut fragments = SmallVec::new();
+        let Some(index) = rules.load_index(true, false) else {
+            let mut fragment = self.specialize_rules(order, &rules.items, 0..rules.items.len() as u32, site);
+            let last = fragment.last().filter(|rule| rule.1 == TRUE && order != RuleOrder::Every).map(|rule| rule.2);
+            fragment.truncate(fragment.len() - usize::from(last.is_some()));
+            fragments.extend((!fragment.is_empty()).then(|| (0, self.intern_fragment(fragment))));
+            return (fragments, last);
+        };
+        let compute_fragment = |this: &mut Self, indexes: &[u32]| {
+            let fragment = this.specialize_rules(order, &rules.items, indexes.iter().copied(), site);
+            this.intern_fragment(fragment)
+        };
+        let mut add_fragment =
+            |index, id| fragments.extend((id != EMPTY_FRAGMENT).then(|| (rules.get_section(index, order), id)));
+        for bucket in index.list_buckets(|input| site.list_values(input)) {
+            let Some(groups) = rules.load_groups(index, bucket, order) else {
+                index.buckets[bucket as usize]
+                    .iter()
+                    .for_each(|&index| add_fragment(index, compute_fragment(self, &[index])));
+                continue;
+            };
+            for group in groups {
+                let key = site.compute_key(fingerprint, Some(group.id), group.inputs | self.implicit_inputs);
+                add_fragment(group.indexes[0], self.get_or_compute(key, |this| compute_fragment(this, &group.indexes)));
+            }
+        }
+        (fragments, None)
+    }
+
+    fn intern_fragment(&mut self, fragment: Fragment) -> u32 {
+        if fragment.is_empty() { EMPTY_FRAGMENT } else { self.fragments.insert_full(fragment).0 as u32 }
+    }
+
+    #[inline]
+    fn specialize_rules(
+        &mut self,
+        order: RuleOrder,
+        rules: &[(ConditionTerm, ActionTerm)],
+        indexes: impl Iterator<Item = u32>,
+        site: &Site<impl Fn(Operand) -> Value>,
+    ) -> Fragment {
+        let mut fragment = Fragment::new();
+        for index in indexes {
+            let (condition, action) = &rules[index as usize];
+            let predicate = self.conditions.specialize_condition(condition, site);
+            if predicate != FALSE {
+                fragment.push((index, predicate, self.specialize_action(action, site)));
+            }
+            if predicate == TRUE && order != RuleOrder::Every {
+                break;
+            }
+        }
+        fragment
+    }
+
+    fn build_rules(
+        &mut self,
+        order: RuleOrder,
+        mut fragments: SmallVec<[SectionFragment; 8]>,
+        mut otherwise: StatementId,
+    ) -> StatementId {
+        let mut lists = Vec::new();
+        fragments.sort_unstable();
+        for section in fragments.chunk_by(|left, right| left.0 == right.0) {
+            let key = compute_fingerprint(&(order, section));
+            let (list, last) = self.sections.get(&key).cloned().unwrap_or_else(|| {
+                let result = self.build_section(order != RuleOrder::Every, section);
+                self.sections.entry(key).or_insert(result).clone()
+            });
+            lists.extend(list);
+            if let Some(last) = last {
+                otherwise = last;
+                break;
+            }
+        }
+        match order {
+            _ if lists.is_empty() => otherwise,
+            RuleOrder::Any if otherwise != Self::KEEP => otherwise,
+            RuleOrder::Every => self.intern_statement(Statement::EveryMatch { lists }),
+            _ => {
+                self.intern_statement(Statement::FirstMatch { lists, otherwise: self.get_statement(otherwise).clone() })
+            }
+        }
+    }
+
+    fn build_section(
+        &mut self,
+        is_first_match: bool,
+        fragments: &[SectionFragment],
+    ) -> (Option<RuleList>, Option<StatementId>) {
+        let entries = fragments.iter().flat_map(|&(_, id)| &self.fragments[id as usize]).sorted().dedup();
+        let (mut rules, mut last, mut alternatives) = (Vec::new(), None, Vec::new());
+        for &(_, predicate, id) in entries {
+            if predicate == TRUE && is_first_match {
+                last = Some(id);
+                break;
+            }
+            self.conditions.append_operands(predicate, false, &mut alternatives);
+            if !is_first_match || alternatives.len() <= MAX_ALTERNATIVE_COUNT {
+                alternatives.splice(.., [predicate]);
+            }
+            let predicates = alternatives.drain(..).map(|predicate| self.conditions.load_predicate(predicate));
+            rules.extend(
+                predicates.map(|predicate| Rule { predicate, statement: self.statements[id as usize].clone() }),
+            );
+        }
+        ((!rules.is_empty()).then(|| Shared::new(rules)), last)
     }
 }

@@ -1,0 +1,94 @@
+//! What the statements of one part do, as far as the layout depends on it.
+
+use foldhash::{HashMap, HashSet};
+use metaroute_policy::ir::{Member, OriginAs, Predicate, Rank, RuleList, Shared, Statement, Update};
+use metaroute_policy::{ComponentId, poll_cancellation};
+
+#[derive(Default, PartialEq)]
+pub(super) struct Usage {
+    /// The members that a predicate names. `None` stands for all members of a register.
+    pub(super) tested: HashSet<(ComponentId, Option<Member>)>,
+    /// The rank and the set of each assignment.
+    pub(super) assignments: HashSet<(Option<Rank>, Vec<Member>)>,
+    /// The cost of each inserted member, and of each removed one.
+    pub(super) inserted: HashMap<Member, u64>,
+    pub(super) removed: HashMap<Member, u64>,
+    pub(super) excluded: HashSet<Member>,
+    /// The ranks of `AtLeast` and `AtMost`.
+    pub(super) bounds: HashSet<Rank>,
+    pub(super) has_lower_bound: bool,
+    /// Whether a sum can prohibit a route.
+    pub(super) has_addition: bool,
+    /// Whether a rank can result that no statement names.
+    pub(super) computes_ranks: bool,
+}
+
+#[derive(Default)]
+struct Visitor<'a> {
+    usage: Usage,
+    lists: HashSet<&'a RuleList>,
+    predicates: HashSet<&'a Shared<Predicate>>,
+}
+
+impl Usage {
+    pub(super) fn new<'a>(statements: impl IntoIterator<Item = &'a Shared<Statement>>) -> Self {
+        let mut visitor = Visitor::default();
+        for statement in statements {
+            poll_cancellation();
+            visitor.visit_statement(statement);
+        }
+        visitor.usage
+    }
+
+    fn add_update(&mut self, update: &Update) {
+        self.computes_ranks |= !matches!(update, Update::AtLeast(_) | Update::AtMost(_));
+        self.has_lower_bound |= matches!(update, Update::AtLeast(_));
+        match update {
+            Update::AtLeast(rank) | Update::AtMost(rank) => _ = self.bounds.insert(*rank),
+            Update::Add { saturates, .. } => self.has_addition |= !saturates,
+            Update::Insert { member, cost } => _ = self.inserted.insert(member.clone(), *cost),
+            Update::Remove { member, cost } => _ = self.removed.insert(member.clone(), *cost),
+            Update::Exclude(member) => _ = self.excluded.insert(member.clone()),
+            Update::Map(_) | Update::Scale { .. } => {}
+        }
+    }
+
+    fn add_predicate(&mut self, predicate: &Predicate) {
+        match predicate {
+            Predicate::Not(operand) => self.add_predicate(operand),
+            Predicate::All(operands) | Predicate::Any(operands) => {
+                operands.iter().for_each(|operand| self.add_predicate(operand))
+            }
+            Predicate::Has { register, member } => _ = self.tested.insert((*register, Some(member.clone()))),
+            Predicate::Authorizes(_, OriginAs::Member(register)) => _ = self.tested.insert((*register, None)),
+            _ => {}
+        }
+    }
+}
+
+impl<'a> Visitor<'a> {
+    fn visit_statement(&mut self, statement: &'a Statement) {
+        match statement {
+            Statement::Sequence(statements) => statements.iter().for_each(|statement| self.visit_statement(statement)),
+            Statement::FirstMatch { lists, otherwise } => {
+                self.visit_lists(lists);
+                self.visit_statement(otherwise);
+            }
+            Statement::EveryMatch { lists } => self.visit_lists(lists),
+            Statement::Prohibit => {}
+            Statement::Assign { rank, members } => _ = self.usage.assignments.insert((*rank, members.clone())),
+            Statement::Update(update) => self.usage.add_update(update),
+        }
+    }
+
+    fn visit_lists(&mut self, lists: &'a [RuleList]) {
+        for list in lists {
+            for rule in if self.lists.insert(list) { list.as_slice() } else { &[] } {
+                if self.predicates.insert(&rule.predicate) {
+                    self.usage.add_predicate(&rule.predicate);
+                }
+                self.visit_statement(&rule.statement);
+            }
+        }
+    }
+}

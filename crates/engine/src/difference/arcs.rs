@@ -1,0 +1,101 @@
+//! Finds the changed arcs, and lowers what remains of the guards of the policy for each.
+
+use super::{ArcChange, Budget, Guard, GuardId, UNCONDITIONAL};
+use crate::compile::{Extensions, PrefixTests, Test};
+use crate::model::Change;
+use crate::table::FIRST_ARC_SLOT;
+use crate::{IndexSet, Model};
+use foldhash::HashMap;
+use itertools::Itertools;
+use metaroute_network::{ArcId, RouterId};
+use metaroute_policy::ir::{ConditionSpecializer, Predicate, PredicateId};
+use metaroute_policy::{Action, Component, ComponentKind, Operand, Operation, Preference};
+use smallvec::SmallVec;
+use std::sync::Arc;
+
+type PredicateIds = SmallVec<[PredicateId; 4]>;
+
+struct GuardBuilder<'a> {
+    model: &'a Model,
+    specializer: ConditionSpecializer,
+    prefix_tests: PrefixTests,
+    /// Each test, and whether it requires a route that the sender originates.
+    guards: IndexSet<(Test, bool)>,
+    ids: HashMap<PredicateIds, GuardId>,
+    /// By register: whether it is positive in every learned route of both models.
+    counts_hops: Vec<bool>,
+}
+
+/// Returns `None` if the guards exceed `budget`.
+pub(super) fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) -> Option<(Vec<Guard>, PrefixTests)> {
+    let Change { old, translation, .. } = *change;
+    let components = old.policy().program.components.iter().zip(&new.policy().program.components);
+    let mut builder = GuardBuilder {
+        model: new,
+        specializer: ConditionSpecializer::default(),
+        prefix_tests: PrefixTests::default(),
+        guards: IndexSet::from_iter([(Test::ALWAYS, false)]),
+        ids: HashMap::default(),
+        counts_hops: components.map(|(old, new)| is_hop_count(old) && is_hop_count(new)).collect(),
+    };
+    let parts = old.functions.parts.iter().zip(&new.functions.parts).enumerate();
+    let parts = parts.filter(|(_, (old, new))| !translation.is_identity() || !Arc::ptr_eq(old, new)).collect_vec();
+    let is_usable =
+        |model: &Model, arc: ArcId| model.network().is_arc_up(arc) && model.get_extension(arc) != Extensions::CLOSED;
+    let mut changes = Vec::new();
+    for receiver in 0..new.network().router_count() as RouterId {
+        budget.charge_nodes(0)?;
+        for (slot, &arc) in (FIRST_ARC_SLOT..).zip(new.network().get_incoming_arcs(receiver)) {
+            let old_arc = translation.find_old_arc(arc).filter(|&arc| is_usable(old, arc));
+            let is_usable = is_usable(new, arc);
+            let (mut is_unconditional, mut ids) = (old_arc.is_some() != is_usable, PredicateIds::new());
+            if let Some(old_arc) = old_arc.filter(|_| is_usable) {
+                for &(part, _) in
+                    parts.iter().filter(|(_, (old, new))| old.get_statement(old_arc) != new.get_statement(arc))
+                {
+                    is_unconditional |= !change.has_same_inputs(part, [old_arc, arc]);
+                    let (guard, read) = (&change.programs.parts[part], new.bound.read_arc(arc));
+                    ids.extend(builder.specializer.specialize_guard(guard, &new.bound.translator, &read));
+                }
+            }
+            if is_unconditional || !ids.is_empty() {
+                let guard = if is_unconditional { UNCONDITIONAL } else { builder.build_guard(ids, budget)? };
+                changes.push(ArcChange { receiver, slot, guard, is_usable });
+            }
+        }
+    }
+    let create_guard = |(test, requires_origin)| Guard { test, requires_origin, changes: Vec::new() };
+    let mut guards = builder.guards.into_iter().map(create_guard).collect_vec();
+    changes.into_iter().for_each(|change| guards[change.guard as usize].changes.push(change));
+    Some((guards, builder.prefix_tests))
+}
+
+impl GuardBuilder<'_> {
+    /// Returns the guard for the disjunction of `ids`.
+    fn build_guard(&mut self, ids: PredicateIds, budget: &mut Budget) -> Option<GuardId> {
+        if let Some(&id) = self.ids.get(&ids) {
+            return Some(id);
+        }
+        let (layout, predicate) =
+            (&self.model.layout, Predicate::any(ids.iter().map(|&id| self.specializer.build_predicate(id))));
+        budget.charge_nodes(predicate.count_nodes())?;
+        let test = layout.lower_predicate(&layout.weaken_predicate(&predicate, true), &mut self.prefix_tests);
+        let id = self.guards.insert_full((test, requires_zero_hops(&predicate, &self.counts_hops))).0 as GuardId;
+        Some(*self.ids.entry(ids).or_insert(id))
+    }
+}
+
+fn is_hop_count(component: &Component) -> bool {
+    matches!(component.kind, ComponentKind::Number { max: 1.., preference: Preference::Smaller })
+        && component.absent.is_none()
+        && matches!(component.extend, Action::Apply(Operation::Add { operand: Operand::Constant(1..), .. }, _))
+}
+
+fn requires_zero_hops(predicate: &Predicate, counts_hops: &[bool]) -> bool {
+    match predicate {
+        Predicate::RankIn { register, max: 0, .. } => counts_hops[*register],
+        Predicate::All(terms) => terms.iter().any(|term| requires_zero_hops(term, counts_hops)),
+        Predicate::Any(terms) => terms.iter().all(|term| requires_zero_hops(term, counts_hops)),
+        _ => false,
+    }
+}

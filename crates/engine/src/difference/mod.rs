@@ -1,0 +1,177 @@
+//! The arcs and originations whose results differ between two models.
+
+mod arcs;
+mod originations;
+
+use crate::compile::{Layout, PrefixInputs, PrefixTests, Test};
+use crate::model::Change;
+use crate::simd::LaneMask;
+use crate::table::FIRST_ARC_SLOT;
+use crate::translation::Translation;
+use crate::{ClassId, LANE_COUNT, Model, Table};
+use itertools::Itertools;
+use metaroute_network::{DestinationId, Network, RouterId};
+use metaroute_policy::{Signatures, poll_cancellation};
+use smallvec::SmallVec;
+
+/// An index into [`Difference::guards`].
+type GuardId = u32;
+const UNCONDITIONAL: GuardId = 0;
+/// A rollout starts from empty tables if it changes more than one arc in this many for all routes.
+const MAX_CHANGED_FRACTION: usize = 8;
+/// About a millisecond, in which the guards of a small network are never refused.
+const MIN_BUDGET: usize = 100_000;
+/// A larger guard only selects prefixes, because testing it on a route can cost more than the repair that it saves.
+const MAX_ROUTE_TEST_SIZE: usize = 128;
+
+/// An arc of the new network whose extension may differ from the old one for the routes that pass its *guard*.
+pub(crate) struct ArcChange {
+    pub(crate) receiver: RouterId,
+    pub(crate) slot: u32,
+    guard: GuardId,
+    is_usable: bool,
+}
+
+struct Guard {
+    /// A test of the prefix and of the sender's route in the new layout.
+    test: Test,
+    /// Whether only a route passes that the sender originates.
+    requires_origin: bool,
+    changes: Vec<ArcChange>,
+}
+
+/// The difference as it affects some destinations, each of which represents the class with its index.
+pub(crate) struct Difference<'a> {
+    layout: &'a Layout,
+    guards: Vec<Guard>,
+    prefix_tests: PrefixTests,
+    /// Those of the classes, for the prefix lists that the guards read.
+    signatures: Signatures,
+    /// For each distinct signature, the guards that have a change and can pass.
+    open_guards: Vec<Vec<GuardId>>,
+    /// For each class, the routers whose origination has appeared, disappeared or changed.
+    origins: Vec<SmallVec<[RouterId; 2]>>,
+}
+
+/// The number of nodes of guards that may still be built or evaluated.
+struct Budget(usize);
+
+impl Budget {
+    fn charge_nodes(&mut self, node_count: usize) -> Option<()> {
+        poll_cancellation();
+        self.0 = self.0.checked_sub(node_count)?;
+        Some(())
+    }
+}
+
+impl<'a> Difference<'a> {
+    /// Returns `None` if the weights of the two models cannot be compared, or if finding the difference would cost a large
+    /// part of a run from empty tables, which extends each block over each arc several times.
+    pub(crate) fn new(
+        old: &Model,
+        new: &'a Model,
+        translation: &Translation,
+        destinations: &[DestinationId],
+    ) -> Option<Self> {
+        let change = Change::new(old, &new.bound, translation)?;
+        let mut budget = Budget(MIN_BUDGET + new.network().arc_count() * destinations.len().div_ceil(LANE_COUNT));
+        let (mut guards, prefix_tests) = arcs::compare_arcs(&change, new, &mut budget)?;
+        let prefixes = destinations.iter().map(|&destination| new.network().get_prefix(destination)).collect_vec();
+        let programs = &change.programs;
+        let lists = programs.parts.iter().chain([&programs.originations]).flat_map(|guard| guard.list_prefix_lists());
+        let signatures = Signatures::new(lists.unique(), &prefixes);
+        let open_guards = list_open_guards(&guards, &prefix_tests, &signatures, &mut budget)?;
+        guards
+            .iter_mut()
+            .filter(|guard| guard.test.count_nodes() > MAX_ROUTE_TEST_SIZE)
+            .for_each(|guard| guard.test = Test::ALWAYS);
+        let origins = originations::compare_originations(&change, destinations, &signatures);
+        Some(Self { layout: &new.layout, guards, prefix_tests, signatures, open_guards, origins })
+    }
+
+    /// Whether so few of `arc_count` arcs have changed that a rollout should repair its tables.
+    pub(crate) fn is_small(&self, arc_count: usize) -> bool {
+        self.guards[UNCONDITIONAL as usize].changes.len() <= arc_count / MAX_CHANGED_FRACTION + MAX_CHANGED_FRACTION
+    }
+
+    pub(crate) fn get_changed_origins(&self, class: ClassId) -> &[RouterId] {
+        &self.origins[class as usize]
+    }
+
+    /// Whether a changed arc can affect `class`. If its old `table` is known, a failed arc that it does not use cannot.
+    pub(crate) fn has_changed_arc(&self, class: ClassId, table: Option<&Table>) -> bool {
+        let is_relevant = |change: &ArcChange| {
+            change.is_usable || table.is_none_or(|table| table.get_slot(change.receiver as usize) == change.slot)
+        };
+        self.get_open_guards(class).iter().flat_map(|&guard| &self.guards[guard as usize].changes).any(is_relevant)
+    }
+
+    /// Whether a changed arc can affect `class`, which is `destination` of `network`, whatever fails.
+    fn can_affect_destination(&self, class: ClassId, network: &Network, destination: DestinationId) -> bool {
+        let leaves_origin = |change: &ArcChange| {
+            let arc = network.get_incoming_arcs(change.receiver)[(change.slot - FIRST_ARC_SLOT) as usize];
+            network.get_originations(destination).iter().any(|entry| entry.router == network.get_sender(arc))
+        };
+        let mut guards = self.get_open_guards(class).iter().map(|&guard| &self.guards[guard as usize]);
+        guards.any(|guard| !guard.requires_origin || guard.changes.iter().any(leaves_origin))
+    }
+
+    fn get_open_guards(&self, class: ClassId) -> &[GuardId] {
+        &self.open_guards[self.signatures.ids[class as usize] as usize]
+    }
+
+    pub(crate) fn get_guard(&self, change: &ArcChange) -> &Test {
+        &self.guards[change.guard as usize].test
+    }
+
+    /// Returns the inputs of the guards for a block, and each change with the lanes in which its guard can pass.
+    pub(crate) fn list_block_changes(&self, classes: &[ClassId]) -> (PrefixInputs, Vec<(&ArcChange, LaneMask)>) {
+        let (mut inputs, mut guard_lanes) = (PrefixInputs::default(), vec![0; self.guards.len()]);
+        let signatures = classes.iter().map(|&class| self.signatures.get_signature(class as usize).as_slice());
+        inputs.load_signatures(&self.prefix_tests, self.layout, signatures);
+        for (lane, &class) in classes.iter().enumerate() {
+            self.get_open_guards(class).iter().for_each(|&guard| guard_lanes[guard as usize] |= 1 << lane);
+        }
+        let guards = self.guards.iter().zip(guard_lanes).filter(|&(_, lanes)| lanes != 0);
+        (inputs, guards.flat_map(|(guard, lanes)| guard.changes.iter().map(move |change| (change, lanes))).collect())
+    }
+}
+
+/// A guard is evaluated only for the empty signature, and for those with a fact that it reads.
+fn list_open_guards(
+    guards: &[Guard],
+    tests: &PrefixTests,
+    signatures: &Signatures,
+    budget: &mut Budget,
+) -> Option<Vec<Vec<GuardId>>> {
+    let (mut readers, mut open_by_default) = (vec![Vec::new(); tests.facts.len()], Vec::new());
+    let sizes = guards.iter().map(|guard| guard.test.count_nodes()).collect_vec();
+    for (id, guard) in (0..).zip(guards).filter(|(_, guard)| !guard.changes.is_empty()) {
+        guard.test.for_each_fact(&mut |index| readers[index].push(id));
+        open_by_default.extend((guard.test.decide(&[]) != Some(false)).then_some(id));
+    }
+    let list_guards = |signature: &metaroute_policy::Signature| {
+        let facts = signature.iter().filter_map(|fact| tests.facts.get_index_of(fact)).sorted_unstable().collect_vec();
+        let ids: Vec<GuardId> = facts.iter().flat_map(|&index| &readers[index]).copied().sorted().dedup().collect();
+        budget.charge_nodes(open_by_default.len() + ids.iter().map(|&id| sizes[id as usize]).sum::<usize>())?;
+        let open = ids.iter().filter(|&&id| guards[id as usize].test.decide(&facts) != Some(false));
+        Some(open_by_default.iter().filter(|id| ids.binary_search(id).is_err()).chain(open).copied().collect())
+    };
+    signatures.distinct.iter().map(list_guards).collect()
+}
+
+impl Model {
+    /// Returns those of `destinations` of `other` that it can route differently from this model.
+    pub fn list_affected_destinations(&self, other: &Self, destinations: &[DestinationId]) -> Vec<DestinationId> {
+        let translation = Translation::new(self.network(), other.network());
+        let difference = Difference::new(self, other, &translation, destinations).filter(|_| translation.is_identity());
+        let is_affected = |index| {
+            let has_change = |difference: &Difference| {
+                !difference.get_changed_origins(index).is_empty()
+                    || difference.can_affect_destination(index, other.network(), destinations[index as usize])
+            };
+            difference.as_ref().is_none_or(has_change)
+        };
+        (0..).zip(destinations).filter_map(|(index, &destination)| is_affected(index).then_some(destination)).collect()
+    }
+}

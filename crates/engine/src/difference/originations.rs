@@ -1,0 +1,73 @@
+//! Finds the originations that have appeared, disappeared or changed their weight.
+
+use crate::model::{BoundPolicy, Change};
+use itertools::{EitherOrBoth, Itertools};
+use metaroute_network::{DestinationId, Network, Origination, RouterId};
+use metaroute_policy::{Fact, Signatures, poll_cancellation};
+use smallvec::SmallVec;
+
+/// Returns the routers of such originations for each of `destinations`, whose `signatures` cover the lists of the guard.
+pub(super) fn compare_originations(
+    change: &Change,
+    destinations: &[DestinationId],
+    signatures: &Signatures,
+) -> Vec<SmallVec<[RouterId; 2]>> {
+    let (old, new, guard) = (&change.old.bound, change.new, &change.programs.originations);
+    let (mut origins, mut candidates) = (vec![SmallVec::new(); destinations.len()], Vec::new());
+    let has_same_values = new.has_same_origin_values(old);
+    if has_same_values && guard.is_false() && new.network.shares_originations_with(&old.network) {
+        return origins;
+    }
+    for (class, &destination) in destinations.iter().enumerate() {
+        poll_cancellation();
+        let old_destination = change.translation.find_old_destination(destination);
+        let old_entries = old_destination.into_iter().flat_map(|id| list_live_originations(&old.network, id));
+        let old_entries =
+            old_entries.filter_map(|entry| Some((change.translation.find_new_router(entry.router)?, entry)));
+        let entries = list_live_originations(&new.network, destination);
+        for pair in old_entries.merge_join_by(entries, |(router, _), entry| router.cmp(&entry.router)) {
+            match pair {
+                EitherOrBoth::Left((router, _)) | EitherOrBoth::Right(Origination { router, .. }) => {
+                    origins[class].push(router)
+                }
+                EitherOrBoth::Both((_, old_entry), entry) => {
+                    let (read_old, read) = (old.read_origination(old_entry), new.read_origination(entry));
+                    let has_same_inputs = has_same_values
+                        || guard.has_same_inputs((&old.translator, &read_old), (&new.translator, &read));
+                    if !has_same_inputs || guard.holds(&new.translator, &read, signatures.get_signature(class)) {
+                        candidates.push((class, [(old, old_entry), (new, entry)]));
+                    }
+                }
+            }
+        }
+    }
+    if candidates.is_empty() {
+        return origins;
+    }
+    let prefixes = candidates.iter().map(|&(class, _)| new.network.get_prefix(destinations[class])).collect_vec();
+    let lists = [old, new].into_iter().flat_map(|policy| &policy.policy.program.prefix_lists);
+    let signatures = Signatures::new(crate::IndexSet::from_iter(lists), &prefixes);
+    for (index, (class, sides)) in candidates.into_iter().enumerate() {
+        poll_cancellation();
+        origins[class].extend(has_other_weight(sides, signatures.get_signature(index)).then_some(sides[1].1.router));
+    }
+    origins
+}
+
+fn list_live_originations(network: &Network, destination: DestinationId) -> impl Iterator<Item = Origination> {
+    network.get_originations(destination).iter().copied().filter(|entry| network.is_router_live(entry.router))
+}
+
+fn has_other_weight(sides: [(&BoundPolicy, Origination); 2], facts: &[Fact]) -> bool {
+    let [old, new] = sides.map(|(policy, origination)| {
+        let originate = |register| {
+            let mut members = Vec::new();
+            Some((
+                policy.translator.originate(register, &policy.read_origination(origination), facts, &mut members)?,
+                members,
+            ))
+        };
+        (0..policy.policy.program.components.len()).map(originate).collect::<Option<Vec<_>>>()
+    });
+    old != new
+}

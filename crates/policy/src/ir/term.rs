@@ -1,0 +1,241 @@
+//! A program as a graph of *terms*, each identified by its content.
+//!
+//! A term has no span, and a symbol in it is a hash of its text. So it means the same in every version of a policy that
+//! declares the same attributes, and versions share the terms that they have in common, with their indexes.
+
+use std::hash::{Hash, Hasher};
+use std::sync::OnceLock;
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use smallvec::SmallVec;
+
+use super::Shared;
+use crate::rule_index::{BucketId, Form, Input, MIN_INDEXED_COUNT, RuleIndex};
+use crate::{Comparison, ComponentId, Operand, Operation, PrefixList, Source, Value};
+
+/// The most rules in one section of an ordered list.
+const SECTION_LENGTH: u32 = 1024;
+/// The rules of a smaller bucket are specialized one by one.
+const MIN_GROUPED_COUNT: usize = 4;
+
+pub(super) type ConditionTerm = Shared<Term<ConditionKind>>;
+pub(super) type ActionTerm = Shared<Term<ActionKind>>;
+
+/// A superset of some operands, each of which has the bit of [`get_input_bit`].
+pub(super) type InputMask = u64;
+/// The id of an attribute that only an earlier version declares.
+pub(super) const UNKNOWN_ATTRIBUTE: usize = usize::MAX;
+pub(super) const UNKNOWN_INPUT: InputMask = 1 << 63;
+
+pub(super) fn get_input_bit(operand: Operand) -> InputMask {
+    match operand.get_attribute() {
+        None => 0,
+        Some(UNKNOWN_ATTRIBUTE) => UNKNOWN_INPUT,
+        Some(id) => 1 << ((2 * id + usize::from(matches!(operand, Operand::Neighbor(_)))) % 63),
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Term<K> {
+    pub(super) kind: K,
+    /// The attributes that it reads.
+    pub(super) inputs: InputMask,
+}
+
+impl<K: Hash> Hash for Term<K> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.kind.hash(state);
+    }
+}
+
+#[derive(Debug, Hash)]
+pub(super) enum ConditionKind {
+    Constant(bool),
+    Not(ConditionTerm),
+    Junction {
+        is_conjunction: bool,
+        operands: List<ConditionTerm>,
+    },
+    /// Exactly one of the two holds.
+    Differs([ConditionTerm; 2]),
+    /// The values are sorted.
+    In(Operand, SmallVec<[Value; 2]>),
+    Compare(Operand, Comparison, Operand),
+    PrefixIn(PrefixList),
+    Authorizes(PrefixList, Source),
+    RouteCompare(ComponentId, Comparison, Operand),
+    RouteHas(ComponentId, Operand),
+}
+
+#[derive(Debug, Hash)]
+pub(super) enum ActionKind {
+    Apply(Operation),
+    Sequence(Vec<ActionTerm>),
+    Rules { order: RuleOrder, rules: List<(ConditionTerm, ActionTerm)>, otherwise: ActionTerm },
+}
+
+/// Which of the matching rules run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum RuleOrder {
+    First,
+    /// `otherwise` is `keep`.
+    Every,
+    /// All rules have the same action.
+    Any,
+}
+
+/// Conditions or rules, with indexes that are built on first use.
+#[derive(Debug)]
+pub(super) struct List<T> {
+    pub(super) items: Vec<T>,
+    /// `None` for a short list.
+    indexes: Option<Box<Indexes>>,
+}
+
+#[derive(Debug, Default)]
+struct Indexes {
+    /// Without and with keys for the prefix.
+    by_input: [OnceLock<RuleIndex>; 2],
+    groups: OnceLock<HashMap<BucketId, Vec<Group>>>,
+}
+
+/// The items of one bucket and section that read the same attributes.
+#[derive(Debug)]
+pub(super) struct Group {
+    /// Unique within the list.
+    pub(super) id: u64,
+    pub(super) inputs: InputMask,
+    pub(super) indexes: Vec<u32>,
+}
+
+pub(super) trait Item {
+    fn condition(&self) -> &ConditionTerm;
+    fn inputs(&self) -> InputMask;
+}
+
+impl Item for ConditionTerm {
+    fn condition(&self) -> &ConditionTerm {
+        self
+    }
+
+    fn inputs(&self) -> InputMask {
+        self.inputs
+    }
+}
+
+impl Item for (ConditionTerm, ActionTerm) {
+    fn condition(&self) -> &ConditionTerm {
+        &self.0
+    }
+
+    fn inputs(&self) -> InputMask {
+        self.0.inputs | self.1.inputs
+    }
+}
+
+impl<T: Hash> Hash for List<T> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.items.hash(state);
+    }
+}
+
+impl<T: Item> List<T> {
+    pub(super) fn new(items: Vec<T>) -> Self {
+        Self { indexes: (items.len() >= MIN_INDEXED_COUNT).then(Box::default), items }
+    }
+
+    fn inputs(&self) -> InputMask {
+        self.items.iter().fold(0, |inputs, item| inputs | item.inputs())
+    }
+
+    /// Returns the index of the conditions that can evaluate to `result`, which must be the same in each call.
+    #[inline]
+    pub(super) fn load_index(&self, result: bool, knows_prefix: bool) -> Option<&RuleIndex> {
+        let build_index = || {
+            RuleIndex::new(self.items.iter().map(Item::condition), result, |term| match &term.kind {
+                ConditionKind::In(operand, values) => Form::OneOf(Input::Attribute(*operand), values),
+                ConditionKind::PrefixIn(list) if knows_prefix => Form::Equals(Input::Prefix, list.key()),
+                ConditionKind::Not(operand) => Form::Not(operand),
+                ConditionKind::Differs(operands) => Form::Differs(operands),
+                ConditionKind::Junction { is_conjunction, operands } => {
+                    Form::Junction(*is_conjunction, &operands.items)
+                }
+                _ => Form::Opaque,
+            })
+        };
+        Some(self.indexes.as_ref()?.by_input[usize::from(knows_prefix)].get_or_init(build_index))
+    }
+
+    /// Returns the *section* of an item. Links share each section in which their rules are the same.
+    pub(super) fn get_section(&self, index: u32, order: RuleOrder) -> u64 {
+        if order == RuleOrder::Any { self.items[index as usize].inputs() } else { (index / SECTION_LENGTH).into() }
+    }
+
+    /// Returns the groups of `bucket` in `index`, which has no keys for the prefix, unless the bucket is small.
+    #[inline]
+    pub(super) fn load_groups(&self, index: &RuleIndex, bucket: BucketId, order: RuleOrder) -> Option<&[Group]> {
+        let build_groups = |bucket: BucketId, indexes: &[u32]| {
+            let get_key = |&index: &u32| (self.get_section(index, order), self.items[index as usize].inputs());
+            let sorted = indexes.iter().copied().sorted_by_key(get_key).chunk_by(get_key);
+            let groups = (u64::from(bucket) << 32..).zip(&sorted);
+            groups.map(|(id, ((_, inputs), indexes))| Group { id, inputs, indexes: indexes.collect() }).collect()
+        };
+        let indexes = self.indexes.as_ref().filter(|_| index.buckets[bucket as usize].len() >= MIN_GROUPED_COUNT)?;
+        let groups = indexes.groups.get_or_init(|| {
+            let buckets = (0..).zip(&index.buckets).filter(|(_, indexes)| indexes.len() >= MIN_GROUPED_COUNT);
+            buckets.map(|(id, indexes)| (id, build_groups(id, indexes))).collect()
+        });
+        Some(&groups[&bucket])
+    }
+}
+
+impl From<ConditionKind> for Term<ConditionKind> {
+    fn from(kind: ConditionKind) -> Self {
+        use ConditionKind::*;
+        let inputs = match &kind {
+            Constant(_) | PrefixIn(_) | Authorizes(_, Source::Route(_)) => 0,
+            Not(operand) => operand.inputs,
+            Junction { operands, .. } => operands.inputs(),
+            Differs([left, right]) => left.inputs | right.inputs,
+            Compare(left, _, right) => get_input_bit(*left) | get_input_bit(*right),
+            In(operand, _)
+            | Authorizes(_, Source::Operand(operand))
+            | RouteCompare(_, _, operand)
+            | RouteHas(_, operand) => get_input_bit(*operand),
+        };
+        Self { kind, inputs }
+    }
+}
+
+impl From<ActionKind> for Term<ActionKind> {
+    fn from(kind: ActionKind) -> Self {
+        let inputs = match &kind {
+            ActionKind::Apply(operation) => {
+                let mut operands = Vec::new();
+                operation.collect_operands(&mut operands);
+                operands.into_iter().fold(0, |inputs, operand| inputs | get_input_bit(operand))
+            }
+            ActionKind::Sequence(steps) => steps.iter().fold(0, |inputs, step| inputs | step.inputs),
+            ActionKind::Rules { rules, otherwise, .. } => rules.inputs() | otherwise.inputs,
+        };
+        Self { kind, inputs }
+    }
+}
+
+impl ConditionKind {
+    pub(super) fn children(&self) -> &[ConditionTerm] {
+        match self {
+            Self::Not(operand) => std::slice::from_ref(operand),
+            Self::Junction { operands, .. } => &operands.items,
+            Self::Differs(operands) => operands,
+            _ => &[],
+        }
+    }
+}
+
+impl ActionKind {
+    pub(super) fn is_keep(&self) -> bool {
+        matches!(self, Self::Apply(Operation::Keep))
+    }
+}
