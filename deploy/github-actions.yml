@@ -1,5 +1,6 @@
 # For a repository with policy.mr, the scripts of deploy/ci in ci/, and the client bundle from `metaroute cluster init`
-# in cluster/. The runners need `metaroute`, `git`, `gh` and a route to the controllers.
+# in cluster/. An inventory in network/ is judged and deployed with the policy.
+# The runners need `metaroute`, `git`, `gh` and a route to the controllers.
 #
 # A pull request can edit this file, so two settings outside it protect the deploy token:
 # - Limit the environment `routing`, which holds METAROUTE_DEPLOY_TOKEN, to the branch main.
@@ -24,7 +25,7 @@ jobs:
       pull-requests: write
     steps:
       - uses: actions/checkout@v4
-      - run: metaroute verify policy.mr --markdown "$RUNNER_TEMP/report.md"
+      - run: metaroute verify policy.mr ${{ hashFiles('network/routers.csv') && '--network network' }} --markdown "$RUNNER_TEMP/report.md"
         env:
           METAROUTE_TOKEN: ${{ secrets.METAROUTE_VERIFY_TOKEN }}
       - id: upload

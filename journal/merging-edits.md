@@ -4,7 +4,7 @@
 
 Two engineers rolled out different edits of one version. Both commands succeeded, and the first edit was gone.
 
-## The merge
+## The first merge, since replaced
 
 A merge of lines was ruled out by reading the workload: a prefix list is one line of up to several kilobytes, and rules are
 often appended at one position. A merge of the compiler's syntax tree loses comments and layout, and cannot run in `pull` on
@@ -21,6 +21,33 @@ duplicated `if` branch, because a removal on the other side moves the position. 
 
 The prover could decide whether two conditions exclude each other, but it needs a policy that compiles and has both. A
 syntactic check over equalities, ranges and prefix blocks covers every generated edit, and a wrong "no" is only a conflict.
+
+## A merge that does not guess
+
+The first merge paired removed and added items by position and similarity, and had its own parser. It deployed an edit of the
+rule for one AS on another AS, merged two reorderings into a third order, and split CSV rows into tokens. Its property test
+had only insertions and removals, and no model of which rule an edit was made to.
+
+| option | result |
+|---|---|
+| A library's three-way merge of lines or tokens, extended for insertions at one position | Not built. It aligns by the longest common subsequence, which is the same guess: among similar rules of several lines, a changed line lands in whichever rule has that position. It also needs the syntax to repair commas and `or`. |
+| Items of the compiler's syntax tree, identified by equal code or an equal key | Chosen. The library's diff only finds equal items and comments. |
+| Replaying the edit over each version since its base | Not built. It tells a removal and a later insertion from an edit, but if one version makes the same edit and the next changes it again, the submitted edit disappears with no conflict. |
+
+Similarity remains in one place, where it can only add a conflict. If both sides remove a rule and one inserts another, that
+is an edit against a removal, or two unrelated changes. It counts as an edit unless the rules have no literal in common, and
+either no name or no route.
+
+The check parses the merged text again and compares counts of equal items in all four versions. It shares the tree with the
+merge, but not the alignment, the ordering or the writer. Wrong guess: that the result would be shorter. The parser and the
+pairing by similarity are gone, but the check, `or` chains, data files and the rules for moves are new.
+
+## Whose line CI deployed
+
+A pull request is verified with one token and deployed with another, so every removal looked like undoing another author.
+Treating the last author with no base as CI is wrong exactly when it matters, after an urgent fix from a clone. A flag for the
+deploying token would need every pipeline to change. The recipe's request IDs already name the commit, so a token that cannot
+deploy treats those versions as its own.
 
 ## The base after a rollout
 

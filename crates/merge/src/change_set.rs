@@ -2,15 +2,16 @@
 
 use crate::conflict::MAX_EXCERPT_BYTES;
 use crate::inventory_merge::{align_cells, align_rows};
-use crate::source_diff::{FileVersions, MAX_LINE_COUNT, abbreviate_text, align_files, count_lines};
-use crate::source_merge::{is_prefix, list_tokens};
+use crate::source_diff::{
+    ChangedRegion, FileVersions, MAX_LINE_COUNT, abbreviate_text, align_files, count_lines, diff_sequences, list_hunks,
+};
 use foldhash::HashMap;
-use imara_diff::{Algorithm, Diff, InternedInput};
 use itertools::Itertools;
 use metaroute_network::{Network, hash_text};
 use metaroute_policy::Sources;
+use regex::Regex;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::LazyLock};
 
 const MAX_DESCRIPTION_COUNT: usize = 5;
 /// Bounds memory and the size of a stored [`ChangeSet`].
@@ -31,13 +32,24 @@ impl ChangeSet {
     pub fn subtract_changes(&self, other: &Self) -> Self {
         Self { added: &self.added - &other.added, removed: &self.removed - &other.removed, is_truncated: false }
     }
+
+    /// Whether this change removes everything that `earlier` added and restores what it removed, and adds nothing else.
+    pub fn reverses_all(&self, earlier: &Self) -> bool {
+        self.removed.is_superset(&earlier.added) && self.added == earlier.removed
+    }
+
+    pub fn reverses_part(&self, earlier: &Self) -> bool {
+        !self.removed.is_disjoint(&earlier.added) || !self.added.is_disjoint(&earlier.removed)
+    }
 }
 
 /// The elements in which a new policy or inventory differs from an old one.
 #[derive(Default)]
 pub struct Comparison {
-    /// By hash: the new count minus the old count, and an index into `descriptions`.
-    elements: HashMap<u64, (i64, usize)>,
+    /// By hash: the indexes into `descriptions` of its removal and of its addition. An element that moved has both.
+    elements: HashMap<u64, [Option<usize>; 2]>,
+    /// By hash, for the current hunk: the new count minus the old count, and an index into `descriptions`.
+    hunk: HashMap<u64, (i64, usize)>,
     descriptions: Vec<String>,
     is_truncated: bool,
 }
@@ -49,12 +61,13 @@ impl Comparison {
     pub fn from_sources(old: &Sources, new: &Sources) -> Self {
         let mut comparison = Self::default();
         for FileVersions { name, texts } in align_files([old, new]).filter(|file| file.texts[0] != file.texts[1]) {
-            if texts.iter().flatten().any(|text| count_lines(text) > MAX_LINE_COUNT) {
+            let ChangedRegion { texts, skipped_line_count } = ChangedRegion::find(texts.map(Option::unwrap_or_default));
+            if texts.iter().any(|text| count_lines(text) > MAX_LINE_COUNT) {
                 comparison.is_truncated = true;
                 continue;
             }
             let lines = texts.map(|text| {
-                let lines = text.unwrap_or_default().lines().map(str::trim).zip(1..);
+                let lines = text.lines().map(str::trim).zip(skipped_line_count + 1..);
                 lines.filter(|(line, _)| line.contains(char::is_alphanumeric)).collect_vec()
             });
             comparison.add_file(
@@ -79,68 +92,85 @@ impl Comparison {
                 }
             }
         }
+        comparison.finish_hunk();
         comparison
     }
 
     /// `lines` has the text and number of each old and each new line.
     fn add_file(&mut self, key: &str, names: [&str; 2], lines: &[Vec<(&str, usize)>; 2]) {
-        let mut input = InternedInput::default();
-        input.update_before(lines[0].iter().map(|line| line.0));
-        input.update_after(lines[1].iter().map(|line| line.0));
-        let diff = Diff::compute(Algorithm::Myers, &input);
-        let changed = [
-            diff.hunks().flat_map(|hunk| hunk.before).collect_vec(),
-            diff.hunks().flat_map(|hunk| hunk.after).collect(),
-        ];
-        let changed_texts =
-            [0, 1].map(|side| BTreeSet::from_iter(changed[side].iter().map(|&index| lines[side][index as usize].0)));
-        let has_moves = !changed_texts[0].is_disjoint(&changed_texts[1]);
+        let describe_line = |side: usize, (text, number)| format!("{}:{number}: {text}", names[side]);
+        let mut changed_texts = [BTreeSet::new(), BTreeSet::new()];
+        for ranges in list_hunks(&diff_sequences(lines.each_ref().map(|lines| lines.iter().map(|line| line.0)))) {
+            for (side, range) in ranges.into_iter().enumerate() {
+                for &line in &lines[side][range] {
+                    changed_texts[side].insert(line.0);
+                    self.add_elements(list_elements(key, line.0), SIGNS[side], describe_line(side, line));
+                }
+            }
+            self.finish_hunk();
+        }
+        if changed_texts[0].is_disjoint(&changed_texts[1]) {
+            return;
+        }
+        // A move changes which of the common lines are adjacent.
+        let is_common = |line: &&(&str, usize)| changed_texts[0].contains(line.0) == changed_texts[1].contains(line.0);
         for (side, sign) in SIGNS.into_iter().enumerate() {
-            let describe_line = |(text, number)| format!("{}:{number}: {text}", names[side]);
-            for line in changed[side].iter().map(|&index| lines[side][index as usize]) {
-                self.add_elements(list_elements(key, line.0), sign, describe_line(line));
-            }
-            // A move changes which of the common lines are adjacent.
-            let is_common = |line: &&(&str, usize)| {
-                has_moves && changed_texts[0].contains(line.0) == changed_texts[1].contains(line.0)
-            };
             for (previous, &line) in lines[side].iter().filter(is_common).tuple_windows() {
-                self.add_elements([format!("{key} {}\n{}", previous.0, line.0)], sign, describe_line(line));
+                self.add_elements([format!("{key} {}\n{}", previous.0, line.0)], sign, describe_line(side, line));
             }
+        }
+        self.finish_hunk();
+    }
+
+    /// Equal elements cancel only within a hunk: elsewhere in a file, the same line or prefix means something else.
+    fn finish_hunk(&mut self) {
+        for (hash, (count, index)) in std::mem::take(&mut self.hunk).into_iter().filter(|(_, (count, _))| *count != 0) {
+            self.elements.entry(hash).or_default()[usize::from(count > 0)].get_or_insert(index);
         }
     }
 
     fn add_elements(&mut self, elements: impl IntoIterator<Item = String>, sign: i64, description: String) {
         for element in elements {
-            self.is_truncated |= self.elements.len().max(self.descriptions.len()) >= MAX_ELEMENT_COUNT;
+            self.is_truncated |=
+                (self.elements.len() + self.hunk.len()).max(self.descriptions.len()) >= MAX_ELEMENT_COUNT;
             if self.is_truncated {
                 return;
             }
-            self.elements.entry(hash_text(&element)).or_insert((0, self.descriptions.len())).0 += sign;
+            self.hunk.entry(hash_text(&element)).or_insert((0, self.descriptions.len())).0 += sign;
         }
         self.descriptions.push(abbreviate_text(&description, MAX_EXCERPT_BYTES));
     }
 
     pub fn is_empty(&self) -> bool {
-        !self.is_truncated && self.elements.values().all(|&(count, _)| count == 0)
+        !self.is_truncated && self.elements.is_empty()
     }
 
     pub fn to_change_set(&self) -> ChangeSet {
-        let [removed, added] = SIGNS.map(|sign| {
-            self.elements.iter().filter(|(_, (count, _))| count.signum() == sign).map(|(&hash, _)| hash).collect()
+        let [removed, added] = [0, 1].map(|side| {
+            self.elements.iter().filter(|(_, indexes)| indexes[side].is_some()).map(|(&hash, _)| hash).collect()
         });
         ChangeSet { added, removed, is_truncated: self.is_truncated }
     }
 
-    /// Describes the first lines or rows in which this change undoes `earlier`, and forgets all elements of `earlier`.
+    /// Describes the first lines or rows in which this change undoes `earlier`, and forgets the elements of `earlier`.
     /// So over a history from newest to oldest, each element is attributed to the last change of it.
-    pub fn take_reversals(&mut self, earlier: &ChangeSet) -> Vec<String> {
+    ///
+    /// With `is_strict`, a doubt counts too: a move of what `earlier` added, or a change too large to compare.
+    pub fn take_reversals(&mut self, earlier: &ChangeSet, is_strict: bool) -> Vec<String> {
         let mut reversals = BTreeSet::new();
-        for (hashes, sign, verb) in [(&earlier.added, -1, "removes"), (&earlier.removed, 1, "restores")] {
-            let elements = hashes.iter().filter_map(|hash| self.elements.remove(hash));
-            reversals.extend(elements.filter(|(count, _)| count.signum() == sign).map(|(_, index)| (index, verb)));
+        for hash in earlier.added.union(&earlier.removed) {
+            let Some(&indexes) = self.elements.get(hash) else { continue };
+            reversals.extend(match (indexes, earlier.added.contains(hash), earlier.removed.contains(hash)) {
+                ([Some(index), Some(_)], true, is_move) if is_move || is_strict => Some((index, "removes")),
+                // A move of an element does not hide who added it.
+                (_, true, true) => continue,
+                ([Some(index), None], true, _) => Some((index, "removes")),
+                ([removal, Some(index)], _, true) if removal.is_none() || is_strict => Some((index, "restores")),
+                _ => None,
+            });
+            self.elements.remove(hash);
         }
-        if reversals.is_empty() && self.is_truncated && *earlier != ChangeSet::default() {
+        if is_strict && reversals.is_empty() && self.is_truncated && *earlier != ChangeSet::default() {
             return vec!["possibly, because the change is too large to compare".to_owned()];
         }
         let reversals = reversals.into_iter().take(MAX_DESCRIPTION_COUNT);
@@ -148,12 +178,24 @@ impl Comparison {
     }
 }
 
+/// Splits `line` as the stored hashes require, which differs from the compiler's tokens.
+fn list_words(line: &str) -> impl Iterator<Item = &str> {
+    static WORD: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r#"#.*|"[^"]*"?|[=!<>-][=>]*|[[:word:].:/[:^ascii:]]+|[[:^space:]]"#).expect("the pattern is valid")
+    });
+    WORD.find_iter(line).map(|word| word.as_str()).filter(|word| !word.starts_with('#'))
+}
+
+fn is_prefix(word: &str) -> bool {
+    !word.starts_with('"') && word.contains('/')
+}
+
 /// Lists the line without its prefixes, and each prefix both alone and together with that text.
 fn list_elements(file: &str, line: &str) -> impl Iterator<Item = String> {
-    let code = list_tokens(line).filter(|token| *token != "," && !is_prefix(token)).join(" ");
+    let code = list_words(line).filter(|token| *token != "," && !is_prefix(token)).join(" ");
     let (has_code, code) = (!code.is_empty(), format!("{file} {code}"));
     let code_hash = hash_text(&code);
-    let mut prefixes = list_tokens(line).filter(|token| is_prefix(token)).peekable();
+    let mut prefixes = list_words(line).filter(|token| is_prefix(token)).peekable();
     // Many lines differ only in their prefixes, so their common text identifies none of them.
     let code = (has_code && prefixes.peek().is_none()).then_some(code);
     let comment = line.split_once('#').map(|(_, comment)| format!("{file} #{comment}"));

@@ -33,6 +33,10 @@ pub struct Excerpt {
 }
 
 impl Excerpt {
+    pub(crate) fn from_text(text: &str) -> Self {
+        Self { line: None, text: abbreviate_text(text, MAX_EXCERPT_BYTES) }
+    }
+
     /// The line of `text` at the byte `offset`. A long line is shown from `offset`.
     pub(crate) fn from_offset(text: &str, offset: usize) -> Self {
         let line_start = text[..offset].rfind('\n').map_or(0, |index| index + 1);
@@ -45,6 +49,12 @@ impl Excerpt {
 }
 
 impl Conflict {
+    /// A conflict between two edits of `file` that has no position.
+    pub(crate) fn describe_file(file: &str, cause: &str) -> Self {
+        let [local, deployed] = ["edited", &format!("edited, and {cause}")].map(|text| Some(Excerpt::from_text(text)));
+        Self { file: file.to_owned(), local, deployed }
+    }
+
     /// Whether `other` is the same conflict, perhaps at other line numbers.
     pub fn has_same_texts(&self, other: &Self) -> bool {
         let [left, right] = [self, other]

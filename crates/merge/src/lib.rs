@@ -24,5 +24,5 @@ pub use change_set::{ChangeSet, Comparison};
 pub use conflict::{Conflict, Excerpt, Merge};
 pub use inventory_diff::{InventoryDiff, TableDiff};
 pub use inventory_merge::merge_inventories;
-pub use source_diff::SourceDiff;
+pub use source_diff::{SourceDiff, has_changed_files};
 pub use source_merge::merge_sources;

@@ -1,17 +1,19 @@
 //! The line diff of two policies.
 
-use imara_diff::{Algorithm, BasicLineDiffPrinter, Diff, InternedInput, UnifiedDiffConfig};
+use imara_diff::{Algorithm, Diff, InternedInput};
 use itertools::Itertools;
 use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
+use std::{hash::Hash, ops::Range};
 use utoipa::ToSchema;
 
 /// Every verdict stores its diff.
 const MAX_TEXT_BYTES: usize = 32 << 10;
 /// A longer unchanged line is abbreviated, so that it does not displace the changed ones.
 const MAX_CONTEXT_LINE_BYTES: usize = 200;
+const CONTEXT_LINE_COUNT: usize = 3;
 
-/// Bounds the memory of a diff. A file with more lines counts as replaced.
+/// Bounds the memory of a diff or merge. More lines count as replaced.
 pub(crate) const MAX_LINE_COUNT: usize = 2_100_000;
 
 /// The difference between the files of two policies.
@@ -43,6 +45,11 @@ pub(crate) fn align_files<const N: usize>(policies: [&Sources; N]) -> impl Itera
     std::iter::once(FileVersions { name: None, texts }).chain(others)
 }
 
+/// Whether the policies differ in more than the name of the root file.
+pub fn has_changed_files(old: &Sources, new: &Sources) -> bool {
+    align_files([old, new]).any(|file| file.texts[0] != file.texts[1])
+}
+
 impl SourceDiff {
     /// Compares `new` with `old`.
     pub fn compute(old: &Sources, new: &Sources) -> Self {
@@ -59,23 +66,23 @@ impl SourceDiff {
         let mut result = Self::default();
         for FileVersions { name, texts } in files.filter(|file| file.texts[0] != file.texts[1]) {
             result.changed_file_count += 1;
-            let [old_count, new_count] = texts.map(|text| count_lines(text.unwrap_or_default()));
+            let region = ChangedRegion::find(texts.map(Option::unwrap_or_default));
+            let [old_count, new_count] = region.texts.map(count_lines);
             if old_count.max(new_count) > MAX_LINE_COUNT {
                 result.removed_line_count += old_count as u32;
                 result.added_line_count += new_count as u32;
                 result.is_truncated = true;
                 continue;
             }
-            let input = InternedInput::new(texts[0].unwrap_or_default(), texts[1].unwrap_or_default());
-            let diff = Diff::compute(Algorithm::Myers, &input);
+            let lines = region.texts.map(|text| text.split_inclusive('\n').collect_vec());
+            let diff = diff_sequences(lines.each_ref().map(|lines| lines.iter()));
             result.added_line_count += diff.count_additions();
             result.removed_line_count += diff.count_removals();
             if result.text.len() <= MAX_TEXT_BYTES {
                 let old_name = texts[0].map_or("/dev/null", |_| name.unwrap_or(&old.root));
                 let new_name = texts[1].map_or("/dev/null", |_| name.unwrap_or(&new.root));
                 result.text += &format!("--- {old_name}\n+++ {new_name}\n");
-                let printer = BasicLineDiffPrinter(&input.interner);
-                result.append_hunks(&diff.unified_diff(&printer, UnifiedDiffConfig::default(), &input).to_string());
+                result.append_hunks(&diff, &lines, region.skipped_line_count);
             }
         }
         result.is_truncated |= result.text.len() > MAX_TEXT_BYTES;
@@ -83,13 +90,76 @@ impl SourceDiff {
         result
     }
 
-    fn append_hunks(&mut self, hunks: &str) {
-        for line in hunks.lines() {
-            let max_bytes = if line.starts_with(' ') { MAX_CONTEXT_LINE_BYTES } else { usize::MAX };
-            self.text += &abbreviate_text(line, max_bytes);
-            self.text.push('\n');
+    /// Appends `diff` in the unified format. The printer of `imara-diff` misnumbers a hunk near the start of a file.
+    fn append_hunks(&mut self, diff: &Diff, [old, new]: &[Vec<&str>; 2], skipped_line_count: usize) {
+        let format_range = |range: Range<usize>| {
+            format!("{},{}", skipped_line_count + range.start + usize::from(!range.is_empty()), range.len())
+        };
+        for changes in list_hunks(diff)
+            .collect_vec()
+            .chunk_by(|[left, _], [right, _]| right.start - left.end <= 2 * CONTEXT_LINE_COUNT)
+        {
+            let (first, last) = (&changes[0], &changes[changes.len() - 1]);
+            let [before, after] = [first[0].start, old.len() - last[0].end].map(|count| count.min(CONTEXT_LINE_COUNT));
+            let [old_range, new_range] =
+                [0, 1].map(|side| format_range(first[side].start - before..last[side].end + after));
+            self.text += &format!("@@ -{old_range} +{new_range} @@\n");
+            let mut index = first[0].start - before;
+            for [removed, added] in changes {
+                self.append_lines(' ', &old[index..removed.start]);
+                self.append_lines('-', &old[removed.clone()]);
+                self.append_lines('+', &new[added.clone()]);
+                index = removed.end;
+            }
+            self.append_lines(' ', &old[index..index + after]);
         }
     }
+
+    fn append_lines(&mut self, marker: char, lines: &[&str]) {
+        let max_bytes = if marker == ' ' { MAX_CONTEXT_LINE_BYTES } else { MAX_TEXT_BYTES };
+        for line in lines {
+            if self.text.len() <= MAX_TEXT_BYTES {
+                self.text += &format!("{marker}{}\n", abbreviate_text(line.trim_end_matches(['\n', '\r']), max_bytes));
+            }
+        }
+    }
+}
+
+/// The lines of two texts from their first difference to their last, with context.
+pub(crate) struct ChangedRegion<'a> {
+    pub(crate) texts: [&'a str; 2],
+    pub(crate) skipped_line_count: usize,
+}
+
+impl<'a> ChangedRegion<'a> {
+    pub(crate) fn find(texts: [&'a str; 2]) -> Self {
+        const BLOCK_BYTES: usize = 256;
+        let [old, new] = texts.map(str::as_bytes);
+        let count_equal = |(left, right): (&[u8], &[u8])| (left == right).then_some(left.len());
+        let prefix: usize = old.chunks(BLOCK_BYTES).zip(new.chunks(BLOCK_BYTES)).map_while(count_equal).sum();
+        let suffix: usize =
+            old[prefix..].rchunks(BLOCK_BYTES).zip(new[prefix..].rchunks(BLOCK_BYTES)).map_while(count_equal).sum();
+        let start = memchr::memrchr_iter(b'\n', &old[..prefix]).nth(CONTEXT_LINE_COUNT).map_or(0, |index| index + 1);
+        let mut line_ends = memchr::memchr_iter(b'\n', &old[old.len() - suffix..]);
+        let skipped_suffix = line_ends.nth(CONTEXT_LINE_COUNT).map_or(0, |index| suffix - index - 1);
+        Self {
+            texts: texts.map(|text| &text[start..text.len() - skipped_suffix]),
+            skipped_line_count: count_lines(&texts[0][..start]),
+        }
+    }
+}
+
+pub(crate) fn diff_sequences<T: Hash + Eq>([old, new]: [impl Iterator<Item = T>; 2]) -> Diff {
+    let mut input =
+        InternedInput { before: Vec::new(), after: Vec::new(), interner: imara_diff::Interner::new(old.size_hint().0) };
+    input.update_before(old);
+    input.update_after(new);
+    Diff::compute(Algorithm::Myers, &input)
+}
+
+/// Yields the removed and the added range of each change.
+pub(crate) fn list_hunks(diff: &Diff) -> impl Iterator<Item = [Range<usize>; 2]> {
+    diff.hunks().map(|hunk| [hunk.before, hunk.after].map(|range| range.start as usize..range.end as usize))
 }
 
 /// Replaces what follows the first `max_bytes` of `text` with an ellipsis.
@@ -99,5 +169,5 @@ pub(crate) fn abbreviate_text(text: &str, max_bytes: usize) -> String {
 }
 
 pub(crate) fn count_lines(text: &str) -> usize {
-    text.bytes().filter(|&byte| byte == b'\n').count()
+    memchr::memchr_iter(b'\n', text.as_bytes()).count()
 }

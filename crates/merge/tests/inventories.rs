@@ -52,7 +52,7 @@ fn a_diff_counts_rows_and_a_reversal_names_them() {
     assert_eq!(diff.links.samples, ["changed b c: delay \"1\" to \"4\"", "added a c", "removed a b"]);
     let earlier = Comparison::from_inventories(&old, &new).to_change_set();
     let expected = ["removes links.csv: b c cost=1 delay=4", "restores links.csv: b c cost=7 delay=1"];
-    assert_eq!(Comparison::from_inventories(&new, &later).take_reversals(&earlier), expected);
+    assert_eq!(Comparison::from_inventories(&new, &later).take_reversals(&earlier, true), expected);
 }
 
 #[test]

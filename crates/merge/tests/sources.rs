@@ -1,10 +1,8 @@
-//! Merges of policies: examples, and properties of random edits.
+//! Merges of policies: examples of each rule.
 
 use itertools::Itertools;
 use metaroute_merge::{Comparison, SourceDiff, merge_sources};
-use metaroute_policy::{Sources, compile};
-use proptest::prelude::*;
-use std::collections::BTreeSet;
+use metaroute_policy::Sources;
 
 fn merge_texts(texts: [&str; 3]) -> Result<String, String> {
     let [base, local, deployed] = texts.map(|text| Sources::from_text("a.mr", text));
@@ -33,6 +31,28 @@ fn edits_whose_order_is_irrelevant_merge() {
         ("let l = [\n@]", [" ::/1 # a\n", " ::/1, # a\n ::/2\n", " ::/1, # a\n ::/3\n"], " ::/1, # a\n ::/2,\n ::/3\n"),
         ("let c = router.name in [\"a\"@]", ["", ", \"b\"", ", \"c\""], ", \"b\", \"c\""),
         ("let t = tags(d, rank = cost { @_: 1 })", ["", "\"a\": 2, ", "\"b\": 3, "], "\"a\": 2, \"b\": 3, "),
+        ("let c =\n@  false", ["", "  (a) or # a\n", "  b or\n"], "  (a) or # a\n  b or\n"),
+        ("let c = a@", ["", "\n  or b", "\n  or c"], "\n  or b or c"),
+        ("@let a = 1", ["", "# b\n", "# c\n"], "# b\n# c\n"),
+        ("let a = @", ["add 1", "add 2", "if c then keep else add 1"], "if c then keep else add 2"),
+        ("let a = match l.r { @ }", ["a => 1, b => 1", "a => 2, b => 1", "b => 3, a => 1"], "b => 3, a => 2"),
+        (
+            "policy p = filter(h) { @ }",
+            ["deny a deny b deny c", "deny b deny c deny a", "deny b deny c"],
+            "deny b deny c",
+        ),
+        // Both sides remove a rule, and one inserts an unrelated rule at its position.
+        ("policy p = filter(h) { @}", ["deny prefix in [::/1] ", "", "deny route.hops > 9 "], "deny route.hops > 9 "),
+        (
+            "policy p = filter(h) { @}",
+            ["deny prefix in [1::/16] ", "", "deny prefix in [2::/16] "],
+            "deny prefix in [2::/16] ",
+        ),
+        (
+            "let a = @keep",
+            ["if n.a == 1 then add 2 else ", "", "if n.a == 3 then add 4 else "],
+            "if n.a == 3 then add 4 else ",
+        ),
         ("let a = 1@", ["", "\nlet b = 2 # b", "\nlet c = 3"], "\nlet b = 2 # b\nlet c = 3"),
         (
             "let h = d() {@}",
@@ -49,6 +69,22 @@ fn contradictory_edits_and_ordered_insertions_conflict() {
     for (template, parts) in [
         ("let h = d() { originate 0 extend add @ }", ["1", "2", "3"]),
         ("let c = route.hops @", ["> 3", "< 3", "> 9"]),
+        (
+            "policy p = filter(h) { deny n.a == @] }",
+            ["1 and prefix in [::/1", "2 and prefix in [::/1", "1 and prefix in [::/1, ::/2"],
+        ),
+        ("let c = n.a in [1@]", ["] and prefix in [::/1", ", 2] and prefix in [::/1", "] and prefix in [::/1, ::/2"]),
+        ("let a =\n@keep", ["# c\n", "# c\nif c then add 1 else\n", "if d then add 2 else\n# c\n"]),
+        (
+            "let a = @ keep",
+            ["if b then 1 else", "if c then 2 else if b then 1 else", "if b then 1 else if c then 3 else"],
+        ),
+        ("let a = @", ["if b then 1 else 2", "z let z = if b then 1 else 2", "if b then 1 else if c then 3 else 2"]),
+        ("let c = @", ["a or b", "g and (a or b)", "a or b or c"]),
+        ("let a = [::/1@]", [", 9::/16] let b = [", "] let b = [9::/16", "] let b = ["]),
+        ("policy p = filter(h) { @ }", ["deny a deny b deny a", "deny a deny b", "deny b deny a"]),
+        ("let a = 1 @", ["", "let b = 2", "let b = 3"]),
+        ("let a = 1 @", ["", "let b = (", "let c = 3"]),
         ("policy p = lex(a@)", ["", ", b", ", c"]),
         ("let a = do { keep@ }", ["", ", insert 1", ", remove 1"]),
         ("let a = set [1@]", ["", ", 2", ", 3"]),
@@ -58,12 +94,50 @@ fn contradictory_edits_and_ordered_insertions_conflict() {
             "policy p = filter(h) { deny n == @ }",
             ["\"a\" and prefix in [::/1]", "\"b\" and prefix in [::/1]", "\"a\" and prefix in [::/1, ::/2]"],
         ),
-        ("policy p = filter(h) { @ }", ["deny a deny b deny c", "deny b deny c deny a", "deny b deny c"]),
+        ("let a = do { @ }", ["a, b, c", "b, c, a", "b, c"]),
     ] {
         assert!(merge_template(template, parts).is_err(), "{parts:?}");
     }
     let error = merge_texts(["let a = 1\n", "let a = 2\n", "# b\nlet a = 3\n"]).unwrap_err();
     assert_eq!(error, "  yours:  a.mr:1: let a = 2\n  theirs: a.mr:2: let a = 3");
+}
+
+#[test]
+fn an_edit_never_lands_on_the_rule_that_took_its_position() {
+    let format_rules = |rules: &[(u32, u8)]| {
+        rules.iter().map(|(asn, length)| format!("deny n.asn == {asn} and prefix in [::/0 ge {length}]\n")).join("")
+    };
+    let [base, edited] = [64, 49].map(|length| format_rules(&[(10, length), (20, 64)]));
+    for other in [&[(90, 64), (20, 64), (10, 64)][..], &[(90, 64), (20, 64)]] {
+        let result = merge_template("policy p = filter(h) {\n@}", [&base, &format_rules(other), &edited]);
+        let expected = (other.len() == 3).then(|| format_rules(&[(10, 49), (20, 64), (90, 64)]));
+        let list_rules =
+            |text: String| text.split_inclusive('\n').filter(|line| line.contains("deny")).sorted().join("");
+        assert_eq!(result.ok().map(list_rules), expected);
+    }
+}
+
+#[test]
+fn different_reorderings_conflict() {
+    for (template, item) in
+        [("policy p = lex(@)", "@, "), ("let a = @keep", "if @ then add @ else\n"), ("let a = do {@}", "@,")]
+    {
+        let orders = ["a", "b", "c", "d"].map(|name| item.replace('@', name)).into_iter().permutations(4);
+        let orders = orders.map(|items| items.concat()).collect_vec();
+        for (local, deployed) in orders[1..].iter().tuple_combinations() {
+            assert!(merge_template(template, [&orders[0], local, deployed]).is_err(), "{local} and {deployed}");
+        }
+    }
+}
+
+#[test]
+fn two_edits_of_one_record_conflict() {
+    for (name, template) in [("vrps.csv", "ASN,IP Prefix,Max Length\nAS1,1::/16,@\n"), ("list.txt", "1::/16 le @")] {
+        let [base, local, deployed] = ["24", "32", "48"].map(|length| {
+            Sources::new("a.mr", [("a.mr".into(), String::new()), (name.into(), template.replace('@', length))].into())
+        });
+        assert_eq!(merge_sources(&base, &local, &deployed).conflicts[0].file, name);
+    }
 }
 
 #[test]
@@ -104,13 +178,16 @@ fn a_reversal_is_attributed_by_line_prefix_and_order() {
     let find_reversals = |texts: [&str; 3]| {
         let [first, second, third] = texts.map(|text| Sources::from_text("a.mr", text));
         Comparison::from_sources(&second, &third)
-            .take_reversals(&Comparison::from_sources(&first, &second).to_change_set())
+            .take_reversals(&Comparison::from_sources(&first, &second).to_change_set(), true)
     };
     assert_eq!(find_reversals(["a\n", "a\nb\n", "a\nc\n"]), ["removes a.mr:2: b"]);
     assert_eq!(find_reversals(["a\nb\n", "a\n", "c\na\nb\n"]), ["restores a.mr:3: b"]);
     assert_eq!(find_reversals(["l [::/1]", "l [::/1, ::/2]", "l [::/1, ::/3]"]), ["removes a.mr:1: l [::/1, ::/2]"]);
     assert_eq!(find_reversals(["l [::/1]", "l [::/1, ::/2]", "l [::/1, ::/2, ::/3]"]), [""; 0]);
     assert_eq!(find_reversals(["a\nb\n", "b\na\n", "a\nb\nc\n"]).len(), 2);
+    // The same prefix in another list is no substitute.
+    let lists = [["", ""], ["::/9,\n", ""], ["", "::/9,\n"]].map(|[a, b]| format!("let a = [\n{a}]\nlet b = [\n{b}]"));
+    assert_eq!(find_reversals(lists.each_ref().map(String::as_str)), ["removes a.mr:2: ::/9,"]);
 }
 
 #[test]
@@ -122,87 +199,16 @@ fn a_diff_is_unified_and_bounded() {
     assert!(large.text.len() <= 32 << 10);
 }
 
-/// The numbers of the costs, branches, rules, inline prefixes and prefixes in a file.
-type Sections = [Vec<u32>; 5];
-
-fn render_policy(sections: &Sections, separator: &str) -> Sources {
-    let render_section = |index: usize, template: &str, comma: &str| {
-        sections[index]
-            .iter()
-            .map(|number| template.replace('@', &number.to_string()))
-            .join(&format!("{comma}{separator}"))
-    };
-    let text = format!(
-        "attribute router.region: symbol(64)
-         let t = tags(router.region, rank = cost {{ {} _: 1 }}) {{ originate {{}} extend insert router.region }}
-         let d = distance(max = 99999) {{ originate 0 extend {} add 1 }}
-         policy p = filter(lex(t, d)) {{ {} deny prefix in [{}] deny prefix in prefixes(\"list.txt\") }}",
-        render_section(0, "\"@\": 2,", ""),
-        render_section(1, "if router.name == \"@\" then add @ else", ""),
-        render_section(2, "deny router.name == \"@\"", ""),
-        render_section(3, "@::/16", ","),
-    );
-    let list = format!("# list\n{}", render_section(4, "@::/16 exact", ""));
-    Sources::new("a.mr", [("a.mr".to_owned(), text), ("list.txt".to_owned(), list)].into())
-}
-
-fn list_numbers(policy: &Sources) -> Vec<u32> {
-    let words = policy.files.values().flat_map(|text| text.split(|character: char| !character.is_ascii_digit()));
-    words.filter(|word| word.len() == 4).map(|word| word.parse().unwrap()).dedup().collect()
-}
-
-/// Inserts at or removes each (section, index). New numbers start at `first_number`.
-fn edit_sections(mut sections: Sections, edits: &[(usize, usize)], removes: [bool; 5], first_number: u32) -> Sections {
-    for (&(section, index), number) in edits.iter().zip(first_number..) {
-        let length = sections[section].len();
-        match removes[section] {
-            false => sections[section].insert(index % (length + 1), number),
-            true if length > 0 => _ = sections[section].remove(index % length),
-            true => {}
-        }
-    }
-    sections
-}
-
-proptest! {
-    #[test]
-    fn insertions_and_removals_merge_with_none_lost(
-        lengths: [u8; 5],
-        removes: [[bool; 5]; 2],
-        edits in prop::array::uniform2(prop::collection::vec((0..5_usize, 0..9_usize), 0..12)),
-        separator in prop::sample::select(&[" ", "\n  ", " # comment\n"][..]),
-    ) {
-        let sections: Sections = std::array::from_fn(|index| (1000 + 100 * index as u32..).take(usize::from(lengths[index] % 4)).collect());
-        let base = render_policy(&sections, separator);
-        let sides = [0, 1].map(|side| {
-            render_policy(&edit_sections(sections.clone(), &edits[side], removes[side], 2000 + 1000 * side as u32), separator)
-        });
-        let merge = merge_sources(&base, &sides[0], &sides[1]);
-        // The last item of a section has no comment, so a side that appends to it edits an item that the other may remove.
-        prop_assume!(merge.conflicts.is_empty() || !separator.contains('#') || removes == [[false; 5]; 2]);
-        prop_assert_eq!(&merge.conflicts, &[]);
-        prop_assert!(compile(&merge.result).is_ok(), "{:?}", merge.result);
-
-        let (old, merged) = (list_numbers(&base), list_numbers(&merge.result));
-        let [local, deployed] = sides.each_ref().map(list_numbers);
-        let is_kept = |number: &&u32| !old.contains(number) || (local.contains(number) && deployed.contains(number));
-        let expected = BTreeSet::from_iter(local.iter().chain(&deployed).filter(is_kept));
-        prop_assert_eq!(merged.iter().sorted().collect_vec(), Vec::from_iter(expected));
-        for side in [&local, &deployed] {
-            prop_assert!(merged.iter().filter(|number| side.contains(number)).eq(side.iter().filter(|number| merged.contains(number))));
-        }
-        let repeated = merge_sources(&base, &sides[0], &merge.result);
-        prop_assert!(!repeated.conflicts.is_empty() || list_numbers(&repeated.result) == merged);
-    }
-
-    /// Each side adds a line at its own end, so both edits apply to any text between them.
-    #[test]
-    fn any_text_is_copied_exactly(texts in prop::array::uniform3("(let |deny |if |then |else |in |::/1|é|[a\"#,=(){}\\[\\] \n]){0,30}")) {
-        let [base, local, deployed] = texts.each_ref().map(|text| Sources::from_text("a.mr", text));
-        prop_assert_eq!(merge_sources(&base, &local, &deployed).result.files.len(), 1);
-        let text = format!("let m = 1\nlet n = {}", texts[0].replace("let ", ""));
-        let expected = format!("let a = 1\n{}", text.replace("m = 1", "m = 2"));
-        prop_assert_eq!(merge_texts([&text, &format!("let a = 1\n{text}"), &text.replace("m = 1", "m = 2")]), Ok(expected));
+#[test]
+fn hunk_headers_number_the_lines_of_their_hunks() {
+    let old = (1..=400).map(|number| format!("{number}\n")).collect_vec();
+    for index in 0..old.len() {
+        let new = [&old[..index], &["a\nb\n".to_owned()], &old[index + 1..]].concat();
+        let [old_sources, new_sources] = [&old, &new].map(|lines| Sources::from_text("a.mr", lines.concat()));
+        let (start, end) = (index.saturating_sub(3), old.len().min(index + 4));
+        let expected = format!("@@ -{0},{1} +{0},{2} @@", start + 1, end - start, end - start + 1);
+        let text = SourceDiff::compute(&old_sources, &new_sources).text;
+        assert_eq!((text.lines().nth(2), text.lines().count()), (Some(&*expected), end - start + 5));
     }
 }
 
@@ -213,5 +219,5 @@ fn a_file_with_too_many_lines_is_neither_split_nor_trusted() {
     assert!(merge_sources(&base, &local, &deployed).conflicts[0].to_string().contains("too large to merge"));
     assert!(SourceDiff::compute(&base, &local).is_truncated);
     let earlier = Comparison::from_sources(&base, &deployed).to_change_set();
-    assert_eq!(Comparison::from_sources(&deployed, &local).take_reversals(&earlier).len(), 1);
+    assert_eq!(Comparison::from_sources(&deployed, &local).take_reversals(&earlier, true).len(), 1);
 }

@@ -52,7 +52,7 @@ mod rule_index;
 mod sanitize;
 mod signature;
 mod sources;
-mod syntax;
+pub mod syntax;
 mod weight;
 
 pub use algebra::{Algebra, AlgebraKind};

@@ -50,9 +50,12 @@ pub fn read_source_file(path: &Path) -> io::Result<String> {
     if File::open(path)?.take(limit as u64 + 1).read_to_end(&mut bytes)? > limit {
         return Err(io::Error::other(format!("the file exceeds the limit of {} MiB", limit >> 20)));
     }
-    // The hash of a policy must not depend on the line endings of a checkout.
-    let text = encoding_rs::UTF_8.decode(&bytes).0;
-    Ok(if text.contains('\r') { text.replace("\r\n", "\n").replace('\r', "\n") } else { text.into_owned() })
+    Ok(normalize_line_ends(encoding_rs::UTF_8.decode(&bytes).0.into_owned()))
+}
+
+/// The hash and the diff of a policy must not depend on the line ends of a checkout.
+fn normalize_line_ends(text: String) -> String {
+    if text.contains('\r') { text.replace("\r\n", "\n").replace('\r', "\n") } else { text }
 }
 
 impl Sources {
@@ -89,6 +92,31 @@ impl Sources {
             };
         }
         Ok(sources)
+    }
+
+    /// Gives the files of a request the form in which [`read_source_file`] returns them.
+    pub fn normalize_files(mut self) -> Self {
+        for text in self.files.values_mut() {
+            *text = normalize_line_ends(
+                text.strip_prefix('\u{feff}').map(str::to_owned).unwrap_or_else(|| std::mem::take(text)),
+            );
+        }
+        self
+    }
+
+    /// Returns the first of `names` that the root does not refer to, directly or through its imports.
+    pub fn find_unused_file<'a>(&self, mut names: BTreeSet<&'a str>) -> Option<&'a str> {
+        let (mut visited, mut pending) = (BTreeSet::new(), vec![self.root.clone()]);
+        names.remove(self.root.as_str());
+        while !names.is_empty()
+            && let Some(module) = pending.pop()
+        {
+            for (name, kind) in find_dependencies(&module, self.files.get(&module).map_or("", |text| text)) {
+                names.remove(name.as_str());
+                pending.extend((kind == FileKind::Module && visited.insert(name.clone())).then_some(name));
+            }
+        }
+        names.first().copied()
     }
 
     /// The error message if the sources exceed a size limit.

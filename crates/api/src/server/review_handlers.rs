@@ -63,6 +63,6 @@ pub(super) async fn diff_sources(plane: Plane, query: QueryInput<SourceDiffQuery
 pub(super) async fn merge_edit(plane: Plane, Input(request): Input<MergeRequest>) -> ApiResult<Json<MergeReport>> {
     let (base, target) =
         tokio::try_join!(read_sources(&plane, request.base_version), read_sources(&plane, request.target_version))?;
-    let merge = run_computation(move || Ok(merge_sources(&base, &request.policy, &target))).await?;
+    let merge = run_computation(move || Ok(merge_sources(&base, &request.policy.normalize_files(), &target))).await?;
     Ok(Json(MergeReport { policy: merge.result, conflicts: merge.conflicts.iter().map(ToString::to_string).collect() }))
 }

@@ -14,6 +14,7 @@ use metaroute_policy::Sources;
 use metaroute_protocol::{Base, Blob, BlobId, Bytes, Verdict, VerdictState};
 pub(crate) use part::Part;
 use rebase::Rebased;
+use reversals::Reversal;
 
 use crate::history::{EditRecord, HistoryReader, decode_blob, format_edit_key, format_inventory_key};
 use crate::state::encode_json;
@@ -29,6 +30,8 @@ pub(crate) struct Edit {
     pub(crate) rollback_version: Option<u64>,
     pub(crate) rollback_inventory: bool,
     pub(crate) base: Base,
+    /// The edit must need no merge. Without `base`, this is its base.
+    pub(crate) expected_version: Option<u64>,
     /// The policy of a queued rollout, to merge into instead of the newest.
     pub(crate) queued_policy: Option<Blob>,
     pub(crate) is_dry_run: bool,
@@ -72,22 +75,36 @@ impl Edit {
         let old_inventory = history.read_inventory(newest)?;
         let mut policy =
             self.rebase_part::<Sources>(history, newest, submitted_policy.as_ref(), old_policy.as_ref())?;
-        let inventory =
+        let mut inventory =
             self.rebase_part::<Network>(history, newest, submitted_inventory.as_ref(), old_inventory.as_ref())?;
+        // A client sends a pulled inventory with its policy whenever the files may have changed.
+        if self.policy.is_some()
+            && inventory.edit.checkout.is_some()
+            && !inventory.is_edited
+            && inventory.refusal.is_none()
+        {
+            inventory = Rebased::default();
+        }
         let merge_base_version = policy.merge_base_version.or(inventory.merge_base_version);
-        if let Some(version) = merge_base_version.filter(|_| !policy.is_edited && !inventory.is_edited) {
+        if let Some(version) = merge_base_version
+            && [&policy, &inventory].iter().all(|part| !part.is_edited && part.refusal.is_none())
+        {
             *(if self.is_dry_run { &mut policy.warning } else { &mut policy.refusal }) = Some(format!(
                 "the files have no edit since their base, version {version}, so a rollout would keep version {newest} as it is. \
-                 To deploy them in its place, pass `--expect-version {newest}`, or use `rollback`."
+                 To deploy them in its place, pass `--base-version {newest}`, or use `rollback`."
             ));
         }
         let policy_blob = policy.blob.clone().or(old_policy.clone()).ok_or_else(|| ApiError::internal("no policy"))?;
         let sources: Arc<Sources> = decode_blob(&policy_blob)?;
         let old_sources: Sources = old_policy.as_ref().map(decode_blob).transpose()?.unwrap_or_default();
+        if self.policy.is_some() && policy.refusal.is_none() {
+            policy.refusal = describe_unused_edit(&old_sources, &sources);
+        }
 
         let mut verdict = Verdict {
             base_version: newest,
             merge_base_version,
+            reversals: policy.reversals.iter().chain(&inventory.reversals).map(Reversal::format_summary).collect(),
             source_diff: Some(SourceDiff::compute(&old_sources, &sources)),
             inventory_diff: Some(diff_inventories(old_inventory.as_ref(), inventory.blob.as_ref())?),
             rollback_version: self.rollback_version,
@@ -170,6 +187,13 @@ impl Edit {
         };
         Ok(Verdict { state: VerdictState::Refused, reason: Some(reason), ..check })
     }
+}
+
+/// Returns the reason to refuse `new` if it changes a file that it does not use.
+fn describe_unused_edit(old: &Sources, new: &Sources) -> Option<String> {
+    let changed = new.files.iter().filter(|&(name, text)| old.files.get(name).is_some_and(|old_text| old_text != text));
+    let name = new.find_unused_file(changed.map(|(name, _)| name.as_str()).collect())?;
+    Some(format!("the policy no longer uses {name}, so the edit of that file would have no effect"))
 }
 
 fn diff_inventories(old: Option<&Blob>, new: Option<&Blob>) -> ApiResult<InventoryDiff> {

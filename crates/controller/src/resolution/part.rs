@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_merge::{Comparison, InventoryDiff, Merge, merge_inventories, merge_sources};
+use metaroute_merge::{Comparison, InventoryDiff, Merge, has_changed_files, merge_inventories, merge_sources};
 use metaroute_network::{Network, NetworkError};
 use metaroute_policy::Sources;
 use metaroute_protocol::{Base, Blob, Checkout};
@@ -82,7 +82,7 @@ impl Part for Sources {
     }
 
     fn has_edits(old: &Self, new: &Self) -> bool {
-        old.compute_hash() != new.compute_hash()
+        has_changed_files(old, new)
     }
 
     fn compare_versions(old: &Self, new: &Self) -> Comparison {

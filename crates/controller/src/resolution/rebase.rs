@@ -1,6 +1,7 @@
 //! Applies the edit of a policy or an inventory to the newest version.
 
 use std::collections::{BTreeMap, btree_map::Entry};
+use std::mem::take;
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
@@ -8,7 +9,7 @@ use metaroute_api::{ApiResult, check_cancellation};
 use metaroute_merge::Conflict;
 use metaroute_protocol::Blob;
 
-use super::reversals::describe_reversals;
+use super::reversals::{Reversal, describe_reversals, describe_rolled_back_edits};
 use super::{Edit, Part};
 use crate::history::{HistoryReader, PartEdit, decode_blob};
 
@@ -21,6 +22,7 @@ pub(super) struct Rebased {
     pub(super) merge_base_version: Option<u64>,
     /// Whether the submission differs from its base, or from the newest version if it has none.
     pub(super) is_edited: bool,
+    pub(super) reversals: Vec<Reversal>,
     pub(super) refusal: Option<String>,
     pub(super) warning: Option<String>,
 }
@@ -37,7 +39,7 @@ impl Edit {
         let Some((submitted, deployed_blob)) = submitted.zip(deployed) else { return Ok(rebased) };
         let checkout = P::select_checkout(&self.base);
         rebased.edit.checkout = checkout.map(|checkout| (checkout.id.clone(), submitted.id()));
-        let base = match self.base.base_version {
+        let base = match self.base.base_version.or(self.expected_version.filter(|_| checkout.is_none())) {
             Some(version) => Some((version, P::require_blob(history, version)?)),
             None => checkout.map(|checkout| P::read_checkout(history, newest, checkout)).transpose()?,
         };
@@ -48,37 +50,65 @@ impl Edit {
         let Some((base_version, base)) = base.as_ref().filter(|(_, base)| base.id() != deployed_blob.id()) else {
             let comparison = P::compare_versions(&deployed, &local);
             rebased.edit.changes = comparison.to_change_set();
-            if base.is_none() && self.rollback_version.is_none() {
-                *(if self.is_dry_run { &mut rebased.warning } else { &mut rebased.refusal }) =
-                    describe_reversals::<P>(history, newest, &self.author, comparison)?;
+            rebased.is_edited &= !comparison.is_empty() || P::has_edits(&deployed, &local);
+            rebased.reversals = self.find_reversals::<P>(history, newest, comparison, base.is_some())?;
+            match (&base, self.rollback_version, self.is_dry_run) {
+                (None, None, true) => rebased.warning = describe_reversals::<P>(&rebased.reversals, newest),
+                (None, None, false) => rebased.refusal = describe_reversals::<P>(&take(&mut rebased.reversals), newest),
+                _ => {}
             }
             return Ok(rebased);
         };
         let base: P = decode_blob(base)?;
         let merge = P::merge_edits(&base, &local, &deployed);
-        let own_changes = P::compare_versions(&base, &local).to_change_set();
         rebased.is_edited &= P::has_edits(&base, &local);
         rebased.merge_base_version = Some(*base_version);
-        match &merge.result {
-            Ok(merged) => {
-                rebased.blob = Some(Blob::encode(merged));
-                rebased.edit.changes = P::compare_versions(&deployed, merged).to_change_set();
-                rebased.edit.merged_changes = rebased.edit.changes.subtract_changes(&own_changes);
-                rebased.refusal = self.check_copies(history, *base_version..=newest, [&local, &deployed, merged])?;
+        rebased.blob = merge.result.as_ref().ok().map(Blob::encode).or(rebased.blob);
+        rebased.refusal = match &merge.result {
+            _ if !merge.conflicts.is_empty() => {
+                Some(describe_conflicts(history, [*base_version, newest], [&base, &local], &merge.conflicts)?)
             }
-            Err(error) => {
-                let newest = history.read_version(newest)?.describe_version();
-                rebased.refusal = Some(format!(
-                    "merged into {newest}, the {} is invalid; `pull` writes the merged files\n{error}",
+            Err(error) => Some(format!(
+                "merged into {}, the {} is invalid; `pull` writes the merged files\n{error}",
+                history.read_version(newest)?.describe_version(),
+                P::NAME
+            )),
+            Ok(merged) if self.expected_version.is_some() && rebased.is_edited && P::has_edits(&local, merged) => {
+                Some(format!(
+                    "the {} is an edit of version {base_version}, not of the expected version {newest}. Run \
+                     `pull --out DIR` first, or omit `--expect-version` to merge the edit.",
                     P::NAME
-                ));
+                ))
             }
-        }
-        if !merge.conflicts.is_empty() {
-            rebased.refusal =
-                Some(describe_conflicts(history, [*base_version, newest], [&base, &local], &merge.conflicts)?);
-        }
+            Ok(merged) => {
+                let comparison = P::compare_versions(&deployed, merged);
+                let own_changes = P::compare_versions(&base, &local).to_change_set();
+                rebased.edit.changes = comparison.to_change_set();
+                rebased.edit.merged_changes = rebased.edit.changes.subtract_changes(&own_changes);
+                rebased.reversals = self.find_reversals::<P>(history, newest, comparison, true)?;
+                self.check_checkout(history, *base_version..=newest, [&local, &deployed, merged])?
+            }
+        };
         Ok(rebased)
+    }
+
+    /// Returns the reason for a refusal if the base that a checkout implies, the first of `versions`, loses an edit.
+    fn check_checkout<P: Part>(
+        &self,
+        history: HistoryReader,
+        versions: RangeInclusive<u64>,
+        parts @ [local, _, merged]: [&P; 3],
+    ) -> ApiResult<Option<String>> {
+        let Some(checkout) = P::select_checkout(&self.base).filter(|_| self.base.base_version.is_none()) else {
+            return Ok(None);
+        };
+        if *versions.start() > checkout.version
+            && let Some(reason) =
+                describe_rolled_back_edits::<P>(history, *versions.end(), checkout, P::compare_versions(local, merged))?
+        {
+            return Ok(Some(reason));
+        }
+        checkout.pull_id.as_ref().map_or(Ok(None), |pull_id| self.check_copies(history, versions, pull_id, parts))
     }
 
     /// A copy of a directory may have been made before or after its author deployed from another copy, so its base is
@@ -87,12 +117,10 @@ impl Edit {
         &self,
         history: HistoryReader,
         versions: RangeInclusive<u64>,
+        pull_id: &str,
         [local, deployed, merged]: [&P; 3],
     ) -> ApiResult<Option<String>> {
-        let checkout = P::select_checkout(&self.base)
-            .filter(|checkout| checkout.pull_id.is_some() && self.base.base_version.is_none());
-        let Some(checkout) = checkout else { return Ok(None) };
-        let is_copy = |author: &str, edit: &PartEdit| author == self.author && edit.pull_id == checkout.pull_id;
+        let is_copy = |author: &str, edit: &PartEdit| author == self.author && edit.pull_id.as_deref() == Some(pull_id);
         let Some((version, base)) = P::find_submission(history, versions.clone(), is_copy)? else { return Ok(None) };
         let other = P::merge_edits(&decode_blob(&base)?, local, deployed);
         let is_equal = other.conflicts.is_empty() && other.result.is_ok_and(|other| !P::has_edits(merged, &other));

@@ -1,43 +1,127 @@
-//! Finds the changes of other authors that a submission with no base would undo.
+//! Finds the changes of other authors that a submission undoes, and its own earlier edits that others have undone.
 
+use itertools::Itertools;
 use metaroute_api::{ApiResult, check_cancellation};
 use metaroute_merge::Comparison;
+use metaroute_protocol::{Checkout, Right};
 
-use super::Part;
-use crate::history::{EditRecord, HistoryReader, PartEdit, decode_blob, format_edit_key};
+use super::{Edit, Part};
+use crate::history::{EditRecord, HistoryReader, PartEdit, StoredVersion, decode_blob, format_edit_key};
 
 const MAX_LISTED_VERSION_COUNT: usize = 3;
+/// An edit with a base undoes a change on purpose, so the search for that change is limited to the last versions.
+const MAX_SEARCHED_VERSION_COUNT: u64 = 256;
 
-/// Returns the reason to refuse `comparison`, the change by `author` from version `newest`, if there is one.
-pub(super) fn describe_reversals<P: Part>(
-    history: HistoryReader,
-    newest: u64,
-    author: &str,
-    mut comparison: Comparison,
-) -> ApiResult<Option<String>> {
-    let (mut version, mut sections) = (newest, Vec::new());
-    while version > 0 && !comparison.is_empty() && sections.len() < MAX_LISTED_VERSION_COUNT {
-        check_cancellation()?;
-        let (version_author, previous_version, edit) = read_edit::<P>(history, version)?;
-        let is_own = version_author == author;
-        let reversals = comparison.take_reversals(if is_own { &edit.merged_changes } else { &edit.changes });
-        comparison.take_reversals(&edit.changes);
-        if !reversals.is_empty() {
-            let qualifier = if is_own { "the merge in " } else { "" };
-            let name = history.read_version(version)?.describe_version();
-            sections.push(format!("It undoes {qualifier}{name}:\n  {}\n", reversals.join("\n  ")));
-        }
-        version = previous_version;
+/// The lines or rows in which a submission undoes one version.
+pub(super) struct Reversal {
+    /// Such as `version 2 by ada`.
+    name: String,
+    lines: Vec<String>,
+}
+
+impl Reversal {
+    /// Returns the line for the start of a verdict.
+    pub(super) fn format_summary(&self) -> String {
+        format!("It undoes {}: {}", self.name, self.lines.join("; "))
     }
-    Ok((!sections.is_empty()).then(|| {
+
+    fn format_section(&self, verb: &str) -> String {
+        format!("It {verb} {}:\n  {}\n", self.name, self.lines.join("\n  "))
+    }
+}
+
+impl Edit {
+    /// Finds the versions of other authors that `comparison`, the change from version `newest`, undoes.
+    pub(super) fn find_reversals<P: Part>(
+        &self,
+        history: HistoryReader,
+        newest: u64,
+        mut comparison: Comparison,
+        has_base: bool,
+    ) -> ApiResult<Vec<Reversal>> {
+        let is_replacement = !has_base && self.rollback_version.is_none();
+        let oldest = self.rollback_version.or(has_base.then(|| newest.saturating_sub(MAX_SEARCHED_VERSION_COUNT)));
+        // A token that cannot deploy judges pull requests, which CI will deploy as the author of its earlier commits.
+        let is_review =
+            history.state.tokens.values().any(|token| token.name == self.author && token.right < Right::Deploy);
+        let (mut version, mut reversals) = (newest, Vec::new());
+        while version > oldest.unwrap_or(0) && !comparison.is_empty() && reversals.len() < MAX_LISTED_VERSION_COUNT {
+            check_cancellation()?;
+            let (author, previous_version, edit) = read_edit::<P>(history, version)?;
+            let merged_lines = comparison.take_reversals(&edit.merged_changes, is_replacement);
+            let lines = comparison.take_reversals(&edit.changes, is_replacement);
+            if !merged_lines.is_empty() || !lines.is_empty() {
+                let record = history.read_version(version)?;
+                let name = record.describe_version();
+                if author != self.author && !(is_review && record.is_from_commit()) {
+                    reversals.push(Reversal { name, lines: lines.into_iter().chain(merged_lines).unique().collect() });
+                } else if is_replacement && !merged_lines.is_empty() {
+                    reversals.push(Reversal { name: format!("the merge in {name}"), lines: merged_lines });
+                }
+            }
+            version = previous_version;
+        }
+        Ok(reversals)
+    }
+}
+
+impl StoredVersion {
+    /// Whether the request ID is `COMMIT-ATTEMPT`, as `deploy/ci/roll-out` chooses it.
+    fn is_from_commit(&self) -> bool {
+        let commit = self.verdict.request_id.as_deref().and_then(|id| id.split_once('-')).unwrap_or_default().0;
+        matches!(commit.len(), 40 | 64) && commit.bytes().all(|byte| byte.is_ascii_hexdigit())
+    }
+}
+
+/// Returns the reason to refuse a submission with no base, if it has `reversals`.
+pub(super) fn describe_reversals<P: Part>(reversals: &[Reversal], newest: u64) -> Option<String> {
+    (!reversals.is_empty()).then(|| {
         format!(
             "the {} has no base version, and a rollout would undo a change that another author deployed.\n{}\
              To keep that change, edit the files of `pull --out DIR`, or pass `--base-version N` with the version that \
              you edited. To undo it, pass `--expect-version {newest}`.",
             P::NAME,
-            sections.concat()
+            reversals.iter().map(|reversal| reversal.format_section("undoes")).format("")
         )
-    }))
+    })
+}
+
+/// Returns the reason to refuse files that still have an edit that was deployed from `checkout` and then rolled back.
+/// `comparison` is the change from the files to their merge into version `newest`.
+pub(super) fn describe_rolled_back_edits<P: Part>(
+    history: HistoryReader,
+    newest: u64,
+    checkout: &Checkout,
+    mut comparison: Comparison,
+) -> ApiResult<Option<String>> {
+    let (mut version, mut later_edits) = (newest, Vec::<(u64, PartEdit)>::new());
+    while version > checkout.version && !comparison.is_empty() {
+        check_cancellation()?;
+        let (_, previous_version, edit) = read_edit::<P>(history, version)?;
+        if edit.checkout.as_ref().is_none_or(|(id, _)| *id != checkout.id) {
+            later_edits.push((std::mem::replace(&mut version, previous_version), edit));
+            continue;
+        }
+        let lines = comparison.take_reversals(&edit.changes, false);
+        for (later_version, later) in later_edits.iter().filter(|_| !lines.is_empty()) {
+            // Any other version that touches the edit develops it further, which is an ordinary merge.
+            let is_rollback = later.changes.reverses_all(&edit.changes)
+                || (later.changes.reverses_part(&edit.changes)
+                    && history.read_version(*later_version)?.verdict.rollback_version.is_some());
+            if is_rollback {
+                let reversal = Reversal { name: format!("the edit of version {version}"), lines };
+                return Ok(Some(format!(
+                    "the {} still has an edit that {} undid, and a merge would not deploy it again.\n{}\
+                     Run `pull --out DIR`, which removes that edit from the files. To deploy it again, repeat it afterwards.",
+                    P::NAME,
+                    history.read_version(*later_version)?.describe_version(),
+                    reversal.format_section("omits")
+                )));
+            }
+        }
+        version = previous_version;
+    }
+    Ok(None)
 }
 
 /// Returns the author of `version`, the previous version, and the edit between them. The first version has no edit.

@@ -1,80 +1,140 @@
-//! Which items of one side correspond to which items of the base.
+//! Which elements of three versions of a list are the same one. Neither position nor similarity decides that for an item.
 
-use super::items::Item;
-use super::tokens::list_tokens;
+use super::merger::{BASE, DEPLOYED, LOCAL};
+use super::tree::{Node, Tokens, Tree};
+use crate::source_diff::diff_sequences;
 use foldhash::{HashMap, HashSet};
-use imara_diff::{Algorithm, Diff, InternedInput};
 use itertools::Itertools;
-use std::{cmp::Reverse, ops::Range};
 
-/// A larger hunk is paired by index instead of by similarity.
-const MAX_PAIR_COUNT: usize = 4096;
+/// If a side changed more items with one key, they count as removed and inserted.
+const MAX_CANDIDATE_COUNT: usize = 32;
 
-/// One side's edit of a sequence of items.
-pub(super) struct Alignment<'s, 'a> {
-    /// For each base item, what it became; `None` if it was removed.
-    pub(super) successors: Vec<Option<&'s Item<'a>>>,
-    /// The items inserted before each base item, and at the end.
-    pub(super) insertions: Vec<&'s [Item<'a>]>,
-    /// For the key of each new or changed item, the base index at which its hunk starts.
-    pub(super) new_keys: HashMap<(&'s str, &'s str), u32>,
+/// An item with its separator and the comment after it, or a comment on a line of its own.
+pub(super) struct Element<'a> {
+    /// Equal in all the versions that have the element.
+    pub(super) id: usize,
+    pub(super) tokens: Tokens,
+    /// `None` for a comment.
+    pub(super) item: Option<&'a Node>,
+    /// The code of the item, or the text of the comment.
+    pub(super) code: String,
 }
 
-impl<'s, 'a> Alignment<'s, 'a> {
-    pub(super) fn compute(base: &'s [Item<'a>], side: &'s [Item<'a>]) -> Self {
-        let mut input = InternedInput::default();
-        input.update_before(base.iter().map(Item::get_key));
-        input.update_after(side.iter().map(Item::get_key));
-        let (mut pairs, mut new_keys, mut next) = (Vec::new(), HashMap::default(), (0, 0));
-        for hunk in Diff::compute(Algorithm::Myers, &input).hunks() {
-            let widen_range = |range: &Range<u32>| range.start as usize..range.end as usize;
-            let (old, new) = (widen_range(&hunk.before), widen_range(&hunk.after));
-            pairs.extend((next.0..old.start).zip(next.1..));
-            let changed = pair_items(&base[old.clone()], &side[new.clone()]);
-            pairs.extend(
-                changed.into_iter().map(|(old_index, new_index)| (old.start + old_index, new.start + new_index)),
-            );
-            next = (old.end, new.end);
-            new_keys.extend(side[new].iter().map(|item| (item.get_key(), hunk.before.start)));
-        }
-        pairs.extend((next.0..base.len()).zip(next.1..));
+pub(super) struct Alignment<'a> {
+    pub(super) versions: [Vec<Element<'a>>; 3],
+    /// By ID: the index in each version.
+    indexes: Vec<[Option<usize>; 3]>,
+}
 
-        let (mut successors, mut insertions) = (vec![None; base.len()], vec![&side[..0]; base.len() + 1]);
-        let mut next_index = 0;
-        for (base_index, side_index) in pairs {
-            (successors[base_index], insertions[base_index]) = (Some(&side[side_index]), &side[next_index..side_index]);
-            next_index = side_index + 1;
+impl<'a> Alignment<'a> {
+    pub(super) fn compute(trees: &[Tree; 3], lists: [&'a Node; 3]) -> Self {
+        let mut versions: [_; 3] = std::array::from_fn(|side| split_elements(&trees[side], lists[side]));
+        let (base_length, mut new_ids) = (versions[BASE].len(), HashMap::default());
+        for side in [LOCAL, DEPLOYED] {
+            let base_indexes = match_elements([&trees[BASE], &trees[side]], [&versions[BASE], &versions[side]]);
+            let (mut counts, mut previous_id) = (HashMap::default(), usize::MAX);
+            for (element, base_index) in versions[side].iter_mut().zip(base_indexes) {
+                // What both sides insert has one ID: an equal item anywhere, or an equal comment at one position.
+                element.id = base_index.unwrap_or_else(|| {
+                    let count = counts.entry(element.code.clone()).and_modify(|count| *count += 1).or_insert(0);
+                    let key = (element.code.clone(), element.item.map_or(previous_id, |_| *count));
+                    let next_id = base_length + new_ids.len();
+                    *new_ids.entry(key).or_insert(next_id)
+                });
+                previous_id = element.id;
+            }
         }
-        insertions[base.len()] = &side[next_index..];
-        Self { successors, insertions, new_keys }
+        let mut indexes = vec![[None; 3]; base_length + new_ids.len()];
+        for (side, elements) in versions.iter().enumerate() {
+            elements.iter().enumerate().for_each(|(index, element)| indexes[element.id][side] = Some(index));
+        }
+        Self { versions, indexes }
+    }
+
+    pub(super) fn count_ids(&self) -> usize {
+        self.indexes.len()
+    }
+
+    pub(super) fn get_element(&self, side: usize, id: usize) -> Option<&Element<'a>> {
+        self.indexes[id][side].map(|index| &self.versions[side][index])
+    }
+
+    pub(super) fn has_element(&self, side: usize, id: usize) -> bool {
+        self.indexes[id][side].is_some()
+    }
+
+    pub(super) fn count_versions(&self, id: usize) -> usize {
+        self.indexes[id].iter().flatten().count()
+    }
+
+    /// Yields the elements of `side` that are no comments.
+    pub(super) fn list_items(&self, side: usize) -> impl Iterator<Item = &Element<'a>> {
+        self.versions[side].iter().filter(|element| element.item.is_some())
+    }
+
+    /// Returns the items that no other version has. For the base, those are the items that both sides removed.
+    pub(super) fn list_unique_items(&self, side: usize) -> Vec<&Element<'a>> {
+        self.list_items(side).filter(|element| self.count_versions(element.id) == 1).collect()
     }
 }
 
-/// Pairs the removed and added items of a hunk, the most similar first. Returns indexes that ascend on both sides.
-fn pair_items(old: &[Item], new: &[Item]) -> Vec<(usize, usize)> {
-    let has_same_kind = |&(old_index, new_index): &(usize, usize)| {
-        std::mem::discriminant(&old[old_index].kind) == std::mem::discriminant(&new[new_index].kind)
-    };
-    if !(2..=MAX_PAIR_COUNT).contains(&(old.len() * new.len())) {
-        return (0..old.len()).zip(0..new.len()).filter(has_same_kind).collect();
+/// The ID of each element is its index.
+fn split_elements<'a>(tree: &Tree, list: &'a Node) -> Vec<Element<'a>> {
+    let (mut elements, mut items, mut start) = (Vec::new(), list.children.iter().peekable(), list.tokens.start);
+    while start < list.tokens.end {
+        let item = items.next_if(|item| item.tokens.start == start);
+        let (mut end, mut code) = (start + 1, tree.get_token(start).to_owned());
+        if let Some(item) = item {
+            let limit = items.peek().map_or(list.tokens.end, |next| next.tokens.start);
+            end = (item.tokens.end..limit)
+                .rfind(|&index| !tree.is_comment(index))
+                .map_or(item.tokens.end, |last| last + 1);
+            end += usize::from(end < limit && !tree.get_space(end).contains('\n'));
+            code = tree.format_code(&item.tokens);
+        }
+        elements.push(Element { id: elements.len(), tokens: start..end, item, code });
+        start = end;
     }
-    let [old_tokens, new_tokens] = [old, new].map(|items| {
-        items
-            .iter()
-            .map(|item| (item.list_identifying_tokens(), HashSet::from_iter(list_tokens(&item.body))))
-            .collect_vec()
-    });
-    let rank_pair = |&(old_index, new_index): &(usize, usize)| {
-        let ((old_identity, old_set), (new_identity, new_set)) = (&old_tokens[old_index], &new_tokens[new_index]);
-        let similarity = (old_set.intersection(new_set).count() << 24) / (old_set.len() + new_set.len()).max(1);
-        (old_identity != new_identity, Reverse(similarity), old_index.abs_diff(new_index))
-    };
-    let mut pairs = Vec::<(usize, usize)>::new();
-    for pair in (0..old.len()).cartesian_product(0..new.len()).filter(has_same_kind).sorted_by_cached_key(rank_pair) {
-        if pairs.iter().all(|other| other.0.cmp(&pair.0) == other.1.cmp(&pair.1)) {
-            pairs.push(pair);
+    elements
+}
+
+/// Returns the index in `old` of each element of `new`, if it has one.
+fn match_elements(trees: [&Tree; 2], [old, new]: [&[Element]; 2]) -> Vec<Option<usize>> {
+    let diff = diff_sequences([old, new].map(|elements| elements.iter().map(|element| element.code.as_str())));
+    let mut unchanged = (0..old.len()).filter(|&index| !diff.is_removed(index as u32));
+    let mut matches =
+        (0..new.len()).map(|index| if diff.is_added(index as u32) { None } else { unchanged.next() }).collect_vec();
+
+    let removed = old.iter().filter(|element| element.item.is_some() && diff.is_removed(element.id as u32));
+    let mut removed_by_code = removed.rev().into_group_map_by(|element| element.code.as_str());
+    for (element, index) in new.iter().zip(&mut matches).filter(|(_, index)| index.is_none()) {
+        *index = removed_by_code.get_mut(element.code.as_str()).and_then(Vec::pop).map(|moved| moved.id);
+    }
+
+    let mut changed_by_key = HashMap::<String, [Vec<(usize, &Node)>; 2]>::default();
+    let added = new.iter().filter(|element| matches[element.id].is_none()).map(|element| (1, element));
+    for (side, element) in removed_by_code.into_values().flatten().map(|element| (0, element)).chain(added) {
+        if let Some(item) = element.item {
+            changed_by_key.entry(trees[side].format_key(item)).or_default()[side].push((element.id, item));
         }
     }
-    pairs.sort_unstable();
-    pairs
+    for [old, new] in changed_by_key.values().filter(|sides| sides.iter().all(|side| side.len() <= MAX_CANDIDATE_COUNT))
+    {
+        let pairs = old.iter().cartesian_product(new).filter(|(old, new)| has_common_entries(trees, [old.1, new.1]));
+        let pairs = pairs.map(|(old, new)| (old.0, new.0)).collect_vec();
+        for &(old_index, new_index) in &pairs {
+            if pairs.iter().filter(|pair| pair.0 == old_index || pair.1 == new_index).count() == 1 {
+                matches[new_index] = Some(old_index);
+            }
+        }
+    }
+    matches
+}
+
+/// Whether `new` keeps an entry of each list in the key of `old`. Otherwise it is a rule about something else.
+fn has_common_entries(trees: [&Tree; 2], [old, new]: [&Node; 2]) -> bool {
+    old.list_key_lists().into_iter().zip(new.list_key_lists()).all(|(old, new)| {
+        let entries = HashSet::from_iter(old.children.iter().map(|entry| trees[0].format_code(&entry.tokens)));
+        entries.is_empty() || new.children.iter().any(|entry| entries.contains(&trees[1].format_code(&entry.tokens)))
+    })
 }

@@ -1,210 +1,222 @@
-//! Whether the order of two `if` branches is irrelevant. Where that is not evident, the answer is no.
+//! Whether two conditions exclude each other. Where that is not evident, the answer is no.
 
-use super::definitions::Definitions;
-use super::items::Item;
-use super::tokens::{is_keyword, is_prefix, list_terms, list_tokens, strip_brackets};
+use super::blocks::Blocks;
+use super::{FileKind, classify_file};
+use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_policy::limits::MAX_NESTING_DEPTH;
-use std::{cell::Cell, ops::RangeInclusive};
+use metaroute_policy::syntax::ast::{Expr, ExprKind};
+use metaroute_policy::syntax::{parse_module, parse_prefix_file};
+use metaroute_policy::{Comparison, DataFile, Sources};
+use std::cell::{Cell, OnceCell};
+use std::ops::RangeInclusive;
 
-/// The most pairs of branches to compare at one position.
-const MAX_PAIR_COUNT: usize = 1_000_000;
-/// The most names to expand in one condition.
-const MAX_EXPANSION_COUNT: usize = 100;
+/// Bounds the time and the recursion depth of one comparison.
+const MAX_STEP_COUNT: usize = 500;
 
-enum Condition {
-    All(Vec<Condition>),
-    Any(Vec<Condition>),
-    /// The condition `text` or its negation, and what follows if `text` holds.
-    Test {
-        text: String,
-        is_negated: bool,
-        constraint: Option<(String, Constraint)>,
-    },
+/// What the names in a condition can stand for, on either side of a merge.
+pub(super) struct Definitions<'a> {
+    policies: [&'a Sources; 2],
+    /// Built on demand, because it parses every module. It is `None` after a syntax error.
+    index: OnceCell<Option<Index>>,
 }
 
-/// The values of an attribute that can satisfy a test.
-enum Constraint {
-    /// Exactly these.
-    Values(Vec<String>),
+#[derive(Default)]
+struct Index {
+    /// The distinct texts of each definition without parameters, each with its syntax tree.
+    bodies: HashMap<String, HashMap<String, Expr>>,
+    parameters: HashSet<String>,
+}
+
+/// The values of a subject that satisfy a test.
+enum Values {
+    /// Each in its canonical spelling.
+    Only(Vec<String>),
+    Except(Vec<String>),
     Integers(RangeInclusive<u64>),
-    /// At most the prefixes within these sorted, disjoint blocks.
-    Blocks(Vec<IpNet>),
+    /// At most the prefixes within these.
+    Prefixes(Vec<IpNet>),
 }
 
-/// Whether each local branch has the same action as each deployed one, or a condition that excludes the other's.
-pub(super) fn can_reorder_branches(sides: &[Vec<&Item>; 2], definitions: &Definitions) -> bool {
-    let parse_branch = |item: &&Item| {
-        let terms = list_terms(&item.body).collect_vec();
-        let index = terms.iter().position(|term| is_keyword(term, &["then"])).unwrap_or(terms.len());
-        let parser = ConditionParser { definitions, expansion_count: Cell::new(0) };
-        (parser.parse_condition(&terms[1..index], false, 0), normalize_terms(&terms[index..]))
-    };
-    sides[0].len() * sides[1].len() <= MAX_PAIR_COUNT && {
-        let [local, deployed] = sides.each_ref().map(|items| items.iter().map(parse_branch).collect_vec());
-        local.iter().cartesian_product(&deployed).all(|(left, right)| left.1 == right.1 || left.0.excludes(&right.0))
+/// A condition, and whether it is negated.
+type Literal<'a> = (&'a Expr, bool);
+
+struct Search<'a> {
+    /// `None` treats every name as unknown.
+    definitions: Option<&'a Definitions<'a>>,
+    step_count: Cell<usize>,
+}
+
+impl<'a> Definitions<'a> {
+    pub(super) fn new(policies: [&'a Sources; 2]) -> Self {
+        Self { policies, index: OnceCell::new() }
+    }
+
+    /// Whether no route satisfies both `conditions`, which are in one definition.
+    pub(super) fn are_exclusive(&self, [left, right]: [String; 2]) -> bool {
+        let Some(module) = parse_module(&format!("let left = {left}\nlet right = {right}")) else { return false };
+        let [left, right] = [0, 1].map(|index| (&module.definitions[index].body, false));
+        [None, Some(self)]
+            .into_iter()
+            .any(|definitions| Search { definitions, step_count: Cell::new(0) }.excludes(left, right))
+    }
+
+    fn build_index(&self) -> Option<Index> {
+        let mut index = Index::default();
+        let modules = self.policies.iter().flat_map(|policy| {
+            policy.files.iter().filter(|(name, _)| **name == policy.root || classify_file(name) == FileKind::Module)
+        });
+        for (_, text) in modules.unique() {
+            for definition in parse_module(text)?.definitions {
+                index.parameters.extend(definition.parameters.iter().map(|parameter| parameter.text.to_string()));
+                let bodies = index.bodies.entry(definition.name.text.to_string()).or_default();
+                bodies.insert(text[definition.body.span.range()].to_owned(), definition.body);
+            }
+        }
+        Some(index)
     }
 }
 
-fn normalize_terms(terms: &[&str]) -> String {
-    terms.iter().flat_map(|term| list_tokens(term)).join(" ")
+impl<'a> Search<'a> {
+    fn take_step(&self) -> Option<()> {
+        (self.step_count.replace(self.step_count.get() + 1) < MAX_STEP_COUNT).then_some(())
+    }
+
+    /// Returns the bodies of `let name` on both sides, or `None` if `name` may be a parameter.
+    fn find_bodies(&self, name: &str) -> Option<Vec<&'a Expr>> {
+        let definitions = self.definitions?;
+        let index = definitions.index.get_or_init(|| definitions.build_index()).as_ref()?;
+        (!index.parameters.contains(name))
+            .then(|| index.bodies.get(name).into_iter().flat_map(HashMap::values).collect())
+    }
+
+    fn excludes(&self, left: Literal<'a>, right: Literal<'a>) -> bool {
+        if self.take_step().is_none() {
+            return false;
+        }
+        for ((condition, is_negated), other) in [(left, right), (right, left)] {
+            let excludes_other = |operand| self.excludes((operand, is_negated), other);
+            return match (&condition.kind, is_negated) {
+                (ExprKind::Not(operand), _) => self.excludes((operand, !is_negated), other),
+                (ExprKind::Or(operands), false) | (ExprKind::And(operands), true) => {
+                    operands.iter().all(excludes_other)
+                }
+                (ExprKind::And(operands) | ExprKind::Or(operands), _) => operands.iter().any(excludes_other),
+                (ExprKind::Name(name), _) => {
+                    matches!(self.find_bodies(name).as_deref(), Some(&[body]) if excludes_other(body))
+                }
+                _ => continue,
+            };
+        }
+        let Some((left, right)) = self.parse_test(left).zip(self.parse_test(right)) else { return false };
+        left.0 == right.0 && (left.1.is_disjoint(&right.1) || right.1.is_disjoint(&left.1))
+    }
+
+    /// Returns the subject of a test, and the values that satisfy it.
+    fn parse_test(&self, (condition, is_negated): Literal<'a>) -> Option<(String, Values)> {
+        let select_values = |operand, is_equal: bool| {
+            self.list_values(operand).map(if is_equal == is_negated { Values::Except } else { Values::Only })
+        };
+        let (ExprKind::In(subject, operand) | ExprKind::Compare(subject, _, operand)) = &condition.kind else {
+            return None;
+        };
+        let subject = match &subject.kind {
+            ExprKind::Field(field) => format!("{}.{}", field.0.text, field.1.text),
+            ExprKind::Name(name) => name.to_string(),
+            _ => return None,
+        };
+        let values = match (&condition.kind, &operand.kind) {
+            (ExprKind::In(..), _) if subject == "prefix" => {
+                Values::Prefixes(self.list_prefixes(operand).filter(|_| !is_negated)?)
+            }
+            (ExprKind::In(..) | ExprKind::Compare(_, Comparison::Equal, _), _) => select_values(operand, true)?,
+            (ExprKind::Compare(_, Comparison::NotEqual, _), _) => select_values(operand, false)?,
+            (ExprKind::Compare(_, comparison, _), &ExprKind::Integer(bound)) if !is_negated => {
+                Values::Integers(match comparison {
+                    Comparison::Less => 0..=bound.checked_sub(1)?,
+                    Comparison::LessOrEqual => 0..=bound,
+                    Comparison::Greater => bound + 1..=u64::MAX,
+                    _ => bound..=u64::MAX,
+                })
+            }
+            _ => return None,
+        };
+        Some((subject, values))
+    }
+
+    /// Returns exactly the values of a literal, or of a list of literals.
+    fn list_values(&self, expression: &'a Expr) -> Option<Vec<String>> {
+        match &expression.kind {
+            ExprKind::Integer(value) => Some(vec![value.to_string()]),
+            // Other strings can be equal after Unicode normalization.
+            ExprKind::Symbol(text) => text.is_ascii().then(|| vec![format!("\"{text}\"")]),
+            ExprKind::List(items) => self.concatenate_lists(items, Self::list_values),
+            ExprKind::Name(name) => match *self.find_bodies(name)? {
+                [] => Some(vec![name.to_string()]),
+                // An enum value hides a definition of the same name, so one that names another value is ambiguous.
+                [body] if !matches!(body.kind, ExprKind::Name(_)) => self.list_values(body),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// Returns prefixes that cover a prefix list on both sides.
+    fn list_prefixes(&self, expression: &'a Expr) -> Option<Vec<IpNet>> {
+        match &expression.kind {
+            ExprKind::Prefixes(entries) => Some(entries.iter().map(|entry| entry.range.prefix).collect()),
+            ExprKind::Qualified(list, _) => self.list_prefixes(list),
+            ExprKind::List(items) => self.concatenate_lists(items, Self::list_prefixes),
+            ExprKind::Name(name) => {
+                self.concatenate_lists(self.find_bodies(name).filter(|bodies| !bodies.is_empty())?, Self::list_prefixes)
+            }
+            ExprKind::PrefixFile(path) => {
+                // The path is relative to an unknown module, so every file with its name counts.
+                let files = self.definitions?.policies.iter().flat_map(|policy| &policy.files);
+                let files = files.filter(|(name, _)| name.rsplit('/').next() == path.rsplit('/').next());
+                files
+                    .map(|(name, text)| read_prefixes(name, text))
+                    .reduce(|left, right| Some([left?, right?].concat()))?
+            }
+            _ => None,
+        }
+    }
+
+    fn concatenate_lists<T>(
+        &self,
+        items: impl IntoIterator<Item = &'a Expr>,
+        list_item: fn(&Self, &'a Expr) -> Option<Vec<T>>,
+    ) -> Option<Vec<T>> {
+        self.take_step()?;
+        let lists: Vec<_> = items.into_iter().map(|item| list_item(self, item)).collect::<Option<_>>()?;
+        Some(lists.into_iter().flatten().collect())
+    }
 }
 
-impl Condition {
-    fn excludes(&self, other: &Self) -> bool {
+fn read_prefixes(name: &str, text: &str) -> Option<Vec<IpNet>> {
+    Some(match classify_file(name) {
+        FileKind::Records => {
+            DataFile::parse(name, text).ok()?.records.iter().map(|record| record.range.prefix).collect()
+        }
+        _ => parse_prefix_file(text)?.iter().map(|entry| entry.range.prefix).collect(),
+    })
+}
+
+impl Values {
+    /// Decides one of the two orders of its arguments.
+    fn is_disjoint(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Any(operands), other) | (other, Self::Any(operands)) => {
-                operands.iter().all(|operand| operand.excludes(other))
+            (Self::Only(left), Self::Only(right)) => HashSet::from_iter(left).is_disjoint(&HashSet::from_iter(right)),
+            (Self::Only(left), Self::Except(right)) => HashSet::from_iter(left).is_subset(&HashSet::from_iter(right)),
+            (Self::Only(values), Self::Integers(range)) => {
+                values.iter().all(|value| value.parse().is_ok_and(|integer| !range.contains(&integer)))
             }
-            (Self::All(operands), other) | (other, Self::All(operands)) => {
-                operands.iter().any(|operand| operand.excludes(other))
-            }
-            _ => self.refutes_test(other) || other.refutes_test(self),
-        }
-    }
-
-    fn refutes_test(&self, other: &Self) -> bool {
-        let (
-            Self::Test { text, is_negated: false, constraint },
-            Self::Test { text: other_text, is_negated, constraint: other },
-        ) = (self, other)
-        else {
-            return false;
-        };
-        if text == other_text {
-            return *is_negated;
-        }
-        let Some(((_, left), (_, right))) =
-            constraint.as_ref().zip(other.as_ref()).filter(|(left, right)| left.0 == right.0)
-        else {
-            return false;
-        };
-        match (left, right, is_negated) {
-            (Constraint::Values(left), Constraint::Values(right), _) => {
-                left.iter().all(|value| right.contains(value) == *is_negated)
-            }
-            (Constraint::Values(values), Constraint::Integers(range), false) => {
-                !values.iter().any(|value| value.parse().is_ok_and(|integer| range.contains(&integer)))
-            }
-            (Constraint::Integers(left), Constraint::Integers(right), false) => left.end() < right.start(),
-            (Constraint::Blocks(left), Constraint::Blocks(right), false) => {
-                !left.iter().merge(right).tuple_windows().any(|(block, next)| block.contains(next))
+            (Self::Integers(left), Self::Integers(right)) => left.end() < right.start(),
+            (Self::Prefixes(left), Self::Prefixes(right)) => {
+                let blocks = Blocks::from_iter(left.iter().copied());
+                !right.iter().any(|prefix| blocks.overlaps(prefix))
             }
             _ => false,
         }
-    }
-}
-
-struct ConditionParser<'a> {
-    definitions: &'a Definitions<'a>,
-    expansion_count: Cell<usize>,
-}
-
-impl ConditionParser<'_> {
-    fn parse_condition(&self, terms: &[&str], is_negated: bool, depth: usize) -> Condition {
-        let create_test = |terms: &[&str], is_negated, constraint| Condition::Test {
-            text: normalize_terms(terms),
-            is_negated,
-            constraint,
-        };
-        if depth > MAX_NESTING_DEPTH {
-            return create_test(terms, is_negated, None);
-        }
-        for (operator, is_disjunction) in [("or", !is_negated), ("and", is_negated)] {
-            let operands = terms.split(|term| is_keyword(term, &[operator])).collect_vec();
-            if operands.len() > 1 {
-                let operands =
-                    operands.iter().map(|terms| self.parse_condition(terms, is_negated, depth + 1)).collect();
-                return if is_disjunction { Condition::Any(operands) } else { Condition::All(operands) };
-            }
-        }
-        match *terms {
-            [first, ..] if is_keyword(first, &["not"]) => self.parse_condition(&terms[1..], !is_negated, depth + 1),
-            [term]
-                if let Some(text) =
-                    strip_brackets(term).or_else(|| Some(self.expand_name(term)?.iter().exactly_one().ok()?)) =>
-            {
-                self.parse_condition(&list_terms(text).collect_vec(), is_negated, depth + 1)
-            }
-            [left, "!=", right] => self.parse_condition(&[left, "==", right], !is_negated, depth),
-            [left, operator, right] => create_test(terms, is_negated, self.parse_constraint(left, operator, right)),
-            _ => create_test(terms, is_negated, None),
-        }
-    }
-
-    fn parse_constraint(&self, left: &str, operator: &str, right: &str) -> Option<(String, Constraint)> {
-        let (left, right) = if operator == "==" && left.starts_with('"') { (right, left) } else { (left, right) };
-        let parse_integer = || self.parse_literal(right)?.parse::<u64>().ok();
-        let constraint = match operator.to_lowercase().as_str() {
-            "in" if is_keyword(left, &["prefix"]) => {
-                Constraint::Blocks(IpNet::aggregate(&self.list_blocks(right)?).into_iter().sorted().collect())
-            }
-            "in" => Constraint::Values(self.list_literals(right)?),
-            "==" => Constraint::Values(vec![self.parse_literal(right)?]),
-            "<" => Constraint::Integers(0..=parse_integer()?.checked_sub(1)?),
-            "<=" => Constraint::Integers(0..=parse_integer()?),
-            ">" => Constraint::Integers(parse_integer()?.checked_add(1)?..=u64::MAX),
-            ">=" => Constraint::Integers(parse_integer()?..=u64::MAX),
-            _ => return None,
-        };
-        Some((left.to_lowercase(), constraint))
-    }
-
-    fn expand_name(&self, name: &str) -> Option<&[String]> {
-        let bodies = self.definitions.find_bodies(name)?;
-        self.expansion_count.set(self.expansion_count.get() + bodies.len());
-        (self.expansion_count.get() <= MAX_EXPANSION_COUNT).then_some(bodies)
-    }
-
-    fn parse_literal(&self, text: &str) -> Option<String> {
-        self.list_literals(text)?.into_iter().exactly_one().ok()
-    }
-
-    /// Returns the canonical spelling of the literal `text`, or of each in the list `text`.
-    fn list_literals(&self, text: &str) -> Option<Vec<String>> {
-        let mut literals = Vec::new();
-        for token in list_tokens(text).filter(|token| !matches!(*token, "[" | "]" | ",")) {
-            if token.starts_with('"') {
-                // Other strings can be equal after Unicode normalization.
-                literals.push(token.is_ascii().then(|| token.to_owned())?);
-            } else if token.starts_with(|character: char| character.is_ascii_digit()) {
-                literals.push(token.replace('_', "").parse::<u64>().ok()?.to_string());
-            } else if token.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_') {
-                match self.expand_name(token)? {
-                    [] => literals.push(token.to_lowercase()),
-                    // An enum value hides a definition of the same name, so one that names another value is ambiguous.
-                    [body] if !body.starts_with(char::is_alphabetic) => literals.extend(self.list_literals(body)?),
-                    _ => return None,
-                }
-            } else {
-                return None;
-            }
-        }
-        Some(literals)
-    }
-
-    /// Returns blocks that cover the prefix list `text` on both sides.
-    fn list_blocks(&self, text: &str) -> Option<Vec<IpNet>> {
-        const SYNTAX: [&str; 11] = ["[", "]", "(", ")", ",", ";", "exact", "orlonger", "ge", "le", "prefixes"];
-        let mut blocks = Vec::new();
-        for token in list_tokens(text).filter(|token| !is_keyword(token, &SYNTAX) && token.parse::<u8>().is_err()) {
-            if is_prefix(token) {
-                blocks.push(token.parse().ok()?);
-                continue;
-            }
-            let texts = match token.strip_prefix('"') {
-                Some(path) => self.definitions.list_files(path.trim_end_matches('"')),
-                None => self.expand_name(token)?.iter().map(String::as_str).collect(),
-            };
-            self.expansion_count.set(self.expansion_count.get() + 1);
-            if texts.is_empty() || self.expansion_count.get() > MAX_EXPANSION_COUNT {
-                return None;
-            }
-            for text in texts {
-                blocks.extend(self.list_blocks(text)?);
-            }
-        }
-        Some(blocks)
     }
 }

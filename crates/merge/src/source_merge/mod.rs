@@ -1,52 +1,150 @@
 //! The three-way merge of policies.
 //!
-//! It follows the syntax: a file is a sequence of items, and an item that both sides changed is split again. All other
-//! text is copied as written, and need not compile.
+//! A file that both sides changed is merged on the compiler's syntax tree, or as a set of records. Two items are the same
+//! only if their code or their key is equal, and every doubt is a conflict. A separate check then judges the merged text.
 
 mod alignment;
-mod definitions;
+mod blocks;
+mod build;
+mod check;
 mod exclusion;
-mod items;
-mod sequence;
-mod tokens;
+mod list;
+mod list_conflicts;
+mod merger;
+mod records;
+mod tree;
 
 use crate::conflict::{MAX_CONFLICT_COUNT, merge_value};
-use crate::source_diff::{FileVersions, align_files};
+use crate::source_diff::{FileVersions, MAX_LINE_COUNT, align_files, count_lines};
 use crate::{Conflict, Excerpt, Merge};
-use definitions::Definitions;
+use check::MergeCheck;
+use exclusion::Definitions;
+use itertools::Itertools;
+use merger::{BASE, DEPLOYED, LOCAL, Merger, Output};
 use metaroute_policy::Sources;
-use sequence::FileMerger;
 use std::collections::BTreeMap;
-pub(crate) use tokens::{is_prefix, list_tokens};
+use tree::Tree;
+
+const CHECK_FAILURE: &str = "their combination would not be exactly the two edits";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FileKind {
+    Module,
+    PrefixFile,
+    Records,
+}
+
+fn classify_file(name: &str) -> FileKind {
+    match name.rsplit('.').next().unwrap_or_default().to_ascii_lowercase().as_str() {
+        "txt" => FileKind::PrefixFile,
+        "csv" | "json" => FileKind::Records,
+        _ => FileKind::Module,
+    }
+}
+
+fn parse_file(kind: FileKind, text: &str) -> Option<Tree<'_>> {
+    let is_supported = kind != FileKind::Records && count_lines(text) <= MAX_LINE_COUNT;
+    is_supported.then(|| Tree::parse(text, kind == FileKind::PrefixFile))?
+}
+
+struct PolicyMerger<'a> {
+    definitions: Definitions<'a>,
+    conflicts: Vec<Conflict>,
+    common_removals: Vec<String>,
+}
 
 /// Applies the edit from `base` to `local` to `deployed`. The root file has the name that it has in `local`.
 pub fn merge_sources(base: &Sources, local: &Sources, deployed: &Sources) -> Merge<Sources> {
     let definitions = Definitions::new([local, deployed]);
-    let (mut files, mut conflicts) = (BTreeMap::new(), Vec::new());
-    for FileVersions { name, texts } in align_files([base, local, deployed]) {
-        let file = name.unwrap_or(&local.root);
+    let mut merger = PolicyMerger { definitions, conflicts: Vec::new(), common_removals: Vec::new() };
+    let (versions, mut files) = (align_files([base, local, deployed]).collect_vec(), BTreeMap::new());
+    for &FileVersions { name, texts } in &versions {
+        let (file, kind) = (name.unwrap_or(&local.root), name.map_or(FileKind::Module, classify_file));
         let text = match (merge_value(texts), texts) {
             (Some(None), _) => None,
-            (Some(text), _) if !files.contains_key(file) => text.map(str::to_owned),
-            (None, [Some(base), Some(local), Some(deployed)]) => {
-                let texts = [base, local, deployed];
-                let mut merger = FileMerger { file, texts, definitions: &definitions, conflicts: Vec::new() };
-                let text = merger.merge_file(name.is_some_and(is_prefix_file));
-                conflicts.extend(merger.conflicts);
-                Some(text)
+            (_, [Some(base), Some(local), Some(deployed)]) if base != local && base != deployed => {
+                Some(merger.merge_file(file, kind, [base, local, deployed]).unwrap_or_else(|conflict| {
+                    merger.conflicts.extend((local != deployed).then_some(conflict));
+                    local.to_owned()
+                }))
             }
+            (Some(text), _) if !files.contains_key(file) => text.map(str::to_owned),
             _ => {
                 let [_, local, deployed] = texts.map(|text| Some(Excerpt::from_offset(text?, 0)));
-                conflicts.push(Conflict { file: file.to_owned(), local, deployed });
-                texts[1].map(str::to_owned)
+                merger.conflicts.push(Conflict { file: file.to_owned(), local, deployed });
+                texts[LOCAL].map(str::to_owned)
             }
         };
         files.extend(text.map(|text| (file.to_owned(), text)));
     }
-    conflicts.truncate(MAX_CONFLICT_COUNT);
-    Merge { result: Sources::new(&local.root, files), conflicts }
+    merger.report_moved_removals(&versions, &local.root);
+    merger.conflicts.truncate(MAX_CONFLICT_COUNT);
+    Merge { result: Sources::new(&local.root, files), conflicts: merger.conflicts }
 }
 
-fn is_prefix_file(name: &str) -> bool {
-    name.to_ascii_lowercase().ends_with(".txt")
+impl PolicyMerger<'_> {
+    /// Merges a file that both sides changed. The error is a conflict of the whole file.
+    fn merge_file(&mut self, file: &str, kind: FileKind, texts: [&str; 3]) -> Result<String, Conflict> {
+        if kind == FileKind::Records {
+            return if texts[LOCAL] == texts[DEPLOYED] {
+                Ok(texts[LOCAL].to_owned())
+            } else {
+                records::merge_records(file, texts)
+            };
+        }
+        let [Some(base), Some(local), Some(deployed)] = texts.map(|text| parse_file(kind, text)) else {
+            return Err(Conflict::describe_file(
+                file,
+                "a version of the file has a syntax error or is too large to merge",
+            ));
+        };
+        let trees = &[base, local, deployed];
+        let (definitions, output) = (&self.definitions, Output::default());
+        let mut merger =
+            Merger { file, trees, definitions, output, conflicts: Vec::new(), common_removals: Vec::new() };
+        merger.merge_nodes(trees.each_ref().map(|tree| &tree.root));
+        let final_spaces = trees.each_ref().map(|tree| tree.get_space(tree.tokens.len()));
+        let text = merger.output.text + merge_value(final_spaces).unwrap_or(final_spaces[LOCAL]);
+
+        let is_correct =
+            |merged: Tree| MergeCheck([&trees[BASE], &trees[LOCAL], &trees[DEPLOYED], &merged]).is_correct();
+        if merger.conflicts.is_empty() && !parse_file(kind, &text).is_some_and(is_correct) {
+            return Err(Conflict::describe_file(file, CHECK_FAILURE));
+        }
+        self.conflicts.extend(merger.conflicts);
+        self.common_removals.extend(merger.common_removals);
+        Ok(text)
+    }
+
+    /// Reports each item that both sides removed from a list, and that a side inserted into another, in any file.
+    fn report_moved_removals(&mut self, versions: &[FileVersions<3>], root: &str) {
+        if self.common_removals.is_empty() || versions.iter().all(|file| file.texts[LOCAL] == file.texts[DEPLOYED]) {
+            return;
+        }
+        let mut occurrences =
+            BTreeMap::from_iter(self.common_removals.iter().map(|code| (code, <[Vec<_>; 3]>::default())));
+        for FileVersions { name, texts } in versions.iter().filter(|file| !file.texts.iter().all_equal()) {
+            let kind = name.map_or(FileKind::Module, classify_file);
+            for (side, tree) in (0..3).filter_map(|side| Some((side, parse_file(kind, texts[side]?)?))) {
+                for item in tree.root.list_nested_items() {
+                    if let Some(files) = occurrences.get_mut(&tree.format_code(&item.tokens)) {
+                        files[side].push(name.unwrap_or(root));
+                    }
+                }
+            }
+        }
+        for (code, files) in occurrences {
+            let [local, deployed] = [LOCAL, DEPLOYED].map(|side| {
+                (files[side].len() >= files[BASE].len())
+                    .then(|| Excerpt::from_text(&format!("moved {}", code.trim_end())))
+            });
+            if local.is_some() || deployed.is_some() {
+                self.conflicts.push(Conflict {
+                    file: files[BASE].first().unwrap_or(&root).to_string(),
+                    local,
+                    deployed,
+                });
+            }
+        }
+    }
 }

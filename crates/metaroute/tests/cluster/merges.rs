@@ -1,8 +1,8 @@
 //! Concurrent edits: `pull`, bases, merges, conflicts, and stored inventories.
 
 use crate::common::Arguments;
-use crate::fixture::{TestCluster, assert_contains};
-use serde_json::Value;
+use crate::fixture::{TestCluster, assert_contains, send_request};
+use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -178,7 +178,84 @@ fn a_copy_of_a_directory_never_ignores_an_edit() {
     ada.roll_out_edit(0, "{\n", "{\n  deny prefix in [b::/16]\n");
     replace_record_with_copy();
     assert_contains(&ada.roll_out_edit(1, "  deny prefix in [a::/16]\n", "")["reason"], "version 4 from another copy");
-    assert_contains(&ada.roll_out_edit(1, "  deny prefix in [b::/16]\n", "")["reason"], "no edit since their base");
-    ada.run_json(0, &[&"rollout", &ada.policy, &"--expect-version=4"]);
+    assert_contains(&ada.roll_out_edit(1, "  deny prefix in [b::/16]\n", "")["reason"], "version 4 from another copy");
+    ada.run_json(0, &[&"rollout", &ada.policy, &"--base-version=4"]);
     assert_eq!(read_newest(&cluster), POLICY);
+}
+
+#[test]
+fn an_expected_version_never_overrides_the_pull_record() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| Engineer::new(&cluster, name));
+    bob.roll_out_edit(0, "false\n", "false\n  deny prefix in [b::/16]\n");
+    assert_contains(&ada.run_json(1, &[&"rollout", &ada.policy, &"--expect-version=3"])["reason"], "no edit since");
+    edit_file(&ada.policy, "add 1", "add 2");
+    let refusal = ada.run_json(1, &[&"rollout", &ada.policy, &"--expect-version=3"]);
+    assert_contains(&refusal["reason"], "an edit of version 2, not of the expected version 3");
+    ada.run_json(0, &[&"pull", &"--out", &ada.directory]);
+    ada.run_json(0, &[&"rollout", &ada.policy, &"--expect-version=3"]);
+    assert_eq!(read_newest(&cluster), fs::read_to_string(&bob.policy).unwrap().replace("add 1", "add 2"));
+}
+
+#[test]
+fn a_rollback_names_what_it_undoes_and_the_undone_edit_is_not_ignored() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| Engineer::new(&cluster, name));
+    let rule = "  deny prefix in [a::/16]\n";
+    ada.roll_out_edit(0, "false\n", &format!("false\n{rule}"));
+    let text = cluster.run_command(&[&"rollback", &"2"]).assert_status(0).stdout;
+    assert_contains(text.lines().take(4).collect::<String>(), "It undoes version 3 by ada: removes p.mr:3: deny");
+    assert_contains(&ada.roll_out_edit(1, "add 1", "add 2")["reason"], "an edit that version 4 by admin undid");
+
+    ada.run_json(0, &[&"pull", &"--out", &ada.directory]);
+    ada.roll_out_edit(0, "false\n", &format!("false\n{rule}"));
+    // A colleague's change of the rule is no rollback.
+    bob.run_json(0, &[&"pull", &"--out", &bob.directory]);
+    assert_contains(&bob.roll_out_edit(0, "a::/16", "b::/16")["reversals"], "version 5 by ada");
+    assert_eq!(ada.roll_out_edit(0, "add 2", "add 3")["reversals"], json!([]));
+    assert_eq!(read_newest(&cluster), fs::read_to_string(&bob.policy).unwrap().replace("add 2", "add 3"));
+}
+
+#[test]
+fn no_edit_in_a_pulled_directory_is_left_out() {
+    let cluster = start_cluster();
+    cluster.write_file("list.txt", "a::/16\n");
+    let rule = "prefix in prefixes(\"list.txt\")";
+    cluster.run_json(0, &[&"rollout", &cluster.write_file("p.mr", &POLICY.replace("false", rule))]);
+    let ada = Engineer::new(&cluster, "ada");
+    let path = ada.directory.join("network/destinations.csv");
+    let original = fs::read_to_string(&path).unwrap();
+    let (_, cells) = original.lines().nth(1).unwrap().split_once(',').unwrap();
+    for (text, field) in [(&format!("{original}b::/16,{cells}\n"), "added_count"), (&original, "removed_count")] {
+        fs::write(&path, text).unwrap();
+        for command in ["verify", "rollout"] {
+            assert_eq!(
+                ada.run_json(0, &[&command, &ada.policy, &"--allow-loss"])["inventory_diff"]["destinations"][field],
+                1
+            );
+        }
+    }
+
+    ada.roll_out_edit(0, rule, "false");
+    ada.run_json(0, &[&"pull", &"--out", &ada.directory]);
+    edit_file(&ada.directory.join("list.txt"), "a::", "c::");
+    assert_contains(
+        ada.run_json(2, &[&"rollout", &ada.policy]),
+        "list.txt was edited, but the policy no longer uses it",
+    );
+}
+
+#[test]
+fn the_api_normalizes_line_ends_and_refuses_an_edit_of_an_unused_file() {
+    let cluster = start_cluster();
+    let roll_out = |request_id: &str, unused_text: &str| {
+        let files = json!({ "p.mr": format!("\u{feff}{}", POLICY.replace('\n', "\r\n")), "unused.txt": unused_text });
+        let body = json!({ "policy": { "root": "p.mr", "files": files }, "request_id": request_id });
+        let token = cluster.directory.path().join("credentials/admin.token");
+        send_request(&cluster.get_node("controller-1"), &token, "POST /v1/rollouts", &body.to_string());
+        cluster.run_command(&[&"verdict", &request_id, &"--json"]).parse_json()
+    };
+    assert_eq!(roll_out("first", "a::/16")["state"], "deployed");
+    assert_eq!(read_newest(&cluster), POLICY);
+    assert_contains(&roll_out("second", "b::/16")["reason"], "no longer uses unused.txt");
 }

@@ -3,24 +3,57 @@
 use crate::{common::*, fixture::*};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use std::{path::Path, process::Command};
+use std::{fs, path::Path, process::Command};
 use tempfile::TempDir;
+
+/// Adds a commit to `repository`.
+fn create_commit(repository: &TempDir) {
+    let script = "git init -q && git -c user.name=ci -c user.email=ci@example.com commit -q --allow-empty -m Delay";
+    assert!(Command::new("sh").args(["-c", script]).current_dir(repository).status().unwrap().success());
+}
+
+fn run_rollout_job(cluster: &TestCluster, repository: &TempDir, policy: &Path, timeout: &str) -> Value {
+    let binary_directory = Path::new(env!("CARGO_BIN_EXE_metaroute")).parent().unwrap();
+    let output = Command::new(get_repository_path("deploy/ci/roll-out"))
+        .arg(policy)
+        .args(["--json", "--timeout", timeout])
+        .current_dir(repository)
+        .env("PATH", format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap()))
+        .env("METAROUTE_CLUSTER", cluster.directory.path().join("cluster.toml"))
+        .output();
+    serde_json::from_slice(&output.unwrap().stdout).unwrap()
+}
+
+#[test]
+fn a_commit_deploys_its_inventory_and_a_review_names_only_changes_from_outside_the_repository() {
+    let (cluster, repository) = (TestCluster::start(), TempDir::new().unwrap());
+    cluster.run_json(0, &[&"pull", &"--out", &repository.path()]);
+    fs::remove_file(repository.path().join(".metaroute-base")).unwrap();
+    let [policy, destinations] = ["rasmark.mr", "network/destinations.csv"].map(|name| repository.path().join(name));
+    let [original, rows] = [&policy, &destinations].map(|path| fs::read_to_string(path).unwrap());
+    let (_, cells) = rows.lines().nth(1).unwrap().split_once(',').unwrap();
+    fs::write(&destinations, format!("{rows}a::/16,{cells}\n")).unwrap();
+    fs::write(&policy, format!("{original}# Committed\n")).unwrap();
+    create_commit(&repository);
+    assert_eq!(
+        run_rollout_job(&cluster, &repository, &policy, "90")["inventory_diff"]["destinations"]["added_count"],
+        1
+    );
+
+    let token = cluster.run_command(&[&"token", &"create", &"review", &"--right=verify"]).stdout;
+    let token = cluster.write_file("review", &token);
+    let review_removal = || cluster.run_json(0, &[&"verify", &get_policy("rasmark"), &"--token-file", &token]);
+    assert!(!review_removal().to_string().contains("undo"));
+    cluster.run_json(0, &[&"rollout", &cluster.write_file("urgent.mr", &format!("{original}# Committed\n# Urgent\n"))]);
+    assert_contains(&review_removal()["reversals"], "version 3 by admin");
+}
 
 #[test]
 fn a_rerun_retries_a_refusal_and_joins_a_deployment() {
     let (cluster, repository) = (TestCluster::start(), TempDir::new().unwrap());
-    let script = "git init -q && git -c user.name=ci -c user.email=ci@example.com commit -q --allow-empty -m Delay";
-    assert!(Command::new("sh").args(["-c", script]).current_dir(&repository).status().unwrap().success());
-    let binary_directory = Path::new(env!("CARGO_BIN_EXE_metaroute")).parent().unwrap();
+    create_commit(&repository);
     let run_job = |timeout: &str| {
-        let output = Command::new(get_repository_path("deploy/ci/roll-out"))
-            .arg(get_policy("delay-first"))
-            .args(["--json", "--timeout", timeout])
-            .current_dir(&repository)
-            .env("PATH", format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap()))
-            .env("METAROUTE_CLUSTER", cluster.directory.path().join("cluster.toml"))
-            .output();
-        let verdict: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+        let verdict = run_rollout_job(&cluster, &repository, &get_policy("delay-first"), timeout);
         json!([verdict["state"], verdict["version"]])
     };
 

@@ -9,14 +9,14 @@ use crate::{Comparison, PrefixRange, Span};
 
 /// An identifier in lower case.
 #[derive(Debug)]
-pub(crate) struct Name {
+pub struct Name {
     pub text: CompactString,
     pub span: Span,
 }
 
 /// The declarations of one file.
 #[derive(Debug, Default)]
-pub(crate) struct Module {
+pub struct Module {
     pub imports: Vec<(String, Span)>,
     pub attributes: Vec<AttributeDeclaration>,
     pub definitions: Vec<Definition>,
@@ -26,7 +26,7 @@ pub(crate) struct Module {
 }
 
 #[derive(Debug)]
-pub(crate) struct AttributeDeclaration {
+pub struct AttributeDeclaration {
     pub scope: Name,
     pub name: Name,
     pub is_optional: bool,
@@ -35,20 +35,20 @@ pub(crate) struct AttributeDeclaration {
 
 /// A `let` or a `policy`.
 #[derive(Debug)]
-pub(crate) struct Definition {
+pub struct Definition {
     pub name: Name,
     pub parameters: Vec<Name>,
     pub body: Expr,
 }
 
 #[derive(Debug)]
-pub(crate) struct Expr {
+pub struct Expr {
     pub kind: ExprKind,
     pub span: Span,
 }
 
 #[derive(Debug)]
-pub(crate) enum ExprKind {
+pub enum ExprKind {
     /// A syntax error that has been reported.
     Error,
     Integer(u64),
@@ -94,7 +94,7 @@ pub(crate) enum ExprKind {
 
 /// A prefix as it is written in a list or file.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct PrefixEntry {
+pub struct PrefixEntry {
     pub range: PrefixRange,
     /// It has no `exact`, `orlonger`, `ge` or `le`, so the match type of its list applies.
     pub is_bare: bool,
@@ -102,7 +102,7 @@ pub(crate) struct PrefixEntry {
 
 /// Whether a bare prefix also contains its more specific prefixes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum MatchType {
+pub enum MatchType {
     Exact,
     OrLonger,
 }
@@ -119,7 +119,7 @@ impl PrefixEntry {
 
 /// A use of a built-in constructor or of a definition with parameters.
 #[derive(Debug)]
-pub(crate) struct Call {
+pub struct Call {
     pub callee: Name,
     pub positional: Vec<Expr>,
     pub named: Vec<(Name, Expr)>,
@@ -127,7 +127,7 @@ pub(crate) struct Call {
 }
 
 #[derive(Debug)]
-pub(crate) enum Block {
+pub enum Block {
     Rules {
         originate: Expr,
         extend: Expr,
@@ -138,7 +138,7 @@ pub(crate) enum Block {
 
 /// An action that takes an operand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Verb {
+pub enum Verb {
     Set,
     Add,
     Limit,
@@ -150,10 +150,10 @@ pub(crate) enum Verb {
 }
 
 impl Verb {
-    pub(crate) const ALL: [Self; 8] =
+    pub const ALL: [Self; 8] =
         [Self::Set, Self::Add, Self::Limit, Self::Raise, Self::Multiply, Self::Insert, Self::Remove, Self::Prepend];
 
-    pub(crate) fn as_str(self) -> &'static str {
+    pub fn as_str(self) -> &'static str {
         match self {
             Self::Set => "set",
             Self::Add => "add",

@@ -8,7 +8,7 @@ const MAX_ADDRESS_LENGTH: usize = 45;
 const TWO_CHARACTER_OPERATORS: [&str; 9] = ["==", "!=", "<=", ">=", "=>", "->", "..", "&&", "||"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum TokenKind {
+pub enum TokenKind {
     /// An identifier or a keyword.
     Word,
     Integer,
@@ -20,11 +20,13 @@ pub(crate) enum TokenKind {
     Oversized,
     /// An operator, a delimiter, or any other character.
     Punctuation,
+    /// The parser sees none.
+    Comment,
     End,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Token {
+pub struct Token {
     pub kind: TokenKind,
     pub span: Span,
 }
@@ -36,11 +38,16 @@ pub(crate) struct Lexer<'a> {
     offset: usize,
     /// The end of the last token, which is the position of [`TokenKind::End`].
     last_end: u32,
+    has_comments: bool,
 }
 
 impl<'a> Lexer<'a> {
     pub(crate) fn new(text: &'a str, file: u32) -> Self {
-        Self { text, file, offset: 0, last_end: 0 }
+        Self { text, file, offset: 0, last_end: 0, has_comments: false }
+    }
+
+    pub(super) fn with_comments(text: &'a str) -> Self {
+        Self { has_comments: true, ..Self::new(text, 0) }
     }
 
     /// The next token. At the end of the text, it is [`TokenKind::End`] on every call.
@@ -54,11 +61,11 @@ impl<'a> Lexer<'a> {
                     let span = Span { file: self.file, start: self.last_end, end: self.last_end };
                     return Token { kind: TokenKind::End, span };
                 }
-                Some('#') => scan_while(rest, |character| !is_line_break(character)),
+                Some('#') if !self.has_comments => scan_while(rest, |character| !is_line_break(character)),
                 Some(first) if first.is_whitespace() || first == '\u{feff}' => first.len_utf8(),
                 Some(first) => {
                     let (kind, length) = scan_token(rest, first);
-                    let kind = if length > MAX_TOKEN_BYTES { TokenKind::Oversized } else { kind };
+                    let kind = if length > MAX_TOKEN_BYTES && first != '#' { TokenKind::Oversized } else { kind };
                     let start = self.offset as u32;
                     self.offset += length;
                     self.last_end = self.offset as u32;
@@ -94,6 +101,8 @@ fn scan_token(text: &str, first: char) -> (TokenKind, usize) {
         } else {
             (TokenKind::UnterminatedString, length)
         }
+    } else if first == '#' {
+        (TokenKind::Comment, scan_while(text, |character| !is_line_break(character)))
     } else if TWO_CHARACTER_OPERATORS.iter().any(|operator| text.starts_with(operator)) {
         (TokenKind::Punctuation, 2)
     } else {

@@ -31,11 +31,16 @@ pub struct Base {
     pub network_checkout: Option<Checkout>,
 }
 
+fn deserialize_policy<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<Sources>, D::Error> {
+    Ok(Option::deserialize(deserializer)?.map(Sources::normalize_files))
+}
+
 /// A dry run of a policy, a network inventory, or both.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VerifyRequest {
     /// Without this, the newest policy is kept.
+    #[serde(default, deserialize_with = "deserialize_policy")]
     pub policy: Option<Sources>,
     /// The inventory to judge instead of the newest: the CSV texts `routers`, `links` and `destinations`.
     #[schema(value_type = Option<BTreeMap<String, String>>)]
@@ -61,6 +66,7 @@ pub struct VerifyRequest {
 #[serde(deny_unknown_fields)]
 pub struct RolloutRequest {
     /// Without this or `rollback_version`, the newest policy is kept.
+    #[serde(default, deserialize_with = "deserialize_policy")]
     pub policy: Option<Sources>,
     /// Deploys the source of this earlier version.
     pub rollback_version: Option<u64>,
@@ -73,7 +79,7 @@ pub struct RolloutRequest {
     /// A request with a known ID joins that rollout and reports its current state.
     #[serde(default = "generate_request_id")]
     pub request_id: String,
-    /// Refuses the rollout unless this version is the newest. It is also the base.
+    /// Refuses the rollout unless this version is the newest. It is also the base, unless there is a checkout.
     pub expect_version: Option<u64>,
     #[serde(default)]
     pub message: String,

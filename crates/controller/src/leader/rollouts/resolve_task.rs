@@ -30,8 +30,6 @@ pub struct Resolved {
 
 impl ResolveTask {
     pub(super) fn new(rollout: &Rollout, state: Arc<State>, parent: Parent) -> Self {
-        let mut base = rollout.base.clone();
-        base.base_version = rollout.expected_version.or(base.base_version);
         let edit = Edit {
             author: rollout.author.clone(),
             policy: rollout.sources.and_then(|id| state.blobs.get(id)),
@@ -39,7 +37,8 @@ impl ResolveTask {
             inventory: rollout.inventory.and_then(|id| state.blobs.get(id)),
             rollback_version: rollout.rollback_version,
             rollback_inventory: rollout.rollback_inventory,
-            base,
+            base: rollout.base.clone(),
+            expected_version: rollout.expected_version,
             queued_policy: if let Parent::Queued(queued) = &parent { Some(queued.policy_blob.clone()) } else { None },
             is_dry_run: false,
         };

@@ -7,6 +7,7 @@ use metaroute_api::{Base, Checkout, PullRequest};
 use metaroute_merge::merge_sources;
 use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -25,6 +26,13 @@ pub(super) struct BaseRecord {
     pub(super) version: u64,
     /// The last pulled version that had an inventory.
     pub(super) network_version: Option<u64>,
+    /// The result of [`read_network_stamp`] after the pull, unless the inventory had a local edit.
+    pub(super) network_stamp: Option<String>,
+    /// The hash of each pulled file other than the root, by its name in the policy.
+    #[serde(default)]
+    pub(super) file_hashes: BTreeMap<String, u64>,
+    #[serde(skip)]
+    pub(super) directory: PathBuf,
     /// Identifies the file itself, so that a copy of the directory is another checkout and a moved one is the same.
     #[serde(skip)]
     pub(super) id: String,
@@ -36,7 +44,7 @@ impl BaseRecord {
         let read_record = || {
             let metadata = path.metadata()?;
             let id = format!("{:x}-{:x}-{:x}", metadata.ino(), metadata.mtime(), metadata.mtime_nsec());
-            anyhow::Ok(Self { id, ..serde_json::from_slice(&fs::read(&path)?)? })
+            anyhow::Ok(Self { id, directory: directory.to_owned(), ..serde_json::from_slice(&fs::read(&path)?)? })
         };
         path.exists().then(read_record).transpose().with_context(|| format!("cannot read {}", path.display()))
     }
@@ -62,42 +70,40 @@ impl BaseRecord {
     }
 }
 
+/// Returns a text that changes whenever a file of the inventory in `directory` is written, or `None` if there is no file.
+/// A hash of the contents would miss the removal of an edit that has been deployed since the pull.
+pub(super) fn read_network_stamp(directory: &Path) -> Option<String> {
+    let files = directory.read_dir().ok()?.filter_map(|entry| entry.ok()?.path().metadata().ok());
+    let stamps =
+        files.map(|file| format!("{:x}-{:x}-{:x}-{:x}", file.ino(), file.len(), file.ctime(), file.ctime_nsec()));
+    stamps.reduce(|left, right| format!("{left} {right}"))
+}
+
 #[derive(clap::Args, Default)]
 pub(super) struct BaseArguments {
     /// The version that you edited; the edit is merged into the newest [default: the version that `pull` recorded]
     #[arg(long, value_name = "N")]
-    base_version: Option<u64>,
-}
-
-impl BaseArguments {
-    /// Returns the base of a submission of the file `policy` and the directory `network`.
-    pub(super) fn find_base(
-        &self,
-        cluster: &ClusterArguments,
-        policy: Option<&Path>,
-        network: Option<&Path>,
-    ) -> anyhow::Result<Base> {
-        let find_record = |path: Option<&Path>, select_path: fn(&BaseRecord) -> &Path| match path
-            .map(|path| BaseRecord::find_for_path(path, select_path))
-            .transpose()?
-            .flatten()
-        {
-            Some(record) if record.cluster_id == cluster.load_config()?.cluster_id => anyhow::Ok(Some(record)),
-            _ => Ok(None),
-        };
-        Ok(Base {
-            base_version: self.base_version,
-            policy_checkout: find_record(policy, |record| &record.policy)?.map(|record| record.to_policy_checkout()),
-            network_checkout: find_record(network, |_| Path::new(NETWORK_DIRECTORY))?
-                .and_then(|record| record.to_network_checkout()),
-        })
-    }
+    pub(super) base_version: Option<u64>,
 }
 
 impl ClusterArguments {
+    /// As [`BaseRecord::find_for_path`], for a record of this cluster.
+    pub(super) fn find_record(
+        &self,
+        path: Option<&Path>,
+        select_path: fn(&BaseRecord) -> &Path,
+    ) -> anyhow::Result<Option<BaseRecord>> {
+        match path.map(|path| BaseRecord::find_for_path(path, select_path)).transpose()?.flatten() {
+            Some(record) if record.cluster_id == self.load_config()?.cluster_id => Ok(Some(record)),
+            _ => Ok(None),
+        }
+    }
+
     /// Returns the base that `pull` recorded for the file from which `policy` was loaded.
     pub(super) fn find_recorded_base(&self, policy: &Sources) -> anyhow::Result<Base> {
-        BaseArguments::default().find_base(self, Some(policy.get_file_name(policy.get_root_span()).as_ref()), None)
+        let path = policy.get_file_name(policy.get_root_span());
+        let record = self.find_record(Some(path.as_ref()), |record| &record.policy)?;
+        Ok(Base { policy_checkout: record.map(|record| record.to_policy_checkout()), ..Base::default() })
     }
 
     /// Returns what a rollout of `policy` would deploy: if it was pulled, its edit merged into the newest version.

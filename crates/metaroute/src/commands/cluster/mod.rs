@@ -15,6 +15,7 @@ mod pull;
 mod reads;
 mod rollout;
 mod status;
+mod submission;
 mod text;
 mod tokens;
 mod verdict;

@@ -1,10 +1,8 @@
 //! The commands that create a version: `rollout`, `rollback` and `network update`.
 
-use super::{ClusterArguments, checkout::BaseArguments, verdict::GateArguments};
+use super::{ClusterArguments, checkout::BaseArguments, submission::Submission, verdict::GateArguments};
 use crate::output::{ExitStatus, Output};
 use metaroute_api::{ErrorKind, RolloutRequest, generate_request_id};
-use metaroute_network::NetworkFiles;
-use metaroute_policy::Sources;
 use std::path::{Path, PathBuf};
 
 /// The flags of every command that creates a version.
@@ -37,10 +35,11 @@ impl DeploymentArguments {
         change: RolloutRequest,
     ) -> anyhow::Result<ExitStatus> {
         self.gate.report.report_verdict(output, || {
+            let Submission { policy, network, base } = self.base.read_submission(&self.cluster, policy, network)?;
             let request = RolloutRequest {
-                policy: policy.map(Sources::load).transpose()?,
-                network: network.map(NetworkFiles::read).transpose()?,
-                base: self.base.find_base(&self.cluster, policy, network)?,
+                policy,
+                network,
+                base,
                 request_id: self.request_id.unwrap_or_else(generate_request_id),
                 expect_version: self.expect_version,
                 message: self.message.unwrap_or_default(),
@@ -63,7 +62,7 @@ impl DeploymentArguments {
 pub(crate) struct RolloutArguments {
     /// The policy file
     policy: PathBuf,
-    /// Replace the network inventory in the same version
+    /// Replace the network inventory in the same version [default: the pulled inventory, if it was edited]
     #[arg(long, value_name = "DIR")]
     network: Option<PathBuf>,
     #[command(flatten)]

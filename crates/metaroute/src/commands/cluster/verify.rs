@@ -1,17 +1,16 @@
 //! The dry runs on a cluster: `verify` and `network update --dry-run`.
 
-use super::{ClusterArguments, checkout::BaseArguments, verdict::GateArguments};
+use super::{ClusterArguments, checkout::BaseArguments, submission::Submission, verdict::GateArguments};
 use crate::output::{ExitStatus, Output};
 use metaroute_api::VerifyRequest;
-use metaroute_network::{EventScript, NetworkFiles};
-use metaroute_policy::Sources;
+use metaroute_network::EventScript;
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The policy file
     policy: PathBuf,
-    /// Judge the policy on this inventory instead of the newest
+    /// Judge the policy on this inventory instead of the newest [default: the pulled inventory, if it was edited]
     #[arg(long, value_name = "DIR")]
     network: Option<PathBuf>,
     /// Also simulate these events, after the initial convergence
@@ -34,10 +33,12 @@ pub(crate) struct Arguments {
 impl Arguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         self.gate.report.report_verdict(output, || {
+            let Submission { policy, network, base } =
+                self.base.read_submission(&self.cluster, Some(&self.policy), self.network.as_deref())?;
             let request = VerifyRequest {
-                policy: Some(Sources::load(&self.policy)?),
-                network: self.network.as_deref().map(NetworkFiles::read).transpose()?,
-                base: self.base.find_base(&self.cluster, Some(&self.policy), self.network.as_deref())?,
+                policy,
+                network,
+                base,
                 events: self.events.map(EventScript::load).transpose()?.unwrap_or_default(),
                 assertions: self.assertions.as_deref().map(super::assertions::read_assertions).transpose()?,
                 sweep: self.sweep.then(Default::default),
@@ -58,9 +59,10 @@ pub(super) fn verify_inventory(
     output: Output,
 ) -> anyhow::Result<ExitStatus> {
     gate.report.report_verdict(output, || {
+        let Submission { network, base, .. } = base.read_submission(cluster, None, Some(directory))?;
         let request = VerifyRequest {
-            network: Some(NetworkFiles::read(directory)?),
-            base: base.find_base(cluster, None, Some(directory))?,
+            network,
+            base,
             overrides: gate.overrides.to_overrides(),
             timeout: cluster.timeout,
             ..VerifyRequest::default()

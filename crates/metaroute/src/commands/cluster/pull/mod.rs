@@ -4,13 +4,14 @@ mod inventory;
 mod policy;
 
 use super::ClusterArguments;
-use super::checkout::{BaseRecord, NETWORK_DIRECTORY, RECORD_FILE};
+use super::checkout::{BaseRecord, NETWORK_DIRECTORY, RECORD_FILE, read_network_stamp};
 use crate::output::{ExitStatus, Output, StatusError, replace_controls};
 use crate::output_files::write_output_file;
 use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_api::{PullRequest, generate_request_id};
 use metaroute_merge::Conflict;
+use metaroute_network::{NetworkFiles, hash_text};
 use serde::Serialize;
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
@@ -65,7 +66,7 @@ impl Arguments {
         };
         let files = self.cluster.connect("Pull")?.pull_version(&request)?;
 
-        let root = record.map_or_else(|| policy::choose_root(&files.policy), |record| record.policy);
+        let root = record.as_ref().map_or_else(|| policy::choose_root(&files.policy), |record| record.policy.clone());
         let (mut plan, network_directory) = (Plan::default(), self.out.join(NETWORK_DIRECTORY));
         plan.add_policy(&self.out, &root, &files.base_policy.unwrap_or_default(), &files.policy)?;
         if let Some(network) = &files.network {
@@ -83,12 +84,22 @@ impl Arguments {
         let backup_files = plan.write_files()?;
         let network_version =
             files.network.as_ref().map(|_| files.version).or(request.network_checkout.map(|checkout| checkout.version));
+        let is_network_unedited =
+            files.network.is_some() && NetworkFiles::read(&network_directory).ok() == files.network;
+        // A file that the policy has stopped using stays in the record for as long as it exists.
+        let mut file_hashes = record.map(|record| record.file_hashes).unwrap_or_default();
+        file_hashes.retain(|name, _| self.out.join(&root).with_file_name(name).exists());
+        let pulled_files = files.policy.files.iter().filter(|(name, _)| **name != files.policy.root);
+        file_hashes.extend(pulled_files.map(|(name, text)| (name.clone(), hash_text(text))));
         let record = BaseRecord {
             cluster_id,
             pull_id: generate_request_id(),
             policy: root,
             version: files.version,
             network_version,
+            network_stamp: read_network_stamp(&network_directory).filter(|_| is_network_unedited),
+            file_hashes,
+            directory: self.out.clone(),
             id: String::new(),
         };
         write_output_file(&self.out.join(RECORD_FILE), |file| Ok(serde_json::to_writer_pretty(file, &record)?))?;

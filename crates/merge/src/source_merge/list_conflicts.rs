@@ -1,0 +1,197 @@
+//! The pairs of edits of one list that do not commute, or may not.
+
+use super::alignment::{Alignment, Element};
+use super::blocks::Blocks;
+use super::merger::{BASE, DEPLOYED, LOCAL, Merger, SIDE_PAIRS};
+use super::tree::ListKind;
+use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
+use metaroute_policy::syntax::TokenKind;
+use metaroute_policy::syntax::ast::Verb;
+
+/// With more pairs of conditions than this to compare, the answer is a conflict.
+const MAX_PAIR_COUNT: usize = 10_000;
+/// Words that say nothing about the subject of an item.
+const KEYWORDS: [&str; 12] =
+    ["let", "attribute", "import", "deny", "if", "then", "else", "and", "or", "not", "in", "has"];
+
+/// The local and the deployed element of a conflict. A side that removed it has none.
+type Pair<'s, 'a> = [Option<&'s Element<'a>>; 2];
+
+fn arrange_pair<'s, 'a>(side: usize, own: Option<&'s Element<'a>>, other: Option<&'s Element<'a>>) -> Pair<'s, 'a> {
+    if side == LOCAL { [own, other] } else { [other, own] }
+}
+
+impl Merger<'_> {
+    /// Finds the edits that cannot both apply, in any order.
+    pub(super) fn find_contradictions<'s, 'a>(
+        &mut self,
+        kind: ListKind,
+        alignment: &'s Alignment<'a>,
+    ) -> Vec<Pair<'s, 'a>> {
+        let (trees, mut pairs) = (self.trees, Vec::new());
+        let unique = [BASE, LOCAL, DEPLOYED].map(|side| alignment.list_unique_items(side));
+        self.common_removals.extend(unique[BASE].iter().map(|item| item.code.clone()));
+
+        // Both sides insert one name, pattern or condition.
+        let format_key = |side: usize, item: &Element| {
+            item.item.map(|item| trees[side].format_code(&(item.tokens.start..item.key_end)))
+        };
+        let deployed_by_key =
+            HashMap::from_iter(unique[DEPLOYED].iter().map(|&item| (format_key(DEPLOYED, item), item)));
+        pairs.extend(
+            unique[LOCAL]
+                .iter()
+                .filter_map(|&item| Some([item, *deployed_by_key.get(&format_key(LOCAL, item))?].map(Some))),
+        );
+
+        if !unique[BASE].is_empty() {
+            let replacements =
+                [LOCAL, DEPLOYED].map(|side| self.list_replacements(kind, alignment, side, &unique[BASE]));
+            pairs.extend(replacements[0].iter().zip_longest(&replacements[1]).map(|pair| {
+                let (local, deployed) = pair.left_and_right();
+                [local.copied(), deployed.copied()]
+            }));
+            if kind != ListKind::PrefixFile {
+                pairs.extend(find_double_replacements(alignment));
+            }
+        }
+        for (side, other) in SIDE_PAIRS {
+            // One side changes what the other removes.
+            for original in alignment.list_items(BASE).filter(|item| !alignment.has_element(other, item.id)) {
+                let old_comments = trees[BASE].list_comments(&original.tokens);
+                let is_changed = |item: &&Element| {
+                    item.code != original.code
+                        || trees[side].list_comments(&item.tokens).iter().any(|comment| !old_comments.contains(comment))
+                };
+                let changed = alignment.get_element(side, original.id).filter(is_changed);
+                pairs.extend(changed.map(|item| arrange_pair(side, Some(item), None)));
+            }
+            // A side that keeps no operand may have put the whole `or` under a condition, which a new operand would escape.
+            if kind == ListKind::Alternatives
+                && !alignment.list_items(BASE).any(|item| alignment.has_element(side, item.id))
+                && let Some((&own, &inserted)) = unique[side].first().zip(unique[other].first())
+            {
+                pairs.push(arrange_pair(side, Some(own), Some(inserted)));
+            }
+        }
+        pairs
+    }
+
+    /// Lists the items of `side` that may be edits or copies of `removed`, the items that both sides removed.
+    fn list_replacements<'s, 'a>(
+        &self,
+        kind: ListKind,
+        alignment: &'s Alignment<'a>,
+        side: usize,
+        removed: &[&Element],
+    ) -> Vec<&'s Element<'a>> {
+        let parse_prefix = |item: &Element| item.code.split(' ').next()?.parse().ok();
+        let blocks = Blocks::from_iter(removed.iter().filter_map(|item| parse_prefix(item)));
+        let codes = HashSet::from_iter(removed.iter().map(|item| &item.code));
+        let inserted = alignment.list_unique_items(side);
+        let is_too_large = inserted.len() * removed.len() > MAX_PAIR_COUNT;
+        let edits = inserted.into_iter().filter(|item| match parse_prefix(item) {
+            Some(prefix) => blocks.overlaps(&prefix),
+            None => is_too_large || removed.iter().any(|old| self.is_related(kind, [(BASE, old), (side, item)])),
+        });
+        edits.chain(alignment.list_items(side).filter(|item| codes.contains(&item.code))).collect()
+    }
+
+    /// Whether two items share a literal, or share a name and can match the same route.
+    fn is_related(&self, kind: ListKind, items: [(usize, &Element); 2]) -> bool {
+        let is_name = |text: &&str| {
+            !KEYWORDS.into_iter().chain(Verb::ALL.map(Verb::as_str)).any(|keyword| keyword.eq_ignore_ascii_case(text))
+        };
+        let has_common_token = |kinds: &[TokenKind]| {
+            let [left, right] = items.map(|(side, item)| {
+                let indexes = item.tokens.clone().filter(|&index| kinds.contains(&self.trees[side].tokens[index].kind));
+                HashSet::from_iter(
+                    indexes.map(|index| self.trees[side].get_token(index)).filter(is_name).map(str::to_lowercase),
+                )
+            });
+            !left.is_disjoint(&right)
+        };
+        let is_rule = matches!(kind, ListKind::Denials | ListKind::Branches | ListKind::Alternatives);
+        has_common_token(&[TokenKind::Integer, TokenKind::String, TokenKind::Prefix])
+            || (has_common_token(&[TokenKind::Word]) && !(is_rule && self.are_exclusive(items)))
+    }
+
+    /// Returns the code of the child at `index` of each rule: 0 is its condition, and 1 is the action of a branch.
+    fn format_children(&self, rules: [(usize, &Element); 2], index: usize) -> [String; 2] {
+        rules.map(|(side, rule)| {
+            rule.item.map(|item| self.trees[side].format_code(&item.children[index].tokens)).unwrap_or_default()
+        })
+    }
+
+    fn are_exclusive(&self, rules: [(usize, &Element); 2]) -> bool {
+        self.definitions.are_exclusive(self.format_children(rules, 0))
+    }
+
+    /// Finds the items whose position in `merged`, the IDs of an ordered list, neither side chose.
+    pub(super) fn find_order_conflicts<'s, 'a>(
+        &self,
+        kind: ListKind,
+        alignment: &'s Alignment<'a>,
+        merged: &[usize],
+    ) -> Vec<Pair<'s, 'a>> {
+        let get_item = |side, id| alignment.get_element(side, id).filter(|element| element.item.is_some());
+        let merged = merged.iter().copied().filter(|&id| get_item(LOCAL, id).or(get_item(DEPLOYED, id)).is_some());
+        let merged = merged.collect_vec();
+        let (positions, mut pairs) = (HashMap::from_iter(merged.iter().copied().zip(0..)), Vec::new());
+        for (side, other) in SIDE_PAIRS {
+            // An insertion among items that the other side reordered.
+            let displaced = list_inversions(alignment.list_items(side), |id| positions.get(&id).copied());
+            let inserted = displaced.iter().find(|item| !alignment.has_element(BASE, item.id));
+            let reordered = displaced.iter().find_map(|item| get_item(other, item.id));
+            pairs.extend(inserted.map(|&item| arrange_pair(side, Some(item), reordered)));
+
+            // A move of, or past, an item that the other side removed or replaced. The ID of a base item is its index.
+            let moved = list_inversions(alignment.list_items(side), |id| alignment.has_element(BASE, id).then_some(id));
+            let removed = moved.into_iter().find(|item| !alignment.has_element(other, item.id));
+            pairs.extend(removed.map(|item| arrange_pair(side, Some(item), None)));
+        }
+        for run in merged.split(|&id| alignment.count_versions(id) > 1) {
+            let [local, deployed] =
+                [LOCAL, DEPLOYED].map(|side| run.iter().filter_map(|&id| get_item(side, id)).collect_vec());
+            let is_decidable = kind == ListKind::Branches && local.len() * deployed.len() <= MAX_PAIR_COUNT;
+            let conflict = local.into_iter().cartesian_product(deployed).find(|&(local, deployed)| {
+                let rules = [(LOCAL, local), (DEPLOYED, deployed)];
+                !(is_decidable && (self.format_children(rules, 1).iter().all_equal() || self.are_exclusive(rules)))
+            });
+            pairs.extend(conflict.map(|(local, deployed)| [Some(local), Some(deployed)]));
+        }
+        pairs
+    }
+}
+
+/// Finds the positions at which both sides removed an item and each inserted another.
+fn find_double_replacements<'s, 'a>(alignment: &'s Alignment<'a>) -> Vec<Pair<'s, 'a>> {
+    // A position is the ID of the previous item that all versions have.
+    let [removed, local, deployed] = [BASE, LOCAL, DEPLOYED].map(|side| {
+        let (mut items, mut position) = (std::collections::BTreeMap::new(), None);
+        for item in alignment.list_items(side) {
+            match alignment.count_versions(item.id) {
+                3 => position = Some(item.id),
+                1 => _ = items.entry(position).or_insert(item),
+                _ => {}
+            }
+        }
+        items
+    });
+    removed.keys().filter_map(|position| Some([*local.get(position)?, *deployed.get(position)?].map(Some))).collect()
+}
+
+/// Returns those of `items` whose order relative to another differs from that of their positions.
+fn list_inversions<'s, 'a>(
+    items: impl Iterator<Item = &'s Element<'a>>,
+    find_position: impl Fn(usize) -> Option<usize>,
+) -> Vec<&'s Element<'a>> {
+    let items = items.filter_map(|item| Some((find_position(item.id)?, item))).collect_vec();
+    let (mut maximum, sorted) = (0, items.iter().map(|(position, _)| *position).sorted());
+    let is_inverted = |((position, _), expected): &(&(usize, _), usize)| {
+        maximum = maximum.max(*position);
+        position != expected || maximum != *expected
+    };
+    items.iter().zip(sorted).filter(is_inverted).map(|((_, item), _)| *item).collect()
+}
