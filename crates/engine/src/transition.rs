@@ -16,6 +16,9 @@ use std::{borrow::Cow, sync::Arc};
 /// The budget of each attempt to repair a class in a rollout is the number of arcs divided by this. The classes that
 /// exceed it are packed into full blocks for the next attempt, and finally start from empty tables.
 const BUDGET_DIVISORS: [u64; 2] = [64, 8];
+/// An attempt skips a class with more changed arcs than this for each unit of its budget. Assessing and auditing all arcs
+/// would cost more than a run from empty tables.
+const CHANGES_PER_BUDGET_UNIT: u64 = 2;
 const MIN_BUDGET: u64 = 256;
 
 impl Simulation {
@@ -96,7 +99,9 @@ fn repair_classes<'a>(
     }
     let mut pending = outdated.iter().positions(Option::is_some).map(|class| class as ClassId).collect_vec();
     for &budget in budgets {
-        for (&class, result) in pending.iter().zip(run.repair_tables(&pending, &outdated, difference, budget)) {
+        let fits_budget = |&class: &ClassId| difference.count_changed_arcs(class) / CHANGES_PER_BUDGET_UNIT <= budget;
+        let attempted = pending.iter().copied().filter(fits_budget).collect_vec();
+        for (&class, result) in attempted.iter().zip(run.repair_tables(&attempted, &outdated, difference, budget)) {
             results[class as usize] = result;
         }
         pending.retain(|&class| results[class as usize].is_none());

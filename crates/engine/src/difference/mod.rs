@@ -98,6 +98,11 @@ impl<'a> Difference<'a> {
         &self.origins[class as usize]
     }
 
+    /// Returns the number of changed arcs whose guard can pass for `class`.
+    pub(crate) fn count_changed_arcs(&self, class: ClassId) -> u64 {
+        self.get_open_guards(class).iter().map(|&guard| self.guards[guard as usize].changes.len() as u64).sum()
+    }
+
     /// Whether a changed arc can affect `class`. If its old `table` is known, a failed arc that it does not use cannot.
     pub(crate) fn has_changed_arc(&self, class: ClassId, table: Option<&Table>) -> bool {
         let is_relevant = |change: &ArcChange| {

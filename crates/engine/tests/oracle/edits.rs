@@ -5,7 +5,9 @@ use std::sync::Arc;
 use itertools::Itertools;
 use metaroute_engine::{Simulation, Totals};
 use metaroute_network::{GeneratorOptions, Network, generate_network};
-use metaroute_testing::{EditSequence, compile_policy, for_each_seed};
+use metaroute_policy::{Sources, compile};
+use metaroute_testing::{EditSequence, RandomCase, TestRng, compile_policy, create_rng, for_each_seed};
+use rand::{Rng, seq::IteratorRandom};
 
 use crate::shard_driver::ShardDriver;
 use crate::{RASMARK, apply_model, assert_stable_state, converge_simulation, create_model, derive_model};
@@ -27,6 +29,46 @@ fn each_edit_matches_the_oracle_and_a_run_from_empty_tables() {
                     [&simulation, &expected].map(|simulation| simulation.find_table(destination).unwrap());
                 assert_eq!(actual.slot_words(), expected.slot_words());
             }
+        }
+    });
+}
+
+/// Replaces a token of the rules of `source` by one that follows the same token elsewhere, or extends a condition.
+fn mutate_source(source: &str, rng: &mut TestRng) -> String {
+    let (declarations, rules): (Vec<_>, Vec<_>) = source.lines().partition(|line| line.starts_with("attribute"));
+    let rules = ["(", ")", ","].iter().fold(rules.join(" "), |text, token| text.replace(token, &format!(" {token} ")));
+    let mut tokens = rules.split_whitespace().collect_vec();
+    let index = rng.random_range(1..tokens.len());
+    tokens[index] = match tokens[index] {
+        "and" => "or",
+        "or" => "and",
+        "==" => "!=",
+        "if" => ["if not", "if prefix in [10.0.0.0/9] and", "if prefix in [10.64.0.0/10] or"][rng.random_range(0..3)],
+        _ => tokens.windows(2).filter(|pair| pair[0] == tokens[index - 1]).choose(rng).unwrap()[1],
+    };
+    format!("{}\n{}", declarations.join("\n"), tokens.join(" ").replace(" ( ", "("))
+}
+
+/// Unlike those of [`EditSequence`], these policies use every base algebra and operator.
+#[test]
+fn each_mutation_of_a_random_policy_matches_the_oracle() {
+    for_each_seed(150, |seed| {
+        let (mut case, rng) = (RandomCase::new(seed), &mut create_rng(!seed));
+        let mut simulation = converge_simulation(&case.policy, &case.network);
+        for _ in 0..6 {
+            let network = case.network.clone();
+            case.edit_policy(|source| {
+                let is_valid = |mutated: &String| {
+                    let policy =
+                        compile(&Sources::from_text("test.mr", mutated.as_str())).ok().filter(|_| mutated != source);
+                    policy.is_some_and(|policy| {
+                        network.bind(&policy.program).is_ok() && metaroute_prover::is_accepted(&policy)
+                    })
+                };
+                (0..20).map(|_| mutate_source(source, rng)).find(is_valid).unwrap_or_else(|| source.to_owned())
+            });
+            simulation = apply_model(&simulation, derive_model(&simulation, &case.policy, &case.network));
+            assert_stable_state(&simulation);
         }
     });
 }

@@ -2,6 +2,7 @@
 //!
 //! `METAROUTE_SEED_COUNT` and `METAROUTE_FIRST_SEED` select the seeds of the property tests.
 
+mod edit_cost;
 mod edits;
 mod regressions;
 mod route_changes;

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, Ipv6Addr};
 
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_policy::{PrefixIndex, PrefixList, PrefixRange, Sources, compile};
+use metaroute_policy::{Fact, PrefixIndex, PrefixList, PrefixRange, Signatures, Sources, compile};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -68,6 +68,23 @@ proptest! {
         let expected = text.parse::<IpNet>().ok();
         let policy = compile(&Sources::from_text("test.mr", build_filter("", &format!("deny prefix in [{text}]"))));
         prop_assert_eq!(policy.ok().map(|policy| policy.program.prefix_lists[0].ranges()[0].prefix), expected);
+    }
+
+    #[test]
+    fn signatures_agree_with_a_linear_scan(vrps in vec((0..4u32, generate_prefix(), 0..4u8), 1..300), ranges in vec(generate_range(), 0..20), probes in vec(generate_prefix(), 1..12)) {
+        let vrps = vrps.iter().map(|&(asn, prefix, width)| (asn, PrefixRange { prefix, min_length: prefix.prefix_len(), max_length: prefix.prefix_len() + width })).collect_vec();
+        let (table, list) = (PrefixList::from_vrps(String::new(), vrps.clone()), PrefixList::new(String::new(), ranges.clone()));
+        let (signatures, edited) = (Signatures::new([&table, &list], &probes), PrefixList::from_vrps(String::new(), vrps[1..].to_vec()));
+        for (index, probe) in probes.iter().enumerate() {
+            let covering = vrps.iter().filter(|(_, range)| range.prefix.contains(probe));
+            let origins = covering.flat_map(|&(asn, range)| [None, (asn != 0 && range.contains(probe)).then_some(asn)]);
+            let listed = ranges.iter().filter(|range| range.contains(probe)).map(|_| Fact { list: list.key(), origin: None });
+            let expected = origins.map(|origin| Fact { list: table.key(), origin }).chain(listed).sorted().dedup().collect_vec();
+            prop_assert_eq!(&**signatures.get_signature(index), &expected);
+            prop_assert!(table.list_origins(probe).sorted().dedup().eq(expected.iter().filter_map(|fact| fact.origin)));
+            let is_changed = vrps[0].1.prefix.contains(probe) && !vrps[1..].contains(&vrps[0]);
+            prop_assert_eq!(table.find_difference(&edited).contains(probe), is_changed);
+        }
     }
 
     #[test]

@@ -1,0 +1,130 @@
+//! The work that an edit causes, counted in runs of a class.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use metaroute_engine::{Classes, Model, Progress, Simulation};
+use metaroute_network::{GeneratorOptions, Network, generate_network};
+use metaroute_policy::{Cancellation, Policy, Sources, compile};
+
+use crate::{assert_stable_state, converge_simulation, derive_model, list_destinations};
+
+const COMPONENTS: &str = "
+attribute link.relation: enum(customer, peer, provider, internal)
+attribute router.asn: 0..4_294_967_295
+let hops = distance(max = 255) { originate 0  extend add 1 }
+let origin_as = tags(router.asn, rank = none) { originate {router.asn}  extend keep }
+";
+
+fn create_network() -> Network {
+    let options = GeneratorOptions { destination_count: 100, ..GeneratorOptions::SMALL };
+    generate_network(options).unwrap().files.parse().unwrap()
+}
+
+fn compile_files(root: &str, files: &[(&str, &str)]) -> Arc<Policy> {
+    let mut sources = Sources::from_text("main.mr", root);
+    sources.files.extend(files.iter().map(|&(path, text)| (path.into(), text.into())));
+    Arc::new(compile(&sources).unwrap_or_else(|diagnostics| panic!("{diagnostics}")))
+}
+
+fn format_filter(rules: &str) -> String {
+    format!("{COMPONENTS}policy main = filter(lex(hops, origin_as)) {{ {rules} }}")
+}
+
+/// Returns the number of runs of a class, and the digest.
+fn measure_edit(base: &Simulation, policy: &Arc<Policy>) -> (u64, u64) {
+    let (network, progress) = (base.model().network(), Progress::default());
+    let simulation = base.apply_model(derive_model(base, policy, network), &list_destinations(network), &progress);
+    assert_stable_state(&simulation);
+    (progress.get_counts().0, simulation.totals().digest)
+}
+
+#[test]
+fn new_entry_of_a_large_table_runs_only_the_class_that_it_covers() {
+    let network = create_network();
+    let blocks = (0..20_000).map(|index| format!("100.{}.{}.0/24", index / 256, index % 256)).collect_vec();
+    let vrps: String = blocks.iter().zip(1..).map(|(block, asn)| format!("AS{asn},{block},24\n")).collect();
+    let (vrps, prefix) = (format!("ASN,IP Prefix,Max Length\n{vrps}"), network.get_prefix(7));
+    let tables = [
+        (
+            "rpki_invalid(\"vrps.csv\", route.origin_as)",
+            "vrps.csv",
+            vrps,
+            format!("AS0,{prefix},{}", prefix.prefix_len()),
+        ),
+        ("prefix in prefixes(\"bogons.txt\") exact", "bogons.txt", blocks.join("\n"), format!("\n{prefix}")),
+    ];
+    for (condition, path, table, entry) in tables {
+        let source = format_filter(&format!("deny link.relation != peer and (route.hops > 99 or {condition})"));
+        let base = converge_simulation(&compile_files(&source, &[(path, &table)]), &network);
+        let (run_count, digest) = measure_edit(&base, &compile_files(&source, &[(path, &(table + &entry))]));
+        assert_ne!(digest, base.totals().digest);
+        assert_eq!(run_count, 1);
+    }
+}
+
+#[test]
+fn cost_and_digest_do_not_depend_on_how_a_policy_is_written() {
+    let network = create_network();
+    let list_forms = |destinations: &[u32]| {
+        let list = format!("[{}] exact", destinations.iter().map(|&id| network.get_prefix(id)).format(", "));
+        let rules =
+            format!("deny link.relation == peer and route.hops > 3  deny link.relation != peer and prefix in {list}");
+        let inlined = format_filter(&rules);
+        let definitions = format!(
+            "let blocked = {list}  let is_blocked = prefix in blocked
+            let on_peers(condition) = link.relation == peer and condition
+            let elsewhere(condition) = link.relation != peer and condition"
+        );
+        let factored = format_filter("deny on_peers(route.hops > 3) or elsewhere(is_blocked)");
+        let root = factored.replace(COMPONENTS, "import \"rules.mr\" import \"components.mr\" ");
+        let reordered = COMPONENTS.lines().rev().join("\n");
+        [
+            compile_files(&inlined, &[]),
+            compile_files(&inlined.replace(" and ", " # a comment\n    and "), &[]),
+            compile_files(&inlined.replace("hops", "length").replace("main", "renamed"), &[]),
+            compile_files(&format!("{definitions}{factored}"), &[]),
+            compile_files(&root, &[("rules.mr", &definitions), ("components.mr", &reordered)]),
+        ]
+    };
+    let (originals, edited) = (list_forms(&[3, 5]), list_forms(&[3, 5, 7]));
+    let base = converge_simulation(&originals[0], &network);
+    let edited_digest = converge_simulation(&edited[0], &network).totals().digest;
+    assert_ne!(edited_digest, base.totals().digest);
+    for (original, edited) in originals.iter().zip(&edited) {
+        assert_eq!(measure_edit(&base, original), (0, base.totals().digest));
+        assert_eq!(measure_edit(&base, edited), (1, edited_digest));
+        assert_eq!(measure_edit(&converge_simulation(original, &network), edited), (1, edited_digest));
+    }
+}
+
+#[test]
+fn edit_of_every_link_attempts_no_repair() {
+    let base = converge_simulation(&compile_files(&format_filter("deny route.hops > 99"), &[]), &create_network());
+    let (run_count, _) = measure_edit(&base, &compile_files(&format_filter("deny route.hops > 2"), &[]));
+    assert_eq!(run_count, base.classes().len() as u64);
+}
+
+#[test]
+fn no_stage_finishes_after_a_cancellation() {
+    let (network, cancellation) = (create_network(), Cancellation::default());
+    let [old, new] =
+        ["deny route.hops > 9", "deny prefix in [10.0.0.0/8]"].map(|rule| compile_files(&format_filter(rule), &[]));
+    let (base, destinations) = (converge_simulation(&old, &network), list_destinations(&network));
+    let model = derive_model(&base, &new, &network);
+    let stages: [&dyn Fn(); 5] = [
+        &|| _ = Model::new(new.clone(), network.clone()),
+        &|| _ = derive_model(&base, &new, &network),
+        &|| _ = Classes::new_unordered(&model, &destinations),
+        &|| _ = base.model().list_affected_destinations(&model, &destinations),
+        &|| _ = base.apply_model(model.clone(), &destinations, &Progress::default()),
+    ];
+    cancellation.cancel();
+    for (index, run_stage) in stages.iter().enumerate() {
+        let result = cancellation.run(|| {
+            run_stage();
+            panic!("stage {index} finished although the flag is set")
+        });
+        assert!(result.is_err());
+    }
+}
