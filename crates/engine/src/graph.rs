@@ -18,6 +18,9 @@ pub(crate) struct Graph {
     /// The hosted routers and their *remote* neighbors, in the order of the schedule. A remote node holds the route
     /// that its host last advertised, and has no incoming edges.
     pub(crate) routers: Vec<RouterId>,
+    /// In a partial graph, one *path node* for each router of the network follows the nodes of `routers`. It has only
+    /// incoming edges, which give the weights of the paths through a remote router.
+    pub(crate) node_count: usize,
     /// The node of each router of the network that has one.
     nodes: Vec<Option<NodeIndex>>,
     pub(crate) properties: Vec<NodeProperties>,
@@ -48,30 +51,44 @@ impl Graph {
     pub(crate) fn new_full(model: &Model) -> Self {
         let graph = Self::new_unscheduled(model);
         let groups = learn_groups(model.network(), &graph.routers, &graph.converge_samples(model));
-        Self::build(model, groups, |_| true)
+        Self::build_full(model, groups)
     }
 
     /// Builds the graph that hosts every router, without running the policy.
     pub(crate) fn new_unscheduled(model: &Model) -> Self {
-        Self::build(model, vec![order_by_topology(model.network())], |_| true)
+        Self::build_full(model, vec![order_by_topology(model.network())])
     }
 
     /// Builds the graph that hosts every router, with the schedule of `other`, which has the same routers.
     pub(crate) fn with_schedule(model: &Model, other: &Self) -> Self {
-        Self::build(model, other.groups.iter().map(|group| other.routers[group.clone()].to_vec()).collect(), |_| true)
+        Self::build_full(model, other.groups.iter().map(|group| other.routers[group.clone()].to_vec()).collect())
     }
 
-    /// Builds the graph that hosts some routers, with the schedule of `full_graph`.
-    pub(crate) fn new_partial(model: &Model, full_graph: &Self, is_hosted: impl Fn(RouterId) -> bool) -> Self {
+    /// Builds the graph that hosts some routers, with the schedule of `full_graph`. It lacks the arcs that `is_cut`.
+    pub(crate) fn new_partial(
+        model: &Model,
+        full_graph: &Self,
+        is_hosted: impl Fn(RouterId) -> bool,
+        is_cut: impl Fn(ArcId) -> bool,
+    ) -> Self {
         let network = model.network();
         let has_node = |&router: &RouterId| {
             is_hosted(router) || network.get_incoming_arcs(router).iter().any(|&arc| is_hosted(network.get_sender(arc)))
         };
         let filter_group = |group| full_graph.routers[Range::clone(group)].iter().copied().filter(has_node).collect();
-        Self::build(model, full_graph.groups.iter().map(filter_group).collect(), &is_hosted)
+        Self::build(model, full_graph.groups.iter().map(filter_group).collect(), &is_hosted, is_cut)
     }
 
-    fn build(model: &Model, router_groups: Vec<Vec<RouterId>>, is_hosted: impl Fn(RouterId) -> bool) -> Self {
+    fn build_full(model: &Model, router_groups: Vec<Vec<RouterId>>) -> Self {
+        Self::build(model, router_groups, |_| true, |_| false)
+    }
+
+    fn build(
+        model: &Model,
+        router_groups: Vec<Vec<RouterId>>,
+        is_hosted: impl Fn(RouterId) -> bool,
+        is_cut: impl Fn(ArcId) -> bool,
+    ) -> Self {
         let (network, routers) = (model.network(), router_groups.concat());
         let mut nodes = vec![None; network.router_count()];
         (0..).zip(&routers).for_each(|(node, &router)| nodes[router as usize] = Some(node));
@@ -87,15 +104,24 @@ impl Graph {
             }));
         }
         let hosted = (0..network.router_count() as RouterId).filter(|&router| is_hosted(router)).collect_vec();
-        let mut entries = Vec::new();
-        for &router in &hosted {
+        let node_count = routers.len() + if hosted.len() < nodes.len() { nodes.len() } else { 0 };
+        let get_path_node =
+            |router| if is_hosted(router) { get_node(router) } else { routers.len() as NodeIndex + router };
+        let (mut entries, mut path_entries) = (Vec::new(), Vec::new());
+        for router in 0..network.router_count() as RouterId {
             for (slot, &arc) in (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(router)) {
                 let extension = model.get_extension(arc);
-                if network.is_arc_up(arc) && extension != Extensions::CLOSED {
+                if network.is_arc_up(arc) && extension != Extensions::CLOSED && !is_cut(arc) {
                     let last_operand = model.get_operands(arc)[model.layout.key_word_count - 1] + u64::from(slot);
-                    let node = get_node(network.get_sender(arc));
-                    properties[node as usize].operand_bound |= last_operand;
-                    entries.push((get_node(router), Reach::Immediate, Edge { node, extension, last_operand }, arc));
+                    let create_entry =
+                        |node| (get_path_node(router), Reach::Immediate, Edge { node, extension, last_operand }, arc);
+                    if is_hosted(router) {
+                        let node = get_node(network.get_sender(arc));
+                        properties[node as usize].operand_bound |= last_operand;
+                        entries.push(create_entry(node));
+                    } else {
+                        path_entries.push(create_entry(get_path_node(network.get_sender(arc))));
+                    }
                 }
             }
         }
@@ -110,11 +136,12 @@ impl Graph {
         let outgoing = Adjacency::new(model, routers.len(), reversed_entries, true);
         Self {
             live_count: hosted.iter().filter(|&&router| network.is_router_live(router)).count() as u64,
-            incoming: Adjacency::new(model, routers.len(), entries.iter().copied(), false),
+            incoming: Adjacency::new(model, node_count, entries.iter().chain(&path_entries).copied(), false),
             outgoing_hashes: outgoing.arcs.iter().map(|&arc| network.get_arc_hash(arc)).collect(),
             outgoing,
             table_bytes: format.bytes.iter().map(|&(index, shift)| (get_node(hosted[index as usize]), shift)).collect(),
             routers,
+            node_count,
             nodes,
             properties,
             groups,
@@ -149,11 +176,6 @@ impl Graph {
         self.properties[node as usize].is_hosted
     }
 
-    #[inline(always)]
-    pub(crate) fn list_hosted_nodes(&self) -> impl DoubleEndedIterator<Item = NodeIndex> {
-        (0..self.routers.len() as NodeIndex).filter(|&node| self.is_hosted(node))
-    }
-
     /// Returns the node of a hosted router, or of a neighbor of one.
     #[inline]
     pub(crate) fn get_node(&self, router: RouterId) -> NodeIndex {
@@ -162,6 +184,18 @@ impl Graph {
 
     pub(crate) fn find_hosted_node(&self, router: RouterId) -> Option<NodeIndex> {
         self.nodes[router as usize].filter(|&node| self.is_hosted(node))
+    }
+
+    /// Returns the node of `router` if it is hosted, and otherwise its path node.
+    #[inline]
+    pub(crate) fn get_path_node(&self, router: RouterId) -> NodeIndex {
+        self.find_hosted_node(router).unwrap_or(self.routers.len() as NodeIndex + router)
+    }
+
+    /// Returns the router of a node or a path node.
+    #[inline(always)]
+    pub(crate) fn get_router(&self, node: NodeIndex) -> RouterId {
+        self.routers.get(node as usize).copied().unwrap_or_else(|| node - self.routers.len() as NodeIndex)
     }
 
     /// Returns the index of the incoming edge of `node` that has `slot`, unless there is no such usable arc.

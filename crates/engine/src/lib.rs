@@ -42,11 +42,15 @@ mod table;
 mod totals;
 mod transition;
 mod translation;
+mod varint;
 
 pub use classes::{ClassId, Classes};
 pub use model::Model;
 pub use progress::Progress;
-pub use shard::{Shard, ShardAudit, ShardPlan, ShardRun, ShardSetup, UpdateError, WorkerIndex, Workload};
+pub use shard::{
+    BlockBases, Checkpoint, CheckpointId, MissingSessions, Shard, ShardAudit, ShardPlan, ShardRun, ShardSetup,
+    UpdateError, WorkerIndex, Workload,
+};
 pub use simd::LANE_COUNT;
 pub use simulation::Simulation;
 pub use sweep::{Failure, FailureSweeper};

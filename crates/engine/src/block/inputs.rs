@@ -26,7 +26,7 @@ impl Inputs {
             prefixes: PrefixInputs::default(),
             active_rules: ActiveRules::default(),
             sets: Mutex::new(model.layout.constant_sets.clone()),
-            origination_rows: vec![0; graph.routers.len()],
+            origination_rows: vec![0; graph.node_count],
             originations: Vec::new(),
         }
     }
@@ -38,7 +38,7 @@ impl Inputs {
 }
 
 impl Block {
-    /// Loads the inputs of `class_ids`. Calls `on_origin` with the node and the lane of each origination.
+    /// Loads the inputs of `class_ids`. Calls `on_origin` with the node and the lane of each hosted origination.
     pub(super) fn load_inputs(
         &mut self,
         (model, graph): (&Model, &Graph),
@@ -60,8 +60,10 @@ impl Block {
         let (mut words, mut members) = (vec![0; word_count], Vec::new());
         for (lane, &class) in class_ids.iter().enumerate() {
             for origination in network.get_originations(classes.get_destinations(class)[0]) {
-                let node = graph.find_hosted_node(origination.router);
-                let Some(node) = node.filter(|_| network.is_router_live(origination.router)) else { continue };
+                if !network.is_router_live(origination.router) {
+                    continue;
+                }
+                let node = graph.get_path_node(origination.router);
                 let (read, facts) = (model.bound.read_origination(*origination), classes.get_signature(class));
                 words.fill(0);
                 let encode_register = |register| {
@@ -80,7 +82,9 @@ impl Block {
                 for (word, value) in inputs.originations[*row as usize * word_count..].iter_mut().zip(&words) {
                     word.0[lane] = *value;
                 }
-                on_origin(&mut self.state, node, lane);
+                if (node as usize) < graph.routers.len() {
+                    on_origin(&mut self.state, node, lane);
+                }
             }
         }
     }

@@ -23,8 +23,8 @@ mod undo;
 mod worklist;
 
 pub(crate) use export::ranks_before;
-pub(crate) use overlay::SlotTable;
-pub(crate) use repair::OutdatedTable;
+pub(crate) use overlay::{SlotLanes, SlotTable};
+pub(crate) use repair::{Candidate, OutdatedTable};
 
 use crate::compile::PROHIBITED_KEY;
 use crate::graph::{Graph, NodeIndex};
@@ -59,7 +59,7 @@ struct State {
     offered_lanes: Vec<[LaneMask; 2]>,
     /// The routes that are yet to be withdrawn.
     withdrawals: NodeLanes,
-    /// For each node, the routes that have been withdrawn since `load_classes`. All others have only improved.
+    /// For each node, the routes that have been withdrawn since the block was loaded. All others have only improved.
     withdrawn_lanes: Vec<LaneMask>,
     /// The routes that may have changed since `load_classes` or `revert_changes`.
     changes: NodeLanes,
@@ -72,6 +72,7 @@ impl State {
     fn reset(&mut self, offered_lanes: LaneMask) {
         self.changes.clear();
         self.offered_lanes.fill([offered_lanes; 2]);
+        self.withdrawn_lanes.fill(0);
         self.origin_groups.clear();
         self.change_counts = LaneCounts::ZERO;
     }
@@ -104,7 +105,6 @@ impl Block {
         }
         self.state.routes.resize(graph.routers.len() * model.layout.word_count, NO_ROUTES);
         self.state.reset(0);
-        self.state.withdrawn_lanes.fill(0);
         self.state.overlay = None;
         self.load_inputs((model, graph), classes, class_ids, |state, node, lane| {
             state.origin_groups.push(graph.properties[node as usize].group as usize);
@@ -127,7 +127,8 @@ impl Block {
         &self.state.routes[node as usize * model.layout.word_count..][..model.layout.word_count]
     }
 
-    pub(crate) fn get_routes_mut(&mut self, model: &Model, node: NodeIndex) -> &mut [Word] {
+    #[cfg(test)]
+    fn get_routes_mut(&mut self, model: &Model, node: NodeIndex) -> &mut [Word] {
         &mut self.state.routes[node as usize * model.layout.word_count..][..model.layout.word_count]
     }
 
@@ -136,14 +137,16 @@ impl Block {
         (self.get_routes(model, node)[model.layout.key_word_count - 1].0[lane] & model.layout.slot_mask) as u32
     }
 
-    /// Makes the next `converge` advertise these routes, which must rank no worse than those they replaced.
-    pub(crate) fn request_advertisement(&mut self, node: NodeIndex, lanes: LaneMask) {
-        self.state.worklist.insert(node, lanes);
-    }
-
     /// Makes the next `converge` withdraw these routes, and every route whose path contains them.
     pub(crate) fn request_withdrawal(&mut self, node: NodeIndex, lanes: LaneMask) {
         self.state.withdrawals.insert(node, lanes);
+    }
+
+    /// Makes the next `converge` compare all candidates of these routes.
+    pub(crate) fn request_reselection(&mut self, node: NodeIndex, lanes: LaneMask) {
+        if lanes != 0 {
+            self.state.worklist.schedule_node(node).reselections |= lanes;
+        }
     }
 
     pub(crate) fn get_withdrawn_lanes(&self, node: NodeIndex) -> LaneMask {

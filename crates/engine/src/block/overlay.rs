@@ -7,30 +7,49 @@ use super::kernel::{Kernel, Variant, dispatch_kernel};
 use super::{Block, NO_ROUTES, State};
 use crate::graph::{Graph, NodeIndex};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, iterate_lanes};
-use crate::table::ORIGINATED_SLOT;
+use crate::table::{ORIGINATED_SLOT, PROHIBITED_SLOT};
 use crate::{ClassId, Classes, Model, Table};
 use metaroute_network::RouterId;
 use std::sync::Arc;
 
-/// The selections of one class. It has every router on the path of each route that it has.
+/// A slot, and the lanes in which it is selected.
+pub(crate) type SlotLanes = (u32, LaneMask);
+
+/// The selections of the classes of a block. It has every router on the path of each route that it has.
 pub(crate) trait SlotTable: Send + Sync {
-    fn find_slot(&self, router: RouterId) -> u32;
+    /// Appends the selections of `router` in `lanes`, except the prohibited ones.
+    fn list_slots(&self, router: RouterId, lanes: LaneMask, slots: &mut Vec<SlotLanes>);
+
+    /// Returns the lanes in which the remote `router` has advertised its route.
+    fn get_imported_lanes(&self, router: RouterId) -> LaneMask;
 }
 
-impl SlotTable for Table {
-    fn find_slot(&self, router: RouterId) -> u32 {
-        self.get_slot(router as usize)
+/// The table of each lane, which hosts every router.
+impl SlotTable for Vec<Arc<Table>> {
+    fn list_slots(&self, router: RouterId, mut lanes: LaneMask, slots: &mut Vec<SlotLanes>) {
+        // Independent loads overlap their cache misses.
+        let mut row = [PROHIBITED_SLOT; LANE_COUNT];
+        iterate_lanes(lanes).for_each(|lane| row[lane] = self[lane].get_slot(router as usize));
+        while let Some(&slot) = row.get(lanes.trailing_zeros() as usize) {
+            let matching: LaneMask = iterate_lanes(lanes).map(|lane| LaneMask::from(row[lane] == slot) << lane).sum();
+            slots.extend((slot != PROHIBITED_SLOT).then_some((slot, matching)));
+            lanes &= !matching;
+        }
+    }
+
+    fn get_imported_lanes(&self, _: RouterId) -> LaneMask {
+        0
     }
 }
 
 pub(super) struct Overlay {
-    /// The table of each lane.
-    tables: Vec<Arc<dyn SlotTable>>,
+    pub(super) table: Arc<dyn SlotTable>,
     pub(super) statuses: Vec<NodeStatus>,
-    /// The node of each row of `old_routes`.
+    /// The nodes that have a restored lane.
     pub(super) nodes: Vec<NodeIndex>,
-    /// The restored routes. One whose path has become prohibited has a slot but no weight.
-    pub(super) old_routes: Vec<Word>,
+    /// The restored routes. One whose path has become prohibited has a slot but no weight. Row 0 has no routes.
+    old_routes: Vec<Word>,
+    slots: Vec<SlotLanes>,
     stack: Vec<Frame>,
     /// The edges of the nodes that each lane has expanded, times its share of [`LANE_COUNT`].
     costs: Word,
@@ -42,65 +61,87 @@ pub(super) struct Overlay {
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct NodeStatus {
-    /// The row in `old_routes`, if any lane is restored.
-    pub(super) row: u32,
+    /// The row in `old_routes`.
+    row: u32,
     restored: LaneMask,
     pub(super) resident: LaneMask,
     pub(super) expanded: LaneMask,
 }
 
-/// Restores `lanes` of `node`: first their slots, then, with `edge`, their weights from the sender's.
+/// One step in restoring `lanes` of `node`.
 struct Frame {
     node: NodeIndex,
     lanes: LaneMask,
-    edge: Option<usize>,
+    step: RestoreStep,
+}
+
+enum RestoreStep {
+    ReadSlots,
+    /// Extends the sender's routes over the incoming edge with this index.
+    Extend(usize),
+    /// Copies the routes of this path node to a remote node.
+    Import(NodeIndex),
 }
 
 impl Overlay {
-    fn new(node_count: usize) -> Self {
+    fn new(node_count: usize, table: Arc<dyn SlotTable>) -> Self {
         Self {
-            tables: Vec::new(),
+            table,
             statuses: vec![NodeStatus::default(); node_count],
             nodes: Vec::new(),
             old_routes: Vec::new(),
+            slots: Vec::new(),
             stack: Vec::new(),
             costs: Word([0; LANE_COUNT]),
             budget: 0,
             active_lanes: 0,
         }
     }
-
-    fn load_tables(&mut self, tables: Vec<Arc<dyn SlotTable>>, budget: u64) {
-        self.nodes.drain(..).for_each(|node| self.statuses[node as usize] = NodeStatus::default());
-        self.old_routes.clear();
-        self.active_lanes = LaneMask::MAX >> (LANE_COUNT - tables.len());
-        (self.tables, self.costs, self.budget) = (tables, Word([0; LANE_COUNT]), budget.min(i64::MAX as u64));
-    }
 }
 
 impl Block {
-    /// Starts on the `tables` of `class_ids` with no route resident, on a `graph` that hosts every router.
+    /// Starts on the `table` of `class_ids` with no route resident. The previous block must have converged.
     pub(crate) fn load_overlay(
         &mut self,
         (model, graph): (&Model, &Graph),
         (classes, class_ids): (&Classes, &[ClassId]),
-        tables: Vec<Arc<dyn SlotTable>>,
+        table: Arc<dyn SlotTable>,
         budget: u64,
     ) {
         self.load_inputs((model, graph), classes, class_ids, |_, _, _| ());
-        let state = &mut self.state;
+        let (used_lanes, state) = (self.used_lanes(), &mut self.state);
         state.routes.resize(graph.routers.len() * model.layout.word_count, NO_ROUTES);
         state.reset(LaneMask::MAX);
-        state.overlay.get_or_insert_with(|| Box::new(Overlay::new(graph.routers.len()))).load_tables(tables, budget);
+        let overlay = state.overlay.get_or_insert_with(|| Box::new(Overlay::new(graph.node_count, table.clone())));
+        overlay.nodes.drain(..).for_each(|node| overlay.statuses[node as usize] = NodeStatus::default());
+        overlay.old_routes.resize(model.layout.word_count, NO_ROUTES);
+        (overlay.table, overlay.active_lanes) = (table, used_lanes);
+        (overlay.costs, overlay.budget) = (Word([0; LANE_COUNT]), budget.min(i64::MAX as u64));
+    }
+
+    /// Returns the lanes of `node` whose routes the block has. Without an overlay, it has all.
+    #[inline]
+    pub(crate) fn get_resident_lanes(&self, node: NodeIndex) -> LaneMask {
+        self.state.overlay.as_ref().map_or(LaneMask::MAX, |overlay| overlay.statuses[node as usize].resident)
     }
 
     /// Makes `lanes` of `node` resident, and returns those that are routed.
     pub(crate) fn restore_node(&mut self, model: &Model, graph: &Graph, node: NodeIndex, lanes: LaneMask) -> LaneMask {
-        let State { overlay: Some(overlay), routes, scratch, .. } = &mut self.state else { return 0 };
+        let State { overlay, routes, scratch, .. } = &mut self.state;
         dispatch_kernel!(self, model, graph, |kernel| {
-            kernel.make_resident(overlay, (routes, scratch), node, lanes);
+            if let Some(overlay) = overlay {
+                kernel.make_resident(overlay, (routes, scratch), node, lanes);
+            }
             lanes & kernel.find_routed_lanes(kernel.get_row(routes, node))
         })
+    }
+
+    /// Advertises `lanes` of the remote `node` again after their withdrawal, with their restored weights.
+    pub(crate) fn readvertise_routes(&mut self, model: &Model, graph: &Graph, node: NodeIndex, lanes: LaneMask) {
+        let overlay = self.state.overlay.take().expect("the block has an overlay");
+        let start = overlay.statuses[node as usize].row as usize * model.layout.word_count;
+        self.import_routes((model, graph), node, lanes, &overlay.old_routes[start..]);
+        self.state.overlay = Some(overlay);
     }
 }
 
@@ -147,35 +188,41 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     ) {
         let missing = lanes & !overlay.statuses[node as usize].resident;
         if missing != 0 {
-            self.restore_routes(overlay, (routes, scratch), node, missing);
+            self.restore_routes(overlay, scratch, node, missing);
+            overlay.statuses[node as usize].resident |= missing;
+            for (word, old) in self.get_row_mut(routes, node).iter_mut().zip(self.get_old_row(overlay, node)) {
+                self.simd.copy_lanes(word, missing, old);
+            }
         }
     }
 
-    /// Restores `lanes` of `node` and of the routers on its paths, and copies those of `node` to `routes`.
+    #[inline(always)]
+    pub(super) fn get_old_row(self, overlay: &Overlay, node: NodeIndex) -> &[Word] {
+        self.get_row(&overlay.old_routes, overlay.statuses[node as usize].row)
+    }
+
+    /// Restores `lanes` of `node`, which may be a path node, and of the routers on its paths.
     #[inline(never)]
-    fn restore_routes(
-        self,
-        overlay: &mut Overlay,
-        (routes, scratch): (&mut [Word], &mut [Word]),
-        node: NodeIndex,
-        lanes: LaneMask,
-    ) {
+    pub(super) fn restore_routes(self, overlay: &mut Overlay, scratch: &mut [Word], node: NodeIndex, lanes: LaneMask) {
         self.simd.vectorize(
             #[inline(always)]
             || {
-                overlay.stack.push(Frame { node, lanes, edge: None });
-                while let Some(Frame { node, lanes, edge }) = overlay.stack.pop() {
-                    match edge {
-                        None => self.restore_slots(overlay, node, lanes),
-                        Some(index) => self.restore_extension(overlay, scratch, (node, index), lanes),
+                self.restore_slots(overlay, node, lanes);
+                while let Some(Frame { node, lanes, step }) = overlay.stack.pop() {
+                    match step {
+                        RestoreStep::ReadSlots => self.restore_slots(overlay, node, lanes),
+                        RestoreStep::Extend(index) => {
+                            let incoming = &self.graph.incoming;
+                            let [row, source] = self.borrow_old_rows(overlay, [node, incoming.edges[index].node]);
+                            let offer =
+                                self.extend(incoming, index, source, lanes & self.find_routed_lanes(source), scratch);
+                            self.accept_offer(row, &offer);
+                        }
+                        RestoreStep::Import(path_node) => {
+                            let [row, source] = self.borrow_old_rows(overlay, [node, path_node]);
+                            self.copy_weights(row, lanes & self.find_routed_lanes(source), source);
+                        }
                     }
-                }
-                let status = &mut overlay.statuses[node as usize];
-                status.resident |= lanes;
-                for (word, old) in
-                    self.get_row_mut(routes, node).iter_mut().zip(self.get_row(&overlay.old_routes, status.row))
-                {
-                    self.simd.copy_lanes(word, lanes, old);
                 }
             },
         )
@@ -183,46 +230,51 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
 
     #[inline(always)]
     fn restore_slots(self, overlay: &mut Overlay, node: NodeIndex, lanes: LaneMask) {
-        let status = &mut overlay.statuses[node as usize];
-        let mut lanes = lanes & !status.restored;
+        let Overlay { table, statuses, nodes, old_routes, slots, stack, .. } = overlay;
+        let (status, router) = (&mut statuses[node as usize], self.graph.get_router(node));
+        let lanes = lanes & !status.restored;
         if lanes == 0 {
             return;
         }
-        if status.restored == 0 {
-            status.row = overlay.nodes.len() as u32;
-            overlay.nodes.push(node);
-            overlay.old_routes.resize(overlay.nodes.len() * self.word_count(), NO_ROUTES);
-        }
+        nodes.extend((status.restored == 0).then_some(node));
         status.restored |= lanes;
-        let (row, router) = (self.get_row_mut(&mut overlay.old_routes, status.row), self.graph.routers[node as usize]);
-        for lane in iterate_lanes(lanes) {
-            row[self.last_key_index()].0[lane] |= u64::from(overlay.tables[lane].find_slot(router));
+        let mut imported = 0;
+        match self.graph.properties.get(node as usize) {
+            Some(properties) if !properties.is_hosted => imported = lanes & table.get_imported_lanes(router),
+            _ => table.list_slots(router, lanes, slots),
         }
-        while lanes != 0 {
-            let slot = (row[self.last_key_index()].0[lanes.trailing_zeros() as usize] & self.slot_mask) as u32;
-            let matching = lanes & self.find_slot_lanes(row, slot);
-            lanes &= !matching;
+        if status.row == 0 && (imported != 0 || !slots.is_empty()) {
+            status.row = (old_routes.len() / self.word_count()) as u32;
+            old_routes.extend_from_within(..self.word_count());
+        }
+        let row = self.get_row_mut(old_routes, status.row);
+        let mut push_frames = |sender: NodeIndex, lanes, step| {
+            stack.push(Frame { node, lanes, step });
+            if lanes & !statuses[sender as usize].restored != 0 {
+                stack.push(Frame { node: sender, lanes, step: RestoreStep::ReadSlots });
+            }
+        };
+        if imported != 0 {
+            let path_node = self.graph.get_path_node(router);
+            push_frames(path_node, imported, RestoreStep::Import(path_node));
+        }
+        while let Some((slot, lanes)) = slots.pop() {
+            self.add_to_lanes(&mut row[self.last_key_index()], lanes, slot.into());
             if let Some(index) = self.graph.find_incoming_edge(node, slot, self.slot_mask) {
-                overlay.stack.push(Frame { node, lanes: matching, edge: Some(index) });
-                overlay.stack.push(Frame { node: self.graph.incoming.edges[index].node, lanes: matching, edge: None });
-            } else if let Some(offer) = self.offer_originations(node, matching).filter(|_| slot == ORIGINATED_SLOT) {
+                push_frames(self.graph.incoming.edges[index].node, lanes, RestoreStep::Extend(index));
+            } else if let Some(offer) = self.offer_originations(node, lanes).filter(|_| slot == ORIGINATED_SLOT) {
                 self.accept_offer(row, &offer);
             }
         }
     }
 
     #[inline(always)]
-    fn restore_extension(
-        self,
-        overlay: &mut Overlay,
-        scratch: &mut [Word],
-        (node, index): (NodeIndex, usize),
-        lanes: LaneMask,
-    ) {
-        let (source, scratch) = scratch.split_at_mut(self.word_count());
-        let sender = self.graph.incoming.edges[index].node;
-        source.copy_from_slice(self.get_row(&overlay.old_routes, overlay.statuses[sender as usize].row));
-        let offer = self.extend(&self.graph.incoming, index, source, lanes & self.find_routed_lanes(source), scratch);
-        self.accept_offer(self.get_row_mut(&mut overlay.old_routes, overlay.statuses[node as usize].row), &offer);
+    fn borrow_old_rows(self, overlay: &mut Overlay, nodes: [NodeIndex; 2]) -> [&mut [Word]; 2] {
+        let get_range = |node: NodeIndex| {
+            let start = overlay.statuses[node as usize].row as usize * self.word_count();
+            start..start + self.word_count()
+        };
+        let ranges = [get_range(nodes[0]), get_range(nodes[1])];
+        overlay.old_routes.get_disjoint_mut(ranges).expect("a node that has a route has its own row")
     }
 }

@@ -16,12 +16,9 @@ impl Block {
         dispatch_kernel!(self, model, graph, |kernel| kernel.converge(state));
     }
 
-    /// Withdraws these routes now, with every route whose path contains them. The next `converge` replaces them.
-    pub(crate) fn withdraw_routes(&mut self, model: &Model, graph: &Graph, node: NodeIndex, lanes: LaneMask) {
-        if lanes != 0 {
-            self.request_withdrawal(node, lanes);
-            dispatch_kernel!(self, model, graph, |kernel| kernel.spread_withdrawals(&mut self.state));
-        }
+    /// Runs the requested withdrawals now. The next `converge` replaces the routes.
+    pub(crate) fn spread_withdrawals(&mut self, model: &Model, graph: &Graph) {
+        dispatch_kernel!(self, model, graph, |kernel| kernel.spread_withdrawals(&mut self.state));
     }
 }
 
@@ -159,7 +156,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     }
 
     #[inline(always)]
-    pub(super) fn record_change(self, state: &mut State, node: NodeIndex, lanes: LaneMask) {
+    fn record_change(self, state: &mut State, node: NodeIndex, lanes: LaneMask) {
         if self.graph.is_hosted(node) {
             state.changes.insert(node, lanes);
             state.change_counts.add_lanes(lanes);

@@ -20,12 +20,15 @@ pub(crate) struct OutdatedTable {
     pub(crate) changed_slots: Vec<(RouterId, u32)>,
 }
 
+/// A node, the slot of one of its candidates, and some lanes.
+pub(crate) type Candidate = (NodeIndex, u32, LaneMask);
+
 /// What the audit of a repair found in each lane.
 #[derive(Default)]
-struct Outcome {
+pub(crate) struct Outcome {
     /// The routers whose slot differs from the table's, with the new slot.
-    patches: [Vec<(RouterId, u32)>; LANE_COUNT],
-    violations: [Vec<(RouterId, ViolationKind)>; LANE_COUNT],
+    pub(crate) patches: [Vec<(RouterId, u32)>; LANE_COUNT],
+    pub(crate) violations: [Vec<(RouterId, ViolationKind)>; LANE_COUNT],
 }
 
 impl Block {
@@ -39,29 +42,27 @@ impl Block {
         difference: &Difference,
         budget: u64,
     ) -> Vec<Option<Arc<Table>>> {
-        let tables = outdated.iter().map(|outdated| outdated.table.clone() as _).collect();
-        self.load_overlay((model, graph), (classes, class_ids), tables, budget);
-        let state = &mut self.state;
+        let tables: Vec<_> = outdated.iter().map(|outdated| outdated.table.clone()).collect();
+        self.load_overlay((model, graph), (classes, class_ids), Arc::new(tables), budget);
         let (prefixes, changes) = difference.list_block_changes(class_ids);
         for (lane, outdated) in outdated.iter().enumerate() {
             for &(router, slot) in &outdated.changed_slots {
                 let is_selected = outdated.table.get_slot(router as usize) == slot;
-                state.withdrawals.insert(graph.get_node(router), LaneMask::from(is_selected) << lane);
-                state.worklist.schedule_node(graph.get_node(router)).reselections |= 1 << lane;
+                self.request_withdrawal(graph.get_node(router), LaneMask::from(is_selected) << lane);
+                self.request_reselection(graph.get_node(router), 1 << lane);
             }
         }
-        for &(change, lanes) in &changes {
+        let mut candidates = Vec::with_capacity(changes.len());
+        for (change, lanes) in changes {
             let node = graph.get_node(change.receiver);
             let [selected, better] = self.assess_change((model, graph), (difference, &prefixes), change, lanes);
             self.request_withdrawal(node, selected);
-            if better != 0 {
-                self.state.worklist.schedule_node(node).reselections |= better;
-            }
+            self.request_reselection(node, better);
+            candidates.push((node, change.slot, lanes));
         }
         self.converge(model, graph);
-        let state = &mut self.state;
-        let outcome = dispatch_kernel!(self, model, graph, |kernel| kernel.audit_repair(state, &changes));
-        let active_lanes = state.overlay.as_ref().map_or(0, |overlay| overlay.active_lanes);
+        let outcome = self.audit_repair(model, graph, &candidates);
+        let active_lanes = self.state.overlay.as_ref().map_or(0, |overlay| overlay.active_lanes);
         let results = itertools::izip!(0.., outdated, outcome.patches, outcome.violations);
         let build_table = |(lane, outdated, patch, violations): (u32, &&OutdatedTable, Vec<_>, Vec<_>)| {
             (active_lanes >> lane & 1 == 1).then(|| match patch.is_empty() && violations.is_empty() {
@@ -73,7 +74,7 @@ impl Block {
     }
 
     /// Returns those of `lanes` in which the arc is selected and its extension may have changed, and those in which it now
-    /// offers a better route. The protocol must not have run since `load_overlay`.
+    /// offers a better route than the table has. Its receiver need not be hosted.
     pub(crate) fn assess_change(
         &mut self,
         (model, graph): (&Model, &Graph),
@@ -82,6 +83,11 @@ impl Block {
         lanes: LaneMask,
     ) -> [LaneMask; 2] {
         dispatch_kernel!(self, model, graph, |kernel| kernel.assess_change(&mut self.state, guards, change, lanes))
+    }
+
+    /// Audits the `changed` candidates, and everything that has changed since `load_overlay`.
+    pub(crate) fn audit_repair(&mut self, model: &Model, graph: &Graph, changed: &[Candidate]) -> Outcome {
+        dispatch_kernel!(self, model, graph, |kernel| kernel.audit_repair(&mut self.state, changed))
     }
 }
 
@@ -94,18 +100,18 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         change: &ArcChange,
         lanes: LaneMask,
     ) -> [LaneMask; 2] {
-        let State { overlay: Some(overlay), routes, scratch, .. } = state else { return [0; 2] };
-        let node = self.graph.get_node(change.receiver);
-        self.make_resident(overlay, (routes, scratch), node, lanes);
-        let mut selected = lanes & self.find_slot_lanes(self.get_row(routes, node), change.slot);
+        let State { overlay: Some(overlay), scratch, .. } = state else { return [0; 2] };
+        let node = self.graph.get_path_node(change.receiver);
+        self.restore_routes(overlay, scratch, node, lanes);
+        let mut selected = lanes & self.find_slot_lanes(self.get_old_row(overlay, node), change.slot);
         if let Some(index) = self.graph.find_incoming_edge(node, change.slot, self.slot_mask) {
             let sender = self.graph.incoming.edges[index].node;
-            self.make_resident(overlay, (routes, scratch), sender, lanes);
-            let source = self.get_row(routes, sender);
+            self.restore_routes(overlay, scratch, sender, lanes);
+            let (source, row) = (self.get_old_row(overlay, sender), self.get_old_row(overlay, node));
             let (routed, guard) = (self.find_routed_lanes(source), difference.get_guard(change));
             let interpreter = Interpreter { prefixes, ..self.create_interpreter(source) };
             selected &= !routed | interpreter.run_test(guard, source, selected & routed);
-            let [better, _] = self.check_edge(routes, scratch, (node, index), lanes);
+            let [better, _] = self.check_extension([source, row], scratch, index, lanes);
             return [selected, better];
         }
         [selected, 0]
@@ -114,13 +120,16 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     /// Checks each changed arc, and all candidates and offers of each router that has acted or whose route differs from
     /// the restored one. It reads nothing that the protocol kept but the routes.
     #[inline(always)]
-    fn audit_repair(self, state: &mut State, changes: &[(&ArcChange, LaneMask)]) -> Outcome {
+    fn audit_repair(self, state: &mut State, changed: &[Candidate]) -> Outcome {
         let mut outcome = Outcome::default();
         let State { overlay: Some(overlay), routes, scratch, .. } = state else { return outcome };
-        for row in 0..overlay.nodes.len() {
-            let node = overlay.nodes[row];
+        for index in 0..overlay.nodes.len() {
+            let node = overlay.nodes[index];
             let (status, mut unchanged) = (overlay.statuses[node as usize], LaneMask::MAX);
-            let (old, new) = (self.get_row(&overlay.old_routes, row as u32), self.get_row(routes, node));
+            if status.resident == 0 {
+                continue;
+            }
+            let (old, new) = (self.get_old_row(overlay, node), self.get_row(routes, node));
             for (old, new) in old.iter().zip(new) {
                 unchanged &= self.simd.compare_equal(old, new);
             }
@@ -136,15 +145,21 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
             if lanes & !status.expanded != 0 {
                 self.expand_node(overlay, (routes, scratch), node, lanes);
             }
-            outcome.record_faults(self.graph, node, self.check_candidates(routes, scratch, node, lanes));
+            if self.graph.is_hosted(node) {
+                outcome.record_faults(self.graph, node, self.check_candidates(routes, scratch, node, lanes));
+            }
             for edge in &self.graph.outgoing.edges[self.graph.outgoing.get_range(node)] {
                 let lanes = lanes & !overlay.statuses[edge.node as usize].expanded;
                 self.check_slot(&mut outcome, (routes, scratch), (edge.node, edge.get_slot(self.slot_mask)), lanes);
             }
         }
-        for &(change, lanes) in changes {
-            let candidate = (self.graph.get_node(change.receiver), change.slot);
-            self.check_slot(&mut outcome, (routes, scratch), candidate, lanes & overlay.active_lanes);
+        for &(node, slot, lanes) in changed {
+            let lanes = lanes & overlay.active_lanes;
+            let edge = self.graph.find_incoming_edge(node, slot, self.slot_mask);
+            for end in edge.map(|index| self.graph.incoming.edges[index].node).into_iter().chain([node]) {
+                self.make_resident(overlay, (routes, scratch), end, lanes);
+            }
+            self.check_slot(&mut outcome, (routes, scratch), (node, slot), lanes);
         }
         outcome
     }
@@ -189,9 +204,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         }
     }
 
-    /// Returns those of `lanes` in which incoming edge `index` of `node` offers a better route than it has, and those in
-    /// which it has exactly that offer and ranks after the sender.
-    #[inline(never)]
+    #[inline(always)]
     fn check_edge(
         self,
         routes: &[Word],
@@ -199,11 +212,23 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         (node, index): (NodeIndex, usize),
         lanes: LaneMask,
     ) -> [LaneMask; 2] {
+        let rows = [self.get_row(routes, self.graph.incoming.edges[index].node), self.get_row(routes, node)];
+        self.check_extension(rows, scratch, index, lanes)
+    }
+
+    /// Returns those of `lanes` in which incoming edge `index` extends `source` to a better route than `row` has, and those
+    /// in which `row` has exactly that offer and ranks after `source`.
+    #[inline(never)]
+    fn check_extension(
+        self,
+        [source, row]: [&[Word]; 2],
+        scratch: &mut [Word],
+        index: usize,
+        lanes: LaneMask,
+    ) -> [LaneMask; 2] {
         self.simd.vectorize(
             #[inline(always)]
             || {
-                let (source, row) =
-                    (self.get_row(routes, self.graph.incoming.edges[index].node), self.get_row(routes, node));
                 let offer =
                     self.extend(&self.graph.incoming, index, source, lanes & self.find_routed_lanes(source), scratch);
                 let [better, equal] = self.check_offer(row, &offer, 0, &mut Word([0; LANE_COUNT]));

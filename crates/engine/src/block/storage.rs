@@ -4,7 +4,7 @@ use super::kernel::{Kernel, Variant, dispatch_kernel};
 use super::{Block, State};
 use crate::graph::{Graph, NodeIndex};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
-use crate::table::{ORIGINATED_SLOT, PROHIBITED_SLOT};
+use crate::table::ORIGINATED_SLOT;
 use crate::{Model, Table};
 use std::sync::Arc;
 
@@ -23,31 +23,11 @@ impl Block {
     }
 
     /// Loads the table of each lane that has one, and recomputes the weights along the paths. A route whose path
-    /// does not lead to an origination or to a remote route is *unresolved*: it has a slot but no weight.
+    /// does not lead to an origination is *unresolved*: it has a slot but no weight.
     pub(crate) fn restore_tables(&mut self, model: &Model, graph: &Graph, tables: &[Option<Arc<Table>>]) {
         dispatch_kernel!(self, model, graph, |kernel| {
             kernel.unpack_slots(&mut self.state.routes, tables);
             kernel.restore_weights(&mut self.state);
-        });
-    }
-
-    /// Restores the tables of an earlier network and withdraws the unresolved routes. In the next `converge`, each
-    /// router that has a better candidate selects again.
-    pub(crate) fn resume_tables(&mut self, model: &Model, graph: &Graph, tables: &[Option<Arc<Table>>]) {
-        self.restore_tables(model, graph, tables);
-        let state = &mut self.state;
-        dispatch_kernel!(self, model, graph, |kernel| {
-            for node in graph.list_hosted_nodes() {
-                let row = kernel.get_row_mut(&mut state.routes, node);
-                let unresolved = !kernel.find_routed_lanes(row) & !kernel.find_slot_lanes(row, PROHIBITED_SLOT);
-                kernel.prohibit_lanes(row, unresolved);
-                kernel.record_change(state, node, unresolved);
-            }
-            for (node, faults) in (0..).zip(kernel.audit(&state.routes, &mut state.scratch).faults) {
-                if faults.not_best != 0 {
-                    state.worklist.schedule_node(node).reselections |= faults.not_best;
-                }
-            }
         });
     }
 }
@@ -97,9 +77,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         let routes = state.routes.as_mut_slice();
         for node in 0..self.graph.routers.len() as NodeIndex {
             let row = self.get_row_mut(routes, node);
-            if !self.graph.is_hosted(node) {
-                state.worklist.insert(node, self.find_routed_lanes(row));
-            } else if let Some(offer) = self.offer_originations(node, self.find_slot_lanes(row, ORIGINATED_SLOT)) {
+            if let Some(offer) = self.offer_originations(node, self.find_slot_lanes(row, ORIGINATED_SLOT)) {
                 state.worklist.insert(node, self.accept_offer(row, &offer));
             }
         }

@@ -1,87 +1,75 @@
-//! The routers at either end of the links between a shard and its connected peers.
+//! The routers at either end of the links between a shard and the others. It depends on the topology and the placement
+//! alone, so neither events, nor the policy, nor a lost session change its indexes.
 
-use super::ShardSetup;
-use crate::adjacency::{Adjacency, Edge, Reach};
-use crate::compile::Extensions;
-use crate::graph::{Graph, NodeIndex};
-use crate::table::FIRST_ARC_SLOT;
+use super::WorkerIndex;
+use super::path::Hops;
 use itertools::Itertools;
-use metaroute_network::RouterId;
-use std::ops::Range;
+use metaroute_network::{Network, RouterId};
+use std::{ops::Range, sync::Arc};
 
 /// A router whose routes one shard advertises to another.
 #[derive(Clone, Copy)]
 pub(super) struct Advertiser {
     pub(super) router: RouterId,
-    pub(super) node: NodeIndex,
-    /// The other shard, as an index into [`ShardSetup::peers`].
+    /// The other shard, as an index into [`Border::peers`].
     pub(super) peer: usize,
 }
 
-/// Both lists are sorted by router and include links that are down, so neither events nor the policy change their indexes.
 pub(super) struct Border {
-    /// The remote routers.
+    /// The shard of each router.
+    pub(super) owners: Arc<[WorkerIndex]>,
+    pub(super) local: WorkerIndex,
+    /// The shards that host a neighbor of a hosted router, in ascending order.
+    pub(super) peers: Vec<WorkerIndex>,
+    pub(super) hops: Hops,
+    /// The remote routers, sorted.
     pub(super) imports: Vec<Advertiser>,
-    /// The hosted routers, once for each peer.
+    /// The hosted routers, sorted, once for each peer.
     pub(super) exports: Vec<Advertiser>,
-    /// The usable arcs of each export, as [`crate::block::Block::find_exported_lanes`] takes them.
-    pub(super) export_arcs: Adjacency,
     /// For each router and one more, the first index in `imports` and in `exports` of no earlier router.
     starts: Vec<[u32; 2]>,
+    /// The largest number of hosted and remote nodes that any shard has, and at least 1.
+    pub(super) max_node_count: usize,
 }
 
 impl Border {
-    pub(super) fn new(ShardSetup { model, owners, local, peers }: &ShardSetup, graph: &Graph) -> Self {
-        let network = model.network();
-        let get_owner = |arc| owners[network.get_sender(arc) as usize];
-        let (mut imports, mut exports, mut edges, mut starts) = (Vec::new(), Vec::new(), Vec::new(), vec![[0; 2]]);
-        for (router, owner) in (0..).zip(owners.iter()) {
-            let arcs = network.get_incoming_arcs(router);
-            if owner == local {
-                let find_peer = |(slot, &arc)| Some((peers.binary_search(&get_owner(arc)).ok()?, slot, arc ^ 1));
-                let cut_arcs = (FIRST_ARC_SLOT..).zip(arcs).filter_map(find_peer).sorted_unstable().collect_vec();
-                for peer_arcs in cut_arcs.chunk_by(|left, right| left.0 == right.0) {
-                    for &(_, slot, arc) in peer_arcs {
-                        let extension = model.get_extension(arc);
-                        if network.is_arc_up(arc) && extension != Extensions::CLOSED {
-                            let last_operand = model.get_operands(arc)[model.layout.key_word_count - 1];
-                            let edge = Edge { node: slot, extension, last_operand };
-                            edges.push((exports.len() as NodeIndex, Reach::Immediate, edge, arc));
-                        }
-                    }
-                    exports.push(Advertiser { router, node: graph.get_node(router), peer: peer_arcs[0].0 });
-                }
-            } else if arcs.iter().any(|&arc| get_owner(arc) == *local)
-                && let Ok(peer) = peers.binary_search(owner)
-            {
-                imports.push(Advertiser { router, node: graph.get_node(router), peer });
+    pub(super) fn new(network: &Network, owners: Arc<[WorkerIndex]>, local: WorkerIndex) -> Self {
+        let list_other_owners = |router: RouterId| {
+            let senders = network.get_incoming_arcs(router).iter().map(|&arc| owners[network.get_sender(arc) as usize]);
+            senders.filter(|&owner| owner != owners[router as usize]).sorted_unstable().dedup()
+        };
+        let (routers, is_hosted) = (0..owners.len() as RouterId, |router: RouterId| owners[router as usize] == local);
+        let hosted = routers.clone().filter(|&router| is_hosted(router));
+        let peers = hosted.flat_map(list_other_owners).sorted_unstable().dedup().collect_vec();
+        let (mut imports, mut exports, mut starts) = (Vec::new(), Vec::new(), vec![[0; 2]]);
+        for router in routers.clone() {
+            let create_advertiser = |worker| Advertiser { router, peer: peers.partition_point(|&peer| peer < worker) };
+            if is_hosted(router) {
+                exports.extend(list_other_owners(router).map(create_advertiser));
+            } else if list_other_owners(router).contains(&local) {
+                imports.push(create_advertiser(owners[router as usize]));
             }
             starts.push([imports.len() as u32, exports.len() as u32]);
         }
-        let export_arcs = Adjacency::new(model, exports.len(), edges.into_iter(), false);
-        Self { imports, exports, export_arcs, starts }
+        let node_counts = routers.flat_map(list_other_owners).chain(owners.iter().copied()).counts();
+        let (max_node_count, hops) = (node_counts.into_values().max().unwrap_or(1), Hops::new(network, is_hosted));
+        Self { owners, local, peers, hops, imports, exports, starts, max_node_count }
     }
 
+    #[inline]
     pub(super) fn find_import(&self, router: RouterId) -> Option<usize> {
         let [[start, _], [end, _]] = *self.starts.get(router as usize..)?.first_chunk()?;
         (start < end).then_some(start as usize)
     }
 
+    #[inline]
     pub(super) fn list_exports(&self, router: RouterId) -> Range<usize> {
         self.starts[router as usize][1] as usize..self.starts[router as usize + 1][1] as usize
     }
 
-    pub(super) fn get_arcs(&self, export: usize) -> (&Adjacency, Range<usize>) {
-        (&self.export_arcs, self.export_arcs.get_range(export as NodeIndex))
+    /// Returns the export that the arcs from `sender` to `receiver` belong to, if they leave the shard.
+    pub(super) fn find_export(&self, sender: RouterId, receiver: RouterId) -> Option<usize> {
+        self.list_exports(sender)
+            .find(|&export| self.peers[self.exports[export].peer] == self.owners[receiver as usize])
     }
-}
-
-/// Returns the largest number of hosted and remote nodes that any shard has, and at least 1.
-pub(super) fn count_max_nodes(ShardSetup { model, owners, .. }: &ShardSetup) -> usize {
-    let network = model.network();
-    let list_workers = |router: RouterId| {
-        let senders = network.get_incoming_arcs(router).iter().map(|&arc| network.get_sender(arc));
-        senders.chain([router]).map(|router| owners[router as usize]).sorted_unstable().dedup()
-    };
-    (0..owners.len() as RouterId).flat_map(list_workers).counts().into_values().max().unwrap_or(1)
 }

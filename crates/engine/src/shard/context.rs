@@ -1,104 +1,103 @@
 //! What all blocks of a shard share.
 
-use super::WorkerIndex;
-use super::border::Border;
-use super::class_routes::ClassRoutes;
-use super::path::Hops;
+use super::border::{Advertiser, Border};
+use super::sparse_masks::SparseMasks;
+use super::{MissingSessions, ShardSetup};
+use crate::Model;
+use crate::adjacency::{Adjacency, Edge, Reach};
 use crate::block::Block;
-use crate::graph::Graph;
-use crate::{ClassId, Classes, Model};
-use metaroute_network::RouterId;
+use crate::compile::Extensions;
+use crate::graph::{Graph, NodeIndex};
+use crate::simd::LaneMask;
+use crate::table::FIRST_ARC_SLOT;
 use std::sync::{Arc, Mutex};
 
-/// Everything that determines the stable state of a shard, besides the connections between the other shards.
-#[derive(Clone)]
-pub struct ShardSetup {
-    pub model: Arc<Model>,
-    /// The shard of each router.
-    pub owners: Arc<[WorkerIndex]>,
-    pub local: WorkerIndex,
-    /// The connected shards, in ascending order. The links to any other are down.
-    pub peers: Vec<WorkerIndex>,
-}
-
 pub(super) struct Context {
-    pub(super) setup: ShardSetup,
-    /// Has every router, for the weights of paths.
-    pub(super) full_graph: Arc<Graph>,
+    pub(super) setup: Arc<ShardSetup>,
+    pub(super) missing_sessions: MissingSessions,
+    /// Lacks the arcs of the missing sessions.
     pub(super) graph: Graph,
-    pub(super) border: Border,
-    pub(super) hops: Hops,
-    pub(super) classes: Classes,
+    /// By peer of the border.
+    pub(super) is_connected: Arc<[bool]>,
+    /// The usable arcs of each export, as [`Block::find_exported_lanes`] takes them.
+    export_arcs: Adjacency,
 }
 
 impl Context {
-    pub(super) fn new(setup: ShardSetup, full_graph: Arc<Graph>, classes: Classes) -> Self {
-        let graph =
-            Graph::new_partial(&setup.model, &full_graph, |router| setup.owners[router as usize] == setup.local);
-        let (border, hops) = (Border::new(&setup, &graph), Hops::new(setup.model.network(), &graph));
-        Self { setup, full_graph, graph, border, hops, classes }
+    pub(super) fn new(setup: Arc<ShardSetup>, missing_sessions: MissingSessions) -> Self {
+        let (model, border, network) = (&*setup.model, &*setup.border, setup.model.network());
+        let is_cut = |arc| missing_sessions.contains_arc(network, &border.owners, arc);
+        let graph = Graph::new_partial(model, &setup.schedule, |router| border.hops.get_hop(router).is_hosted, is_cut);
+        let mut edges = Vec::new();
+        for &router in &graph.format.routers {
+            for (slot, arc) in (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(router).iter().map(|arc| arc ^ 1)) {
+                let extension = model.get_extension(arc);
+                if let Some(export) = border.find_export(router, network.get_receiver(arc))
+                    && network.is_arc_up(arc)
+                    && extension != Extensions::CLOSED
+                    && !is_cut(arc)
+                {
+                    let last_operand = model.get_operands(arc)[model.layout.key_word_count - 1];
+                    edges.push((
+                        export as NodeIndex,
+                        Reach::Immediate,
+                        Edge { node: slot, extension, last_operand },
+                        arc,
+                    ));
+                }
+            }
+        }
+        let export_arcs = Adjacency::new(model, border.exports.len(), edges.into_iter(), false);
+        let is_connected = missing_sessions.list_connected(border);
+        Self { setup, missing_sessions, graph, is_connected, export_arcs }
     }
 
     pub(super) fn model(&self) -> &Model {
         &self.setup.model
     }
 
-    /// Calls `visit` with each slot on the path of `router` until it leaves the shard. Returns the import where it does.
-    #[inline]
-    pub(super) fn follow_hosted_hops(
-        &self,
-        block: &Block,
-        router: RouterId,
-        lane: usize,
-        mut visit: impl FnMut(u32),
-    ) -> Option<usize> {
-        let mut hop = self.hops.get_hop(router);
-        while let Some(node) = hop.hosted_node() {
-            let slot = block.get_slot(self.model(), node, lane);
-            hop = self.hops.follow_slot(hop, slot)?;
-            visit(slot);
+    pub(super) fn border(&self) -> &Border {
+        &self.setup.border
+    }
+
+    /// Returns the `stored` lanes of each of `advertisers`, and none for one whose peer is not connected.
+    pub(super) fn unpack_advertised(&self, advertisers: &[Advertiser], stored: Option<&SparseMasks>) -> Vec<LaneMask> {
+        let mut masks = vec![0; advertisers.len()];
+        if let Some(stored) = stored {
+            stored.for_each_mask(|index, lanes| {
+                masks[index] = if self.is_connected[advertisers[index].peer] { lanes } else { 0 }
+            });
         }
-        self.border.find_import(hop.router)
+        masks
+    }
+
+    /// Returns those of `lanes` in which the policy lets the route of `export` pass to a router of its peer.
+    #[inline]
+    pub(super) fn find_exported_lanes(&self, block: &mut Block, export: usize, lanes: LaneMask) -> LaneMask {
+        let indexes = self.export_arcs.get_range(export as NodeIndex);
+        if lanes == 0 || indexes.is_empty() {
+            return 0;
+        }
+        let node = self.graph.get_node(self.border().exports[export].router);
+        block.find_exported_lanes((self.model(), &self.graph), (&self.export_arcs, indexes), node, lanes)
     }
 }
 
-/// Blocks of one context whose memory can be reused.
-#[derive(Default)]
-pub(super) struct BlockPool {
-    partial_blocks: Mutex<Vec<Block>>,
-    full_blocks: Mutex<Vec<Block>>,
+/// Values whose memory threads reuse.
+pub(super) struct Pool<T>(Mutex<Vec<T>>);
+
+impl<T> Default for Pool<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
 }
 
-const LOCK_INVARIANT: &str = "no thread panics with the lock";
-
-impl BlockPool {
-    /// Returns a block of `context.graph` with no routes.
-    pub(super) fn take_block(&self, context: &Context, class_ids: &[ClassId]) -> Block {
-        let idle_block = self.partial_blocks.lock().expect(LOCK_INVARIANT).pop();
-        let mut block = idle_block.unwrap_or_else(|| Block::new(context.model(), &context.graph));
-        block.load_classes(context.model(), &context.graph, &context.classes, class_ids);
-        block
+impl<T> Pool<T> {
+    pub(super) fn take_value(&self) -> Option<T> {
+        self.0.lock().expect("no thread panics with the lock").pop()
     }
 
-    /// `block` must have converged.
-    pub(super) fn return_block(&self, block: Block) {
-        self.partial_blocks.lock().expect(LOCK_INVARIANT).push(block);
-    }
-
-    /// Calls `read` with a block of `context.full_graph` that can restore the weight of any path in `routes`.
-    pub(super) fn with_overlay<T>(
-        &self,
-        context: &Context,
-        (class_ids, routes): (&[ClassId], &[Arc<ClassRoutes>]),
-        read: impl FnOnce(&mut Block) -> T,
-    ) -> T {
-        let (model, graph) = (context.model(), &*context.full_graph);
-        let idle_block = self.full_blocks.lock().expect(LOCK_INVARIANT).pop();
-        let mut block = idle_block.unwrap_or_else(|| Block::new(model, graph));
-        let tables = routes.iter().map(|routes| routes.clone() as _).collect();
-        block.load_overlay((model, graph), (&context.classes, class_ids), tables, u64::MAX);
-        let result = read(&mut block);
-        self.full_blocks.lock().expect(LOCK_INVARIANT).push(block);
-        result
+    pub(super) fn return_value(&self, value: T) {
+        self.0.lock().expect("no thread panics with the lock").push(value);
     }
 }

@@ -3,128 +3,83 @@
 use super::border::Advertiser;
 use super::context::Context;
 use super::imports::Imports;
-use super::message::{UpdateHeader, hash_advertisement, write_varint};
+use super::message::UpdateHeader;
+use super::path::{Hop, PathTracer, write_path};
+use super::stored_block::StoredBlock;
 use crate::block::Block;
 use crate::simd::{LaneMask, iterate_lanes};
-use crate::table::Findings;
-use crate::{LANE_COUNT, ViolationKind};
 use metaroute_network::RouterId;
 
-/// Each vector has an entry for each export of the border.
+/// Each vector of masks has an entry for each export of the border.
+#[derive(Default)]
 pub(super) struct Exports {
     pub(super) advertised: Vec<LaneMask>,
     /// The lanes that an update has named since the block was opened.
     pub(super) updated: Vec<LaneMask>,
-}
-
-/// Encodes the selected routes of hosted routers.
-struct Encoder<'a> {
-    context: &'a Context,
-    imports: &'a Imports,
-    path: Vec<u8>,
-}
-
-impl Encoder<'_> {
-    /// The path is the chain of hosted next hops, then the path that the first remote one has advertised.
-    #[inline]
-    fn encode_advertisement(&mut self, block: &Block, router: RouterId, lane: usize, bytes: &mut Vec<u8>) {
-        let Self { context, imports, path } = self;
-        block.encode_weight(context.model(), context.graph.get_node(router), lane, bytes);
-        path.clear();
-        let import = context.follow_hosted_hops(block, router, lane, |slot| write_varint(path, slot));
-        let suffix = import.map_or(&[][..], |import| imports.get_path(import, lane));
-        write_varint(bytes, (path.len() + suffix.len()) as u32);
-        bytes.extend_from_slice(path);
-        bytes.extend_from_slice(suffix);
-    }
+    /// The lanes in which the peer may have something else than it should.
+    pub(super) outdated: Vec<LaneMask>,
+    tracer: PathTracer,
 }
 
 impl Exports {
-    pub(super) fn new(advertised: Vec<LaneMask>) -> Self {
-        Self { updated: vec![0; advertised.len()], advertised }
+    /// Starts on a block that has made the `stored` advertisements. Those to peers that are no longer connected are dropped.
+    pub(super) fn load_routes(&mut self, context: &Context, stored: Option<&StoredBlock>) {
+        let exports = &context.border().exports;
+        self.advertised = context.unpack_advertised(exports, stored.map(|stored| &stored.exported));
+        (self.updated, self.outdated) = (vec![0; exports.len()], vec![0; exports.len()]);
     }
 
-    /// Returns the updates for each peer. `changes` has the changed lanes of each node, and in `rechecked` lanes the
-    /// policy may have changed which routes pass.
-    pub(super) fn send_updates(
-        &mut self,
-        context: &Context,
-        (block, imports): (&mut Block, &Imports),
-        changes: &[LaneMask],
-        rechecked: LaneMask,
-    ) -> Vec<Vec<u8>> {
-        let mut updates = vec![Vec::new(); context.setup.peers.len()];
-        let mut encoder = Encoder { context, imports, path: Vec::new() };
-        // The advertisements of `cached_router`, which its next peer probably gets too.
-        let (mut cached_router, mut cached_lanes, mut cache, mut ranges) = (0, 0, Vec::new(), [(0, 0); LANE_COUNT]);
-        for (export, &Advertiser { router, node, peer }) in context.border.exports.iter().enumerate() {
-            let (changed, advertised) = (changes[node as usize], self.advertised[export]);
-            let exported = find_exported_lanes(context, block, export, changed | rechecked);
-            let (withdrawn, offered) =
-                (advertised & (changed | rechecked) & !exported, exported & (changed | !advertised));
+    /// Returns the updates for each peer.
+    pub(super) fn send_updates(&mut self, context: &Context, block: &mut Block, imports: &mut Imports) -> Vec<Vec<u8>> {
+        let mut updates = vec![Vec::new(); context.border().peers.len()];
+        // The next peer of a router probably gets the same advertisements.
+        let (mut cache_key, mut cache) = ((0, 0), Vec::new());
+        for (export, &Advertiser { router, peer }) in context.border().exports.iter().enumerate() {
+            let outdated = self.outdated[export];
+            if outdated == 0 {
+                continue;
+            }
+            self.outdated[export] = 0;
+            let offered = context.find_exported_lanes(block, export, outdated);
+            let withdrawn = self.advertised[export] & outdated & !offered;
             if withdrawn | offered == 0 {
                 continue;
             }
-            self.advertised[export] = advertised & !withdrawn | offered;
+            self.advertised[export] = self.advertised[export] & !withdrawn | offered;
             self.updated[export] |= withdrawn | offered;
-            if std::mem::replace(&mut cached_router, router) != router {
-                cached_lanes = 0;
-                cache.clear();
-            }
-            for lane in iterate_lanes(offered & !cached_lanes) {
-                let start = cache.len();
-                encoder.encode_advertisement(block, router, lane, &mut cache);
-                ranges[lane] = (start, cache.len());
-            }
-            cached_lanes |= offered;
             UpdateHeader { router, withdrawn, offered }.encode(&mut updates[peer]);
-            iterate_lanes(offered)
-                .for_each(|lane| updates[peer].extend_from_slice(&cache[ranges[lane].0..ranges[lane].1]));
+            if offered != 0 {
+                if std::mem::replace(&mut cache_key, (router, offered)) != cache_key {
+                    cache.clear();
+                    self.encode_advertisements(context, (block, imports), cache_key, &mut cache);
+                }
+                updates[peer].extend_from_slice(&cache);
+            }
         }
         updates
     }
 
-    /// Adds a violation for each route that is advertised but should not be, or the reverse. Returns, for each peer, the
-    /// checksum of the updated advertisements as their routers have selected them.
-    pub(super) fn audit_advertisements(
-        &self,
+    /// A path is the chain of hosted next hops, then the path that the first remote one has advertised.
+    fn encode_advertisements(
+        &mut self,
         context: &Context,
-        (block, imports): (&mut Block, &Imports),
-        findings: &mut [&mut Findings],
-    ) -> Vec<u64> {
-        let (mut checksums, mut bytes) = (vec![0u64; context.setup.peers.len()], Vec::new());
-        let mut encoder = Encoder { context, imports, path: Vec::new() };
-        let (mut cached_router, mut cached_lanes, mut hashes) = (0, 0, [0; LANE_COUNT]);
-        for (export, &Advertiser { router, peer, .. }) in context.border.exports.iter().enumerate() {
-            let exported = find_exported_lanes(context, block, export, block.used_lanes());
-            for lane in iterate_lanes(exported ^ self.advertised[export]) {
-                findings[lane].violations.push((router, ViolationKind::WrongExtension));
+        (block, imports): (&Block, &mut Imports),
+        (router, lanes): (RouterId, LaneMask),
+        bytes: &mut Vec<u8>,
+    ) {
+        let (model, graph, border) = (context.model(), &context.graph, context.border());
+        block.encode_weights(model, graph.get_node(router), lanes, bytes);
+        let list_slots = |hop: Hop, lanes, slots: &mut _| {
+            if hop.is_hosted {
+                block.list_slots((model, graph), graph.get_node(hop.router), lanes, slots);
             }
-            if std::mem::replace(&mut cached_router, router) != router {
-                cached_lanes = 0;
-            }
-            let lanes = exported & self.updated[export];
-            for lane in iterate_lanes(lanes & !cached_lanes) {
-                encoder.encode_advertisement(block, router, lane, &mut bytes);
-                hashes[lane] = hash_advertisement(router, block.classes()[lane], &mut bytes);
-            }
-            cached_lanes |= lanes;
-            checksums[peer] = iterate_lanes(lanes).map(|lane| hashes[lane]).fold(checksums[peer], u64::wrapping_add);
-        }
-        checksums
-    }
-}
-
-#[inline]
-fn find_exported_lanes(context: &Context, block: &mut Block, export: usize, lanes: LaneMask) -> LaneMask {
-    let Context { graph, border, .. } = context;
-    match lanes {
-        0 => 0,
-        _ => block.find_exported_lanes(
-            (context.model(), graph),
-            border.get_arcs(export),
-            border.exports[export].node,
-            lanes,
-        ),
+        };
+        self.tracer.trace_paths(&border.hops, (router, lanes), list_slots, |last, lanes, hosted_hops| {
+            bytes.extend_from_slice(&lanes.to_le_bytes());
+            write_path(bytes, hosted_hops);
+            let import = border.find_import(last.router).inspect(|&import| imports.restore_paths(import, lanes));
+            iterate_lanes(lanes)
+                .for_each(|lane| write_path(bytes, import.map_or(&[], |import| imports.get_path(import, lane))));
+        });
     }
 }

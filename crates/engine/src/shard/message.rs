@@ -1,11 +1,12 @@
 //! The encoding of messages between shards. Fixed-width integers are little-endian.
 //!
 //! A message is a sequence of *sections*: the index of a block in its group, a length, and updates. An update is an
-//! [`UpdateHeader`], then an *advertisement* for each offered lane: a weight and a path.
+//! [`UpdateHeader`], the weights of the offered lanes, and their paths. The paths come in bundles: some lanes, the hops
+//! that they share, and the remaining hops of each.
 
 use super::WorkerIndex;
-use crate::ClassId;
 use crate::simd::LaneMask;
+use crate::varint::{read_varint, write_varint};
 use bytes::{Buf, BufMut};
 use metaroute_network::RouterId;
 
@@ -55,43 +56,16 @@ pub(super) fn read_section<'a>(message: &mut &'a [u8]) -> Option<(usize, &'a [u8
     Some((block_index as usize, message.split_off(..length as usize)?))
 }
 
-/// Appends `value` in LEB128.
-#[inline]
-pub(super) fn write_varint(bytes: &mut Vec<u8>, mut value: u32) {
-    while value >= 0x80 {
-        bytes.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    bytes.push(value as u8);
-}
-
-#[inline]
-pub(super) fn read_varint(bytes: &mut &[u8]) -> Option<u32> {
-    let (mut value, mut shift) = (0, 0);
-    loop {
-        let byte = *bytes.split_off_first()?;
-        value |= u32::from(byte & 0x7f).checked_shl(shift)?;
-        if byte < 0x80 {
-            return Some(value);
-        }
-        shift += 7;
-    }
-}
-
-/// Returns the term of one advertisement in a checksum, and clears `advertisement`. Unlike a library's fast hasher, it is
-/// the same on every platform.
-#[inline]
-pub(super) fn hash_advertisement(router: RouterId, class: ClassId, advertisement: &mut Vec<u8>) -> u64 {
-    advertisement.extend_from_slice(&[0; 7]);
-    let words = advertisement.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
-    let hash = words.fold(mix_bits(u64::from(router) << 32 | u64::from(class)), |hash, word| mix_bits(hash ^ word));
-    advertisement.clear();
-    hash
+/// Unlike a library's fast hasher, this is the same on every platform.
+pub(super) fn hash_bytes(seed: u64, bytes: &[u8]) -> u64 {
+    let (words, remainder) = bytes.as_chunks();
+    let words = words.iter().map(|&word| u64::from_le_bytes(word)).chain(remainder.iter().map(|&byte| byte.into()));
+    words.fold(mix_bits(seed), |hash, word| mix_bits(hash ^ word))
 }
 
 /// One step of SplitMix64.
 #[inline]
-fn mix_bits(value: u64) -> u64 {
+pub(super) fn mix_bits(value: u64) -> u64 {
     let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);

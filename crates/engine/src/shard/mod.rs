@@ -1,89 +1,70 @@
 //! The running network: some routers for all destinations.
 //!
 //! Shards run a path-vector protocol. An advertisement has a weight and the whole path, and may arrive at any time, in
-//! the order in which its sender made it. A shard goes from one stable state, a [`Shard`], to the next in three steps:
+//! the order in which its sender made it. A shard reaches a stable state, a [`Shard`], in three steps:
 //!
-//! 1. A [`ShardPlan`] finds the classes that the change affects at the shard's own routers.
-//! 2. The caller merges those into one [`Workload`] for all connected shards.
-//! 3. A [`ShardRun`] converges the workload, in *groups* of classes. The caller detects when a group is quiescent.
+//! 1. A [`ShardPlan`] chooses the [`Checkpoint`] that each block of classes continues from.
+//! 2. If all connected shards have the same one, the caller merges their [`Workload`]s. Otherwise peers exchange their
+//!    [`BlockBases`], and advertise a block again where those differ.
+//! 3. A [`ShardRun`] repairs the blocks, in *groups*. The caller detects when a group is quiescent.
 //!
-//! At rest a shard keeps paths but no weights. Every shard has the whole model, so it recomputes a weight from its path.
-//! That also tells it at once which paths an event has broken, so it never selects or explores them.
+//! At rest a shard keeps paths but no weights. Every shard has the whole model and knows the [`MissingSessions`], so it
+//! recomputes a weight from its path, and only where a repair reads it.
 
+mod audit;
+mod block_order;
 mod border;
-mod class_routes;
+mod checkpoint;
 mod context;
 mod exports;
 mod imports;
 mod message;
 mod open_block;
 mod path;
+mod path_hasher;
+mod path_merger;
 mod plan;
+mod route_changes;
 mod run;
+mod seeds;
+mod setup;
+mod sparse_masks;
+mod stale_paths;
+mod stored_block;
 #[cfg(test)]
 mod tests;
 
-pub use context::ShardSetup;
+pub use audit::ShardAudit;
+pub use checkpoint::{Checkpoint, CheckpointId, MissingSessions};
 pub use message::UpdateError;
-pub use plan::{ShardPlan, Workload};
+pub use plan::{BlockBases, ShardPlan, Workload};
 pub use run::ShardRun;
+pub use setup::ShardSetup;
 
-use crate::table::Findings;
-use crate::{LANE_COUNT, Selection, Totals};
-use class_routes::ClassRoutes;
-use context::{BlockPool, Context};
+use crate::Selection;
+use crate::table::PROHIBITED_SLOT;
+use audit::Auditor;
+use context::{Context, Pool};
 use metaroute_network::{DestinationId, RouterId};
 use open_block::OpenBlock;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::sync::Arc;
+use stored_block::StoredBlock;
 
 /// Identifies a shard in a placement.
 pub type WorkerIndex = u32;
 
-/// The stable routes of the routers of one worker. A successor shares the classes that stay the same.
+/// The stable routes of the routers of one worker. A successor shares the blocks that stay the same.
 pub struct Shard {
     context: Arc<Context>,
-    /// By class.
-    routes: Vec<Arc<ClassRoutes>>,
+    /// Has every block.
+    checkpoint: Checkpoint,
     audit: ShardAudit,
 }
 
-/// The audit of some shards of one stable state.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ShardAudit {
-    pub totals: Totals,
-    /// For each sender and receiver, the checksum of the weights and paths that the one has selected, minus that of those
-    /// that the other has received. Zeros are omitted, so an entry is a violation once both shards are included.
-    pub imbalances: BTreeMap<[WorkerIndex; 2], u64>,
-}
-
-impl ShardAudit {
-    /// Adds the audit of other shards.
-    pub fn merge(&mut self, other: &Self) {
-        let class_count = self.totals.class_count.max(other.totals.class_count);
-        self.totals += &other.totals;
-        self.totals.class_count = class_count;
-        self.add_imbalances(other.imbalances.iter().map(|(&session, &checksum)| (session, checksum)));
-    }
-
-    /// Returns the totals with one more violation for each imbalance. The audit must include every connected shard.
-    pub fn to_totals(&self) -> Totals {
-        Totals { violation_count: self.totals.violation_count + self.imbalances.len() as u64, ..self.totals.clone() }
-    }
-
-    fn add_imbalances(&mut self, imbalances: impl IntoIterator<Item = ([WorkerIndex; 2], u64)>) {
-        for (session, checksum) in imbalances {
-            let sum = self.imbalances.remove(&session).unwrap_or(0).wrapping_add(checksum);
-            self.imbalances.extend((sum != 0).then_some((session, sum)));
-        }
-    }
-}
-
 impl Shard {
-    pub fn setup(&self) -> &ShardSetup {
-        &self.context.setup
+    pub fn checkpoint(&self) -> &Checkpoint {
+        &self.checkpoint
     }
 
     /// The audit that ended the run. It covers the advertisements and the route changes of that run.
@@ -93,36 +74,24 @@ impl Shard {
 
     /// Audits every stored route and advertisement, with weights that are recomputed from the paths.
     pub fn run_audit(&self) -> ShardAudit {
-        let (context, pool) = (&*self.context, BlockPool::default());
-        let audit_block = |class_ids: &[_]| {
-            let routes = &self.routes[class_ids[0] as usize..][..class_ids.len()];
-            OpenBlock::audit_stored(context, &pool, class_ids, routes)
+        let (context, open_blocks, auditors) = (&*self.context, Pool::default(), Pool::default());
+        let audit_block = |(index, stored): (usize, &Option<Arc<StoredBlock>>)| {
+            let stored = stored.as_ref().expect("a stable state has every block");
+            let mut open = OpenBlock::new(context, &open_blocks, index, Some(stored));
+            let result = Auditor::with_pooled(context, &auditors, |auditor| {
+                auditor.audit_stored_block(context, &mut open, stored)
+            });
+            open_blocks.return_value(open);
+            result
         };
-        let (findings, imbalances): (Vec<_>, Vec<_>) =
-            context.classes.list_ids().par_chunks(LANE_COUNT).map(audit_block).unzip();
-        let totals = sum_findings(context, findings.iter().flatten(), self.audit.totals.route_change_count);
-        let mut audit = ShardAudit { totals, ..ShardAudit::default() };
-        audit.add_imbalances(imbalances.into_iter().flatten());
-        audit
+        let (findings, checksums): (Vec<_>, Vec<_>) =
+            self.checkpoint.blocks.par_iter().enumerate().map(audit_block).unzip();
+        ShardAudit::new(context, findings.iter(), checksums.iter(), self.audit.totals.route_change_count)
     }
 
     /// Returns the selection of a local router.
     pub fn get_selection(&self, router: RouterId, destination: DestinationId) -> Selection {
-        self.find_routes(destination).map_or(Selection::Prohibited, |routes| routes.table.get_selection(router))
+        let slot = self.checkpoint.find_routes(destination).map_or(PROHIBITED_SLOT, |routes| routes.get_slot(router));
+        Selection::from_slot(self.context.model().network(), router, slot)
     }
-
-    fn find_routes(&self, destination: DestinationId) -> Option<&Arc<ClassRoutes>> {
-        Some(&self.routes[self.context.classes.get_class(destination)? as usize])
-    }
-}
-
-/// `findings` has an entry for each class.
-fn sum_findings<'a>(
-    context: &Context,
-    findings: impl Iterator<Item = &'a Findings>,
-    route_change_count: u64,
-) -> Totals {
-    let compute_totals =
-        |(findings, class): (&Findings, _)| context.classes.compute_totals(class, findings, context.graph.live_count);
-    Totals { route_change_count, ..findings.zip(0..).map(compute_totals).sum() }
 }

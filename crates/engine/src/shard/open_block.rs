@@ -1,57 +1,91 @@
 //! One block of a shard while it has weights: from its first change until its group is quiescent.
 
-use super::class_routes::{ClassRoutes, PathMerger, pack_advertised, unpack_advertised};
-use super::context::{BlockPool, Context};
+use super::UpdateError;
+use super::context::{Context, Pool};
 use super::exports::Exports;
 use super::imports::Imports;
-use super::{UpdateError, WorkerIndex};
-use crate::ClassId;
-use crate::block::Block;
-use crate::graph::NodeIndex;
-use crate::simd::{LaneMask, iterate_lanes};
-use crate::table::{Findings, PROHIBITED_SLOT};
-use itertools::{Itertools, izip};
+use super::seeds::Seeds;
+use super::stale_paths::StalePaths;
+use super::stored_block::StoredBlock;
+use crate::block::{Block, Candidate};
+use crate::simd::LaneMask;
+use itertools::Itertools;
 use std::sync::Arc;
 
 pub(super) struct OpenBlock {
-    block: Block,
-    imports: Imports,
-    exports: Exports,
-    /// The lanes whose exports were decided under an earlier model.
-    unchecked_lanes: LaneMask,
+    pub(super) block: Block,
+    pub(super) imports: Imports,
+    pub(super) exports: Exports,
+    /// The changed candidates of hosted routers.
+    pub(super) candidates: Vec<Candidate>,
+    stale_paths: StalePaths,
+    /// The lanes in which other shards may have routes of hosted routers that this block has never had.
+    unknown_lanes: LaneMask,
+    /// The peers whose first updates must arrive before any router selects.
+    awaited_peers: Vec<usize>,
 }
 
-/// A sender and a receiver, with this block's term of their entry in [`super::ShardAudit::imbalances`].
-pub(super) type Imbalances = Vec<([WorkerIndex; 2], u64)>;
-
 impl OpenBlock {
-    /// Opens a block that has the advertisements of `routes`, which may be empty, and no hosted route.
-    pub(super) fn new(context: &Context, pool: &BlockPool, class_ids: &[ClassId], routes: &[Arc<ClassRoutes>]) -> Self {
-        let (mut block, import_count) = (pool.take_block(context, class_ids), context.border.imports.len());
-        let mut advertised = unpack_advertised(routes, import_count + context.border.exports.len());
-        let (exports, mut imports) =
-            (Exports::new(advertised.split_off(import_count)), Imports::new(context, advertised));
-        if !routes.is_empty() {
-            imports.restore_routes(context, pool, &mut block, routes);
+    /// Opens block `index` on its `stored` routes, or with no routes. A block in `pool` must have converged.
+    pub(super) fn new(
+        context: &Context,
+        pool: &Pool<Box<Self>>,
+        index: usize,
+        stored: Option<&Arc<StoredBlock>>,
+    ) -> Box<Self> {
+        let (model, graph, classes) = (context.model(), &context.graph, &context.setup.classes);
+        let mut open = pool.take_value().unwrap_or_else(|| {
+            let (imports, exports, candidates, stale_paths, unknown_lanes, awaited_peers) = Default::default();
+            let block = Block::new(model, graph);
+            Box::new(Self { block, imports, exports, candidates, stale_paths, unknown_lanes, awaited_peers })
+        });
+        let class_ids = context.setup.order.get_classes(index);
+        match stored {
+            Some(stored) => open.block.load_overlay((model, graph), (classes, class_ids), stored.clone(), u64::MAX),
+            None => open.block.load_classes(model, graph, classes, class_ids),
         }
-        Self { block, imports, exports, unchecked_lanes: 0 }
+        open.imports.load_routes(context, stored);
+        open.exports.load_routes(context, stored.map(Arc::as_ref));
+        (open.candidates, open.stale_paths, open.unknown_lanes, open.awaited_peers) = Default::default();
+        open
     }
 
-    /// Continues from the `routes` of an earlier model that `new` was given. `reweighted` lists the lanes and nodes whose
-    /// selected arc or origination has changed.
-    pub(super) fn resume_routes(
-        &mut self,
-        context: &Context,
-        routes: &[Arc<ClassRoutes>],
-        reweighted: impl Iterator<Item = (usize, NodeIndex)>,
-    ) {
-        self.block.resume_tables(context.model(), &context.graph, &list_tables(routes));
-        for (lane, node) in reweighted {
-            if self.block.get_slot(context.model(), node, lane) != PROHIBITED_SLOT {
-                self.block.request_advertisement(node, 1 << lane);
+    /// Withdraws every route whose path has changed, and requests the other steps that start the repair.
+    pub(super) fn apply_seeds(&mut self, context: &Context, seeds: &Seeds) {
+        let (Self { block, imports, exports, .. }, model, graph) = (&mut *self, context.model(), &context.graph);
+        if let Some(stored) = imports.stored.as_ref().filter(|_| !seeds.reweighted.is_empty()) {
+            let reweighted = seeds.find_reweighted_paths(stored);
+            let advertisements = (context.border().imports.iter().zip(&imports.advertised))
+                .map(|(import, advertised)| (import.router, advertised & reweighted[import.router as usize]))
+                .filter(|&(_, lanes)| lanes != 0)
+                .collect_vec();
+            let hosted = seeds.reweighted.iter().filter(|&&(router, _)| graph.find_hosted_node(router).is_some());
+            hosted
+                .chain(&advertisements)
+                .for_each(|&(router, lanes)| block.request_withdrawal(graph.get_node(router), lanes));
+            block.spread_withdrawals(model, graph);
+            for (router, lanes) in advertisements {
+                block.readvertise_routes(model, graph, graph.get_node(router), lanes);
             }
         }
-        self.unchecked_lanes = self.block.used_lanes();
+        seeds.reselections.iter().for_each(|&(node, lanes)| block.request_reselection(node, lanes));
+        seeds.exports.iter().for_each(|&(export, lanes)| exports.outdated[export] |= lanes);
+        self.candidates.clone_from(&seeds.candidates);
+    }
+
+    /// Makes the next step offer or withdraw every route to each peer that `is_unsynchronized`. Such a peer does the same.
+    /// Until then its earlier advertisements stay in use, so those that it repeats change nothing.
+    pub(super) fn resynchronize_peers(
+        &mut self,
+        context: &Context,
+        is_unsynchronized: &[bool],
+        awaited_peers: Vec<usize>,
+    ) {
+        let lanes = self.block.used_lanes();
+        for export in context.border().exports.iter().positions(|export| is_unsynchronized[export.peer]) {
+            (self.exports.advertised[export], self.exports.outdated[export]) = (lanes, lanes);
+        }
+        (self.unknown_lanes, self.awaited_peers) = (lanes, awaited_peers);
     }
 
     /// Applies `sections`, each given with its peer, converges, and returns the updates for each peer.
@@ -60,69 +94,36 @@ impl OpenBlock {
         context: &Context,
         sections: &[(usize, &[u8])],
     ) -> Result<Vec<Vec<u8>>, UpdateError> {
-        let Self { block, imports, exports, unchecked_lanes } = self;
-        sections.iter().try_for_each(|&(peer, updates)| imports.receive_updates(context, block, peer, updates))?;
-        let (mut changes, mut inspected) = (vec![0; context.graph.routers.len()], Vec::new());
+        let Self { block, imports, exports, stale_paths, unknown_lanes, awaited_peers, .. } = self;
+        let (graph, border) = (&context.graph, context.border());
+        for &(peer, mut updates) in sections {
+            awaited_peers.retain(|&other| other != peer);
+            while !updates.is_empty() {
+                imports
+                    .receive_update(context, block, peer, &mut updates)
+                    .ok_or(UpdateError::Malformed(border.peers[peer]))?;
+            }
+        }
+        if !awaited_peers.is_empty() {
+            return Ok(Vec::new());
+        }
         loop {
-            block.converge(context.model(), &context.graph);
+            block.converge(context.model(), graph);
+            let mut inspected = Vec::new();
             while let Some((node, lanes)) = block.pop_change() {
-                changes[node as usize] |= lanes;
-                if context.graph.is_hosted(node) {
-                    inspected.extend(iterate_lanes(lanes & block.get_withdrawn_lanes(node)).map(|lane| (node, lane)));
+                if graph.is_hosted(node) {
+                    border
+                        .list_exports(graph.routers[node as usize])
+                        .for_each(|export| exports.outdated[export] |= lanes);
+                    let lanes = lanes & (block.get_withdrawn_lanes(node) | *unknown_lanes);
+                    inspected.extend((lanes != 0).then_some((node, lanes)));
                 }
             }
-            let stale_count = inspected
-                .drain(..)
-                .filter(|&(node, lane)| imports.refuse_stale_path(context, block, node, lane))
-                .count();
-            if stale_count == 0 && !imports.resume_advertisements(context, block) {
-                return Ok(exports.send_updates(context, (block, imports), &changes, std::mem::take(unchecked_lanes)));
+            if !stale_paths.suspend_advertisements(context, (block, imports), inspected)
+                && !stale_paths.resume_advertisements(context, (block, imports))
+            {
+                return Ok(exports.send_updates(context, block, imports));
             }
         }
     }
-
-    /// Audits the block. Returns the routes of each class with the number of its route changes.
-    pub(super) fn close(mut self, context: &Context, pool: &BlockPool) -> (Vec<(ClassRoutes, u64)>, Imbalances) {
-        let mut tables = self.block.save_tables(context.model(), &context.graph);
-        let imbalances = self.audit_border(context, tables.iter_mut().map(|table| &mut table.findings).collect());
-        let (mut merger, advertised) =
-            (PathMerger::new(context), [&*self.imports.advertised, &self.exports.advertised].concat());
-        let save_class = |(lane, mut table)| {
-            let remote_slots =
-                self.imports.save_paths(context, &mut merger, (lane, self.block.classes()[lane]), &mut table);
-            ClassRoutes { table: Arc::new(table), remote_slots, advertised: pack_advertised(&advertised, lane) }
-        };
-        let routes = tables.into_iter().enumerate().map(save_class).zip(self.block.change_counts()).collect();
-        pool.return_block(self.block);
-        (routes, imbalances)
-    }
-
-    /// Audits `routes`, which are at rest in `context`.
-    pub(super) fn audit_stored(
-        context: &Context,
-        pool: &BlockPool,
-        class_ids: &[ClassId],
-        routes: &[Arc<ClassRoutes>],
-    ) -> (Vec<Findings>, Imbalances) {
-        let mut open = Self::new(context, pool, class_ids, routes);
-        open.block.restore_tables(context.model(), &context.graph, &list_tables(routes));
-        open.imports.updated.fill(LaneMask::MAX);
-        open.exports.updated.fill(LaneMask::MAX);
-        let mut findings = open.block.audit(context.model(), &context.graph);
-        let imbalances = open.audit_border(context, findings.iter_mut().collect());
-        pool.return_block(open.block);
-        (findings, imbalances)
-    }
-
-    fn audit_border(&mut self, context: &Context, mut findings: Vec<&mut Findings>) -> Imbalances {
-        let sent = self.exports.audit_advertisements(context, (&mut self.block, &self.imports), &mut findings);
-        let (received, local) = (self.imports.compute_checksums(context, &self.block), context.setup.local);
-        let list_terms =
-            |(&peer, sent, received): (_, u64, u64)| [([local, peer], sent), ([peer, local], received.wrapping_neg())];
-        izip!(&context.setup.peers, sent, received).flat_map(list_terms).filter(|&(_, term)| term != 0).collect_vec()
-    }
-}
-
-fn list_tables(routes: &[Arc<ClassRoutes>]) -> Vec<Option<Arc<crate::Table>>> {
-    routes.iter().map(|routes| Some(routes.table.clone())).collect()
 }

@@ -1,15 +1,14 @@
-//! One convergence of a shard. Dropping it loses nothing, because the previous stable state is never modified.
+//! One convergence of a shard. It modifies no earlier state, and the blocks that it has closed outlast it.
 
-use super::border::count_max_nodes;
-use super::class_routes::ClassRoutes;
-use super::context::{BlockPool, Context};
+use super::audit::{Auditor, Checksums};
+use super::context::Pool;
 use super::message::{read_section, write_section};
 use super::open_block::OpenBlock;
-use super::{Shard, ShardAudit, ShardPlan, ShardSetup, UpdateError, WorkerIndex, Workload, sum_findings};
-use crate::merge::MergedTables;
+use super::route_changes::count_route_changes;
+use super::stored_block::StoredBlock;
+use super::{BlockBases, Checkpoint, CheckpointId, Shard, ShardAudit, ShardPlan, UpdateError, WorkerIndex, Workload};
+use crate::LANE_COUNT;
 use crate::simd::Word;
-use crate::translation::Translation;
-use crate::{ClassId, Classes, LANE_COUNT};
 use itertools::{Itertools, izip};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
@@ -19,60 +18,62 @@ const GROUP_BYTES: usize = 5 << 20;
 /// Bounds the messages of shards that have few routers and many peers.
 const MAX_BLOCKS_PER_GROUP: usize = 32;
 
-/// Converges some classes. All connected shards must run the same groups.
+/// Converges some blocks. All connected shards must run the same groups.
 pub struct ShardRun {
-    context: Arc<Context>,
-    plan: Option<Arc<ShardPlan>>,
-    /// The classes to converge. Consecutive ones form the blocks and the groups.
-    class_ids: Vec<ClassId>,
+    id: CheckpointId,
+    plan: ShardPlan,
+    /// By peer. It is empty if all blocks of all shards have one base.
+    peer_bases: Vec<BlockBases>,
+    /// The blocks to converge. Consecutive ones form the groups.
+    blocks: Vec<usize>,
     group_size: usize,
-    /// The blocks of each open group. One that continues from a plan stays closed until something changes in it.
-    groups: BTreeMap<usize, Vec<Option<OpenBlock>>>,
-    pool: BlockPool,
-    /// By class: the routes, and how often the protocol changed them.
-    results: Vec<(Arc<ClassRoutes>, u64)>,
-    audit: ShardAudit,
+    /// The blocks of each open group. One that has a base stays closed until something changes in it.
+    groups: BTreeMap<usize, Vec<Option<Box<OpenBlock>>>>,
+    auditors: Pool<Auditor>,
+    /// By block.
+    results: Vec<Option<ClosedBlock>>,
+}
+
+struct ClosedBlock {
+    routes: Arc<StoredBlock>,
+    checksums: Checksums,
+    /// How often the protocol has changed the routes of each lane.
+    change_counts: [u64; LANE_COUNT],
 }
 
 impl ShardRun {
-    /// Starts from empty tables.
-    pub fn new(setup: ShardSetup) -> Self {
-        let classes = Classes::new(&setup.model, &setup.model.network().list_destinations().collect_vec());
-        let (full_graph, class_ids) = (setup.model.full_graph().clone(), classes.list_ids());
-        let context = Arc::new(Context::new(setup, full_graph, classes));
-        let no_routes = Arc::new(ClassRoutes::new_empty(&context));
-        let routes = vec![no_routes; class_ids.len()];
-        Self::from_parts(context, None, class_ids, routes)
+    /// Converges every block. `peer_bases` has [`ShardPlan::list_bases`] of each connected peer.
+    pub fn new(id: CheckpointId, plan: ShardPlan, mut peer_bases: BTreeMap<WorkerIndex, BlockBases>) -> Self {
+        let peers = plan.context.border().peers.iter();
+        let (peer_bases, blocks) =
+            (peers.map(|peer| peer_bases.remove(peer).unwrap_or_default()).collect(), 0..plan.bases.len());
+        Self { peer_bases, blocks: blocks.collect(), ..Self::with_workload(id, plan, &Workload::default()) }
     }
 
-    /// Continues from a stable state. `workload` is the union of those of the plans of all connected shards.
-    pub fn from_plan(plan: Arc<ShardPlan>, workload: &Workload) -> Self {
-        let (context, routes) = (plan.context.clone(), plan.routes.clone());
-        Self::from_parts(context, Some(plan), workload.list_classes().collect(), routes)
-    }
-
-    fn from_parts(
-        context: Arc<Context>,
-        plan: Option<Arc<ShardPlan>>,
-        class_ids: Vec<ClassId>,
-        routes: Vec<Arc<ClassRoutes>>,
-    ) -> Self {
-        let block_bytes = context.model().layout.word_count * size_of::<Word>() * count_max_nodes(&context.setup);
+    /// Converges `workload`, which is the union of those of all connected shards. Their plans must continue from one
+    /// complete checkpoint, and have its sessions.
+    pub fn with_workload(id: CheckpointId, plan: ShardPlan, workload: &Workload) -> Self {
+        let block_bytes =
+            plan.context.model().layout.word_count * size_of::<Word>() * plan.context.border().max_node_count;
         Self {
-            context,
-            plan,
-            class_ids,
-            group_size: LANE_COUNT * (GROUP_BYTES / block_bytes).clamp(1, MAX_BLOCKS_PER_GROUP),
+            id,
+            peer_bases: Vec::new(),
+            blocks: (0..plan.bases.len()).filter(|&block| workload.contains(block)).collect(),
+            group_size: (GROUP_BYTES / block_bytes).clamp(1, MAX_BLOCKS_PER_GROUP),
             groups: BTreeMap::new(),
-            pool: BlockPool::default(),
-            results: routes.into_iter().map(|routes| (routes, 0)).collect(),
-            audit: ShardAudit::default(),
+            auditors: Pool::default(),
+            results: plan.bases.iter().map(|_| None).collect(),
+            plan,
         }
     }
 
     /// Equal on all connected shards.
     pub fn group_count(&self) -> usize {
-        self.class_ids.len().div_ceil(self.group_size)
+        self.blocks.len().div_ceil(self.group_size)
+    }
+
+    fn get_blocks(&self, group: usize) -> &[usize] {
+        self.blocks.chunks(self.group_size).nth(group).expect("group is below group_count")
     }
 
     /// Opens `group` if it is not open, applies `messages`, and converges the hosted routers. Returns at most one message
@@ -82,90 +83,112 @@ impl ShardRun {
         group: usize,
         messages: &[(WorkerIndex, impl AsRef<[u8]>)],
     ) -> Result<Vec<(WorkerIndex, Vec<u8>)>, UpdateError> {
-        let class_ids = self.class_ids.chunks(self.group_size).nth(group).expect("group is below group_count");
-        let (block_count, peers) = (class_ids.len().div_ceil(LANE_COUNT), &self.context.setup.peers);
-        let mut sections = vec![Vec::new(); block_count];
+        let open_blocks = self.groups.remove(&group);
+        let (context, indexes, is_new) = (&*self.plan.context, self.get_blocks(group), open_blocks.is_none());
+        let (peers, mut sections) = (&context.border().peers, vec![Vec::new(); indexes.len()]);
         for &(worker, ref message) in messages {
-            let peer = peers.binary_search(&worker).map_err(|_| UpdateError::NotConnected(worker))?;
-            let mut message = message.as_ref();
+            let peer = peers.binary_search(&worker).ok().filter(|&peer| context.is_connected[peer]);
+            let (peer, mut message) = (peer.ok_or(UpdateError::NotConnected(worker))?, message.as_ref());
             while !message.is_empty() {
-                let section = read_section(&mut message).filter(|&(index, _)| index < block_count);
-                let (index, updates) = section.ok_or(UpdateError::Malformed(worker))?;
-                sections[index].push((peer, updates));
+                let section = read_section(&mut message).filter(|&(position, _)| position < indexes.len());
+                let (position, updates) = section.ok_or(UpdateError::Malformed(worker))?;
+                sections[position].push((peer, updates));
             }
         }
-        let mut blocks = self.groups.remove(&group).unwrap_or_else(|| (0..block_count).map(|_| None).collect());
-        let has_own_work = |&class: &ClassId| self.plan.as_ref().is_none_or(|plan| plan.workload.contains(class));
-        let tasks = izip!(0.., &mut blocks, class_ids.chunks(LANE_COUNT), &sections).filter(
-            |(_, block, class_ids, sections)| {
-                !sections.is_empty() || block.is_none() && class_ids.iter().any(has_own_work)
-            },
-        );
-        let results = tasks.collect_vec().into_par_iter().map(|(index, block, class_ids, sections)| {
-            Ok((index, block.get_or_insert_with(|| self.open_block(class_ids)).run_step(&self.context, sections)?))
+        let mut open_blocks = open_blocks.unwrap_or_else(|| indexes.iter().map(|_| None).collect());
+        let tasks =
+            izip!(0.., &mut open_blocks, indexes, &sections).filter(|(.., sections)| is_new || !sections.is_empty());
+        let results = tasks.collect_vec().into_par_iter().filter_map(|(position, open, &index, sections)| {
+            *open = open.take().or_else(|| self.open_block(index, !sections.is_empty()));
+            Some(open.as_mut()?.run_step(context, sections).map(|updates| (position, updates)))
         });
         let mut messages = vec![Vec::new(); peers.len()];
-        for (index, updates) in results.collect::<Result<Vec<_>, _>>()? {
-            messages.iter_mut().zip(updates).for_each(|(message, updates)| write_section(message, index, &updates));
+        for (position, updates) in results.collect::<Result<Vec<_>, _>>()? {
+            messages.iter_mut().zip(updates).for_each(|(message, updates)| write_section(message, position, &updates));
         }
-        self.groups.insert(group, blocks);
+        self.groups.insert(group, open_blocks);
         Ok(peers.iter().copied().zip(messages).filter(|(_, message)| !message.is_empty()).collect())
     }
 
-    fn open_block(&self, class_ids: &[ClassId]) -> OpenBlock {
-        let Some(plan) = &self.plan else { return OpenBlock::new(&self.context, &self.pool, class_ids, &[]) };
-        let routes = class_ids.iter().map(|&class| plan.routes[class as usize].clone()).collect_vec();
-        let list_reweighted = |(lane, &class)| plan.list_reweighted(class).map(move |node| (lane, node));
-        let mut block = OpenBlock::new(&self.context, &self.pool, class_ids, &routes);
-        block.resume_routes(&self.context, &routes, class_ids.iter().enumerate().flat_map(list_reweighted));
-        block
+    /// Returns `None` if the block has nothing to do.
+    fn open_block(&self, index: usize, has_updates: bool) -> Option<Box<OpenBlock>> {
+        let (context, base) = (&*self.plan.context, self.plan.bases[index].as_ref());
+        // Two shards agree on their advertisements in a block if one run has closed it on both while they were connected.
+        let is_unsynchronized = |(peer, bases): (usize, &BlockBases)| {
+            let is_same = bases.get_base(index) == base.map(|base| base.checkpoint_id);
+            context.is_connected[peer] && !(is_same && base.is_none_or(|base| base.was_connected[peer]))
+        };
+        let is_unsynchronized = self.peer_bases.iter().enumerate().map(is_unsynchronized).collect_vec();
+        let is_stable = base.is_some_and(|base| base.seeds.is_empty() && base.was_connected == context.is_connected);
+        if is_stable && !has_updates && !is_unsynchronized.contains(&true) {
+            return None;
+        }
+        let mut open = OpenBlock::new(context, &self.plan.pool, index, base.map(|base| &base.routes));
+        base.inspect(|base| open.apply_seeds(context, &base.seeds));
+        if is_unsynchronized.contains(&true) {
+            // A block with no routes first hears from all peers that have some, so its first selections are mostly final.
+            let is_awaited = |&peer: &usize| base.is_none() && self.peer_bases[peer].get_base(index).is_some();
+            let awaited_peers = is_unsynchronized.iter().positions(|&flag| flag).filter(is_awaited).collect();
+            open.resynchronize_peers(context, &is_unsynchronized, awaited_peers);
+        }
+        Some(open)
     }
 
     /// Audits `group`, and releases its weights. Every shard must have opened it, and have applied every message for it.
     pub fn close_group(&mut self, group: usize) {
-        let blocks = self.groups.remove(&group).expect("the group is open");
-        let closed: Vec<_> =
-            blocks.into_par_iter().map(|block| Some(block?.close(&self.context, &self.pool))).collect();
-        for (class_ids, closed) in self.class_ids[group * self.group_size..].chunks(LANE_COUNT).zip(closed) {
-            let Some((results, imbalances)) = closed else { continue };
-            self.audit.add_imbalances(imbalances);
-            for (&class, (routes, change_count)) in class_ids.iter().zip(results) {
-                self.results[class as usize] = (Arc::new(routes), change_count);
-            }
+        let (open_blocks, context) = (self.groups.remove(&group).expect("the group is open"), &*self.plan.context);
+        let close_block = |(open, &index): (Option<Box<OpenBlock>>, &usize)| {
+            let Some(mut open) = open else { return (index, self.keep_base(index)) };
+            let (routes, checksums) =
+                Auditor::with_pooled(context, &self.auditors, |auditor| auditor.close_block(context, &mut open));
+            let change_counts = open.block.change_counts();
+            self.plan.pool.return_value(open);
+            (index, ClosedBlock { routes, checksums, change_counts })
+        };
+        for (index, closed) in
+            open_blocks.into_par_iter().zip(self.get_blocks(group)).map(close_block).collect::<Vec<_>>()
+        {
+            self.results[index] = Some(closed);
         }
+    }
+
+    fn keep_base(&self, index: usize) -> ClosedBlock {
+        let base = self.plan.bases[index].as_ref().expect("a block without a base is always opened");
+        ClosedBlock { routes: base.routes.clone(), checksums: Checksums::new(), change_counts: [0; LANE_COUNT] }
+    }
+
+    /// Returns the blocks of the groups that are closed.
+    pub fn create_checkpoint(&self) -> Checkpoint {
+        let (setup, missing_sessions) = (self.plan.context.setup.clone(), self.plan.context.missing_sessions.clone());
+        let blocks = self.results.iter().map(|result| Some(result.as_ref()?.routes.clone())).collect();
+        Checkpoint { id: self.id, setup, missing_sessions, blocks }
     }
 
     /// Returns the stable state, once every group is closed. `previous` is the state that it replaces.
     ///
-    /// After events alone, the routes change as the protocol runs. Otherwise each switches once to its final selection.
-    pub fn finish(self, previous: Option<&Shard>) -> Shard {
-        let Self { context, plan, results, mut audit, .. } = self;
-        let network = context.model().network();
-        let previous = previous.filter(|shard| {
-            shard.setup().owners == context.setup.owners && shard.context.model().network().has_same_topology(network)
-        });
-        let translation = previous.map(|shard| (shard, Translation::new(shard.context.model().network(), network)));
-        let count_changes = |(class, (routes, change_count)): (usize, &(Arc<ClassRoutes>, u64))| {
-            let destinations = context.classes.get_destinations(class as ClassId);
-            let Some((previous, translation)) = &translation else { return destinations.len() as u64 * change_count };
-            let find_old_table =
-                |destination| Some(&previous.find_routes(translation.find_old_destination(destination)?)?.table);
-            let change_count = match find_old_table(destinations[0]) {
-                _ if plan.is_some() && Arc::ptr_eq(previous.context.model().policy(), context.model().policy()) => {
-                    *change_count
-                }
-                Some(old) => old.count_differences(&routes.table),
-                None => routes.table.routed_count(),
+    /// While the policy stays the same, the routes change as the protocol runs. Otherwise, and in a block that an abandoned
+    /// run has closed, each switches once to its final selection.
+    pub fn finish(mut self, previous: Option<&Shard>) -> Shard {
+        for index in 0..self.results.len() {
+            self.results[index] = self.results[index].take().or_else(|| Some(self.keep_base(index)));
+        }
+        let (context, results) = (self.plan.context.clone(), self.results.iter().flatten().collect_vec());
+        let (model, border) = (context.model(), context.border());
+        let previous = previous
+            .map(Shard::checkpoint)
+            .filter(|old| old.setup.has_border(model.network(), &border.owners, border.local));
+        let count_changes = |(index, closed): (usize, &&ClosedBlock)| {
+            let continues_from = |old: &Checkpoint| {
+                Arc::ptr_eq(old.setup.model.policy(), model.policy())
+                    && self.plan.bases[index].as_ref().is_some_and(|base| base.checkpoint_id == old.id)
             };
-            MergedTables::new(destinations, find_old_table).count_route_changes(
-                destinations.len(),
-                change_count,
-                &routes.table,
-            )
+            let protocol_counts = previous.is_none_or(continues_from).then_some(&closed.change_counts[..]);
+            count_route_changes(&context, (index, &closed.routes), previous, protocol_counts)
         };
         let route_change_count = results.par_iter().enumerate().map(count_changes).sum();
-        audit.totals =
-            sum_findings(&context, results.iter().map(|(routes, _)| &routes.table.findings), route_change_count);
-        Shard { routes: results.into_iter().map(|(routes, _)| routes).collect(), context: context.clone(), audit }
+        let (findings, checksums) =
+            (results.iter().map(|closed| &closed.routes.findings), results.iter().map(|closed| &closed.checksums));
+        let audit = ShardAudit::new(&context, findings, checksums, route_change_count);
+        Shard { checkpoint: self.create_checkpoint(), context, audit }
     }
 }

@@ -1,7 +1,7 @@
 //! The checks of advertisements, against messages that are lost, altered or stale.
 
 use super::message::{UpdateHeader, read_section, write_section};
-use super::{ShardAudit, ShardRun, ShardSetup, UpdateError};
+use super::{CheckpointId, MissingSessions, ShardAudit, ShardPlan, ShardRun, ShardSetup, UpdateError};
 use crate::{Model, Selection};
 use metaroute_network::Network;
 use metaroute_testing::compile_policy;
@@ -13,8 +13,9 @@ fn start_runs() -> [ShardRun; 3] {
     let links = "router,neighbor,cost\na,b,1\nb,c,1\nc,d,1\nb,d,9";
     let network = Network::from_csv("name\na\nb\nc\nd", links, "prefix,router\n10.0.0.0/8,a").unwrap();
     let model = Arc::new(Model::new(Arc::new(compile_policy(source)), network).unwrap());
-    [(0, vec![1]), (1, vec![0, 2]), (2, vec![1])].map(|(local, peers)| {
-        ShardRun::new(ShardSetup { model: model.clone(), owners: [0, 1, 2, 2].into(), local, peers })
+    [0, 1, 2].map(|local| {
+        let setup = Arc::new(ShardSetup::new(model.clone(), &[0, 1, 2, 2], local, None));
+        ShardRun::new(CheckpointId::default(), ShardPlan::new(setup, MissingSessions::default(), []), [].into())
     })
 }
 
@@ -51,7 +52,7 @@ fn the_audit_compares_what_was_received_with_what_was_selected() {
 
     let mut runs = start_runs();
     let mut message = advertise_origin(&mut runs);
-    let weight_index = message.len() - 10;
+    let weight_index = message.len() - 15;
     message[weight_index] ^= 0x10;
     assert_eq!(list_imbalances(runs, message)[0], [[1, 2]], "an altered weight");
 }
@@ -62,8 +63,8 @@ fn a_path_must_lead_to_an_origin() {
     for slot in [3, 5] {
         let mut runs = start_runs();
         let mut message = advertise_origin(&mut runs);
-        assert_eq!(message[message.len() - 2..], [1, 2], "the path is one hop, over the first link");
-        *message.last_mut().unwrap() = slot;
+        assert_eq!(message[message.len() - 3..], [1, 2, 0], "the path is one hop, over the first link");
+        *message.iter_mut().nth_back(1).unwrap() = slot;
         let [.., mut run] = runs;
         run.run_group(0, &[(1, message)]).unwrap();
         run.close_group(0);

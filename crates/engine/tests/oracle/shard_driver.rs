@@ -4,22 +4,33 @@ use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use itertools::{Itertools, iproduct};
-use metaroute_engine::{Model, Shard, ShardAudit, ShardPlan, ShardRun, ShardSetup, Totals, WorkerIndex, Workload};
+use metaroute_engine::{
+    Checkpoint, CheckpointId, MissingSessions, Model, Shard, ShardAudit, ShardPlan, ShardRun, ShardSetup, Totals,
+    WorkerIndex, Workload,
+};
 use metaroute_testing::{Oracle, TestRng};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+pub(crate) struct WorkerState {
+    setup: Arc<ShardSetup>,
+    owners: Arc<[WorkerIndex]>,
+    stable: Option<Shard>,
+    /// Of the runs that were abandoned since `stable`.
+    checkpoints: Vec<Checkpoint>,
+}
+
 pub(crate) struct ShardDriver {
     pub(crate) model: Arc<Model>,
     pub(crate) owners: Arc<[WorkerIndex]>,
-    /// The stable state of each worker, with the number of the run that produced it.
-    pub(crate) shards: Vec<Option<(usize, Shard)>>,
+    /// `None` for a worker that has restarted.
+    pub(crate) shards: Vec<Option<WorkerState>>,
     /// Pairs of workers that have no connection, in either order.
     pub(crate) cuts: HashSet<[WorkerIndex; 2]>,
     /// The groups and the bytes of messages in the last run.
     pub(crate) group_count: usize,
     pub(crate) byte_count: usize,
-    run_count: usize,
+    run_count: u64,
 }
 
 impl ShardDriver {
@@ -46,32 +57,56 @@ impl ShardDriver {
     }
 
     fn get_shard(&self, worker: WorkerIndex) -> Option<&Shard> {
-        self.shards[worker as usize].as_ref().map(|(_, shard)| shard)
+        self.shards[worker as usize].as_ref()?.stable.as_ref()
     }
 
-    fn start_runs(&self, members: &[WorkerIndex]) -> Vec<ShardRun> {
-        let create_setup = |&local| ShardSetup {
-            model: self.model.clone(),
-            owners: self.owners.clone(),
-            local,
-            peers: self.list_peers(local),
-        };
-        let setups = members.iter().map(create_setup).collect_vec();
-        let has_one_base = members.iter().map(|&member| Some(self.shards[member as usize].as_ref()?.0)).all_equal();
-        let plans: Option<Vec<_>> =
-            setups.iter().map(|setup| ShardPlan::new(self.get_shard(setup.local)?, setup)).collect();
-        let Some(plans) = plans.filter(|_| has_one_base) else {
-            return setups.into_iter().map(ShardRun::new).collect();
-        };
-        let mut workload = Workload::default();
-        plans.iter().for_each(|plan| workload.merge(plan.workload()));
-        plans.into_iter().map(|plan| ShardRun::from_plan(Arc::new(plan), &workload)).collect()
+    /// Returns the plan of `worker`, and its base if that is a stable state with the same sessions.
+    fn plan_run(
+        &mut self,
+        worker: WorkerIndex,
+        missing_sessions: &MissingSessions,
+    ) -> (ShardPlan, Option<CheckpointId>) {
+        let (model, owners) = (&self.model, &self.owners);
+        let create_setup = |previous: Option<&_>| Arc::new(ShardSetup::new(model.clone(), owners, worker, previous));
+        let create_state =
+            || WorkerState { setup: create_setup(None), owners: owners.clone(), stable: None, checkpoints: Vec::new() };
+        let state = self.shards[worker as usize].get_or_insert_with(create_state);
+        if !Arc::ptr_eq(state.setup.model(), model) || state.owners != *owners {
+            (state.setup, state.owners) = (create_setup(Some(&state.setup)), owners.clone());
+        }
+        let stable = state.stable.as_ref().map(Shard::checkpoint);
+        let base =
+            stable.filter(|stable| state.checkpoints.is_empty() && stable.missing_sessions() == missing_sessions);
+        (
+            ShardPlan::new(state.setup.clone(), missing_sessions.clone(), state.checkpoints.iter().chain(stable)),
+            base.map(Checkpoint::id),
+        )
     }
 
-    /// Each step gives one group of one shard some of the messages that wait for it.
-    fn converge_component(&mut self, rng: &mut TestRng, members: &[WorkerIndex]) {
+    fn start_runs(&mut self, members: &[WorkerIndex]) -> Vec<ShardRun> {
+        self.run_count += 1;
+        let id = CheckpointId([self.run_count; 3]);
+        let missing_sessions =
+            self.cuts.iter().copied().filter(|cut| cut.iter().any(|worker| members.contains(worker))).collect();
+        let (plans, bases): (Vec<_>, Vec<_>) =
+            members.iter().map(|&worker| self.plan_run(worker, &missing_sessions)).unzip();
+        let merge_workload = |mut workload: Workload, plan: &ShardPlan| {
+            workload.merge(&plan.find_workload()?);
+            Some(workload)
+        };
+        if let Ok(Some(_)) = bases.into_iter().all_equal_value()
+            && let Some(workload) = plans.iter().try_fold(Workload::default(), merge_workload)
+        {
+            return plans.into_iter().map(|plan| ShardRun::with_workload(id, plan, &workload)).collect();
+        }
+        let peer_bases: BTreeMap<_, _> = members.iter().copied().zip(plans.iter().map(ShardPlan::list_bases)).collect();
+        plans.into_iter().map(|plan| ShardRun::new(id, plan, peer_bases.clone())).collect()
+    }
+
+    /// Returns the quiescent runs. Each step gives one group of one shard some of the messages that wait for it.
+    fn run_component(&mut self, rng: &mut TestRng, members: &[WorkerIndex]) -> BTreeMap<WorkerIndex, ShardRun> {
         let mut runs: BTreeMap<_, _> = members.iter().copied().zip(self.start_runs(members)).collect();
-        (self.group_count, self.byte_count) = (runs[&members[0]].group_count(), 0);
+        self.group_count = runs[&members[0]].group_count();
         let mut inboxes: BTreeMap<_, BTreeMap<WorkerIndex, VecDeque<Vec<u8>>>> =
             iproduct!(0..self.group_count, members.iter().copied()).map(|task| (task, BTreeMap::new())).collect();
         for step_index in 0.. {
@@ -88,23 +123,36 @@ impl ShardDriver {
                 inboxes.entry((group, peer)).or_default().entry(worker).or_default().push_back(message);
             }
         }
-        self.run_count += 1;
-        for (worker, mut run) in runs {
-            (0..self.group_count).for_each(|group| run.close_group(group));
-            self.shards[worker as usize] = Some((self.run_count, run.finish(self.get_shard(worker))));
+        runs
+    }
+
+    fn run_components(&mut self, rng: &mut TestRng) -> Vec<(WorkerIndex, ShardRun)> {
+        self.byte_count = 0;
+        let components =
+            (0..self.shards.len() as WorkerIndex).map(|worker| self.list_component(worker)).unique().collect_vec();
+        components.iter().flat_map(|members| self.run_component(rng, members)).collect()
+    }
+
+    /// Starts a run, and abandons it once each shard has closed each group with `closing_probability`.
+    pub(crate) fn abandon_run(&mut self, rng: &mut TestRng, closing_probability: f64) {
+        for (worker, mut run) in self.run_components(rng) {
+            (0..run.group_count())
+                .filter(|_| rng.random_bool(closing_probability))
+                .for_each(|group| run.close_group(group));
+            run.create_checkpoint().prepend_to(&mut self.shards[worker as usize].as_mut().unwrap().checkpoints);
         }
     }
 
     /// Converges each connected component. Returns the totals, with the route changes since the last call.
     pub(crate) fn converge_shards(&mut self, rng: &mut TestRng) -> Totals {
         let (mut closing_audit, mut new_audit) = (ShardAudit::default(), ShardAudit::default());
-        for worker in 0..self.shards.len() as WorkerIndex {
-            let members = self.list_component(worker);
-            if members[0] == worker {
-                self.converge_component(rng, &members);
-            }
-            closing_audit.merge(self.get_shard(worker).unwrap().closing_audit());
-            new_audit.merge(&self.get_shard(worker).unwrap().run_audit());
+        for (worker, mut run) in self.run_components(rng) {
+            (0..run.group_count()).for_each(|group| run.close_group(group));
+            let state = self.shards[worker as usize].as_mut().unwrap();
+            let shard = run.finish(state.stable.as_ref());
+            closing_audit.merge(shard.closing_audit());
+            new_audit.merge(&shard.run_audit());
+            (state.stable, state.checkpoints) = (Some(shard), Vec::new());
         }
         assert_eq!(closing_audit, new_audit);
         closing_audit.to_totals()

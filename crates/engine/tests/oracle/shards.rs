@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use metaroute_engine::WorkerIndex;
 use metaroute_network::{GeneratorOptions, generate_network};
-use metaroute_testing::{EditSequence, RandomCase, Schema, compile_policy, create_rng, for_each_seed, generate_event};
+use metaroute_testing::{
+    EditSequence, RandomCase, Schema, TestRng, compile_policy, create_rng, for_each_seed, generate_event,
+};
 use rand::Rng;
 
 use crate::shard_driver::ShardDriver;
@@ -61,6 +63,69 @@ fn shards_match_the_oracle_after_lost_peers_and_restarts() {
             driver.assert_convergence(&mut case.rng);
         }
     });
+}
+
+#[test]
+fn shards_match_the_oracle_after_faults_during_runs() {
+    for_each_seed(300, |seed| {
+        let mut case = RandomCase::new(seed);
+        let mut driver = create_driver(&mut case);
+        for _ in 0..4 {
+            for _ in 0..case.rng.random_range(1..4) {
+                driver.abandon_run(&mut case.rng, 0.6);
+                inject_fault(&mut case, &mut driver);
+            }
+            driver.assert_convergence(&mut case.rng);
+            inject_fault(&mut case, &mut driver);
+        }
+    });
+}
+
+/// Returns a converged driver with 12 shards, and the bytes that they sent from empty tables.
+fn converge_regions(rng: &mut TestRng) -> (ShardDriver, usize) {
+    let network = generate_network(GeneratorOptions { destination_count: 300, ..GeneratorOptions::SMALL });
+    let network = network.unwrap().files.parse().unwrap();
+    let owners = (0..network.router_count()).map(|router| (12 * router / network.router_count()) as u32).collect();
+    let mut driver = ShardDriver::new(create_model(&Arc::new(compile_policy(RASMARK)), &network), owners, 12);
+    driver.converge_shards(rng);
+    let byte_count = driver.byte_count;
+    (driver, byte_count)
+}
+
+#[test]
+fn the_loss_and_the_return_of_a_shard_cost_a_fraction_of_a_run_from_empty_tables() {
+    let rng = &mut create_rng(0);
+    let (mut driver, full_byte_count) = converge_regions(rng);
+    driver.cuts.extend((0..11).map(|peer| [11, peer]));
+    driver.assert_convergence(rng);
+    assert!(driver.byte_count < full_byte_count / 3, "{} of {full_byte_count} bytes", driver.byte_count);
+    driver.cuts.clear();
+    driver.shards[11] = None;
+    driver.assert_convergence(rng);
+    assert!(driver.byte_count < full_byte_count / 3, "{} of {full_byte_count} bytes", driver.byte_count);
+}
+
+#[test]
+fn the_closed_groups_of_an_abandoned_run_are_not_converged_again() {
+    let rng = &mut create_rng(0);
+    let (mut driver, _) = converge_regions(rng);
+    driver.cuts.extend((1..12).map(|peer| [0, peer]));
+    driver.abandon_run(rng, 1.0);
+    assert!(driver.byte_count > 0);
+    driver.assert_convergence(rng);
+    assert_eq!(driver.byte_count, 0);
+}
+
+#[test]
+fn a_shard_that_fails_again_during_its_return_costs_no_second_repair() {
+    let rng = &mut create_rng(0);
+    let (mut driver, _) = converge_regions(rng);
+    driver.cuts.extend((1..12).map(|peer| [0, peer]));
+    driver.converge_shards(rng);
+    let cuts = std::mem::take(&mut driver.cuts);
+    driver.abandon_run(rng, 0.5);
+    driver.cuts = cuts;
+    assert_eq!((driver.assert_convergence(rng).route_change_count, driver.byte_count), (0, 0));
 }
 
 #[test]

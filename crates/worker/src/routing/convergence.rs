@@ -1,24 +1,25 @@
 //! The stages in which one table reaches the stable state of one view.
 //!
-//! The members merge their proposals up the spanning tree, and the root sends the result down. They continue from their
-//! last stable state if it is the same one on all of them, and start from empty tables otherwise.
+//! The members merge their proposals up the spanning tree, and the root sends the result down. All then know which sessions
+//! are missing, and treat those as failed links. If they have one stable state with the same sessions, they converge only the
+//! blocks that some member has proposed. Otherwise each block continues from the newest routes that its worker has.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_engine::{Shard, ShardPlan, ShardRun, ShardSetup, Totals, UpdateError};
+use metaroute_engine::{BlockBases, Checkpoint, Shard, ShardPlan, ShardRun, ShardSetup, Totals, UpdateError};
 use metaroute_network::Network;
-use metaroute_protocol::{Placement, ViewId, WorkerId};
+use metaroute_protocol::{BlobId, Placement, WorkerId};
 
 use super::groups::Groups;
-use super::message::{Body, Start, StateId};
+use super::message::{Base, Body, Start};
 use super::peer_sessions::PeerSessions;
 use super::view::View;
 
 /// The result of a convergence. It never changes, so reads can use it while the next one runs.
 pub(super) struct StableState {
-    pub(super) id: StateId,
+    pub(super) configuration_hash: BlobId,
     pub(super) view: View,
     pub(super) placement: Arc<Placement>,
     pub(super) network: Network,
@@ -26,6 +27,24 @@ pub(super) struct StableState {
     pub(super) shard: Option<Shard>,
     pub(super) totals: Totals,
     pub(super) convergence_time: Duration,
+}
+
+impl StableState {
+    pub(super) fn checkpoint(&self) -> Option<&Checkpoint> {
+        self.shard.as_ref().filter(|_| self.totals.violation_count == 0).map(Shard::checkpoint)
+    }
+}
+
+/// What a table converges to, and from.
+pub(super) struct Inputs<'a> {
+    /// `None` on a worker with no routers.
+    pub(super) setup: Option<&'a Arc<ShardSetup>>,
+    /// Of abandoned runs, the newest first.
+    pub(super) partial_checkpoints: &'a [Checkpoint],
+    /// Of stable states, the table's own first.
+    pub(super) complete_checkpoints: Vec<&'a Checkpoint>,
+    /// The state that route changes are counted from.
+    pub(super) previous: Option<&'a Shard>,
 }
 
 #[derive(Default)]
@@ -38,68 +57,103 @@ enum Stage {
     /// Waits for the decision.
     Proposed,
     Starting(Start),
+    /// Waits for the bases of the peers.
+    Synchronizing(ShardPlan),
     /// Has no routers, and waits for the children that do.
     Relaying,
-    Running(Box<ShardRun>, ViewId),
+    Running(Box<ShardRun>),
     /// Waits for the checksums of the peers.
-    Comparing(Option<Shard>, ViewId),
+    Comparing(Option<Shard>),
+    /// Waits for the next view.
+    Ended,
 }
 
 #[expect(clippy::large_enum_variant, reason = "it is a return value and is never stored")]
 pub(super) enum Progress {
     Blocked,
     Advanced,
-    /// With the audited totals and the [`StateId::first_view`].
-    Finished(Option<Shard>, Totals, ViewId),
+    /// With the audited totals.
+    Finished(Option<Shard>, Totals),
 }
 
 #[derive(Default)]
 pub(super) struct ViewConvergence {
     stage: Stage,
-    plan: Option<Arc<ShardPlan>>,
+    /// The plan from the last stable state, and the proposal for it. Both are the same in each view.
+    planned: Option<(ShardPlan, Base)>,
     proposals: Vec<Start>,
     decision: Option<Start>,
+    peer_bases: BTreeMap<WorkerId, BlockBases>,
     groups: Groups,
     checksums: BTreeMap<WorkerId, u64>,
 }
 
 impl ViewConvergence {
+    /// Returns true from the decision until the stable state.
+    pub(super) fn is_running(&self) -> bool {
+        matches!(self.stage, Stage::Synchronizing(_) | Stage::Relaying | Stage::Running(_) | Stage::Comparing(_))
+    }
+
+    /// Returns to the first stage, for another view. Returns the blocks that have been closed.
+    pub(super) fn abandon_view(&mut self) -> Option<Checkpoint> {
+        let planned = self.planned.take();
+        match std::mem::replace(self, Self { planned, ..Self::default() }).stage {
+            Stage::Running(run) => Some(run.create_checkpoint()),
+            Stage::Comparing(shard) => Some(shard?.checkpoint().clone()),
+            _ => None,
+        }
+    }
+
     pub(super) fn handle_message(&mut self, peer: WorkerId, body: Body) {
         match body {
             Body::Proposal(proposal) => {
-                self.groups.children.extend((!matches!(proposal, Start::Standby)).then_some(peer));
+                self.groups.children.extend(proposal.has_routers.then_some(peer));
                 self.proposals.push(proposal);
             }
             Body::Decision(decision) => self.decision = Some(decision),
+            Body::Bases(bases) => _ = self.peer_bases.insert(peer, bases),
             Body::Group { group, message } => self.groups.handle_message(peer, group, message),
             Body::Checksum(checksum) => _ = self.checksums.insert(peer, checksum),
             Body::Join(_) | Body::Leave | Body::Read { .. } => {}
         }
     }
 
-    /// Takes one step. `plans` caches the plan from `base`, which is the same in each view that has the same peers.
+    fn propose_base(&mut self, inputs: &Inputs) -> Option<Base> {
+        let checkpoint = *inputs.complete_checkpoints.first().filter(|_| inputs.partial_checkpoints.is_empty())?;
+        if self.planned.as_ref().is_none_or(|(_, base)| base.id != checkpoint.id()) {
+            let missing_sessions = checkpoint.missing_sessions().clone();
+            let plan = ShardPlan::new(inputs.setup?.clone(), missing_sessions.clone(), [checkpoint]);
+            self.planned =
+                plan.find_workload().map(|workload| (plan, Base { id: checkpoint.id(), missing_sessions, workload }));
+        }
+        self.planned.as_ref().map(|(_, base)| base.clone())
+    }
+
+    fn start_run(&mut self, decision: Start, inputs: &Inputs, (view, sessions): (&View, &mut PeerSessions)) -> Stage {
+        let (Start { missing_sessions, base, .. }, planned) = (decision, self.planned.take());
+        if let Some(base) = base.filter(|base| base.missing_sessions == missing_sessions) {
+            let create_run = |(plan, _)| ShardRun::with_workload(view.header.to_checkpoint_id(), plan, &base.workload);
+            return planned.map_or(Stage::Relaying, |planned| Stage::Running(Box::new(create_run(planned))));
+        }
+        let checkpoints = inputs.partial_checkpoints.iter().chain(inputs.complete_checkpoints.iter().copied());
+        let plan = inputs.setup.map(|setup| ShardPlan::new(setup.clone(), missing_sessions, checkpoints));
+        let bases = plan.as_ref().map(ShardPlan::list_bases).unwrap_or_default();
+        view.peers.iter().for_each(|&peer| sessions.send_message(peer, view.header, Body::Bases(bases.clone())));
+        plan.map_or(Stage::Relaying, Stage::Synchronizing)
+    }
+
     pub(super) fn run_step(
         &mut self,
         (view, sessions): (&mut View, &mut PeerSessions),
-        setup: Option<&ShardSetup>,
-        base: Option<&StableState>,
-        plans: &mut Option<(StateId, Option<Arc<ShardPlan>>)>,
+        inputs: &Inputs,
     ) -> Result<Progress, UpdateError> {
-        self.stage = match std::mem::take(&mut self.stage) {
+        self.stage = match std::mem::replace(&mut self.stage, Stage::Ended) {
             Stage::Joining if view.collect_children(sessions) => Stage::Planning,
-            Stage::Planning => {
-                let base = base.filter(|base| base.view.peers == view.peers && base.totals.violation_count == 0);
-                self.plan = base.zip(setup).and_then(|(base, setup)| {
-                    let shard = base.shard.as_ref()?;
-                    plans.take_if(|(id, _)| *id != base.id);
-                    plans.get_or_insert_with(|| (base.id, ShardPlan::new(shard, setup).map(Arc::new))).1.clone()
-                });
-                Stage::Proposing(match base.zip(self.plan.as_ref()) {
-                    Some((base, plan)) => Start::StableState { base: base.id, workload: plan.workload().clone() },
-                    None if setup.is_some() => Start::EmptyTables,
-                    None => Start::Standby,
-                })
-            }
+            Stage::Planning => Stage::Proposing(Start {
+                missing_sessions: view.missing_peers.iter().map(|&peer| [sessions.local, peer]).collect(),
+                has_routers: inputs.setup.is_some(),
+                base: self.propose_base(inputs),
+            }),
             Stage::Proposing(own) if self.proposals.len() == view.get_children().len() => {
                 let proposal = self.proposals.drain(..).fold(own, Start::merge);
                 match view.parent {
@@ -115,19 +169,17 @@ impl ViewConvergence {
                 }
                 Stage::Starting(decision)
             }
-            Stage::Starting(decision) => match (decision, self.plan.take(), setup) {
-                (Start::StableState { base, workload }, Some(plan), _) => {
-                    Stage::Running(Box::new(ShardRun::from_plan(plan, &workload)), base.first_view)
-                }
-                (.., Some(setup)) => Stage::Running(Box::new(ShardRun::new(setup.clone())), view.header.view),
-                (.., None) => Stage::Relaying,
-            },
+            Stage::Starting(decision) => self.start_run(decision, inputs, (view, sessions)),
+            Stage::Synchronizing(plan) if self.peer_bases.len() == view.peers.len() => {
+                let peer_bases = std::mem::take(&mut self.peer_bases);
+                Stage::Running(Box::new(ShardRun::new(view.header.to_checkpoint_id(), plan, peer_bases)))
+            }
             Stage::Relaying if self.groups.children.iter().all(|child| self.checksums.contains_key(child)) => {
                 view.peers.iter().for_each(|&peer| sessions.send_message(peer, view.header, Body::Checksum(0)));
-                Stage::Comparing(None, view.header.view)
+                Stage::Comparing(None)
             }
-            Stage::Running(run, first_view) if self.groups.is_finished(&run) => {
-                let shard = run.finish(base.and_then(|base| base.shard.as_ref()));
+            Stage::Running(run) if self.groups.is_finished(&run) => {
+                let shard = run.finish(inputs.previous);
                 for &peer in &view.peers {
                     sessions.send_message(
                         peer,
@@ -135,17 +187,17 @@ impl ViewConvergence {
                         Body::Checksum(get_checksum(&shard, [sessions.local, peer])),
                     );
                 }
-                Stage::Comparing(Some(shard), first_view)
+                Stage::Comparing(Some(shard))
             }
-            Stage::Running(mut run, first_view) => {
+            Stage::Running(mut run) => {
                 let has_progress = self.groups.run_step(&mut run, view, sessions)?;
-                self.stage = Stage::Running(run, first_view);
+                self.stage = Stage::Running(run);
                 return Ok(if has_progress { Progress::Advanced } else { Progress::Blocked });
             }
-            Stage::Comparing(None, first_view) if self.checksums.len() == view.peers.len() => {
-                return Ok(Progress::Finished(None, Totals::default(), first_view));
+            Stage::Comparing(None) if self.checksums.len() == view.peers.len() => {
+                return Ok(Progress::Finished(None, Totals::default()));
             }
-            Stage::Comparing(Some(shard), first_view) if self.checksums.len() == view.peers.len() => {
+            Stage::Comparing(Some(shard)) if self.checksums.len() == view.peers.len() => {
                 let mut totals = shard.closing_audit().totals.clone();
                 for (&peer, checksum) in &self.checksums {
                     if checksum.wrapping_add(get_checksum(&shard, [peer, sessions.local])) != 0 {
@@ -153,7 +205,7 @@ impl ViewConvergence {
                         totals.violation_count += 1;
                     }
                 }
-                return Ok(Progress::Finished(Some(shard), totals, first_view));
+                return Ok(Progress::Finished(Some(shard), totals));
             }
             stage => {
                 if matches!(stage, Stage::Relaying) {

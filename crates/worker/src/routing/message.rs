@@ -1,7 +1,7 @@
 //! Messages between the tables of neighboring workers.
 
 use bytes::Bytes;
-use metaroute_engine::Workload;
+use metaroute_engine::{BlockBases, CheckpointId, MissingSessions, Workload};
 use metaroute_protocol::{BlobId, ComponentReport, Query, ViewId, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,14 @@ pub(super) struct Header {
     pub(super) view: ViewId,
 }
 
+impl Header {
+    /// Identifies the run of the view. A process numbers the views of all its tables in one sequence.
+    pub(super) fn to_checkpoint_id(self) -> CheckpointId {
+        let ViewId { counter, root, root_boot_id } = self.view;
+        CheckpointId([counter, root.into(), root_boot_id])
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Body {
     Join(Join),
@@ -28,6 +36,8 @@ pub(super) enum Body {
     Proposal(Start),
     /// To the children: how the component converges.
     Decision(Start),
+    /// To each peer, unless the decision has a base: what each block of the sender continues from.
+    Bases(BlockBases),
     Group {
         group: usize,
         message: GroupMessage,
@@ -49,38 +59,36 @@ pub(super) struct Join {
     pub(super) depth: u32,
 }
 
-/// Identifies a stable state of a component.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct StateId {
-    /// The last view that started from empty tables. Later ones had the same members and sessions.
-    pub(super) first_view: ViewId,
-    pub(super) configuration_hash: BlobId,
-}
-
 /// What some workers start a convergence from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Start {
-    /// They host no routers.
-    Standby,
-    EmptyTables,
-    StableState {
-        base: StateId,
-        workload: Workload,
-    },
+pub(super) struct Start {
+    pub(super) missing_sessions: MissingSessions,
+    pub(super) has_routers: bool,
+    /// Present if all that host routers have the same one.
+    pub(super) base: Option<Base>,
+}
+
+/// The last stable state of some workers, after which no run has closed a block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Base {
+    pub(super) id: CheckpointId,
+    pub(super) missing_sessions: MissingSessions,
+    /// The blocks that are no longer stable, even with the same sessions.
+    pub(super) workload: Workload,
 }
 
 impl Start {
-    pub(super) fn merge(self, other: Self) -> Self {
-        match (self, other) {
-            (Self::Standby, start) | (start, Self::Standby) => start,
-            (Self::StableState { base, mut workload }, Self::StableState { base: other, workload: added })
-                if base == other =>
-            {
-                workload.merge(&added);
-                Self::StableState { base, workload }
+    pub(super) fn merge(mut self, other: Self) -> Self {
+        self.missing_sessions.merge(other.missing_sessions);
+        let base = match (self.base, other.base) {
+            (Some(mut base), Some(other)) => {
+                base.workload.merge(&other.workload);
+                (base.id == other.id).then_some(base)
             }
-            _ => Self::EmptyTables,
-        }
+            _ if self.has_routers && other.has_routers => None,
+            (base, other) => base.or(other),
+        };
+        Self { has_routers: self.has_routers || other.has_routers, base, ..self }
     }
 }
 

@@ -35,6 +35,8 @@ pub struct TableSet {
 #[derive(Debug)]
 pub enum RoutingInput {
     Configure(Box<TableSet>),
+    /// As `Configure`, but discards all routes and models. Both tables are compiled and converged again.
+    Rebuild(Box<TableSet>),
     PeerState(WorkerId, PeerState),
     Message(WorkerId, TableMessage),
     Read(u64, ReadRequest),
@@ -52,7 +54,7 @@ pub enum RoutingOutput {
 /// The state of both tables.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RoutingStatus {
-    /// The number of `Configure` and `PeerState` inputs that this status reflects.
+    /// The number of `Configure`, `Rebuild` and `PeerState` inputs that this status reflects.
     pub change_count: u64,
     pub active: Option<TableStatus>,
     pub prepared: Option<TableStatus>,
@@ -69,6 +71,7 @@ pub struct Routing {
     prepared: Option<VersionTable>,
     error: Option<String>,
     reads: Reads,
+    is_rebuild_pending: bool,
     change_count: u64,
     status: RoutingStatus,
 }
@@ -84,6 +87,7 @@ impl Routing {
             prepared: None,
             error: None,
             reads: Reads::default(),
+            is_rebuild_pending: false,
             change_count: 0,
             status: RoutingStatus::default(),
         }
@@ -92,8 +96,9 @@ impl Routing {
     /// Buffers one input, without computing.
     pub fn handle_input(&mut self, input: RoutingInput) {
         let mut tables = self.active.iter_mut().chain(&mut self.prepared);
+        self.is_rebuild_pending |= matches!(input, RoutingInput::Rebuild(_));
         match input {
-            RoutingInput::Configure(table_set) => {
+            RoutingInput::Configure(table_set) | RoutingInput::Rebuild(table_set) => {
                 self.change_count += 1;
                 self.pending_tables = Some(table_set);
             }
@@ -145,9 +150,14 @@ impl Routing {
 
     /// Tables are matched by version, so an activation only moves the prepared table.
     fn configure_tables(&mut self, TableSet { active, prepared, blobs }: TableSet) {
-        let (mut tables, stable) = (BTreeMap::new(), self.active.as_ref().and_then(|table| table.stable.clone()));
+        let keeps_routes = !std::mem::take(&mut self.is_rebuild_pending);
+        let old_active = self.active.as_ref().filter(|_| keeps_routes);
+        let (stable, setup) = old_active.map(|table| (table.stable.clone(), table.setup.clone())).unwrap_or_default();
+        let mut tables = BTreeMap::new();
         for table in self.active.take().into_iter().chain(self.prepared.take()) {
-            if active.iter().chain(&prepared).any(|configuration| configuration.version == table.version()) {
+            if keeps_routes
+                && active.iter().chain(&prepared).any(|configuration| configuration.version == table.version())
+            {
                 tables.insert(table.version(), table);
             } else {
                 self.sessions.broadcast_leave(table.version());
@@ -157,7 +167,7 @@ impl Routing {
         [self.active, self.prepared] = [active, prepared].map(|configuration| {
             let version = configuration.as_ref()?.version;
             let result = VersionTable::build(
-                tables.remove(&version),
+                (tables.remove(&version), setup.as_deref()),
                 configuration?,
                 &blobs,
                 &self.networks,

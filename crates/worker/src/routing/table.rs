@@ -4,58 +4,67 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use metaroute_engine::{Model, ShardPlan, ShardSetup};
+use metaroute_engine::{Checkpoint, Model, ShardSetup};
 use metaroute_network::Network;
 use metaroute_policy::compile;
 use metaroute_protocol::{Blob, BlobStore, Configuration, Convergence, NetworkCache, Placement, TableStatus, WorkerId};
 
-use super::convergence::{Progress, StableState, ViewConvergence};
-use super::message::{Header, StateId};
+use super::convergence::{Inputs, Progress, StableState, ViewConvergence};
+use super::message::Header;
 use super::peer_sessions::PeerSessions;
 use super::view::{TableIdentity, View};
-use crate::TableMessage;
+use crate::{PeerState, TableMessage};
 
 pub(super) struct VersionTable {
     configuration: Configuration,
     identity: TableIdentity,
     placement: Arc<Placement>,
     network: Network,
-    /// Has the peers of `view`. A worker with no routers has none, and so compiles no policy.
-    setup: Option<ShardSetup>,
+    /// A worker with no routers has none, and so compiles no policy.
+    pub(super) setup: Option<Arc<ShardSetup>>,
     view: Option<View>,
-    /// Present until `view` has converged.
-    convergence: Option<ViewConvergence>,
+    convergence: ViewConvergence,
     /// The last stable state, which may be of an earlier view, epoch or version.
     pub(super) stable: Option<Arc<StableState>>,
-    plans: Option<(StateId, Option<Arc<ShardPlan>>)>,
+    /// What the abandoned runs since then have closed, the newest first.
+    checkpoints: Vec<Checkpoint>,
+    /// Set if the next stable state must not continue from an earlier one.
+    starts_empty: bool,
     /// When the table last stopped being converged.
     convergence_start_time: Option<Duration>,
 }
 
 impl VersionTable {
-    /// Builds the table of `configuration`, and keeps the routes of `previous`, which has the same version.
+    /// Builds the table of `configuration`, and keeps the routes of `previous`, which has the same version. The model is
+    /// derived from that of `previous`, or else from that of `similar`.
     pub(super) fn build(
-        previous: Option<Self>,
+        (previous, similar): (Option<Self>, Option<&ShardSetup>),
         configuration: Configuration,
         blobs: &BlobStore,
         networks: &NetworkCache,
         local: WorkerId,
     ) -> anyhow::Result<Self> {
-        let previous = match previous {
+        let mut previous = match previous {
             Some(table) if table.configuration == configuration => return Ok(table),
             other => other.filter(|table| table.configuration.sources == configuration.sources),
         };
         let network = networks.load_network(&configuration.network, blobs)?;
         let placement = Arc::new(blobs.decode::<Placement>(configuration.placement)?);
-        let mut setup = None;
+        previous.iter_mut().for_each(Self::leave_view);
+        let own = previous.as_ref().and_then(|table| table.setup.as_deref());
+        let (base, mut setup) = (own.or(similar), None);
         if placement.owners.contains(&local) {
-            let policy = match previous.as_ref().and_then(|table| table.setup.as_ref()) {
-                Some(setup) => setup.model.policy().clone(),
+            let policy = match own {
+                Some(setup) => setup.model().policy().clone(),
                 None => Arc::new(compile(&blobs.decode(configuration.sources)?).map_err(|error| anyhow!("{error}"))?),
             };
-            let model = Arc::new(Model::new(policy, network.clone())?);
-            setup = Some(ShardSetup { model, owners: (*placement.owners).into(), local, peers: Vec::new() });
+            let model = match base {
+                Some(base) => base.model().derive(policy, network.clone())?,
+                None => Model::new(policy, network.clone())?,
+            };
+            setup = Some(Arc::new(ShardSetup::new(Arc::new(model), &placement.owners, local, base)));
         }
+        let (stable, checkpoints) = previous.map(|table| (table.stable, table.checkpoints)).unwrap_or_default();
         let identity = TableIdentity {
             version: configuration.version,
             epoch: configuration.epoch,
@@ -65,13 +74,14 @@ impl VersionTable {
         Ok(Self {
             setup,
             network,
-            stable: previous.and_then(|table| table.stable),
+            stable,
+            checkpoints,
             configuration,
             identity,
             placement,
             view: None,
-            convergence: None,
-            plans: None,
+            convergence: ViewConvergence::default(),
+            starts_empty: false,
             convergence_start_time: None,
         })
     }
@@ -90,55 +100,83 @@ impl VersionTable {
     }
 
     pub(super) fn handle_peer_change(&mut self, peer: WorkerId) {
-        if self.identity.neighbors.contains(&peer) {
-            (self.view, self.convergence) = (None, None);
+        let is_deferred = |view: &View| view.missing_peers.contains(&peer) && self.convergence.is_running();
+        if self.identity.neighbors.contains(&peer) && !self.view.as_ref().is_some_and(is_deferred) {
+            self.leave_view();
         }
     }
 
-    /// Buffers a message of the current view. What any other view has computed is discarded.
+    /// A peer that returns during a convergence waits for its end, so one that keeps failing cannot prevent that end.
+    fn admit_peers(&mut self, sessions: &PeerSessions) {
+        let mut missing_peers = self.view.iter().flat_map(|view| &view.missing_peers);
+        if !self.convergence.is_running() && missing_peers.any(|&peer| sessions.get_state(peer) != PeerState::Down) {
+            self.leave_view();
+        }
+    }
+
+    fn leave_view(&mut self) {
+        self.view = None;
+        if let Some(checkpoint) = self.convergence.abandon_view() {
+            checkpoint.prepend_to(&mut self.checkpoints);
+        }
+    }
+
+    /// Buffers a message of the current view.
     pub(super) fn handle_message(&mut self, peer: WorkerId, TableMessage { header, body }: TableMessage) {
-        if self.is_in_view(header)
-            && let Some(convergence) = &mut self.convergence
-        {
-            convergence.handle_message(peer, body);
+        if self.is_in_view(header) {
+            self.convergence.handle_message(peer, body);
         }
     }
 
-    /// Takes one step toward convergence, and returns false if none is possible. A table that has never converged
-    /// continues from `fallback`.
+    /// Takes one step toward convergence, and returns false if none is possible. The table may continue from `fallback`.
     pub(super) fn run_step(
         &mut self,
         now: Duration,
         fallback: Option<&StableState>,
         sessions: &mut PeerSessions,
     ) -> bool {
+        self.admit_peers(sessions);
         if let Some(view) = View::select_next(&self.identity, self.view.as_ref(), sessions) {
             view.send_joins(&self.identity, sessions);
-            self.setup.iter_mut().for_each(|setup| setup.peers.clone_from(&view.peers));
-            (self.view, self.convergence) = (Some(view), Some(ViewConvergence::default()));
+            self.leave_view();
+            self.view = Some(view);
             self.convergence_start_time.get_or_insert(now);
             return true;
         }
-        let (Some(view), Some(convergence)) = (&mut self.view, &mut self.convergence) else { return false };
-        let (base, TableIdentity { version, epoch, configuration_hash, .. }) =
-            (self.stable.as_deref().or(fallback), &self.identity);
-        match convergence.run_step((view, sessions), self.setup.as_ref(), base, &mut self.plans) {
+        let Some(view) = &mut self.view else { return false };
+        let (states, &TableIdentity { version, epoch, configuration_hash, .. }) =
+            (self.stable.as_deref().into_iter().chain(fallback), &self.identity);
+        let previous = states.clone().next();
+        let inputs = Inputs {
+            setup: self.setup.as_ref(),
+            partial_checkpoints: &self.checkpoints,
+            complete_checkpoints: states.filter(|_| !self.starts_empty).filter_map(StableState::checkpoint).collect(),
+            previous: previous.and_then(|state| state.shard.as_ref()),
+        };
+        match self.convergence.run_step((view, sessions), &inputs) {
             Ok(Progress::Blocked) => return false,
             Ok(Progress::Advanced) => {}
-            Ok(Progress::Finished(shard, mut totals, first_view)) => {
+            Ok(Progress::Finished(shard, mut totals)) => {
                 let convergence_time = now - self.convergence_start_time.take().unwrap_or(now);
                 tracing::info!(version, epoch, duration = ?convergence_time, missing_peers = ?view.missing_peers, "converged");
-                let id = StateId { first_view, configuration_hash: *configuration_hash };
-                let earlier = base.filter(|base| base.id.configuration_hash == id.configuration_hash);
-                totals.route_change_count += earlier.map_or(0, |base| base.totals.route_change_count);
+                let earlier = previous.filter(|state| state.configuration_hash == configuration_hash);
+                totals.route_change_count += earlier.map_or(0, |state| state.totals.route_change_count);
                 let (view, placement, network) = (view.clone(), self.placement.clone(), self.network.clone());
-                self.stable =
-                    Some(Arc::new(StableState { id, view, placement, network, shard, totals, convergence_time }));
-                (self.convergence, self.plans) = (None, None);
+                self.stable = Some(Arc::new(StableState {
+                    configuration_hash,
+                    view,
+                    placement,
+                    network,
+                    shard,
+                    totals,
+                    convergence_time,
+                }));
+                (self.checkpoints, self.starts_empty) = (Vec::new(), false);
             }
             Err(error) => {
                 tracing::error!(%error, version, "refused an update: recomputing the table");
-                (self.view, self.convergence, self.plans) = (None, None, base.map(|base| (base.id, None)));
+                self.leave_view();
+                (self.checkpoints, self.starts_empty) = (Vec::new(), true);
             }
         }
         true

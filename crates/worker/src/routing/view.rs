@@ -38,10 +38,9 @@ impl View {
         sessions: &mut PeerSessions,
     ) -> Option<Self> {
         let neighbors = || table.neighbors.iter().copied();
-        if neighbors().any(|peer| sessions.get_state(peer) == PeerState::Connecting) {
-            return None;
-        }
+        // A missing peer that returns does not end the current view: see `VersionTable::admit_peers`.
         let best = neighbors()
+            .filter(|peer| current.is_none_or(|current| current.peers.contains(peer)))
             .filter_map(|peer| sessions.get_join(peer, table.version).map(|(view, join)| (view, join, peer)))
             .filter(|(_, join, _)| join.configuration_hash == table.configuration_hash)
             .max_by_key(|&(view, join, _)| (view, std::cmp::Reverse(join.depth)))
@@ -58,6 +57,9 @@ impl View {
                 0,
             ),
         };
+        if neighbors().any(|peer| sessions.get_state(peer) == PeerState::Connecting) {
+            return None;
+        }
         sessions.view_counter = sessions.view_counter.max(view.counter);
         let (missing_peers, peers) = neighbors().partition(|&peer| sessions.get_state(peer) == PeerState::Down);
         let header = Header { version: table.version, epoch: table.epoch, view };

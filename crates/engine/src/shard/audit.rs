@@ -1,0 +1,210 @@
+//! The audits of a shard: the one that closes an open block, and the one of a block at rest.
+
+use super::WorkerIndex;
+use super::border::Advertiser;
+use super::context::{Context, Pool};
+use super::message::hash_bytes;
+use super::open_block::OpenBlock;
+use super::path_hasher::PathHasher;
+use super::path_merger::PathMerger;
+use super::sparse_masks::SparseMasks;
+use super::stored_block::{StoredBlock, StoredLane};
+use crate::simd::{LaneMask, iterate_lanes};
+use crate::table::Findings;
+use crate::{Totals, ViolationKind};
+use itertools::{Itertools, izip};
+use metaroute_network::RouterId;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// The audit of some shards of one stable state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardAudit {
+    pub totals: Totals,
+    /// For each sender and receiver, the checksum of the weights and paths that the one has selected, minus that of those
+    /// that the other has received. Zeros are omitted, so an entry is a violation once both shards are included.
+    pub imbalances: BTreeMap<[WorkerIndex; 2], u64>,
+}
+
+impl ShardAudit {
+    /// Sums the findings and the checksums of each block.
+    pub(super) fn new<'a>(
+        context: &Context,
+        findings: impl Iterator<Item = &'a Vec<Findings>>,
+        checksums: impl Iterator<Item = &'a Checksums>,
+        route_change_count: u64,
+    ) -> Self {
+        let (setup, border) = (&context.setup, context.border());
+        let classes =
+            findings.enumerate().flat_map(|(block, findings)| setup.order.get_classes(block).iter().zip(findings));
+        let totals =
+            classes.map(|(&class, findings)| setup.classes.compute_totals(class, findings, context.graph.live_count));
+        let mut audit = Self { totals: Totals { route_change_count, ..totals.sum() }, ..Self::default() };
+        let mut sums = vec![[0u64; 2]; border.peers.len()];
+        for checksums in checksums {
+            let terms = sums.as_flattened_mut().iter_mut().zip(checksums.as_flattened());
+            terms.for_each(|(sum, &checksum)| *sum = sum.wrapping_add(checksum));
+        }
+        for (&peer, [sent, received]) in border.peers.iter().zip(sums) {
+            audit.add_imbalances([([border.local, peer], sent), ([peer, border.local], received.wrapping_neg())]);
+        }
+        audit
+    }
+
+    /// Adds the audit of other shards.
+    pub fn merge(&mut self, other: &Self) {
+        let class_count = self.totals.class_count.max(other.totals.class_count);
+        self.totals += &other.totals;
+        self.totals.class_count = class_count;
+        self.add_imbalances(other.imbalances.iter().map(|(&session, &checksum)| (session, checksum)));
+    }
+
+    /// Returns the totals with one more violation for each imbalance. The audit must include every connected shard.
+    pub fn to_totals(&self) -> Totals {
+        Totals { violation_count: self.totals.violation_count + self.imbalances.len() as u64, ..self.totals.clone() }
+    }
+
+    fn add_imbalances(&mut self, imbalances: impl IntoIterator<Item = ([WorkerIndex; 2], u64)>) {
+        for (session, checksum) in imbalances {
+            let sum = self.imbalances.remove(&session).unwrap_or(0).wrapping_add(checksum);
+            self.imbalances.extend((sum != 0).then_some((session, sum)));
+        }
+    }
+}
+
+/// By peer: the checksums of the advertisements that a block has sent, and of those that it has received.
+pub(super) type Checksums = Vec<[u64; 2]>;
+
+/// The working memory for auditing one block at a time.
+pub(super) struct Auditor {
+    merger: PathMerger,
+    hasher: PathHasher,
+}
+
+impl Auditor {
+    pub(super) fn with_pooled<T>(context: &Context, pool: &Pool<Self>, run: impl FnOnce(&mut Self) -> T) -> T {
+        let create_auditor =
+            || Self { merger: PathMerger::new(context), hasher: PathHasher::new(context.border().owners.len()) };
+        let mut auditor = pool.take_value().unwrap_or_else(create_auditor);
+        let result = run(&mut auditor);
+        pool.return_value(auditor);
+        result
+    }
+
+    /// Audits what has changed in a quiescent block. Returns it at rest, with the checksums of its updated advertisements.
+    pub(super) fn close_block(&mut self, context: &Context, open: &mut OpenBlock) -> (Arc<StoredBlock>, Checksums) {
+        let (model, graph, previous) = (context.model(), &context.graph, open.imports.stored.clone());
+        let mut findings = match &previous {
+            Some(previous) => audit_repair(context, open, previous),
+            None => open.block.audit(model, graph),
+        };
+        audit_border(context, open, &mut findings);
+        let on_invalid = |router, lanes| record_violations(&mut findings, router, lanes);
+        let selections = self.merger.merge_paths(context, (&open.block, &open.imports), on_invalid);
+        let [imported, exported] =
+            [&open.imports.advertised, &open.exports.advertised].map(|masks| SparseMasks::from_dense(masks));
+        let is_unchanged = |old: &Arc<StoredBlock>| {
+            [&old.selections, &old.imported, &old.exported] == [&selections, &imported, &exported]
+                && findings.iter().all(|findings| findings.violations.is_empty())
+        };
+        let stored = previous.filter(is_unchanged).unwrap_or_else(|| {
+            Arc::new(StoredBlock { border: context.setup.border.clone(), selections, imported, exported, findings })
+        });
+        let (updated, mut bytes) = ([&open.exports.updated, &open.imports.updated], Vec::new());
+        let checksums = self.compute_checksums(context, open, |hasher, (direction, index), router, lanes| {
+            let lanes = lanes & updated[direction][index];
+            if lanes == 0 {
+                return 0;
+            }
+            bytes.clear();
+            open.block.encode_weights(model, graph.get_node(router), lanes, &mut bytes);
+            hash_bytes(hasher.hash_paths(&stored, router, lanes), &bytes)
+        });
+        (stored, checksums)
+    }
+
+    /// Audits every route and advertisement of a block that has just been opened on `stored`. Both ends of a session
+    /// recompute the weights from the paths, so the checksums cover only those.
+    pub(super) fn audit_stored_block(
+        &mut self,
+        context: &Context,
+        open: &mut OpenBlock,
+        stored: &StoredBlock,
+    ) -> (Vec<Findings>, Checksums) {
+        let (model, graph) = (context.model(), &context.graph);
+        for node in (0..graph.routers.len() as u32).rev() {
+            open.block.restore_node(model, graph, node, LaneMask::MAX);
+        }
+        let mut findings = open.block.audit(model, graph);
+        audit_border(context, open, &mut findings);
+        (
+            findings,
+            self.compute_checksums(context, open, |hasher, _, router, lanes| hasher.hash_paths(stored, router, lanes)),
+        )
+    }
+
+    /// Calls `hash_routes` with the direction and the index of each export and import, and with its advertised routes.
+    fn compute_checksums(
+        &mut self,
+        context: &Context,
+        open: &OpenBlock,
+        mut hash_routes: impl FnMut(&mut PathHasher, (usize, usize), RouterId, LaneMask) -> u64,
+    ) -> Checksums {
+        let (border, mut checksums) = (context.border(), vec![[0u64; 2]; context.border().peers.len()]);
+        self.hasher.clear();
+        let directions = [(&border.exports, &open.exports.advertised), (&border.imports, &open.imports.advertised)];
+        for (direction, (advertisers, advertised)) in directions.into_iter().enumerate() {
+            for (index, &Advertiser { router, peer }, &lanes) in izip!(0.., advertisers, advertised) {
+                if lanes != 0 {
+                    let checksum = &mut checksums[peer][direction];
+                    *checksum = checksum.wrapping_add(hash_routes(&mut self.hasher, (direction, index), router, lanes));
+                }
+            }
+        }
+        checksums
+    }
+}
+
+/// Returns the findings of `previous`, updated by the audit of what differs from it.
+fn audit_repair(context: &Context, open: &mut OpenBlock, previous: &Arc<StoredBlock>) -> Vec<Findings> {
+    let outcome = open.block.audit_repair(context.model(), &context.graph, &open.candidates);
+    let update_findings = |(lane, findings, patch, violations): (usize, &Findings, Vec<_>, _)| {
+        let mut findings = Findings { violations, ..*findings };
+        for (router, slot) in patch {
+            let old_slot = StoredLane { block: previous, lane }.get_slot(router);
+            findings.replace_slot(context.model().network(), router, [old_slot, slot]);
+        }
+        findings
+    };
+    izip!(0.., &previous.findings, outcome.patches, outcome.violations).map(update_findings).collect_vec()
+}
+
+/// Among the resident routes, finds each export that is advertised but should not be or the reverse, and each advertised
+/// import that has no weight.
+fn audit_border(
+    context: &Context,
+    OpenBlock { block, imports, exports, .. }: &mut OpenBlock,
+    findings: &mut [Findings],
+) {
+    let (graph, border) = (&context.graph, context.border());
+    for (export, &Advertiser { router, .. }) in border.exports.iter().enumerate() {
+        let lanes = block.used_lanes() & block.get_resident_lanes(graph.get_node(router));
+        let exported = context.find_exported_lanes(block, export, lanes);
+        record_violations(findings, router, exported ^ exports.advertised[export] & lanes);
+    }
+    for (&Advertiser { router, .. }, advertised) in border.imports.iter().zip(&imports.advertised) {
+        let lanes = advertised & block.get_resident_lanes(graph.get_node(router));
+        if lanes != 0 {
+            record_violations(
+                findings,
+                router,
+                lanes ^ block.restore_node(context.model(), graph, graph.get_node(router), lanes),
+            );
+        }
+    }
+}
+
+#[inline]
+fn record_violations(findings: &mut [Findings], router: RouterId, lanes: LaneMask) {
+    iterate_lanes(lanes).for_each(|lane| findings[lane].violations.push((router, ViolationKind::WrongExtension)));
+}

@@ -1,0 +1,161 @@
+//! Where the repair of a stored block starts.
+//!
+//! A stable block stays stable unless a changed arc or origination is selected, offers a better route, or lets other routes
+//! pass to another shard. A lost session is a set of failed arcs. Each shard finds the changed arcs on the paths that it
+//! has received too, so it knows which are broken before any withdrawal arrives, and never explores them.
+
+use super::Checkpoint;
+use super::context::{Context, Pool};
+use super::open_block::OpenBlock;
+use super::stored_block::StoredBlock;
+use crate::block::Candidate;
+use crate::difference::{ArcChange, Difference};
+use crate::graph::NodeIndex;
+use crate::simd::LaneMask;
+use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT};
+use crate::translation::Translation;
+use itertools::Itertools;
+use metaroute_network::RouterId;
+use std::sync::Arc;
+
+/// What has changed between a checkpoint and a context.
+pub(super) struct Transition<'a> {
+    context: &'a Context,
+    /// `None` if the model is the same.
+    difference: Option<Difference<'a>>,
+    /// The receiver and the slot of each arc whose session has been lost.
+    lost_arcs: Vec<(RouterId, u32)>,
+}
+
+#[derive(Default)]
+pub(super) struct Seeds {
+    /// The hosted and remote routes whose selected candidate has changed.
+    pub(super) reweighted: Vec<(RouterId, LaneMask)>,
+    /// The hosted routes that may have a better candidate.
+    pub(super) reselections: Vec<(NodeIndex, LaneMask)>,
+    /// The exports that the policy has begun or ceased to let pass.
+    pub(super) exports: Vec<(usize, LaneMask)>,
+    /// The changed candidates of hosted routers, for the audit.
+    pub(super) candidates: Vec<Candidate>,
+}
+
+impl<'a> Transition<'a> {
+    /// Returns `None` if the placement or the topology differs, or the policy differs too much.
+    pub(super) fn new(checkpoint: &Checkpoint, context: &'a Context) -> Option<Self> {
+        let (old, model, border) = (&checkpoint.setup.model, &context.setup.model, context.border());
+        let (network, mut difference, mut lost_arcs) = (model.network(), None, Vec::new());
+        if !checkpoint.setup.has_border(network, &border.owners, border.local) {
+            return None;
+        }
+        if !Arc::ptr_eq(old, model) {
+            let representatives = context.setup.classes.iter().map(|destinations| destinations[0]).collect_vec();
+            let is_repairable = |difference: &Difference| {
+                Arc::ptr_eq(old.policy(), model.policy()) || difference.is_small(network.arc_count())
+            };
+            let translation = Translation::new(old.network(), network);
+            difference = Some(Difference::new(old, model, &translation, &representatives).filter(is_repairable)?);
+        }
+        if checkpoint.missing_sessions != context.missing_sessions {
+            for router in 0..network.router_count() as RouterId {
+                for (slot, &arc) in (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(router)) {
+                    let is_lost = context.missing_sessions.contains_arc(network, &border.owners, arc)
+                        && !checkpoint.missing_sessions.contains_arc(network, &border.owners, arc);
+                    lost_arcs.extend(is_lost.then_some((router, slot)));
+                }
+            }
+        }
+        Some(Self { context, difference, lost_arcs })
+    }
+
+    /// Returns the seeds of block `index`. It is opened only if they depend on weights.
+    pub(super) fn find_seeds(&self, index: usize, stored: &Arc<StoredBlock>, pool: &Pool<Box<OpenBlock>>) -> Seeds {
+        let (context, class_ids) = (self.context, self.context.setup.order.get_classes(index));
+        let (model, graph, border, mut seeds) = (context.model(), &context.graph, context.border(), Seeds::default());
+        let find_selected_lanes =
+            |router, slot| stored.selections.get_mask(border.hops.get_hop(router).get_candidate(slot));
+        for &(router, slot) in &self.lost_arcs {
+            let selected = find_selected_lanes(router, slot);
+            if selected != 0 {
+                seeds.add_change(context, (router, slot, selected), [selected, 0]);
+            }
+        }
+        let Some(difference) = &self.difference else { return seeds };
+        for (lane, &class) in class_ids.iter().enumerate() {
+            for &router in difference.get_changed_origins(class) {
+                let selected = find_selected_lanes(router, ORIGINATED_SLOT) & 1 << lane;
+                seeds.add_change(context, (router, ORIGINATED_SLOT, 0), [selected, 1 << lane]);
+            }
+        }
+        let find_export = |change: &ArcChange| {
+            let sender = border.hops.follow_slot(border.hops.get_hop(change.receiver), change.slot)?;
+            border.find_export(sender.router, change.receiver)
+        };
+        // The arc of a remote router matters only where it is on a stored path.
+        let filter_lanes = |change: &ArcChange, lanes| match border.hops.get_hop(change.receiver).is_hosted {
+            true => lanes,
+            false => lanes & find_selected_lanes(change.receiver, change.slot),
+        };
+        let (prefixes, mut changes) = difference.list_block_changes(class_ids);
+        changes.retain(|&(change, lanes)| filter_lanes(change, lanes) != 0 || find_export(change).is_some());
+        if changes.is_empty() {
+            return seeds;
+        }
+        let mut open = OpenBlock::new(context, pool, index, Some(stored));
+        let block = &mut open.block;
+        for (change, lanes) in changes {
+            if let Some(export) = find_export(change) {
+                let differing =
+                    context.find_exported_lanes(block, export, lanes) ^ stored.exported.get_mask(export) & lanes;
+                seeds.exports.extend((differing != 0).then_some((export, differing)));
+            }
+            let lanes = filter_lanes(change, lanes);
+            let assessment = block.assess_change((model, graph), (difference, &prefixes), change, lanes);
+            seeds.add_change(context, (change.receiver, change.slot, lanes), assessment);
+        }
+        pool.return_value(open);
+        seeds
+    }
+}
+
+impl Seeds {
+    pub(super) fn is_empty(&self) -> bool {
+        self.reweighted.is_empty() && self.reselections.is_empty() && self.exports.is_empty()
+    }
+
+    fn add_change(
+        &mut self,
+        context: &Context,
+        (router, slot, audited): (RouterId, u32, LaneMask),
+        [selected, better]: [LaneMask; 2],
+    ) {
+        self.reweighted.extend((selected != 0).then_some((router, selected)));
+        if let Some(node) = context.graph.find_hosted_node(router) {
+            self.reselections.extend((better != 0).then_some((node, better)));
+            self.candidates.extend((audited != 0).then_some((node, slot, audited)));
+        }
+    }
+
+    /// Returns, for each router, the lanes in which its `stored` path contains a reweighted route.
+    pub(super) fn find_reweighted_paths(&self, stored: &StoredBlock) -> Vec<LaneMask> {
+        let hops = &stored.border.hops;
+        let (mut reweighted, mut pending) = (vec![0; hops.routers.len()], vec![0; hops.routers.len()]);
+        // In breadth-first order, the lanes that reach a router by different links mostly continue together.
+        let mut queue = std::collections::VecDeque::new();
+        for &(router, lanes) in &self.reweighted {
+            queue.extend((pending[router as usize] == 0).then_some(router));
+            pending[router as usize] |= lanes;
+        }
+        while let Some(router) = queue.pop_front() {
+            let lanes = std::mem::take(&mut pending[router as usize]) & !reweighted[router as usize];
+            reweighted[router as usize] |= lanes;
+            for (receiver, candidate) in hops.list_receivers(hops.get_hop(router)) {
+                let dependent = lanes & stored.selections.get_mask(candidate);
+                if dependent != 0 {
+                    queue.extend((pending[receiver.router as usize] == 0).then_some(receiver.router));
+                    pending[receiver.router as usize] |= dependent;
+                }
+            }
+        }
+        reweighted
+    }
+}

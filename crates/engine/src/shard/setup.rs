@@ -1,0 +1,60 @@
+//! A model as one shard runs it.
+
+use super::WorkerIndex;
+use super::block_order::BlockOrder;
+use super::border::Border;
+use crate::graph::Graph;
+use crate::translation::Translation;
+use crate::{Classes, Model};
+use itertools::Itertools;
+use metaroute_network::{DestinationId, Network};
+use std::sync::Arc;
+
+/// Everything that determines the stable state of a shard, besides the sessions between the shards.
+pub struct ShardSetup {
+    pub(super) model: Arc<Model>,
+    pub(super) border: Arc<Border>,
+    /// Has the order of all routers. It may belong to an earlier model.
+    pub(super) schedule: Arc<Graph>,
+    pub(super) classes: Classes,
+    pub(super) order: BlockOrder,
+}
+
+impl ShardSetup {
+    /// Sets up shard `local`. `owners` has the shard of each router. `previous` only saves time.
+    pub fn new(model: Arc<Model>, owners: &[WorkerIndex], local: WorkerIndex, previous: Option<&Self>) -> Self {
+        let (network, destinations) = (model.network(), model.network().list_destinations().collect_vec());
+        let previous = previous.filter(|previous| previous.has_border(network, owners, local));
+        let border = match previous {
+            Some(previous) => previous.border.clone(),
+            None => Arc::new(Border::new(network, owners.into(), local)),
+        };
+        let (classes, schedule) = match previous.filter(|old| old.model.layout.registers == model.layout.registers) {
+            Some(old) => {
+                let translation = Translation::new(old.model.network(), network);
+                let find_old_class =
+                    |destination| old.classes.get_class(translation.find_old_destination(destination)?);
+                (
+                    Classes::derive(&model, &old.schedule, &destinations, &old.model, &old.classes, find_old_class),
+                    old.schedule.clone(),
+                )
+            }
+            None => (Classes::new(&model, &destinations), model.full_graph().clone()),
+        };
+        Self { order: BlockOrder::new(network, owners, &classes), model, border, schedule, classes }
+    }
+
+    pub fn model(&self) -> &Arc<Model> {
+        &self.model
+    }
+
+    pub(super) fn has_border(&self, network: &Network, owners: &[WorkerIndex], local: WorkerIndex) -> bool {
+        (&*self.border.owners, self.border.local) == (owners, local) && self.model.network().has_same_topology(network)
+    }
+
+    /// Returns the block and the lane of `destination`.
+    #[inline]
+    pub(super) fn find_position(&self, destination: DestinationId) -> Option<(usize, usize)> {
+        Some(self.order.get_position(self.classes.get_class(destination)?))
+    }
+}
