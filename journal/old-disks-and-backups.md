@@ -52,8 +52,18 @@ A backup is a copy of the controller's tables from one read transaction. A forma
 and could not rescue the database of a surviving controller.
 
 A restore must outrank a history that it has never seen, including an earlier restore of the same file. A fixed jump fails
-the second time, so the term, index and epoch become the time in nanoseconds. People read version numbers, so those do not
+the second time, so the term and index become the time in nanoseconds. The epoch did too, which JSON parsers round; it now
+uses microseconds. People read version numbers, so those do not
 jump: the leader reserves the highest one that a worker reports, before it sends that worker anything.
+
+A restore at first resumed the backup's rollouts and accepted its tokens. That deployed a refused rollout and revived revoked
+tokens. Whatever the lost history may have ended is now ended: rollouts are refused, and tokens wait for an admin. They wait in
+an archive record, because a new field of the state would need a new database format.
+
+redb opens the previous commit if the last one has a wrong checksum, so a restore dropped a confirmed write with no error.
+Two-phase commits would prevent that, but add an `fsync` to every write and do not help with existing files. Its repair callback
+misses a damaged commit slot. So the restore sets the two-phase flag in its own copy of the file, and a test changes each byte
+of the header. A node that starts on such a file needs no check: it has an old disk, which the gate handles.
 
 ## Tokens
 

@@ -30,4 +30,30 @@ It passed its tests and the fault suite. A review by reading then found four fau
 
 ## Cost
 
-With one controller and most workers down, a write commits but the client gets exit status 3.
+With one controller and most workers down, a write fails with exit status 3.
+
+## Changes of the workers
+
+The majority was of the newest placement that a reporting worker had. With workers 1 and 2 of three and one controller down,
+`add-worker` made workers 3 and 4 half of the cluster, and they confirmed a version. Workers 1 and 2 still were a majority of
+the three that they knew. With one old disk they passed the gate, the version was lost, and its number was used again.
+
+The restarted nodes cannot tell this from a power cut after which one controller and one worker stay down. So either they must
+not serve, or the other side must not confirm.
+
+| option | outcome |
+|---|---|
+| The gate needs all workers while a controller is missing. | Not built. Losing one machine with a controller and a worker, plus a power cut, would stop the cluster. |
+| Joint quorums of consecutive placements. | Not built. A change that all controllers witnessed never reaches the old workers, so the gate would need a second rule. |
+| The controllers store the set of witnesses, and replace it only when all three are up. | Built. Workers need to know nothing about membership. |
+
+A replacement has two steps, as in Raft's joint consensus. The cost: while a controller is down, added workers do not count,
+and evicted ones still do. Starting that controller, even with an empty disk, ends that.
+
+An unconfirmed rollout was still committed and activated, so workers could forward by a version whose number was later reused.
+A commit now waits until its reservation is witnessed. That is free while half of the workers are up, since they store the
+position with the proposal. A write that the reachable nodes could not witness is not started.
+
+`consensus/model_check.rs` runs the real gate and sets over additions, evictions, elections and delayed requests of deposed
+leaders. It finds a lost write if the leader confirms with the newest members, as it did, or if either step is skipped. It
+abstracts Raft to a committed log, and assumes one old disk.

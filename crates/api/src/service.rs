@@ -118,6 +118,9 @@ pub trait ControlPlane: NetworkReader {
     /// Removes a token, if it exists.
     async fn revoke_token(&self, caller: Caller, name: String) -> ApiResult<()>;
 
+    /// Makes a token of a restored backup valid again. An unknown name is `BadInput`.
+    async fn confirm_token(&self, caller: Caller, name: String) -> ApiResult<()>;
+
     /// Returns the intended network, from which the server derives the region graph.
     async fn get_network(&self) -> ApiResult<Network>;
 

@@ -11,4 +11,4 @@ mod resolution;
 pub mod state;
 
 pub use consensus::verify_backup;
-pub use process::{StagedRestore, retire_database, run};
+pub use process::{RestoreSummary, StagedRestore, retire_database, run};

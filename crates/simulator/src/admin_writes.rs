@@ -47,7 +47,7 @@ impl AdminHistory {
             AdminAction::SetAssertions(text) => text,
             AdminAction::CreateToken(request) => &request.sha256,
             AdminAction::RevokeToken(name) => name,
-            AdminAction::ChangeWorker(_) => return None,
+            AdminAction::ChangeWorker(_) | AdminAction::ConfirmToken(_) => return None,
         };
         Some(self.counts.entry(effect.clone()).or_default())
     }

@@ -4,7 +4,7 @@ mod discovery;
 mod response;
 mod session;
 
-use crate::{ApiError, ApiResult, http};
+use crate::{ApiError, ApiResult, Deadline, http};
 use bytes::Bytes;
 use metaroute_analysis::{Explanation, SweepReport};
 use metaroute_network::EventScript;
@@ -97,7 +97,8 @@ impl Client {
 
     /// Simulates every single failure.
     pub fn sweep_failures(&self, request: &SweepRequest) -> ApiResult<SweepReport> {
-        self.post_json("/v1/sweep", request)
+        let deadline = Deadline::start(request.timeout.map(Timeout::to_duration));
+        self.runtime.block_on(deadline.limit_job(self.exchange_json(Method::POST, "/v1/sweep", encode_body(request)?)))
     }
 
     /// Writes the full diff to `output` as CSV. A transfer that breaks after its first byte is an error.
@@ -114,7 +115,7 @@ impl Client {
             response::copy_body(response, write_chunk).await
         };
         let transfer = self.session.send_request(Method::POST, "/v1/diff", encode_body(request)?, copy_body);
-        self.runtime.block_on(transfer)??;
+        self.runtime.block_on(Deadline::start(request.timeout.map(Timeout::to_duration)).limit_job(transfer))??;
         Ok(output.flush()?)
     }
 
@@ -170,6 +171,12 @@ impl Client {
         self.send_write(Method::DELETE, &format!("/v1/tokens/{name}"), Bytes::new())
     }
 
+    /// Makes the token `name` of a restored backup valid again.
+    pub fn confirm_token(&self, name: &str) -> ApiResult<()> {
+        crate::validation::validate_token_name(name)?;
+        self.send_write(Method::POST, &format!("/v1/tokens/{name}/confirm"), Bytes::new())
+    }
+
     /// Sends a write whose body has no request ID. Every retry has the same new one.
     fn send_write<T: DeserializeOwned>(&self, method: Method, path: &str, body: Bytes) -> ApiResult<T> {
         self.request_json(method, &format!("{path}?request_id={}", generate_request_id()), body)
@@ -188,8 +195,12 @@ impl Client {
     }
 
     fn request_json<T: DeserializeOwned>(&self, method: Method, path: &str, body: Bytes) -> ApiResult<T> {
+        self.runtime.block_on(self.exchange_json(method, path, body))
+    }
+
+    async fn exchange_json<T: DeserializeOwned>(&self, method: Method, path: &str, body: Bytes) -> ApiResult<T> {
         let read_body = async |response| response::read_result(response, &self.on_progress).await;
-        self.runtime.block_on(self.session.send_request(method, path, body, read_body))
+        self.session.send_request(method, path, body, read_body).await
     }
 }
 

@@ -186,6 +186,14 @@ pub(super) async fn revoke_token(
     plane.revoke_token(caller.0, name).await.map(Json)
 }
 
+/// Make a token of a restored backup valid again
+#[utoipa::path(post, path = "/v1/tokens/{name}/confirm", params(("name" = String, Path), WriteQuery),
+    responses((status = OK)))]
+pub(super) async fn confirm_token(plane: Plane, caller: Extension<Caller>, name: Path<String>) -> ApiResult<Json<()>> {
+    crate::validation::validate_token_name(&name)?;
+    plane.confirm_token(caller.0, name.0).await.map(Json)
+}
+
 /// The regions and the links between them, with health and version
 #[utoipa::path(get, path = "/v1/regions", responses((status = OK, body = RegionGraph)))]
 pub(super) async fn get_regions(plane: Plane) -> ApiResult<Json<RegionGraph>> {

@@ -105,6 +105,7 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
         .routes(routes!(control::set_assertions, control::clear_assertions))
         .routes(routes!(control::create_backup))
         .routes(routes!(control::list_tokens, control::create_token))
+        .routes(routes!(control::confirm_token))
         .routes(routes!(control::revoke_token));
     restrict_routes(Right::Read, read_routes)
         .merge(restrict_routes(Right::Verify, verify_routes))

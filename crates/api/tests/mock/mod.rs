@@ -206,6 +206,10 @@ impl ControlPlane for MockController {
         Ok(())
     }
 
+    async fn confirm_token(&self, _: Caller, name: String) -> ApiResult<()> {
+        Err(ApiError::bad_input(format!("no token is named `{name}`")))
+    }
+
     async fn revoke_token(&self, _: Caller, name: String) -> ApiResult<()> {
         self.lock_state().tokens.retain(|token| token.name != name);
         Ok(())

@@ -72,7 +72,7 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Fails if this controller has continued from an old disk, and `candidate` would overwrite the resulting entries.
     pub(super) async fn verify_candidate(&self, candidate: NodeId) -> anyhow::Result<()> {
-        let report = self.gate.borrow().peers.get(&candidate.number).copied();
+        let report = self.gate.borrow().peers.get(&candidate.number).cloned();
         if report.is_none_or(|report| !self.contains_position(report.witnessed_position)) {
             let position = self.watch_state().borrow().position;
             self.require_entry(candidate, position).await?;

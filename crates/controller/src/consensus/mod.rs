@@ -5,9 +5,12 @@ mod compaction;
 mod database;
 mod follower;
 mod fragments;
+mod integrity;
 mod lineage;
 mod log_store;
 mod lost_entries;
+#[cfg(test)]
+mod model_check;
 mod network;
 mod peers;
 mod read_barrier;
@@ -19,13 +22,15 @@ mod state_machine;
 #[cfg(test)]
 mod tests;
 mod types;
+mod witness_sets;
 mod witnesses;
 
-pub(crate) use backup::restart_history;
-pub use backup::verify_backup;
+pub(crate) use backup::RestoredHistory;
 pub(crate) use database::FILE_NAME as DATABASE_FILE_NAME;
+pub use integrity::verify_backup;
 pub(crate) use samples::SAMPLE_POLL_INTERVAL;
 pub(crate) use types::{Applied, Record, ReplicatedState};
+pub(crate) use witnesses::NO_WITNESSES;
 
 use anyhow::Context;
 use database::{Database, read_value};
@@ -68,7 +73,7 @@ pub(crate) struct Consensus<S: ReplicatedState> {
     last_acknowledgment: watch::Sender<Option<(Vote, Option<LogId>)>>,
     /// The position that the workers are asked to store.
     requested_position: watch::Sender<LogPosition>,
-    /// The newest entry that was confirmed with the controllers as its witnesses, instead of the workers.
+    /// The newest entry of which this controller is a witness.
     witnessed_position: watch::Sender<LogPosition>,
     /// The term whose leader is known to have the entry at `witnessed_position`.
     verified_term: watch::Sender<u64>,
@@ -103,6 +108,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let gate = RestartGate {
             peer_count: config.get_nodes(Role::Controller).count() - 1,
             is_disk_empty: log_store.get_last_log_id().is_none(),
+            witness_sets: read_value(&database.begin_read()?, witnesses::WITNESS_SETS_KEY)?.unwrap_or_default(),
             ..RestartGate::default()
         };
         Ok(Self {
@@ -133,7 +139,8 @@ impl<S: ReplicatedState> Consensus<S> {
             Ok(tokio::join!(
                 futures_util::future::join_all(peers),
                 self.watch_for_missing_entries(),
-                self.watch_for_lost_entries()
+                self.watch_for_lost_entries(),
+                self.maintain_witnesses()
             ))
         };
         tokio::try_join!(self.run_raft(), watch_nodes).map(drop)
@@ -143,12 +150,7 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(crate) fn observe_worker(&self, worker: WorkerId, status: &WorkerStatus) {
         let bound = LogBound { term: status.term, position: status.confirmed.max(status.stored.unwrap_or_default()) };
         let stored_position = status.stored_confirmed.max(status.stored.unwrap_or_default());
-        let report = WorkerReport {
-            bound,
-            stored_position,
-            manifest_position: status.stored.unwrap_or_default(),
-            member_count: status.member_count,
-        };
+        let report = WorkerReport { bound, stored_position, manifest_position: status.stored.unwrap_or_default() };
         self.gate.send_modify(|gate| gate.workers.extend([(worker, report)]));
     }
 
@@ -167,7 +169,7 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Reads one archived record. It blocks on the disk.
     pub(crate) fn read_record(&self, key: &str) -> anyhow::Result<Option<Bytes>> {
-        self.read_records(key.to_owned()..=key.to_owned())?.next().transpose()
+        self.state_machine.read_record(key)
     }
 
     /// This controller counts as the leader once it has applied the entries of earlier terms, and only while a quorum

@@ -6,6 +6,7 @@ use super::{
     samples::SampleDigest,
     snapshot::{Snapshot, SnapshotData},
     types::{RaftTypes, Record, SnapshotMeta, Vote, to_position},
+    witness_sets::WitnessSets,
 };
 use metaroute_protocol::{Bytes, ConvergenceSample, LogPosition};
 use metaroute_transport::{ClusterConfig, Connection, Endpoint, NodeId, encode_message};
@@ -28,8 +29,8 @@ pub(super) enum Request {
     Report,
     /// Answered by the leader's applied position, once a quorum has confirmed the leadership.
     ReadPosition,
-    /// Answered by `()`, once the position is durable.
-    StoreWitnessedPosition(LogPosition),
+    /// Answered by `()`, once the sets and their position are durable.
+    WitnessPosition(WitnessSets),
     /// Answered by a `bool`.
     ContainsPosition(LogPosition),
     AppendEntries(AppendEntriesRequest<RaftTypes>),
@@ -92,8 +93,8 @@ impl PeerClient {
         self.exchange_messages(Request::ReadPosition).await
     }
 
-    pub(super) async fn store_witnessed_position(mut self, position: LogPosition) -> io::Result<()> {
-        self.exchange_messages(Request::StoreWitnessedPosition(position)).await
+    pub(super) async fn witness_position(mut self, sets: WitnessSets) -> io::Result<()> {
+        self.exchange_messages(Request::WitnessPosition(sets)).await
     }
 
     pub(super) async fn contains_position(mut self, position: LogPosition) -> io::Result<bool> {

@@ -60,9 +60,13 @@ impl<S: ReplicatedState> Consensus<S> {
         loop {
             let mut interval = RECOVERY_POLL_INTERVAL;
             let report = client.fetch_report().await.ok();
-            if let Some(report) = report {
+            if let Some(report) = &report {
                 report_time = Instant::now();
-                self.gate.send_modify(|gate| gate.peers.extend([(peer.number, report)]));
+                // The gate must not count a report without its sets. Older ones are refused, and a failed write stops Raft.
+                if report.witness_sets != self.get_witness_sets() {
+                    drop(self.store_witness_sets(&report.witness_sets).await);
+                }
+                self.gate.send_modify(|gate| gate.peers.extend([(peer.number, report.clone())]));
                 if !report.is_recovering {
                     interval = self.network.config.settings.heartbeat_interval();
                 }
@@ -80,12 +84,13 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(super) fn build_report(&self) -> PeerReport {
         let term = self.log_store.get_vote().map_or(0, |vote| vote.leader_id.term);
         let position = self.log_store.get_last_log_id().map(to_position);
-        let raft = self.raft.get();
+        let (raft, witness_sets) = (self.raft.get(), self.get_witness_sets());
         PeerReport {
             bound: LogBound { term, position: position.unwrap_or_default() },
             is_elected: raft.is_some_and(|raft| raft.is_leader()),
             is_recovering: raft.is_none() || position < Some(*self.network.required_position.borrow()),
             witnessed_position: *self.witnessed_position.borrow(),
+            witness_sets,
             pid: std::process::id(),
         }
     }
@@ -103,8 +108,8 @@ impl<S: ReplicatedState> Consensus<S> {
         Ok(match request {
             Request::Report => encode_message(&self.build_report()),
             Request::ReadPosition => encode_message(&self.confirm_read_position().await?),
-            Request::StoreWitnessedPosition(position) => {
-                self.store_witnessed_position(position).await?;
+            Request::WitnessPosition(sets) => {
+                self.witness_position(&sets).await?;
                 encode_message(&())
             }
             Request::ContainsPosition(position) => encode_message(&self.contains_position(position)),

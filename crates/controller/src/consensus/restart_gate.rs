@@ -3,6 +3,7 @@
 //! Raft assumes that a node never forgets a vote or an entry, but a disk may be empty or restored from a backup, and
 //! the controller cannot tell. So after every start it first collects an upper bound on what it may have forgotten.
 
+use super::witness_sets::WitnessSets;
 use metaroute_protocol::{ControllerId, LogPosition, STATUS_INTERVAL, WorkerId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
@@ -20,14 +21,15 @@ pub(super) struct LogBound {
 }
 
 /// What one controller tells another about itself.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct PeerReport {
     pub(super) bound: LogBound,
     /// Whether it won the election of `bound.term` and has run since, even if it has no quorum now.
     pub(super) is_elected: bool,
     pub(super) is_recovering: bool,
-    /// The newest entry that was confirmed without the workers as witnesses.
+    /// The newest entry of which it is a witness.
     pub(super) witnessed_position: LogPosition,
+    pub(super) witness_sets: WitnessSets,
     pub(super) pid: u32,
 }
 
@@ -38,8 +40,6 @@ pub(super) struct WorkerReport {
     /// The position that it would still report after a power cut.
     pub(super) stored_position: LogPosition,
     pub(super) manifest_position: LogPosition,
-    /// The number of workers, or 0 if this one is no member or has an empty disk.
-    pub(super) member_count: usize,
 }
 
 /// The reports received since this process started.
@@ -49,6 +49,10 @@ pub(super) struct RestartGate {
     pub(super) is_disk_empty: bool,
     pub(super) peers: BTreeMap<ControllerId, PeerReport>,
     pub(super) workers: BTreeMap<WorkerId, WorkerReport>,
+    /// The newest among this controller's and those of `peers`.
+    pub(super) witness_sets: WitnessSets,
+    /// The newest entry that all controllers are known to have witnessed.
+    pub(super) replicated_position: LogPosition,
 }
 
 impl RestartGate {
@@ -80,24 +84,21 @@ impl RestartGate {
         contains: impl Fn(LogPosition) -> bool,
     ) -> bool {
         let Some(report) = self.workers.get(&worker) else { return false };
-        let is_unconfirmed = || {
-            let consistent_members = self.list_members().filter(|member| contains(member.bound.position));
-            report.bound.position.term < term && 2 * consistent_members.count() > self.count_members()
-        };
+        let is_unconfirmed =
+            || report.bound.position.term < term && self.has_majority(|witness| contains(witness.bound.position));
         !contains(report.manifest_position) || !(contains(report.bound.position) || is_unconfirmed())
     }
 
-    /// Whether every majority of workers includes one that has stored `position`.
+    /// Whether all controllers have stored `position`, or every majority of witnesses includes one that has.
     pub(super) fn is_witnessed(&self, position: LogPosition) -> bool {
-        2 * self.list_members().filter(|worker| worker.stored_position >= position).count() >= self.count_members()
+        let has_stored = |worker| self.workers.get(&worker).is_some_and(|report| report.stored_position >= position);
+        position <= self.replicated_position || self.witness_sets.has_write_quorum(has_stored)
     }
 
-    fn list_members(&self) -> impl Iterator<Item = &WorkerReport> {
-        self.workers.values().filter(|worker| worker.member_count > 0)
-    }
-
-    fn count_members(&self) -> usize {
-        self.list_members().max_by_key(|worker| worker.stored_position).map_or(1, |worker| worker.member_count)
+    /// Whether the reports of most witnesses satisfy `is_match`. A worker with an empty disk does not count.
+    fn has_majority(&self, is_match: impl Fn(&WorkerReport) -> bool) -> bool {
+        let is_counted = |report: &WorkerReport| report.stored_position != LogPosition::default() && is_match(report);
+        self.witness_sets.has_read_quorum(|worker| self.workers.get(&worker).is_some_and(is_counted))
     }
 
     /// An entry is confirmed to a client only once it is on all controllers or witnessed, so the workers' reports
@@ -108,7 +109,7 @@ impl RestartGate {
             peer.is_elected && self.workers.values().all(|worker| worker.bound.term <= peer.bound.term)
         };
         2 * self.peers.len() >= self.peer_count
-            && 2 * self.list_members().count() > self.count_members()
+            && self.has_majority(|_| true)
             && (!self.is_disk_empty || self.peers.values().any(is_last_leader))
     }
 }
@@ -123,17 +124,13 @@ mod tests {
 
     fn create_worker(term: u64, index: u64) -> WorkerReport {
         let bound = create_bound(term, index);
-        WorkerReport {
-            bound,
-            stored_position: bound.position,
-            manifest_position: LogPosition::default(),
-            member_count: 3,
-        }
+        WorkerReport { bound, stored_position: bound.position, manifest_position: LogPosition::default() }
     }
 
     fn create_gate(is_disk_empty: bool, is_peer_elected: bool) -> RestartGate {
         let peer = PeerReport { bound: create_bound(2, 10), is_elected: is_peer_elected, ..PeerReport::default() };
-        RestartGate { peer_count: 2, is_disk_empty, peers: [(2, peer)].into(), workers: [].into() }
+        let witness_sets = WitnessSets { sets: [[1, 2, 3].into()].into(), ..WitnessSets::default() };
+        RestartGate { peer_count: 2, is_disk_empty, peers: [(2, peer)].into(), witness_sets, ..RestartGate::default() }
     }
 
     #[test]
@@ -148,7 +145,7 @@ mod tests {
     fn majority_of_workers_replaces_a_missing_controller() {
         let mut gate = create_gate(false, false);
         gate.workers.insert(1, create_worker(2, 12));
-        gate.workers.insert(3, WorkerReport { member_count: 0, ..create_worker(2, 12) });
+        gate.workers.extend([(3, create_worker(0, 0)), (4, create_worker(2, 12))]);
         assert_eq!(gate.compute_bound(REPORT_TIMEOUT), None);
         gate.workers.insert(2, create_worker(2, 9));
         assert_eq!(gate.compute_bound(Duration::ZERO), None);

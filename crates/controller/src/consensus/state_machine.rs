@@ -94,6 +94,10 @@ impl<S: ReplicatedState> StateMachine<S> {
         }))
     }
 
+    pub(super) fn read_record(&self, key: &str) -> anyhow::Result<Option<Bytes>> {
+        self.read_records(key.to_owned()..=key.to_owned())?.next().transpose()
+    }
+
     /// Whether the applied history has the entry at `position`.
     pub(super) fn contains_position(&self, position: LogPosition) -> bool {
         let progress = self.lock_progress();
@@ -111,15 +115,12 @@ impl<S: ReplicatedState> StateMachine<S> {
         Ok(())
     }
 
-    /// Makes the applied state, after `edit_state`, the start of a new history at `log_id`.
-    pub(super) fn restart_history(&self, log_id: LogId, edit_state: impl FnOnce(&mut S)) {
+    /// Makes `state` and the archive, with `records` added, the start of a new history at `log_id`.
+    pub(super) fn restart_history(&self, log_id: LogId, state: S, records: Vec<Record>) {
         let mut progress = self.lock_progress();
         (progress.meta.last_log_id, progress.lineage) = (Some(log_id), Lineage::default());
-        progress.recent_records.extend([Lineage::default().to_record()]);
-        self.applied.send_modify(|applied| {
-            applied.position = to_position(log_id);
-            edit_state(Arc::make_mut(&mut applied.state));
-        });
+        progress.recent_records.extend(records.into_iter().chain([Lineage::default().to_record()]));
+        self.applied.send_replace(Applied { position: to_position(log_id), state: Arc::new(state) });
     }
 
     pub(super) fn apply_entry(&self, entry: super::types::Entry) -> io::Result<()> {

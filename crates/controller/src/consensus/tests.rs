@@ -1,9 +1,9 @@
 //! Three controllers with real sockets and databases, each on a runtime of its own so that it can be killed.
 
-use super::{compaction::*, *};
+use super::{compaction::*, witness_sets::WitnessSets, *};
 use metaroute_transport::{Settings, create_local_cluster};
 use openraft::storage::RaftLogStorage;
-use std::{fs, path::PathBuf, time::Instant};
+use std::{collections::BTreeSet, fs, path::PathBuf, time::Instant};
 use tokio::runtime::Runtime;
 
 /// The length of each command. The command is also archived, under its index in this list.
@@ -15,6 +15,10 @@ impl ReplicatedState for Lengths {
     fn apply_command(&mut self, _: LogPosition, command: Bytes) -> Vec<Record> {
         self.push(command.len());
         vec![(format!("{:04}", self.len()), command)]
+    }
+
+    fn list_workers(&self) -> BTreeSet<WorkerId> {
+        [1].into()
     }
 }
 
@@ -30,6 +34,10 @@ impl Controllers {
         let config = Arc::new(create_local_cluster(directory.path(), 1, Settings::default()).unwrap());
         let mut controllers = Self { config, nodes: BTreeMap::new(), directory };
         (1..=3).for_each(|number| controllers.start_node(number));
+        for (_, node) in controllers.nodes.values() {
+            let read_sets = || read_value(&node.database.begin_read().unwrap(), witnesses::WITNESS_SETS_KEY).unwrap();
+            wait_for(|| read_sets().filter(|sets: &WitnessSets| sets.has_only(&[1].into())));
+        }
         controllers
     }
 
@@ -139,7 +147,8 @@ fn old_disk_and_lagging_follower_elect_no_leader() {
     (1..=2).for_each(|number| controllers.kill_node(number));
     fs::write(controllers.get_database_path(2), old_disk).unwrap();
     (2..=3).for_each(|number| controllers.start_node(number));
-    let status = WorkerStatus { confirmed, term: confirmed.term, member_count: 1, ..WorkerStatus::default() };
+    let status =
+        WorkerStatus { confirmed, term: confirmed.term, stored_confirmed: confirmed, ..WorkerStatus::default() };
     controllers.nodes.values().for_each(|(_, node)| node.observe_worker(1, &status));
     std::thread::sleep(Duration::from_secs(6));
     assert_eq!(controllers.find_leader(), None);
@@ -159,12 +168,14 @@ fn entry_that_a_controller_lacks_needs_workers_as_witnesses() {
     controllers.wait_for_state(&[1]);
     let wait_for_witnesses = |controllers: &Controllers| {
         let (runtime, node) = &controllers.nodes[&wait_for(|| controllers.find_leader()).0];
-        runtime.block_on(node.wait_for_witnesses(node.request_witnesses())).ok()
+        let position = node.watch_state().borrow().position;
+        node.request_witnesses(position);
+        runtime.block_on(node.wait_for_witnesses(position)).ok()
     };
     wait_for(|| wait_for_witnesses(&controllers));
     controllers.kill_node(3);
     let confirmed = controllers.commit_command(2);
-    let mut status = WorkerStatus { confirmed, member_count: 1, ..WorkerStatus::default() };
+    let mut status = WorkerStatus { confirmed, ..WorkerStatus::default() };
     controllers.nodes.values().for_each(|(_, node)| node.observe_worker(1, &status));
     assert_eq!(wait_for_witnesses(&controllers), None);
     status.stored_confirmed = confirmed;
@@ -259,7 +270,7 @@ fn lagging_controller_reports_no_lost_entry() {
     controllers.kill_node(3);
     let confirmed = controllers.commit_command(2);
     (1..=2).for_each(|number| controllers.kill_node(number));
-    // With `member_count` 0, neither controller passes the gate, so controller 3 cannot catch up.
+    // With no `stored_confirmed`, neither controller passes the gate, so controller 3 cannot catch up.
     let status = WorkerStatus { confirmed, term: confirmed.term, ..WorkerStatus::default() };
     for number in [3, 2] {
         controllers.start_node(number);
@@ -275,7 +286,7 @@ fn lagging_controller_reports_no_lost_entry() {
 #[test]
 fn intact_controller_with_a_higher_term_overwrites_no_diverged_history() {
     let mut controllers = Controllers::start();
-    controllers.commit_command(1);
+    let stored_confirmed = controllers.commit_command(1);
     controllers.wait_for_state(&[1]);
     (1..=3).for_each(|number| controllers.kill_node(number));
     let old_disks = [1, 2].map(|number| (number, fs::read(controllers.get_database_path(number)).unwrap()));
@@ -289,13 +300,13 @@ fn intact_controller_with_a_higher_term_overwrites_no_diverged_history() {
     let witnessed = controllers.commit_command(2);
     controllers.wait_for_state(&[1, 2]);
     let (runtime, node) = &controllers.nodes[&3];
-    runtime.block_on(node.store_witnessed_position(witnessed)).unwrap();
+    runtime.block_on(node.witness_position(&WitnessSets { position: witnessed, ..node.get_witness_sets() })).unwrap();
     (1..=3).for_each(|number| controllers.kill_node(number));
 
     for (number, disk) in old_disks {
         fs::write(controllers.get_database_path(number), disk).unwrap();
         controllers.start_node(number);
-        controllers.nodes[&number].1.observe_worker(1, &WorkerStatus { member_count: 1, ..WorkerStatus::default() });
+        controllers.nodes[&number].1.observe_worker(1, &WorkerStatus { stored_confirmed, ..WorkerStatus::default() });
     }
     assert!(controllers.commit_command(3).term < witnessed.term);
     controllers.wait_for_state(&[1, 3]);

@@ -1,10 +1,10 @@
 //! The types that parameterize Raft.
 
 use bytes::Bytes;
-use metaroute_protocol::LogPosition;
+use metaroute_protocol::{LogPosition, WorkerId};
 use openraft::{EmptyNode, alias::LogIdOf, impls::leader_id_std::LeaderId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 openraft::declare_raft_types!(
     /// Raft knows a controller by its number. Addresses come from `cluster.toml`, so a controller can move.
@@ -27,6 +27,9 @@ pub(crate) trait ReplicatedState:
 
     /// Returns the records to archive. Each replaces any earlier record with its key.
     fn apply_command(&mut self, position: LogPosition, command: Self::Command) -> Vec<Record>;
+
+    /// Lists the workers that are members of the cluster.
+    fn list_workers(&self) -> BTreeSet<WorkerId>;
 }
 
 /// The state after the entry at `position`.

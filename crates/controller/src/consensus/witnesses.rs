@@ -1,64 +1,118 @@
 //! Evidence against old disks: other nodes store the position of each write before a client sees it confirmed.
 
-use super::{Consensus, POLL_INTERVAL, ReplicatedState, database::write_value, types::to_position};
+use super::{
+    Applied, Consensus, ReplicatedState, database::write_value, types::to_position, witness_sets::WitnessSets,
+};
+use anyhow::ensure;
 use futures_util::future::try_join_all;
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{LogPosition, WorkerId};
+use metaroute_protocol::{Leadership, LogPosition, NodeState, WorkerId};
 use openraft::async_runtime::WatchReceiver;
 
 pub(super) const WITNESSED_KEY: &str = "witnessed_position";
+pub(super) const WITNESS_SETS_KEY: &str = "witness_sets";
+/// Why an entry has no witnesses.
+pub(crate) const NO_WITNESSES: &str =
+    "a controller does not answer, nor do most of the workers that the cluster had when all controllers were last up";
 
 impl<S: ReplicatedState> Consensus<S> {
-    /// Returns the applied position, which directives ask the workers to store from now on.
-    pub(crate) fn request_witnesses(&self) -> LogPosition {
-        let position = self.watch_state().borrow().position;
-        self.requested_position.send_modify(|requested| *requested = position.max(*requested));
-        position
+    /// Returns whether the applied entry at `position` is witnessed. If not, other nodes are asked to store `position`.
+    pub(crate) fn request_witnesses(&self, position: LogPosition) -> bool {
+        let is_witnessed = self.gate.borrow().is_witnessed(position);
+        if !is_witnessed {
+            self.requested_position.send_modify(|requested| *requested = position.max(*requested));
+        }
+        is_witnessed
     }
 
-    /// Whether `worker` has yet to store a position that [`Self::request_witnesses`] returned.
+    /// Whether `worker` has yet to store a position that [`Self::request_witnesses`] was given.
     pub(crate) fn is_witness_required(&self, worker: WorkerId) -> bool {
         let stored_position = self.gate.borrow().workers.get(&worker).map(|report| report.stored_position);
         stored_position.unwrap_or_default() < *self.requested_position.borrow()
     }
 
-    /// Waits until half of the workers have stored `position`. If they are slow or down, all controllers do instead.
+    /// Fails if the reachable nodes could not witness a new entry.
+    pub(crate) fn check_witnesses(&self, is_reachable: impl Fn(WorkerId) -> bool) -> ApiResult<()> {
+        if self.list_controllers().iter().all(|node| node.state != NodeState::Unreachable)
+            || self.get_witness_sets().has_write_quorum(is_reachable)
+        {
+            return Ok(());
+        }
+        Err(ApiError::unavailable(format!("no change can be confirmed: {NO_WITNESSES}")))
+    }
+
+    /// Waits until a requested `position` is witnessed.
     pub(crate) async fn wait_for_witnesses(&self, position: LogPosition) -> ApiResult<()> {
-        let settings = self.network.config.settings;
-        let wait_for_workers = async { drop(self.gate.subscribe().wait_for(|gate| gate.is_witnessed(position)).await) };
-        let wait_for_controllers = async {
-            tokio::time::sleep(settings.heartbeat_interval()).await;
-            while !self.is_fully_replicated(position) {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-            while self.store_on_all_controllers(position).await.is_err() {
-                tokio::time::sleep(settings.heartbeat_interval()).await;
-            }
-        };
+        let wait_for_quorum = async { drop(self.gate.subscribe().wait_for(|gate| gate.is_witnessed(position)).await) };
         tokio::select! {
-            () = wait_for_workers => Ok(()),
-            () = wait_for_controllers => Ok(()),
+            () = wait_for_quorum => Ok(()),
             () = self.wait_for_leadership_loss() => Err(self.create_not_leader_error()),
-            () = tokio::time::sleep(2 * settings.failure_timeout()) => {
-                Err(ApiError::timeout("the outcome is not confirmed yet: a controller and most workers do not answer"))
+            () = tokio::time::sleep(2 * self.network.config.settings.failure_timeout()) => {
+                Err(ApiError::timeout(format!("the outcome is not confirmed yet: {NO_WITNESSES}")))
             }
         }
     }
 
-    /// From now on, this controller follows no leader that lacks the entry at `position`.
-    pub(super) async fn store_witnessed_position(&self, position: LogPosition) -> std::io::Result<()> {
-        self.witnessed_position.send_modify(|witnessed| *witnessed = position.max(*witnessed));
-        let newest = self.witnessed_position.subscribe();
-        self.database
-            .commit_edit(move |transaction| write_value(transaction, WITNESSED_KEY, &{ *newest.borrow() }))
-            .await
+    /// As the leader, has all controllers store new witness sets, and any position that workers are slow to store.
+    pub(super) async fn maintain_witnesses(&self) {
+        let settings = self.network.config.settings;
+        // The sets that all controllers have stored at this process's request.
+        let mut shared_sets = WitnessSets::default();
+        loop {
+            let requested_position = *self.requested_position.borrow();
+            let Applied { position, state } = self.watch_state().borrow().clone();
+            let members = state.list_workers();
+            tokio::time::sleep(settings.heartbeat_interval() / 2).await;
+            let current = self.get_witness_sets();
+            if (current.has_only(&members) && self.gate.borrow().is_witnessed(requested_position))
+                || self.get_leadership() != (Leadership { leader: Some(self.id), term: position.term })
+                || !self.is_fully_replicated(position)
+            {
+                continue;
+            }
+            let mut successor = WitnessSets::default();
+            // One atomic step, so that a deposed leader's sets are either included or refused.
+            self.gate.send_modify(|gate| {
+                successor = gate.witness_sets.plan_successor(position, members, gate.witness_sets == shared_sets);
+                gate.witness_sets.adopt_sets(&successor);
+            });
+            if self.store_on_all_controllers(&successor).await.is_ok() {
+                self.gate.send_modify(|gate| gate.replicated_position = position);
+                shared_sets = successor;
+            }
+        }
     }
 
-    async fn store_on_all_controllers(&self, position: LogPosition) -> std::io::Result<()> {
-        let peers = self.list_controller_ids().filter(|&id| id != self.id);
-        let requests: Vec<_> =
-            peers.map(|id| self.network.create_client(id).store_witnessed_position(position)).collect();
-        tokio::try_join!(try_join_all(requests), self.store_witnessed_position(position)).map(drop)
+    pub(super) fn get_witness_sets(&self) -> WitnessSets {
+        self.gate.borrow().witness_sets.clone()
+    }
+
+    /// Stores a leader's `sets`. From now on, this controller follows no leader that lacks the entry at their position.
+    pub(super) async fn witness_position(&self, sets: &WitnessSets) -> anyhow::Result<()> {
+        self.witnessed_position.send_modify(|witnessed| *witnessed = sets.position.max(*witnessed));
+        self.store_witness_sets(sets).await
+    }
+
+    /// Fails if this controller has newer sets.
+    pub(super) async fn store_witness_sets(&self, sets: &WitnessSets) -> anyhow::Result<()> {
+        let is_adopted = self.gate.send_if_modified(|gate| gate.witness_sets.adopt_sets(sets));
+        ensure!(is_adopted, "the witness sets of {:?} are outdated", sets.position);
+        let (position, gate) = (self.witnessed_position.subscribe(), self.gate.subscribe());
+        let commit = self.database.commit_edit(move |transaction| {
+            let (position, sets) = (*position.borrow(), gate.borrow().witness_sets.clone());
+            write_value(transaction, WITNESSED_KEY, &position)?;
+            write_value(transaction, WITNESS_SETS_KEY, &sets)
+        });
+        Ok(commit.await?)
+    }
+
+    async fn store_on_all_controllers(&self, sets: &WitnessSets) -> anyhow::Result<()> {
+        let store_on = async |id| match id == self.id {
+            true => self.witness_position(sets).await,
+            false => Ok(self.network.create_client(id).witness_position(sets.clone()).await?),
+        };
+        let requests: Vec<_> = self.list_controller_ids().map(store_on).collect();
+        try_join_all(requests).await.map(drop)
     }
 
     /// Whether every controller has acknowledged the entry at `position` to this leader.

@@ -23,6 +23,12 @@ pub trait Environment: Send + Sync {
     /// Reads an archived record. It must see the records of every state that the leader was given.
     fn read_record(&self, key: &str) -> std::io::Result<Option<Bytes>>;
 
+    /// Returns whether the entry at `position` would survive an old disk, and otherwise starts to ensure that. The
+    /// default is for a log that never loses an entry.
+    fn request_witnesses(&self, _position: LogPosition) -> bool {
+        true
+    }
+
     /// Returns the wall-clock time, which is only displayed.
     fn get_timestamp(&self) -> Timestamp;
 }
@@ -120,6 +126,8 @@ pub enum AdminAction {
     ChangeWorker(WorkerRequest),
     CreateToken(TokenRequest),
     RevokeToken(String),
+    /// Makes a token of a restored backup valid again.
+    ConfirmToken(String),
     /// The caller has validated the text with [`Intent::validate_assertions`].
     SetAssertions(String),
 }
@@ -130,7 +138,8 @@ pub enum AdminAction {
 pub enum Response {
     Done,
     Status(Status),
-    Intent(Arc<Intent>),
+    /// With the state that it was loaded from.
+    Intent(Arc<Intent>, Arc<State>),
     Samples(Vec<ConvergenceSample>),
     Job(JobOutput),
     Read(Result<RunningState, ReadError>),

@@ -18,6 +18,7 @@ mod rollouts;
 mod scheduler;
 mod status;
 mod submission;
+mod tokens;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -205,7 +206,7 @@ impl Leader {
     fn start_request(&mut self, id: RequestId, request: Request) -> ApiResult<Option<Response>> {
         match request {
             Request::GetStatus => self.status_requests.push(id),
-            Request::GetIntent => return Ok(Some(Response::Intent(self.get_intent()?))),
+            Request::GetIntent => return Ok(Some(Response::Intent(self.get_intent()?, self.state.clone()))),
             Request::ListSamples => return Ok(Some(Response::Samples(self.monitor.samples.clone().into()))),
             Request::RunJob { author, plan } => {
                 let (job_count, author_job_count) = self.scheduler.count_jobs(&plan, &author);
@@ -271,6 +272,7 @@ impl Leader {
         let actions = rollouts.poll_actions(&Context {
             now: self.now,
             options: &self.options,
+            position: self.position,
             state: &self.state,
             intent: self.intent.as_ref(),
             published: self.published.state.get_active(),

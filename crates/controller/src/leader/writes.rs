@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{Blob, BlobId, Identity, TokenRequest, encode_value};
+use metaroute_protocol::{Blob, BlobId, encode_value};
 
 use super::injection::InjectionBatch;
 use super::{AdminAction, Leader, RequestId, Response, Write};
@@ -50,6 +50,7 @@ impl AdminAction {
             Self::ChangeWorker(request) => Blob::encode(&("worker", request.id, &request.action)),
             Self::CreateToken(request) => Blob::encode(&("create-token", request)),
             Self::RevokeToken(name) => Blob::encode(&("revoke-token", name)),
+            Self::ConfirmToken(name) => Blob::encode(&("confirm-token", name)),
             Self::SetAssertions(text) => Blob::encode(&("assertions", text)),
         };
         content.id()
@@ -105,23 +106,10 @@ impl Leader {
             AdminAction::ChangeWorker(request) => {
                 self.plan_worker_change(request, elapsed >= request.timeout.to_duration())
             }
-            AdminAction::CreateToken(request) => self.plan_token(request),
-            AdminAction::RevokeToken(name) => Ok(Step::Propose(vec![Change::RevokeToken { name: name.clone() }])),
+            AdminAction::CreateToken(request) => self.plan_token_creation(request),
+            AdminAction::RevokeToken(name) => self.plan_token_revocation(name),
+            AdminAction::ConfirmToken(name) => self.plan_token_confirmation(name),
             AdminAction::SetAssertions(text) => Ok(Step::Propose(vec![Change::SetAssertions(text.clone())])),
         }
-    }
-
-    fn plan_token(&self, TokenRequest { name, right, sha256 }: &TokenRequest) -> ApiResult<Step> {
-        let identity = Identity { name: name.clone(), right: *right };
-        match self.state.tokens.get(sha256) {
-            Some(existing) if *existing == identity => Ok(Step::DONE),
-            Some(existing) => Err(ApiError::bad_input(format!("token `{}` has the same secret", existing.name))),
-            None if self.has_token(name) => Err(ApiError::bad_input(format!("token `{name}` exists: revoke it first"))),
-            None => Ok(Step::Propose(vec![Change::CreateToken { sha256: sha256.clone(), identity }])),
-        }
-    }
-
-    fn has_token(&self, name: &str) -> bool {
-        self.state.tokens.values().any(|identity| identity.name == name)
     }
 }

@@ -2,17 +2,17 @@
 
 use super::Controller;
 use crate::{
-    consensus::{DATABASE_FILE_NAME, restart_history, verify_backup},
-    state::State,
+    consensus::{DATABASE_FILE_NAME, Record, RestoredHistory, verify_backup},
+    state::{RESTORED_TOKENS_KEY, Rollout, State, Tokens, decode_json, encode_json, format_rollout_key},
 };
+use itertools::Itertools;
 use metaroute_api::{ApiError, ApiResult, run_computation};
-use metaroute_protocol::{LogPosition, Timestamp};
+use metaroute_protocol::{Bytes, LogPosition, Timestamp, Verdict, VerdictState};
 use metaroute_transport::DataDirectory;
 use std::{
     fs::{self, File},
     io::{self, Seek},
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
 impl Controller {
@@ -32,10 +32,19 @@ impl Controller {
     }
 }
 
+/// What the cluster continues from after a restore.
+#[derive(Default)]
+pub struct RestoreSummary {
+    pub version: u64,
+    /// The names of the tokens that an admin must confirm.
+    pub tokens: Vec<String>,
+    /// The request IDs of the rollouts that the backup had not committed.
+    pub refused_rollouts: Vec<String>,
+}
+
 /// A backup that is verified and converted, and can replace the database of a stopped controller.
 pub struct StagedRestore<'a> {
-    /// What the cluster continues from.
-    pub state: Arc<State>,
+    summary: RestoreSummary,
     directory: &'a DataDirectory,
     staging_directory: tempfile::TempDir,
 }
@@ -53,19 +62,23 @@ impl<'a> StagedRestore<'a> {
         // Not `fs::copy`, which would keep the permissions of a read-only backup.
         io::copy(&mut File::open(backup_path)?, &mut File::create(&path)?)?;
         verify_backup(&path, cluster_id)?;
-        let edit_state = |state: &mut State, position| supersede_lost_state(state, position, last_version);
-        let runtime = tokio::runtime::Builder::new_current_thread().build()?;
-        let state = runtime.block_on(restart_history(staging_directory.path(), edit_state))?.state;
-        Ok(Self { state, directory, staging_directory })
+        let history = RestoredHistory::<State>::load(staging_directory.path())?;
+        let (mut state, mut summary) = (history.get_state(), RestoreSummary::default());
+        supersede_lost_state(&mut state, history.get_position(), last_version);
+        summary.version = state.get_committed_version();
+        let mut records = refuse_uncommitted_rollouts(&mut state, &mut summary);
+        records.push(suspend_tokens(&mut state, history.read_record(RESTORED_TOKENS_KEY)?, &mut summary)?);
+        history.store_state(state, records)?;
+        Ok(Self { summary, directory, staging_directory })
     }
 
     /// Replaces the controller's database.
-    pub fn install_database(self) -> io::Result<()> {
+    pub fn install_database(self) -> io::Result<RestoreSummary> {
         fs::rename(
             self.staging_directory.path().join(DATABASE_FILE_NAME),
             self.directory.path().join(DATABASE_FILE_NAME),
         )?;
-        File::open(self.directory.path())?.sync_all()
+        File::open(self.directory.path())?.sync_all().map(|()| self.summary)
     }
 }
 
@@ -76,11 +89,32 @@ pub fn retire_database(directory: &DataDirectory) -> io::Result<Option<PathBuf>>
     path.try_exists()?.then(|| fs::rename(path, &new_path).map(|()| new_path)).transpose()
 }
 
-/// Makes the manifest newer than any that a worker holds. Epochs grow more slowly than log indexes.
+/// Makes the manifest newer than any that a worker holds.
 fn supersede_lost_state(state: &mut State, position: LogPosition, last_version: u64) {
-    (state.epoch, state.last_version) = (position.index, state.last_version.max(last_version));
+    // Epochs grow by less than one each microsecond, and this stays below 2^53, so JSON parsers read it exactly.
+    state.epoch = Timestamp::now().as_microsecond().unsigned_abs().max(state.epoch + 1);
+    state.last_version = state.last_version.max(last_version);
     if let Some(manifest) = &mut state.manifest {
         (manifest.position, manifest.configuration.epoch) = (position, state.epoch);
     }
-    state.rollouts.iter_mut().filter(|rollout| rollout.record.is_none()).for_each(|rollout| rollout.version = None);
+}
+
+/// The lost history may have refused any of them, and a refusal is final. Returns the records of their verdicts.
+fn refuse_uncommitted_rollouts(state: &mut State, summary: &mut RestoreSummary) -> Vec<Record> {
+    let base_version = state.get_committed_version();
+    let refuse_rollout = |rollout: Rollout| {
+        let reason = Some("the cluster was restored from a backup in which this rollout was not committed".to_owned());
+        let verdict = Verdict { state: VerdictState::Refused, reason, base_version, ..rollout.create_verdict() };
+        summary.refused_rollouts.push(rollout.request_id.clone());
+        (format_rollout_key(&rollout.request_id), encode_json(&verdict))
+    };
+    state.rollouts.extract_if(.., |rollout| rollout.record.is_none()).map(refuse_rollout).collect()
+}
+
+/// The lost history may have revoked any token. Returns `record`, which has those of an earlier restore, with all added.
+fn suspend_tokens(state: &mut State, record: Option<Bytes>, summary: &mut RestoreSummary) -> ApiResult<Record> {
+    let mut tokens: Tokens = record.as_deref().map(decode_json).transpose()?.unwrap_or_default();
+    tokens.append(&mut state.tokens);
+    summary.tokens = tokens.values().map(|token| token.name.clone()).sorted().collect();
+    Ok((RESTORED_TOKENS_KEY.to_owned(), encode_json(&tokens)))
 }

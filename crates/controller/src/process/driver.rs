@@ -7,7 +7,7 @@ use crate::{
 };
 use metaroute_api::{ApiResult, Caller};
 use metaroute_policy::{CancelOnDrop, Cancellation};
-use metaroute_protocol::{Bytes, ControllerMessage, Leadership, Timestamp, WorkerMessage};
+use metaroute_protocol::{Bytes, ControllerMessage, Leadership, LogPosition, Timestamp, WorkerMessage};
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -48,8 +48,10 @@ impl Controller {
 
     /// Waits until the applied entries may be confirmed to a client.
     pub(super) async fn confirm_durability(&self) -> ApiResult<()> {
-        let position = self.consensus.request_witnesses();
-        self.send_to_driver(Message::Input(Input::WitnessesRequired)).await;
+        let position = self.consensus.watch_state().borrow().position;
+        if !self.consensus.request_witnesses(position) {
+            self.send_to_driver(Message::Input(Input::WitnessesRequired)).await;
+        }
         self.consensus.wait_for_witnesses(position).await
     }
 }
@@ -57,6 +59,10 @@ impl Controller {
 impl Environment for Arc<Controller> {
     fn read_record(&self, key: &str) -> io::Result<Option<Bytes>> {
         self.consensus.read_record(key).map_err(io::Error::other)
+    }
+
+    fn request_witnesses(&self, position: LogPosition) -> bool {
+        self.consensus.request_witnesses(position)
     }
 
     fn get_timestamp(&self) -> Timestamp {

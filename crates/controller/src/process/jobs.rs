@@ -1,34 +1,35 @@
 //! Operations that run a job on the workers: explanations, sweeps and full diffs.
 
-use super::{Controller, service::expect_variant};
+use super::{Controller, service::expect_variant, snapshot::Snapshot};
 use crate::leader::{Intent, JobPlan, Request, Response};
+use crate::resolution::Edit;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use metaroute_analysis::{DIFF_CSV_HEADER, DiffRows, JobOutput, JobReport, Task};
-use metaroute_api::{ApiError, ApiResult, Caller, CsvStream, check_policy, run_computation};
+use metaroute_api::{ApiError, ApiResult, Caller, CsvStream, Deadline, check_policy, run_computation};
 use metaroute_policy::Sources;
-use metaroute_protocol::{Bytes, DiffRequest};
+use metaroute_protocol::{Base, Blob, Bytes, DiffRequest, Timeout};
 use std::sync::Arc;
 
 /// The slices of a full diff that are computed ahead of the client.
 const DIFF_PREFETCH_COUNT: usize = 8;
 
 impl Controller {
-    pub(super) async fn fetch_intent(&self) -> ApiResult<Arc<Intent>> {
-        expect_variant!(Response::Intent, self.call_leader(&Caller::default(), Request::GetIntent).await?)
-    }
-
-    /// Plans the task that `create_task` returns for `policy`, or else for the committed policy.
+    /// Plans the task that `create_task` returns for what a rollout of `policy` would deploy, or else for the committed
+    /// policy.
     pub(super) async fn plan_job(
-        &self,
+        self: &Arc<Self>,
+        caller: &Caller,
         policy: Option<Sources>,
+        base: Base,
         create_task: impl FnOnce(&Intent) -> ApiResult<Task> + Send + 'static,
     ) -> ApiResult<JobPlan> {
-        let intent = self.fetch_intent().await?;
+        let (snapshot, author) = (self.fetch_snapshot().await?, caller.name.clone());
         run_computation(move || {
-            if let Some(reason) = policy.as_ref().map(check_policy).transpose()?.and_then(|(_, check)| check.reason) {
-                return Err(ApiError::bad_input(format!("the policy is rejected:\n{reason}")));
-            }
-            Ok(intent.plan_job(policy.map_or_else(|| intent.policy.clone(), Arc::new), create_task(&intent)?))
+            let policy = match policy {
+                Some(policy) => resolve_policy(&snapshot, author, policy, base)?,
+                None => snapshot.intent.policy.clone(),
+            };
+            Ok(snapshot.intent.plan_job(policy, create_task(&snapshot.intent)?))
         })
         .await
     }
@@ -39,14 +40,15 @@ impl Controller {
     }
 
     pub(super) async fn stream_diff(self: Arc<Self>, caller: Caller, request: DiffRequest) -> ApiResult<CsvStream> {
-        let DiffRequest { policy, filter } = request;
-        let mut plan =
-            self.plan_job(Some(policy), |intent| Ok(Task::FullDiff { base: intent.policy.clone(), filter })).await?;
+        let DiffRequest { policy, base, filter, timeout } = request;
+        let deadline = Deadline::start(timeout.map(Timeout::to_duration));
+        let create_task = |intent: &Intent| Ok(Task::FullDiff { base: intent.policy.clone(), filter });
+        let mut plan = deadline.limit_job(self.plan_job(&caller, Some(policy), base, create_task)).await?;
         let network = plan.intent.network.clone();
         let slices = stream::iter(std::mem::take(&mut plan.slices)).map(move |slice| {
             let mut plan = plan.clone();
             plan.slices.push(slice);
-            self.clone().compute_diff_rows(caller.clone(), plan)
+            deadline.limit_job(self.clone().compute_diff_rows(caller.clone(), plan))
         });
         let mut slices = slices.buffered(DIFF_PREFETCH_COUNT).boxed();
         // Bad input fails the first slice, while the response can still carry an error.
@@ -62,6 +64,21 @@ impl Controller {
     pub(super) async fn run_slices(&self, caller: &Caller, plan: &JobPlan) -> ApiResult<JobOutput> {
         let request = Request::RunJob { author: caller.name.clone(), plan: Box::new(plan.clone()) };
         expect_variant!(Response::Job, self.call_leader(caller, request).await?)
+    }
+}
+
+/// Proves `policy`, and merges it into the version of `snapshot` if it has a base.
+fn resolve_policy(snapshot: &Snapshot, author: String, policy: Sources, base: Base) -> ApiResult<Arc<Sources>> {
+    let (mut verdict, mut policy) = (check_policy(&policy)?.1, Arc::new(policy));
+    if base != Base::default() {
+        let blob = Some(Blob::encode(&policy));
+        let edit = Edit { author, policy: blob, check: verdict, base, is_dry_run: true, ..Edit::default() };
+        let resolution = snapshot.resolve_edit(&edit)?;
+        (verdict, policy) = (resolution.verdict, resolution.policy);
+    }
+    match verdict.reason {
+        Some(reason) => Err(ApiError::bad_input(format!("the policy is {}:\n{reason}", verdict.state))),
+        None => Ok(policy),
     }
 }
 

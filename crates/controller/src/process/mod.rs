@@ -10,18 +10,20 @@ mod reads;
 mod rollout_ages;
 mod samples;
 mod service;
+mod snapshot;
 mod verify;
 mod workers;
 
-pub use backup::{StagedRestore, retire_database};
+pub use backup::{RestoreSummary, StagedRestore, retire_database};
 
 use crate::{
     consensus::{Consensus, Record, ReplicatedState},
     state::{Command, State},
 };
-use metaroute_protocol::LogPosition;
+use metaroute_protocol::{LogPosition, WorkerId};
 use metaroute_transport::{ClusterConfig, DataDirectory, Endpoint, NodeId, Role, wait_for_termination};
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -50,6 +52,10 @@ impl ReplicatedState for State {
 
     fn apply_command(&mut self, position: LogPosition, command: Command) -> Vec<Record> {
         self.apply(position, command)
+    }
+
+    fn list_workers(&self) -> BTreeSet<WorkerId> {
+        self.workers.keys().copied().collect()
     }
 }
 

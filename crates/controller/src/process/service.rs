@@ -2,8 +2,9 @@
 
 use super::Controller;
 use crate::{
+    history::HistoryReader,
     leader::{AdminAction, Request, Response, Submission, Write},
-    state::State,
+    state::{RESTORED_TOKENS_KEY, State, Tokens},
 };
 use itertools::Itertools;
 use metaroute_analysis::{Explanation, JobReport, LinkLoad, SweepReport, Task, parse_lookups};
@@ -31,6 +32,7 @@ impl Service {
     }
 
     async fn write_state(&self, caller: &Caller, write: Write) -> ApiResult<Response> {
+        self.0.consensus.check_witnesses(|worker| self.0.is_worker_reachable(worker))?;
         let response = self.0.call_leader(caller, Request::Write(write)).await?;
         self.0.confirm_durability().await.map(|()| response)
     }
@@ -47,8 +49,7 @@ impl Service {
 }
 
 async fn limit_time<T>(timeout: Duration, job: impl Future<Output = ApiResult<T>>) -> ApiResult<T> {
-    let result = tokio::time::timeout(timeout, job).await;
-    result.map_err(|_| ApiError::timeout(format!("the workers gave no result within {timeout:?}; see `status`")))?
+    Deadline::start(Some(timeout)).limit_job(job).await
 }
 
 #[async_trait]
@@ -119,8 +120,8 @@ impl ControlPlane for Service {
     }
 
     async fn validate_events(&self, script: EventScript) -> ApiResult<()> {
-        let (intent, state) = (self.0.fetch_intent().await?, self.0.get_state());
-        run_computation(move || intent.validate_events(&state, &script)).await
+        let snapshot = self.0.fetch_snapshot().await?;
+        run_computation(move || snapshot.intent.validate_events(&snapshot.state, &script)).await
     }
 
     async fn inject_events(&self, caller: Caller, request: InjectRequest) -> ApiResult<InjectReport> {
@@ -137,23 +138,22 @@ impl ControlPlane for Service {
             let job = self.0.explain_running_route(&caller, state, request.query);
             return limit_time(request.timeout.to_duration(), job).await;
         }
-        let plan = self.0.plan_job(request.policy, |_| Ok(Task::Explain(request.query))).await?;
-        expect_variant!(
-            JobReport::Explain,
-            limit_time(request.timeout.to_duration(), self.0.run_job(&caller, plan)).await?
-        )
+        let plan = self.0.plan_job(&caller, request.policy, request.base, |_| Ok(Task::Explain(request.query)));
+        let job = async { self.0.run_job(&caller, plan.await?).await };
+        expect_variant!(JobReport::Explain, limit_time(request.timeout.to_duration(), job).await?)
     }
 
     async fn sweep_failures(&self, caller: Caller, request: SweepRequest) -> ApiResult<SweepReport> {
-        let SweepRequest { policy, query, assertions } = request;
-        let plan = self.0.plan_job(policy, move |intent| {
+        let SweepRequest { policy, base, query, assertions, timeout } = request;
+        let plan = self.0.plan_job(&caller, policy, base, move |intent| {
             Ok(Task::Sweep {
                 query,
                 base: Some(intent.policy.clone()),
                 assertions: intent.parse_assertions(assertions.as_deref())?,
             })
         });
-        expect_variant!(JobReport::Sweep, self.0.run_job(&caller, plan.await?).await?)
+        let job = async { self.0.run_job(&caller, plan.await?).await };
+        expect_variant!(JobReport::Sweep, Deadline::start(timeout.map(Timeout::to_duration)).limit_job(job).await?)
     }
 
     async fn stream_diff(&self, caller: Caller, request: DiffRequest) -> ApiResult<CsvStream> {
@@ -177,14 +177,24 @@ impl ControlPlane for Service {
     }
 
     async fn set_assertions(&self, caller: Caller, AssertionsFile { text }: AssertionsFile) -> ApiResult<()> {
-        let intent = self.0.fetch_intent().await?;
+        let intent = self.0.fetch_snapshot().await?.intent;
         let text = run_computation(move || intent.validate_assertions(&text).map(|()| text)).await?;
         self.apply_action(&caller, AdminAction::SetAssertions(text)).await
     }
 
     async fn list_tokens(&self) -> ApiResult<TokenList> {
-        let state = self.read_state().await?;
-        Ok(TokenList { tokens: state.tokens.values().sorted_by_key(|token| &token.name).cloned().collect() })
+        let (state, controller) = (self.read_state().await?, self.0.clone());
+        run_computation(move || {
+            let unconfirmed =
+                HistoryReader { environment: &controller, state: &state }.read_json(RESTORED_TOKENS_KEY)?;
+            let sort_tokens =
+                |tokens: &Tokens| tokens.values().sorted_by_key(|token| &token.name).cloned().collect::<Vec<_>>();
+            Ok(TokenList {
+                tokens: sort_tokens(&state.tokens),
+                unconfirmed_tokens: sort_tokens(&unconfirmed.unwrap_or_default()),
+            })
+        })
+        .await
     }
 
     async fn create_token(&self, caller: Caller, request: TokenRequest) -> ApiResult<()> {
@@ -195,8 +205,12 @@ impl ControlPlane for Service {
         self.apply_action(&caller, AdminAction::RevokeToken(name)).await
     }
 
+    async fn confirm_token(&self, caller: Caller, name: String) -> ApiResult<()> {
+        self.apply_action(&caller, AdminAction::ConfirmToken(name)).await
+    }
+
     async fn get_network(&self) -> ApiResult<Network> {
-        Ok(self.0.fetch_intent().await?.network.clone())
+        Ok(self.0.fetch_snapshot().await?.intent.network.clone())
     }
 
     async fn list_convergence_samples(&self) -> ApiResult<Vec<ConvergenceSample>> {

@@ -1,7 +1,6 @@
 //! `verify`: a dry run, and the log entry that archives its verdict.
 
 use super::Controller;
-use crate::history::HistoryReader;
 use crate::leader::Intent;
 use crate::resolution::{Edit, Resolution};
 use crate::state::{Change, Command, compress_verdict};
@@ -26,15 +25,13 @@ impl Controller {
 
     async fn compute_verdict(self: &Arc<Self>, caller: &Caller, request: VerifyRequest) -> ApiResult<Verdict> {
         let VerifyRequest { policy, network, events, assertions, base, overrides, sweep, .. } = request;
-        let (mut intent, state) = (self.fetch_intent().await?, self.get_state());
-        let (controller, author) = (self.clone(), caller.name.clone());
+        let (snapshot, author) = (self.fetch_snapshot().await?, caller.name.clone());
         let plan_dry_run = move || {
             let check = policy.as_ref().map(check_policy).transpose()?.map(|(_, check)| check).unwrap_or_default();
             let network = network.map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
             let (policy, inventory) = (policy.as_ref().map(Blob::encode), network.as_ref().map(Blob::encode));
             let edit = Edit { author, policy, check, inventory, base, is_dry_run: true, ..Edit::default() };
-            let Resolution { policy, inventory, verdict: check, .. } =
-                edit.resolve_against(HistoryReader { environment: &controller, state: &state }, intent.version)?;
+            let Resolution { policy, inventory, verdict: check, .. } = snapshot.resolve_edit(&edit)?;
             if check.state != VerdictState::Passed {
                 return Ok((check, None));
             }
@@ -46,8 +43,9 @@ impl Controller {
                     return Ok((Verdict { base_version, source_diff, inventory_diff, ..rejection }, None));
                 }
             }
+            let mut intent = snapshot.intent;
             if let Some(inventory) = inventory {
-                intent = Intent::replace_inventory(Some(&intent), &state, inventory)?.into();
+                intent = Intent::replace_inventory(Some(&intent), &snapshot.state, inventory)?.into();
             }
             let assertions = match assertions {
                 Some(text) => intent.parse_new_assertions(&text, &events)?,

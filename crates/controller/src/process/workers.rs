@@ -6,7 +6,9 @@ use crate::{
     state::{Change, Command},
 };
 use futures_util::{StreamExt, stream};
-use metaroute_protocol::{ControllerMessage, STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus, encode_value};
+use metaroute_protocol::{
+    ControllerMessage, SILENCE_TIMEOUT, STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus, encode_value,
+};
 use metaroute_transport::{Connection, FrameReceiver, FrameSender, NodeId, fence_stopped_node};
 use std::{collections::BTreeMap, io, time::Instant};
 use tokio::sync::{mpsc, watch};
@@ -48,6 +50,13 @@ impl Controller {
             (time.elapsed() < STATUS_INTERVAL).then(|| Input::Worker(worker, status.clone()))
         });
         statuses.collect()
+    }
+
+    pub(super) fn is_worker_reachable(&self, worker: WorkerId) -> bool {
+        let is_recent =
+            |(time, _): &(Instant, _)| time.elapsed() < SILENCE_TIMEOUT.max(self.config.settings.failure_timeout());
+        let is_live = |link: &Link| !link.queue.is_closed() && link.last_status.as_ref().is_some_and(is_recent);
+        self.workers.borrow().get(&worker).is_some_and(is_live)
     }
 
     pub(super) fn send_to_worker(&self, worker: WorkerId, message: ControllerMessage) {

@@ -1,11 +1,18 @@
 //! The keys and the encoding of the records that are kept on disk only.
 
+use std::collections::BTreeMap;
 use std::io::{BufReader, Write};
 
 use flate2::{Compression, bufread::ZlibDecoder, write::ZlibEncoder};
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{Bytes, Verdict};
+use metaroute_protocol::{Bytes, Identity, Verdict};
 use serde::{Serialize, de::DeserializeOwned};
+
+/// The archive key of the [`Tokens`] that a restore has suspended until an admin confirms them, in JSON.
+pub const RESTORED_TOKENS_KEY: &str = "restored-tokens";
+
+/// Named tokens, by the hash of the secret.
+pub type Tokens = BTreeMap<String, Identity>;
 
 /// The archive key of a committed version, whose value is a `StoredVersion` in JSON.
 pub fn format_version_key(version: u64) -> String {

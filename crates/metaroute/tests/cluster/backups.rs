@@ -1,6 +1,8 @@
 //! Backups, restores, and nodes that start on old or damaged disks.
 
 use crate::{common::*, fixture::*};
+use rustix::process::Signal;
+use serde_json::json;
 use std::fs;
 
 const CONTROLLERS: [&str; 3] = ["controller-1", "controller-2", "controller-3"];
@@ -44,6 +46,8 @@ fn restore_returns_to_the_backup_and_reuses_no_version_number() {
         cluster.run_lifecycle("up", &[]).assert_status(0);
         cluster.wait_for_routes("rasmark", 1);
         assert_eq!(cluster.run_json(0, &[&"status", &"--node=worker-1"])["deployed_version"], 1);
+        assert!(cluster.run_json(0, &[&"audit"])["epoch"].as_u64().unwrap() < 1 << 53);
+        cluster.run_json(0, &[&"token", &"confirm", &"ada"]);
         assert_eq!(cluster.run_json(0, &[&"assertions", &"show", &"--token-file", &token])["text"], ASSERTIONS);
         assert_eq!(cluster.run_json(0, &[&"verdict", &verdict["request_id"].as_str().unwrap()]), verdict);
         assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["version"], next_version);
@@ -84,9 +88,9 @@ fn two_old_controllers_wait_for_the_intact_one() {
     let cluster = TestCluster::start();
     // The copies are of the same term as the write, so only the write itself distinguishes them.
     let nodes = cluster.list_nodes();
-    nodes.iter().for_each(|node| signal_node(node, rustix::process::Signal::STOP));
+    nodes.iter().for_each(|node| signal_node(node, Signal::STOP));
     let revert_disks = cluster.copy_disks(&CONTROLLERS[..2]);
-    nodes.iter().for_each(|node| signal_node(node, rustix::process::Signal::CONT));
+    nodes.iter().for_each(|node| signal_node(node, Signal::CONT));
     cluster.store_assertions();
     kill_nodes(&nodes);
     revert_disks();
@@ -117,7 +121,93 @@ fn intact_controller_keeps_a_write_that_no_worker_has_seen() {
     drop((processes, intact_controller));
     cluster.run_lifecycle("restore", &[&cluster.get_database_path("controller-3")]).assert_status(0);
     cluster.run_lifecycle("up", &[]).assert_status(0);
+    cluster.run_json(0, &[&"token", &"confirm", &"ada"]);
     cluster.run_json(0, &[&"status", &"--token-file", &token]);
+}
+
+#[test]
+fn old_disk_loses_no_version_after_a_change_of_workers() {
+    let cluster = TestCluster::start();
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    let revert_disk = cluster.copy_disks(&["controller-2"]);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    kill_nodes(&["controller-3", "worker-1"].map(|id| cluster.get_node(id)));
+    cluster.run_json(0, &[&"cluster", &"add-worker"]);
+    kill_nodes(&[cluster.get_node("worker-2")]);
+
+    // Half of the four workers are up, but controller-3 knows of three, and would trust the two that are down.
+    let rollout: Arguments = &[&"rollout", &get_policy("delay-first"), &"--timeout=3"];
+    assert_contains(cluster.run_json(3, rollout), "when all controllers were last up");
+    assert_eq!(cluster.run_json(0, &[&"status"])["committed_version"], 1);
+
+    let worker = cluster.start_nodes(&["worker-2"]);
+    let version = cluster.run_json(0, &rollout[..2])["version"].as_u64().unwrap();
+    kill_nodes(&["controller-1", "controller-2", "worker-3", "worker-4"].map(|id| cluster.get_node(id)));
+    drop(worker);
+    revert_disk();
+    let _processes = cluster.start_nodes(&["controller-2", "controller-3", "worker-1", "worker-2"]);
+    cluster.wait_for_lost_write_error();
+    cluster.run_json(3, &[&"history", &"--timeout=5"]);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    cluster.wait_for_routes("delay-first", version);
+}
+
+#[test]
+fn restore_revives_no_refused_rollout_and_no_revoked_token() {
+    let cluster = TestCluster::start();
+    let [ada, ben] = ["ada", "ben"].map(|name| cluster.create_read_token(name));
+    let (worker, backup) = (cluster.get_node("worker-1"), cluster.directory.path().join("backup"));
+    let create_backup = || cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
+    let restore_backup = || {
+        cluster.run_lifecycle("down", &[]).assert_status(0);
+        let report = cluster.run_lifecycle("restore", &[&backup, &"--json"]).assert_status(0).parse_json();
+        cluster.run_lifecycle("up", &[]).assert_status(0);
+        report
+    };
+    signal_node(&worker, Signal::STOP);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            cluster.run_json(1, &[&"rollout", &get_policy("delay-first"), &"--request-id=edit", &"--timeout=8"])
+        });
+        wait_until(|| cluster.run_json(0, &[&"status"])["rollouts"][0].is_object());
+        create_backup();
+    });
+    signal_node(&worker, Signal::CONT);
+    cluster.run_json(0, &[&"token", &"revoke", &"ben"]);
+
+    assert_eq!(restore_backup()["refused_rollouts"], json!(["edit"]));
+    assert_eq!(cluster.run_json(1, &[&"verdict", &"edit"])["state"], "refused");
+    assert_eq!(cluster.run_json(0, &[&"status"])["rollouts"], json!([]));
+    cluster.wait_for_routes("rasmark", 1);
+    cluster.run_json(2, &[&"status", &"--token-file", &ben]);
+    cluster.run_json(2, &[&"status", &"--token-file", &ben, &"--node=worker-1"]);
+
+    create_backup();
+    assert_eq!(restore_backup()["tokens"], json!(["ada", "ben"]), "unconfirmed tokens survive another restore");
+    cluster.run_json(0, &[&"token", &"confirm", &"ada"]);
+    cluster.run_json(0, &[&"status", &"--token-file", &ada]);
+    assert_eq!(cluster.run_json(0, &[&"token", &"list"])["unconfirmed_tokens"][0]["name"], "ben");
+    assert_contains(cluster.run_json(2, &[&"token", &"create", &"ben"]), "revoke it first");
+    cluster.run_json(2, &[&"token", &"confirm", &"ben", &"--token-file", &ada]);
+    cluster.run_json(0, &[&"token", &"revoke", &"ben"]);
+    assert_contains(cluster.run_json(2, &[&"token", &"confirm", &"ben"]), "no token is named `ben`");
+}
+
+#[test]
+fn database_with_a_damaged_last_commit_is_not_restored() {
+    let cluster = TestCluster::start();
+    let nodes = cluster.list_nodes();
+    cluster.create_read_token("last-write");
+    let path = cluster.get_database_path("controller-1");
+    let find_name = |bytes: &[u8]| bytes.windows(10).position(|window| window == b"last-write");
+    wait_until(|| find_name(&fs::read(&path).unwrap()).is_some());
+    kill_nodes(&nodes);
+    let mut bytes = fs::read(&path).unwrap();
+    while let Some(offset) = find_name(&bytes) {
+        bytes[offset] ^= 1;
+    }
+    let damaged = write_file(&cluster.directory, "damaged.redb", bytes);
+    assert_contains(cluster.run_lifecycle("restore", &[&damaged]).assert_status(2).stderr, "the file is damaged");
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod outages;
 mod overload;
 mod retries;
 mod rollouts;
+mod snapshots;
 mod teamwork;
 mod tokens;
 mod traffic;

@@ -1,6 +1,6 @@
 //! Reads of the running network, and analyses of the intended one.
 
-use super::{Outage, Timeout};
+use super::{Base, Outage, Timeout};
 use metaroute_analysis::{AssertionResult, DiffFilter, ExplainQuery, PhaseReport, SweepQuery};
 use metaroute_policy::Sources;
 use metaroute_transport::NodeId;
@@ -60,6 +60,8 @@ pub struct RoutesResponse {
 pub struct ExplainRequest {
     /// A policy to explain on the intended network. By default the route is that of the running network.
     pub policy: Option<Sources>,
+    #[serde(flatten)]
+    pub base: Base,
     pub query: ExplainQuery,
     #[serde(default)]
     pub timeout: Timeout,
@@ -71,9 +73,13 @@ pub struct ExplainRequest {
 pub struct SweepRequest {
     /// By default the newest committed version.
     pub policy: Option<Sources>,
+    #[serde(flatten)]
+    pub base: Base,
     pub query: SweepQuery,
     /// The text of an assertions file to check instead of the stored one.
     pub assertions: Option<String>,
+    /// The limit for the whole sweep. By default there is none.
+    pub timeout: Option<Timeout>,
 }
 
 /// Every route that differs between the newest committed version and `policy`.
@@ -81,6 +87,10 @@ pub struct SweepRequest {
 #[serde(deny_unknown_fields)]
 pub struct DiffRequest {
     pub policy: Sources,
+    #[serde(flatten)]
+    pub base: Base,
     #[serde(default)]
     pub filter: DiffFilter,
+    /// The limit for the whole diff. By default there is none.
+    pub timeout: Option<Timeout>,
 }

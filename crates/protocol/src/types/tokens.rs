@@ -42,8 +42,12 @@ pub struct TokenRequest {
     pub sha256: String,
 }
 
-/// The named tokens that are valid.
+/// The named tokens.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TokenList {
+    /// Those that are valid.
     pub tokens: Vec<Identity>,
+    /// Those of a restored backup, which are not valid until an admin confirms them.
+    #[serde(default)]
+    pub unconfirmed_tokens: Vec<Identity>,
 }

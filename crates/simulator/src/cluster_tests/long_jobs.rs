@@ -21,7 +21,7 @@ fn start_busy_cluster(long_job_count: usize) -> Cluster {
 
 fn start_dry_run(cluster: &mut Cluster, author: &'static str, is_long: bool) {
     let start_job = move |cluster: &mut Cluster, response| {
-        let Ok(Response::Intent(intent)) = response else { panic!("expected the intent: {response:?}") };
+        let Ok(Response::Intent(intent, _)) = response else { panic!("expected the intent: {response:?}") };
         let overrides = Overrides::from_allow_loss(is_long);
         let plan = intent.plan_dry_run(intent.policy.clone(), Default::default(), Default::default(), &overrides, None);
         if is_long {

@@ -21,7 +21,7 @@ fn run_dry_runs(cluster: &mut Cluster, count: usize) -> Vec<u32> {
     cluster.start_client(
         || Request::GetIntent,
         move |cluster, response| {
-            let Ok(Response::Intent(intent)) = response else { panic!("expected the intent: {response:?}") };
+            let Ok(Response::Intent(intent, _)) = response else { panic!("expected the intent: {response:?}") };
             let (events, assertions) = Default::default();
             let plan = intent.plan_dry_run(intent.policy.clone(), events, assertions, &Default::default(), None);
             for (plan, expected_digest) in std::iter::repeat_n((plan, expected_digest), count) {

@@ -111,7 +111,7 @@ fn a_burst_does_not_delay_the_dry_run_of_another_author() {
     cluster.start_client(
         || Request::GetIntent,
         move |cluster, response| {
-            let Ok(Response::Intent(intent)) = response else { panic!("expected the intent: {response:?}") };
+            let Ok(Response::Intent(intent, _)) = response else { panic!("expected the intent: {response:?}") };
             for author in ["burst"; 20].into_iter().chain(["single"]) {
                 let plan = Box::new(intent.plan_dry_run(
                     intent.policy.clone(),

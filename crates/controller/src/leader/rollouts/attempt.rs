@@ -6,7 +6,7 @@ use std::time::Duration;
 use metaroute_analysis::JobOutput;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::EventScript;
-use metaroute_protocol::{Verdict, VerdictState};
+use metaroute_protocol::{Configuration, Verdict, VerdictState};
 
 use super::{Action, Context, Proposal, ResolveTask, Resolved};
 use crate::leader::acknowledgments::WaitReason;
@@ -139,19 +139,32 @@ impl Attempt {
     pub(super) fn plan_timeout(&self, context: &Context, rollout: &Rollout) -> Option<Change> {
         (context.now >= self.deadline).then(|| {
             let reason = format!("the timeout of {:?} passed: {}", rollout.timeout, self.wait_reason.message);
-            self.plan_refusal(rollout, context.state.get_committed_version(), reason)
+            self.plan_refusal(rollout, context.state.get_active(), reason)
         })
     }
 
-    /// Ends the rollout. `base_version` is used unless the parent is a committed version.
-    pub(super) fn plan_refusal(&self, rollout: &Rollout, base_version: u64, reason: String) -> Change {
+    /// Returns the version that the merge and the dry run were based on: an earlier one, or else `newest`.
+    fn find_base_version(&self, newest: Option<&Configuration>) -> Option<u64> {
+        match self.parent.as_ref()? {
+            Parent::Version(version) => Some(*version),
+            Parent::Queued(parent) => {
+                let newest = newest.filter(|newest| newest.sources == parent.policy_blob.id())?;
+                let has_inventory = |plan: &JobPlan| plan.intent.reference.inventory == newest.network.inventory;
+                self.plan.as_ref().is_none_or(has_inventory).then_some(newest.version)
+            }
+        }
+    }
+
+    /// Ends the rollout. The verdict omits results that are based on a parent that was not committed.
+    pub(super) fn plan_refusal(&self, rollout: &Rollout, newest: Option<&Configuration>, reason: String) -> Change {
         let check = self.resolution.as_ref().map(|resolution| &resolution.verdict);
-        let mut verdict =
-            self.verdict.iter().flatten().next().or(check).cloned().unwrap_or_else(|| rollout.create_verdict());
+        let mut verdict = match self.verdict.iter().flatten().next().or(check).zip(self.find_base_version(newest)) {
+            Some((verdict, base_version)) => Verdict { base_version, ..verdict.clone() },
+            None => Verdict { base_version: newest.map_or(0, |newest| newest.version), ..rollout.create_verdict() },
+        };
         if verdict.reason.as_ref() != Some(&reason) {
             (verdict.state, verdict.reason) = (VerdictState::Refused, Some(reason));
         }
-        verdict.base_version = if let Some(Parent::Version(version)) = self.parent { version } else { base_version };
         verdict.report.phases.iter_mut().for_each(|phase| phase.version = verdict.base_version + 1);
         Change::FinishRollout { request_id: rollout.request_id.clone(), verdict: encode_json(&verdict) }
     }

@@ -6,6 +6,7 @@ use metaroute_protocol::{Blob, BlobPatch, Configuration, Verdict, VerdictState};
 
 use super::attempt::{Attempt, Parent};
 use super::{Context, Proposal, RolloutQueue};
+use crate::consensus::NO_WITNESSES;
 use crate::history::StoredVersion;
 use crate::leader::Intent;
 use crate::leader::acknowledgments::{WaitReason, check_health, collect_acknowledgments};
@@ -66,9 +67,10 @@ impl RolloutQueue {
             Err(Interruption::Fail(message)) if is_committed => WaitReason { message, workers: Vec::new() },
             // The tables were those of the last rollout. The others are prepared again without it.
             Err(Interruption::Fail(reason)) => {
-                let newest = context.state.get_committed_version();
                 return Vec::from_iter(
-                    batch.last().map(|last| self.get_attempt(last).plan_refusal(last, newest, reason)),
+                    batch
+                        .last()
+                        .map(|last| self.get_attempt(last).plan_refusal(last, context.state.get_active(), reason)),
                 );
             }
         };
@@ -101,6 +103,10 @@ impl RolloutQueue {
         }
         let proposal = self.find_proposal(last).expect("the proposal was just created");
         let phase = check_prepared_tables(context, proposal, self.get_attempt(last))?;
+        // No worker forwards by a version whose number an old disk could use again. The prepare usually ensures that.
+        if !context.options.environment.request_witnesses(proposal.reservation_position) {
+            return Err(WaitReason { message: NO_WITNESSES.to_owned(), workers: Vec::new() }.into());
+        }
 
         let new_blobs = proposal.blobs.iter().filter(|blob| !context.state.blobs.contains(blob.id()));
         let (mut changes, mut base_version) =
@@ -125,12 +131,10 @@ impl RolloutQueue {
             });
             let records = resolution.list_records(version, base_version, proposal.configuration.network.inventory);
             changes.extend(records.map(|(key, value)| Change::ArchiveRecord { key, value }));
-            changes.push(Change::CommitVersion {
-                configuration: Configuration { version, sources, ..proposal.configuration.clone() },
-                record,
-            });
+            let configuration = Configuration { version, sources, ..proposal.configuration.clone() };
+            changes.push(Change::CommitVersion { configuration: configuration.clone(), record });
             others.retain(|other| {
-                self.plan_deferred_refusal(context, other, resolution, version)
+                self.plan_deferred_refusal(context, other, &configuration)
                     .map(|refusal| changes.push(refusal))
                     .is_none()
             });
@@ -139,20 +143,13 @@ impl RolloutQueue {
         Ok(changes)
     }
 
-    /// Refuses `rollout` if its dry run failed against `committed`, which becomes `version`.
-    fn plan_deferred_refusal(
-        &self,
-        context: &Context,
-        rollout: &Rollout,
-        committed: &Resolution,
-        version: u64,
-    ) -> Option<Change> {
+    /// Refuses `rollout` if its dry run failed against the policy of `committed`.
+    fn plan_deferred_refusal(&self, context: &Context, rollout: &Rollout, committed: &Configuration) -> Option<Change> {
         let attempt = self.get_attempt(rollout);
         let Some(Parent::Queued(parent)) = &attempt.parent else { return None };
-        let is_current =
-            attempt.has_current_dry_run(context.state) && parent.policy_blob.id() == committed.policy_blob.id();
+        let is_current = attempt.has_current_dry_run(context.state) && parent.policy_blob.id() == committed.sources;
         let reason = attempt.get_failure().filter(|_| is_current)?;
-        Some(attempt.plan_refusal(rollout, version, reason.to_owned()))
+        Some(attempt.plan_refusal(rollout, Some(committed), reason.to_owned()))
     }
 }
 
@@ -168,7 +165,7 @@ fn create_proposal(context: &Context, rollout: &Rollout, attempt: &Attempt) -> P
     };
     let active_sources = context.state.get_active().and_then(|active| context.state.blobs.get(active.sources));
     let patch = active_sources.and_then(|active| BlobPatch::compute(&active, &resolution.policy_blob));
-    Proposal { configuration, blobs, patch, start_time: context.now }
+    Proposal { configuration, blobs, patch, reservation_position: context.position, start_time: context.now }
 }
 
 /// Returns the report of the prepared tables, once they are acknowledged and agree with the dry run of `attempt`.

@@ -63,7 +63,7 @@ impl RolloutQueue {
         for rollout in context.state.rollouts.iter().filter(|rollout| rollout.record.is_none()) {
             let attempt = self.get_attempt_mut(rollout);
             if let Err(reason) = rollout.check_preconditions(context) {
-                refusals.push(attempt.plan_refusal(rollout, newest, reason));
+                refusals.push(attempt.plan_refusal(rollout, context.state.get_active(), reason));
                 continue;
             }
             // An earlier rollout from the same checkout, or from this author's copy of it, changes the base of this one.
@@ -94,7 +94,7 @@ impl RolloutQueue {
                 // The chain continues without it. Behind a queued parent, the refusal waits for that parent's commit.
                 refusals.extend(
                     (parent == Some(Parent::Version(newest)))
-                        .then(|| attempt.plan_refusal(rollout, newest, reason.to_owned())),
+                        .then(|| attempt.plan_refusal(rollout, context.state.get_active(), reason.to_owned())),
                 );
                 continue;
             }

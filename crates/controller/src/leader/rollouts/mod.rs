@@ -17,7 +17,7 @@ use std::time::Duration;
 use attempt::Attempt;
 use metaroute_analysis::JobOutput;
 use metaroute_api::ApiResult;
-use metaroute_protocol::{BlobPatch, BlobStore, Configuration, Verdict};
+use metaroute_protocol::{BlobPatch, BlobStore, Configuration, LogPosition, Verdict};
 pub use resolve_task::{ResolveTask, Resolved};
 
 use super::acknowledgments::{WaitReason, WorkerView};
@@ -28,6 +28,7 @@ use crate::state::{Change, Rollout, State};
 pub(super) struct Context<'a> {
     pub(super) now: Duration,
     pub(super) options: &'a LeaderOptions,
+    pub(super) position: LogPosition,
     pub(super) state: &'a Arc<State>,
     pub(super) intent: Option<&'a Arc<Intent>>,
     /// The committed configuration that workers were last given.
@@ -52,6 +53,8 @@ pub(super) struct Proposal {
     pub(super) blobs: BlobStore,
     /// Turns the active sources into the proposed ones.
     pub(super) patch: Option<BlobPatch>,
+    /// An entry at which the version number was reserved.
+    reservation_position: LogPosition,
     start_time: Duration,
 }
 
@@ -153,7 +156,7 @@ impl Rollout {
         }
     }
 
-    pub(super) fn create_verdict(&self) -> Verdict {
+    pub(crate) fn create_verdict(&self) -> Verdict {
         let (policy_name, properties) = (self.policy_name.clone(), self.properties.clone());
         Verdict { policy_name, properties, request_id: Some(self.request_id.clone()), ..Verdict::default() }
     }

@@ -1,10 +1,10 @@
 //! `metaroute cluster backup` and `cluster restore`.
 
-use super::{ClusterArguments, processes::lock_cluster_directory};
+use super::{ClusterArguments, processes::lock_cluster_directory, tokens::describe_unconfirmed_tokens};
 use crate::output::{ExitStatus, Output, start_progress};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use metaroute_controller::{StagedRestore, retire_database, state::State, verify_backup};
+use metaroute_controller::{RestoreSummary, StagedRestore, retire_database, verify_backup};
 use metaroute_transport::{ClusterConfig, DataDirectory, NodeId, Role, abort_on_panic, find_running_pid};
 use serde_json::json;
 use std::{fs::File, path::PathBuf};
@@ -69,10 +69,9 @@ impl RestoreArguments {
         let restore = StagedRestore::prepare(&self.file, &config.cluster_id, first_directory, last_version)
             .with_context(|| format!("cannot restore {}", self.file.display()))?;
         let retired_paths: Vec<_> = directories.iter().map(retire_database).flatten_ok().try_collect()?;
-        let state = restore.state.clone();
-        restore.install_database()?;
+        let summary = restore.install_database()?;
         drop(progress);
-        print_restore(&state, &retired_paths, output)?;
+        print_restore(&summary, &retired_paths, output)?;
         Ok(ExitStatus::Success)
     }
 
@@ -91,14 +90,20 @@ impl RestoreArguments {
     }
 }
 
-fn print_restore(state: &State, retired_paths: &[PathBuf], output: Output) -> anyhow::Result<()> {
-    let version = state.get_committed_version();
-    let tokens = state.tokens.values().map(|token| token.name.as_str()).sorted().collect_vec();
-    output.print_report(&json!({ "version": version, "tokens": tokens, "previous_databases": retired_paths }), || {
+fn print_restore(summary: &RestoreSummary, retired_paths: &[PathBuf], output: Output) -> anyhow::Result<()> {
+    let RestoreSummary { version, tokens, refused_rollouts } = summary;
+    let report = json!({
+        "version": version,
+        "tokens": tokens,
+        "refused_rollouts": refused_rollouts,
+        "previous_databases": retired_paths,
+    });
+    output.print_report(&report, || {
         let mut lines = vec![format!("Restored version {version}. Start all nodes; the workers return to it.")];
-        if !tokens.is_empty() {
-            lines.push(format!("These tokens are valid, even if revoked after the backup: {}.", tokens.join(", ")));
-        }
+        lines.extend(
+            refused_rollouts.iter().map(|id| format!("Refused rollout {id}, which was in progress at the backup.")),
+        );
+        lines.extend(describe_unconfirmed_tokens(tokens));
         lines.extend(retired_paths.iter().map(|path| format!("Kept a previous database as {}.", path.display())));
         lines.join("\n")
     })

@@ -1,10 +1,8 @@
 //! The record that `pull` leaves in a directory, and the base of a submission.
 
 use super::ClusterArguments;
-use anyhow::{Context, ensure};
-use itertools::Itertools;
-use metaroute_api::{Base, Checkout, PullRequest};
-use metaroute_merge::merge_sources;
+use anyhow::Context;
+use metaroute_api::{Base, Checkout};
 use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -100,24 +98,9 @@ impl ClusterArguments {
     }
 
     /// Returns the base that `pull` recorded for the file from which `policy` was loaded.
-    pub(super) fn find_recorded_base(&self, policy: &Sources) -> anyhow::Result<Base> {
+    pub(crate) fn find_recorded_base(&self, policy: &Sources) -> anyhow::Result<Base> {
         let path = policy.get_file_name(policy.get_root_span());
         let record = self.find_record(Some(path.as_ref()), |record| &record.policy)?;
         Ok(Base { policy_checkout: record.map(|record| record.to_policy_checkout()), ..Base::default() })
-    }
-
-    /// Returns what a rollout of `policy` would deploy: if it was pulled, its edit merged into the newest version.
-    pub(crate) fn merge_policy(&self, policy: Sources) -> anyhow::Result<Sources> {
-        let policy_checkout @ Some(_) = self.find_recorded_base(&policy)?.policy_checkout else { return Ok(policy) };
-        let files =
-            self.connect("Merging")?.pull_version(&PullRequest { policy_checkout, ..PullRequest::default() })?;
-        let merge = merge_sources(&files.base_policy.unwrap_or_default(), &policy, &files.policy);
-        ensure!(
-            merge.conflicts.is_empty(),
-            "the edit conflicts with version {}:\n{}",
-            files.version,
-            merge.conflicts.iter().join("\n")
-        );
-        Ok(merge.result)
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::output::start_progress;
 use anyhow::Context;
+use clap::{ArgMatches, parser::ValueSource};
 use metaroute_api::{Client, ProgressUpdate, Timeout};
 use metaroute_network::read_text;
 use metaroute_transport::{ClusterConfig, NodeId};
@@ -17,12 +18,44 @@ pub(crate) struct ClusterArguments {
     /// A file with your token [default: $METAROUTE_TOKEN, or credentials/admin.token beside cluster.toml]
     #[arg(long, value_name = "FILE", env = "METAROUTE_TOKEN_FILE")]
     token_file: Option<PathBuf>,
-    /// How long to wait for each phase; for a rollout, the deadline to commit or refuse
+    // It precedes `timeout`, whose parsing removes the match.
+    #[command(flatten)]
+    timeout_source: TimeoutSource,
+    /// How long to wait for each phase; for a rollout, the deadline to commit or refuse; `sweep` and `diff` have a
+    /// deadline only if this is given
     #[arg(long, value_name = "SECONDS", default_value = "90")]
     pub(crate) timeout: Timeout,
 }
 
+/// Where the value of `--timeout` came from.
+struct TimeoutSource(Option<ValueSource>);
+
+impl clap::FromArgMatches for TimeoutSource {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        Ok(Self(matches.value_source("timeout")))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|source| *self = source)
+    }
+}
+
+impl clap::Args for TimeoutSource {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        command
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        command
+    }
+}
+
 impl ClusterArguments {
+    /// Returns `--timeout` if it was given, for jobs that may rightly take longer than its default.
+    pub(crate) fn get_explicit_timeout(&self) -> Option<Timeout> {
+        (self.timeout_source.0 == Some(ValueSource::CommandLine)).then_some(self.timeout)
+    }
+
     /// Opens a client that shows `activity`, then the cluster's progress, until it is dropped.
     pub(crate) fn connect(&self, activity: &str) -> anyhow::Result<Client> {
         self.connect_to_node(None, activity)

@@ -3,6 +3,7 @@
 use super::{ClusterArguments, text::render_table};
 use crate::output::{ExitStatus, Output};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use itertools::Itertools;
 use metaroute_api::{ADMIN_TOKEN_NAME, Client, Right};
 use serde_json::json;
 
@@ -20,6 +21,14 @@ pub(crate) enum Command {
     },
     /// List the names and rights of the tokens
     List(ClusterArguments),
+    /// Make tokens of a restored backup valid again
+    Confirm {
+        /// The names of tokens that were not revoked after the backup
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
     /// Revoke a token
     Revoke {
         /// The token's name
@@ -43,7 +52,14 @@ impl Command {
             Self::List(cluster) => {
                 let list = cluster.connect("Listing the tokens")?.list_tokens()?;
                 let rows = list.tokens.iter().map(|token| [token.name.clone(), token.right.to_string()]);
-                output.print_report(&list, || render_table(["name", "right"], rows))?;
+                let unconfirmed = Vec::from_iter(list.unconfirmed_tokens.iter().map(|token| token.name.clone()));
+                let parts = [render_table(["name", "right"], rows)].into_iter();
+                output.print_report(&list, || parts.chain(describe_unconfirmed_tokens(&unconfirmed)).join("\n"))?;
+            }
+            Self::Confirm { names, cluster } => {
+                let client = cluster.connect("Confirming the tokens")?;
+                names.iter().try_for_each(move |name| client.confirm_token(name))?;
+                output.print_report(&json!({ "confirmed": names }), || format!("Confirmed {}.", names.join(", ")))?;
             }
             Self::Revoke { name, cluster } => {
                 revoke_existing_token(&cluster.connect("Revoking the token")?, &name)?;
@@ -54,9 +70,22 @@ impl Command {
     }
 }
 
+/// Returns the instructions for the tokens of a restored backup, unless `names` is empty.
+pub(super) fn describe_unconfirmed_tokens(names: &[String]) -> Option<String> {
+    (!names.is_empty()).then(|| {
+        format!(
+            "These restored tokens are not valid, because they may have been revoked after the backup: {}. Run `token \
+             confirm NAME` or `token revoke NAME` for each.",
+            names.join(", ")
+        )
+    })
+}
+
 /// The API's revocation is idempotent, but a misspelled name must not look like a success.
 fn revoke_existing_token(client: &Client, name: &str) -> anyhow::Result<()> {
-    let exists = name == ADMIN_TOKEN_NAME || client.list_tokens()?.tokens.iter().any(|token| token.name == name);
+    let list = client.list_tokens()?;
+    let exists =
+        name == ADMIN_TOKEN_NAME || list.tokens.iter().chain(&list.unconfirmed_tokens).any(|token| token.name == name);
     anyhow::ensure!(exists, "no token is named `{name}`");
     Ok(client.revoke_token(name)?)
 }

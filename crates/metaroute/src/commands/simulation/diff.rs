@@ -70,8 +70,8 @@ impl Arguments {
             DiffFilter { kinds: self.kind.clone(), prefixes: self.prefixes.clone(), routers: self.routers.clone() };
         match self.target.open_target()? {
             Target::Cluster(cluster) => {
-                let policy = cluster.merge_policy(policy)?;
-                cluster.connect("Comparing")?.write_diff(&DiffRequest { policy, filter }, writer)
+                let (base, timeout) = (cluster.find_recorded_base(&policy)?, cluster.get_explicit_timeout());
+                cluster.connect("Comparing")?.write_diff(&DiffRequest { policy, base, filter, timeout }, writer)
             }
             Target::Files(runner) => {
                 let base = load_base_policy(self.base.as_deref().context("--network requires --base")?)?;

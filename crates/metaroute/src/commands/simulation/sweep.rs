@@ -47,9 +47,15 @@ impl Arguments {
             Target::Cluster(cluster) => {
                 let assertions = self.assertions.as_deref().map(read_text).transpose()?;
                 cluster.connect("Sweeping")?.sweep_failures(&SweepRequest {
-                    policy: policy.map(|policy| cluster.merge_policy(policy)).transpose()?,
+                    base: policy
+                        .as_ref()
+                        .map(|policy| cluster.find_recorded_base(policy))
+                        .transpose()?
+                        .unwrap_or_default(),
+                    policy,
                     query,
                     assertions,
+                    timeout: cluster.get_explicit_timeout(),
                 })?
             }
             Target::Files(mut runner) => {
