@@ -42,6 +42,13 @@ The check parses the merged text again and compares counts of equal items in all
 merge, but not the alignment, the ordering or the writer. Wrong guess: that the result would be shorter. The parser and the
 pairing by similarity are gone, but the check, `or` chains, data files and the rules for moves are new.
 
+## Large files
+
+Parsing four whole versions took 325 ms for 1.2 MB (opt-level 1, busy machine), against 9.5 ms for the first merge. Dropping
+lines that look like whole rules would need a second parser again, and could join two lists. Instead one parse of any recent
+version gives runs of items. A run that all three versions contain is reduced to its first and last item, and the parse of the
+short texts confirms that those are still neighbors in one list.
+
 ## Whose line CI deployed
 
 A pull request is verified with one token and deployed with another, so every removal looked like undoing another author.

@@ -6,6 +6,7 @@ use super::tree::{Kind, ListKind, Node, Tokens};
 use foldhash::HashMap;
 use itertools::Itertools;
 use std::array::from_fn;
+use std::collections::VecDeque;
 
 /// Returns the kind that `nodes` have in common, if they are lists.
 pub(super) fn find_list_kind<const N: usize>(nodes: [&Node; N]) -> Option<ListKind> {
@@ -119,7 +120,7 @@ impl Merger<'_> {
     }
 }
 
-/// Returns the IDs of `order_side`, and each further element of the other side directly after its predecessor there.
+/// Returns the IDs of `order_side`, and each further element of the other side between its neighbors there.
 fn interleave_elements(alignment: &Alignment, order_side: usize) -> Vec<usize> {
     let other_side = LOCAL + DEPLOYED - order_side;
     // A comment is a predecessor only if it follows the same item on both sides.
@@ -130,14 +131,32 @@ fn interleave_elements(alignment: &Alignment, order_side: usize) -> Vec<usize> {
             Some((element.id, *item_id))
         }))
     });
-    let (mut successors, mut predecessor) = (HashMap::<_, Vec<_>>::default(), None);
-    for element in &alignment.versions[other_side] {
-        if !alignment.has_element(order_side, element.id) {
-            successors.entry(predecessor).or_default().push(element.id);
-        } else if positions[&element.id] == other_positions[&element.id] {
-            predecessor = Some(element.id);
+    let (mut successors, mut predecessor) = (HashMap::<_, VecDeque<_>>::default(), None);
+    for (id, rank) in list_ranks(alignment, other_side) {
+        if !alignment.has_element(order_side, id) {
+            successors.entry(predecessor).or_default().push_back((id, rank));
+        } else if positions[&id] == other_positions[&id] {
+            predecessor = Some(id);
         }
     }
-    let ids = [None].into_iter().chain(alignment.versions[order_side].iter().map(|element| Some(element.id)));
-    ids.flat_map(|id| id.into_iter().chain(successors.remove(&id).unwrap_or_default())).collect()
+    let (mut merged, mut pending) = (Vec::new(), successors.remove(&None).unwrap_or_default());
+    for (id, rank) in list_ranks(alignment, order_side) {
+        let is_common = alignment.has_element(other_side, id);
+        let count = pending.iter().take_while(|(_, other_rank)| is_common || *other_rank <= rank).count();
+        merged.extend(pending.drain(..count).chain([(id, rank)]));
+        pending.extend(successors.remove(&Some(id)).into_iter().flatten());
+    }
+    merged.into_iter().chain(pending).map(|(id, _)| id).collect()
+}
+
+/// Returns each ID of `side` with twice its index in the base. An insertion is halfway between its neighbors.
+fn list_ranks(alignment: &Alignment, side: usize) -> Vec<(usize, usize)> {
+    let (base_length, mut previous_id) = (alignment.versions[BASE].len(), 0);
+    let runs = alignment.versions[side].split_inclusive(|element| element.id < base_length);
+    let ranks = runs.flat_map(|run| {
+        let next_id = run[run.len() - 1].id.min(base_length);
+        let rank = std::mem::replace(&mut previous_id, next_id) + next_id;
+        run.iter().map(move |element| (element.id, if element.id < base_length { 2 * element.id } else { rank }))
+    });
+    ranks.collect()
 }

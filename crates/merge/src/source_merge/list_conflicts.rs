@@ -8,6 +8,7 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_policy::syntax::TokenKind;
 use metaroute_policy::syntax::ast::Verb;
+use std::collections::BTreeMap;
 
 /// With more pairs of conditions than this to compare, the answer is a conflict.
 const MAX_PAIR_COUNT: usize = 10_000;
@@ -33,6 +34,12 @@ impl Merger<'_> {
         let unique = [BASE, LOCAL, DEPLOYED].map(|side| alignment.list_unique_items(side));
         self.common_removals.extend(unique[BASE].iter().map(|item| item.code.clone()));
 
+        let unique_by_position = [BASE, LOCAL, DEPLOYED].map(|side| {
+            BTreeMap::from_iter(
+                list_positions(alignment, side).filter(|(_, item)| alignment.count_versions(item.id) == 1),
+            )
+        });
+
         // Both sides insert one name, pattern or condition.
         let format_key = |side: usize, item: &Element| {
             item.item.map(|item| trees[side].format_code(&(item.tokens.start..item.key_end)))
@@ -53,19 +60,28 @@ impl Merger<'_> {
                 [local.copied(), deployed.copied()]
             }));
             if kind != ListKind::PrefixFile {
-                pairs.extend(find_double_replacements(alignment));
+                // Both sides put another item in the position of one.
+                let [removed, local, deployed] = &unique_by_position;
+                pairs.extend(
+                    removed
+                        .keys()
+                        .filter_map(|position| Some([*local.get(position)?, *deployed.get(position)?].map(Some))),
+                );
             }
         }
         for (side, other) in SIDE_PAIRS {
             // One side changes what the other removes.
-            for original in alignment.list_items(BASE).filter(|item| !alignment.has_element(other, item.id)) {
+            for (position, original) in
+                list_positions(alignment, BASE).filter(|(_, item)| !alignment.has_element(other, item.id))
+            {
                 let old_comments = trees[BASE].list_comments(&original.tokens);
                 let is_changed = |item: &&Element| {
                     item.code != original.code
                         || trees[side].list_comments(&item.tokens).iter().any(|comment| !old_comments.contains(comment))
                 };
                 let changed = alignment.get_element(side, original.id).filter(is_changed);
-                pairs.extend(changed.map(|item| arrange_pair(side, Some(item), None)));
+                let replacement = unique_by_position[other].get(&position).copied().filter(|_| other == LOCAL);
+                pairs.extend(changed.map(|item| arrange_pair(side, Some(item), replacement)));
             }
             // A side that keeps no operand may have put the whole `or` under a condition, which a new operand would escape.
             if kind == ListKind::Alternatives
@@ -165,21 +181,15 @@ impl Merger<'_> {
     }
 }
 
-/// Finds the positions at which both sides removed an item and each inserted another.
-fn find_double_replacements<'s, 'a>(alignment: &'s Alignment<'a>) -> Vec<Pair<'s, 'a>> {
-    // A position is the ID of the previous item that all versions have.
-    let [removed, local, deployed] = [BASE, LOCAL, DEPLOYED].map(|side| {
-        let (mut items, mut position) = (std::collections::BTreeMap::new(), None);
-        for item in alignment.list_items(side) {
-            match alignment.count_versions(item.id) {
-                3 => position = Some(item.id),
-                1 => _ = items.entry(position).or_insert(item),
-                _ => {}
-            }
-        }
-        items
-    });
-    removed.keys().filter_map(|position| Some([*local.get(position)?, *deployed.get(position)?].map(Some))).collect()
+/// Yields each item of `side` with its position: the ID of the previous item that all versions have.
+fn list_positions<'s, 'a>(
+    alignment: &'s Alignment<'a>,
+    side: usize,
+) -> impl Iterator<Item = (Option<usize>, &'s Element<'a>)> {
+    alignment.list_items(side).scan(None, |position, item| {
+        let next_position = if alignment.count_versions(item.id) == 3 { Some(item.id) } else { *position };
+        Some((std::mem::replace(position, next_position), item))
+    })
 }
 
 /// Returns those of `items` whose order relative to another differs from that of their positions.

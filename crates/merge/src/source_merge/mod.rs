@@ -7,6 +7,7 @@ mod alignment;
 mod blocks;
 mod build;
 mod check;
+mod elision;
 mod exclusion;
 mod list;
 mod list_conflicts;
@@ -18,6 +19,7 @@ use crate::conflict::{MAX_CONFLICT_COUNT, merge_value};
 use crate::source_diff::{FileVersions, MAX_LINE_COUNT, align_files, count_lines};
 use crate::{Conflict, Excerpt, Merge};
 use check::MergeCheck;
+use elision::Elision;
 use exclusion::Definitions;
 use itertools::Itertools;
 use merger::{BASE, DEPLOYED, LOCAL, Merger, Output};
@@ -45,6 +47,16 @@ fn classify_file(name: &str) -> FileKind {
 fn parse_file(kind: FileKind, text: &str) -> Option<Tree<'_>> {
     let is_supported = kind != FileKind::Records && count_lines(text) <= MAX_LINE_COUNT;
     is_supported.then(|| Tree::parse(text, kind == FileKind::PrefixFile))?
+}
+
+fn parse_versions(kind: FileKind, texts: [&str; 3]) -> Option<[Tree<'_>; 3]> {
+    texts.into_iter().map_while(|text| parse_file(kind, text)).collect_array()
+}
+
+struct FileMerge {
+    text: String,
+    conflicts: Vec<Conflict>,
+    common_removals: Vec<String>,
 }
 
 struct PolicyMerger<'a> {
@@ -92,28 +104,42 @@ impl PolicyMerger<'_> {
                 records::merge_records(file, texts)
             };
         }
-        let [Some(base), Some(local), Some(deployed)] = texts.map(|text| parse_file(kind, text)) else {
-            return Err(Conflict::describe_file(
-                file,
-                "a version of the file has a syntax error or is too large to merge",
-            ));
+        let merge_shortened = |elision: Elision| {
+            let trees = parse_versions(kind, elision.texts.each_ref().map(String::as_str))?;
+            let merge = elision.is_valid(&trees).then(|| self.merge_trees(file, kind, &trees))??;
+            Some(FileMerge { text: elision.restore_runs(&merge.text)?, ..merge })
         };
-        let trees = &[base, local, deployed];
+        let merge = match Elision::compute(file, kind, texts).and_then(merge_shortened) {
+            Some(merge) => merge,
+            None => {
+                let trees = parse_versions(kind, texts).ok_or_else(|| {
+                    Conflict::describe_file(file, "a version of the file has a syntax error or is too large to merge")
+                })?;
+                self.merge_trees(file, kind, &trees).ok_or_else(|| Conflict::describe_file(file, CHECK_FAILURE))?
+            }
+        };
+        self.conflicts.extend(merge.conflicts);
+        self.common_removals.extend(merge.common_removals);
+        Ok(merge.text)
+    }
+
+    /// Returns `None` if a result with no conflict fails the check.
+    fn merge_trees(&self, file: &str, kind: FileKind, trees: &[Tree; 3]) -> Option<FileMerge> {
         let (definitions, output) = (&self.definitions, Output::default());
         let mut merger =
             Merger { file, trees, definitions, output, conflicts: Vec::new(), common_removals: Vec::new() };
         merger.merge_nodes(trees.each_ref().map(|tree| &tree.root));
+        let Merger { output, conflicts, common_removals, .. } = merger;
         let final_spaces = trees.each_ref().map(|tree| tree.get_space(tree.tokens.len()));
-        let text = merger.output.text + merge_value(final_spaces).unwrap_or(final_spaces[LOCAL]);
+        let text = output.text + merge_value(final_spaces).unwrap_or(final_spaces[LOCAL]);
 
         let is_correct =
             |merged: Tree| MergeCheck([&trees[BASE], &trees[LOCAL], &trees[DEPLOYED], &merged]).is_correct();
-        if merger.conflicts.is_empty() && !parse_file(kind, &text).is_some_and(is_correct) {
-            return Err(Conflict::describe_file(file, CHECK_FAILURE));
-        }
-        self.conflicts.extend(merger.conflicts);
-        self.common_removals.extend(merger.common_removals);
-        Ok(text)
+        (!conflicts.is_empty() || parse_file(kind, &text).is_some_and(is_correct)).then_some(FileMerge {
+            text,
+            conflicts,
+            common_removals,
+        })
     }
 
     /// Reports each item that both sides removed from a list, and that a side inserted into another, in any file.

@@ -1,0 +1,255 @@
+//! Shortens the versions of a large file before a merge, so that only the text around the edits is parsed.
+//!
+//! An earlier parse of the file gave *runs* of consecutive items. Where every version has the text of a run, the items
+//! between its first and its last are replaced by a comment. The grammar is context-free, so if those two still parse as
+//! neighbors in the same kind of list, the elided items belong between them.
+
+use super::tree::{Kind, Node, Tree};
+use super::{FileKind, parse_file};
+use crate::source_diff::count_lines;
+use itertools::Itertools;
+use memchr::memmem;
+use quick_cache::sync::Cache;
+use std::array::from_fn;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+
+/// The size of a run. Tests use short ones.
+const RUN_BYTES: usize = if cfg!(test) { 64 } else { 4 << 10 };
+const MIN_FILE_BYTES: usize = 8 * RUN_BYTES;
+/// A run is found by this many of its first bytes.
+const SEARCH_KEY_BYTES: usize = 128;
+/// The search for runs ends once it has read each version this many times.
+const MAX_SCAN_COUNT: usize = 64;
+/// How far a run is searched for beyond the position that the previous run implies.
+const MAX_SHIFT_BYTES: usize = 1 << 20;
+
+/// By file name.
+static OUTLINES: LazyLock<Cache<String, Arc<Outline>>> = LazyLock::new(|| Cache::new(4));
+
+/// Some version of a file, with its runs in order. Consecutive runs of one list share an item.
+struct Outline {
+    text: String,
+    runs: Vec<Run>,
+}
+
+/// Byte offsets in [`Outline::text`].
+#[derive(Clone)]
+struct Run {
+    kind: Kind,
+    bytes: Range<usize>,
+    /// From the start of the second item to the start of the last.
+    middle: Range<usize>,
+    /// The line numbers of the ends of `middle`.
+    lines: Range<usize>,
+}
+
+/// Three versions of a file without the middles of their common runs.
+pub(super) struct Elision {
+    pub(super) texts: [String; 3],
+    outline: Arc<Outline>,
+    /// Each run, with its offset in each of `texts`.
+    runs: Vec<(Run, [usize; 3])>,
+}
+
+impl Elision {
+    /// Returns `None` if the file is small or has a syntax error.
+    pub(super) fn compute(name: &str, kind: FileKind, texts: [&str; 3]) -> Option<Self> {
+        let base = Some(texts[0]).filter(|base| base.len() >= MIN_FILE_BYTES)?;
+        let load_outline =
+            || OUTLINES.get_or_insert_with(name, || Outline::build(kind, base).map(Arc::new).ok_or(())).ok();
+        let elision = Self::from_outline(load_outline()?, texts);
+        if elision.texts[0].len() < base.len() / 4 || elision.outline.text == base {
+            return Some(elision);
+        }
+        OUTLINES.remove(name);
+        Some(Self::from_outline(load_outline()?, texts))
+    }
+
+    fn from_outline(outline: Arc<Outline>, texts: [&str; 3]) -> Self {
+        let offsets = texts.map(|text| outline.locate_runs(text));
+        let common = outline.runs.iter().enumerate().filter_map(|(index, run)| {
+            Some((run.clone(), [offsets[0][index]?, offsets[1][index]?, offsets[2][index]?]))
+        });
+        let joined = common.coalesce(|(left, left_offsets), (right, right_offsets)| {
+            let distance = right.bytes.start - left.bytes.start;
+            if left.middle.end != right.bytes.start || left_offsets.map(|offset| offset + distance) != right_offsets {
+                return Err(((left, left_offsets), (right, right_offsets)));
+            }
+            Ok((
+                Run {
+                    bytes: left.bytes.start..right.bytes.end,
+                    middle: left.middle.start..right.middle.end,
+                    lines: left.lines.start..right.lines.end,
+                    ..left
+                },
+                left_offsets,
+            ))
+        });
+        let (mut shortened, mut cursors, mut runs) = (<[String; 3]>::default(), [0; 3], Vec::new());
+        for (run, offsets) in joined {
+            let (marker, first_length) = (run.format_marker(), run.middle.start - run.bytes.start);
+            let offsets = from_fn(|side| {
+                shortened[side].extend([&texts[side][cursors[side]..offsets[side] + first_length], &marker]);
+                cursors[side] = offsets[side] + first_length + run.middle.len();
+                shortened[side].len() - marker.len() - first_length
+            });
+            runs.push((run, offsets));
+        }
+        (0..3).for_each(|side| shortened[side] += &texts[side][cursors[side]..]);
+        Self { texts: shortened, outline, runs }
+    }
+
+    /// Whether the ends of each run are neighbors in each of `trees`, which are those of [`Self::texts`].
+    pub(super) fn is_valid(&self, trees: &[Tree; 3]) -> bool {
+        self.runs.iter().all(|(run, offsets)| {
+            let distance = run.middle.start - run.bytes.start + run.format_marker().len();
+            trees
+                .iter()
+                .zip(offsets)
+                .all(|(tree, &offset)| has_neighbors(tree, &tree.root, run.kind, [offset, offset + distance]))
+        })
+    }
+
+    /// Puts the elided items into `merged`. Returns `None` if the merge has separated the ends of a run.
+    pub(super) fn restore_runs(&self, mut merged: &str) -> Option<String> {
+        let text = &self.outline.text;
+        let mut restored =
+            String::with_capacity(merged.len() + self.runs.iter().map(|(run, _)| run.middle.len()).sum::<usize>());
+        for (run, _) in &self.runs {
+            let ends = [&text[run.bytes.start..run.middle.start], &text[run.middle.end..run.bytes.end]];
+            let stub = ends.join(&run.format_marker());
+            let offset = memmem::find_iter(merged.as_bytes(), &stub).exactly_one().ok()?;
+            restored.extend([&merged[..offset], &text[run.bytes.start..run.middle.end]]);
+            merged = &merged[offset + stub.len() - ends[1].len()..];
+        }
+        Some(restored + merged)
+    }
+}
+
+impl Run {
+    /// Returns the comment that replaces the middle. It keeps the numbers of the following lines: `\r` only ends it.
+    fn format_marker(&self) -> String {
+        format!("#elided-{}\r{}", self.middle.start, "\n".repeat(self.lines.len()))
+    }
+}
+
+impl Outline {
+    fn build(kind: FileKind, text: &str) -> Option<Self> {
+        let (tree, mut runs) = (parse_file(kind, text)?, Vec::new());
+        collect_runs(&tree, &tree.root, &mut runs);
+        let (mut offset, mut line) = (0, 0);
+        let mut find_line = |next_offset| {
+            line += count_lines(&text[std::mem::replace(&mut offset, next_offset)..next_offset]);
+            line
+        };
+        runs.iter_mut().for_each(|run| run.lines = find_line(run.middle.start)..find_line(run.middle.end));
+        Some(Self { text: text.to_owned(), runs })
+    }
+
+    /// Returns the offset in `text` of each run that it has. The offsets ascend, and the middles do not overlap.
+    fn locate_runs(&self, text: &str) -> Vec<Option<usize>> {
+        let text = text.as_bytes();
+        // The end of the last middle that was found, in `text` and in the outline.
+        let (mut cursor, mut outline_cursor, mut remaining_bytes) = (0, 0, MAX_SCAN_COUNT * text.len());
+        let locate_run = |run: &Run| {
+            let expected = self.text[run.bytes.clone()].as_bytes();
+            let window =
+                (run.bytes.end - outline_cursor + MAX_SHIFT_BYTES).min(text.len() - cursor).min(remaining_bytes);
+            let candidates =
+                memmem::find_iter(&text[cursor..cursor + window], &expected[..SEARCH_KEY_BYTES.min(expected.len())]);
+            let distance = candidates.into_iter().find(|distance| text[cursor + distance..].starts_with(expected));
+            remaining_bytes -= distance.unwrap_or(window);
+            let offset = cursor + distance?;
+            (cursor, outline_cursor) = (offset + run.middle.end - run.bytes.start, run.middle.end);
+            Some(offset)
+        };
+        self.runs.iter().map(locate_run).collect()
+    }
+}
+
+fn collect_runs(tree: &Tree, node: &Node, runs: &mut Vec<Run>) {
+    let get_start = |index: usize| tree.get_offset(node.children[index].tokens.start);
+    let mut first = 0;
+    for (index, child) in node.children.iter().enumerate() {
+        if !node.is_list() || tree.get_text(&child.tokens).len() >= 4 * MIN_FILE_BYTES {
+            collect_runs(tree, child, runs);
+            first = index + 1;
+        } else if index >= first + 2 && get_start(index) - get_start(first) >= RUN_BYTES {
+            let end = tree.tokens[child.tokens.end - 1].span.end as usize;
+            runs.push(Run {
+                kind: node.kind,
+                bytes: get_start(first)..end,
+                middle: get_start(first + 1)..get_start(index),
+                lines: 0..0,
+            });
+            first = index;
+        }
+    }
+}
+
+/// Whether a list of `kind` within `node` has consecutive items that start at `offsets`.
+fn has_neighbors(tree: &Tree, node: &Node, kind: Kind, offsets: [usize; 2]) -> bool {
+    let get_start = |child: &Node| tree.get_offset(child.tokens.start);
+    let Some(index) = node.children.partition_point(|child| get_start(child) <= offsets[0]).checked_sub(1) else {
+        return false;
+    };
+    (node.kind == kind && node.children[index..].iter().take(2).map(get_start).eq(offsets))
+        || has_neighbors(tree, &node.children[index], kind, offsets)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::merge_sources;
+    use metaroute_policy::Sources;
+    use proptest::prelude::*;
+
+    fn list_lines() -> Vec<String> {
+        let sections = [
+            ("let a =", "if n.asn == @ then add 1 else", "keep"),
+            ("let b = [", "@::/16, # c", "]"),
+            ("policy p = filter(h) {", "deny n.asn == @", "}"),
+        ];
+        let list_section = |(start, item, end): (&str, &'static str, &str)| {
+            [start.to_owned()]
+                .into_iter()
+                .chain((1000..1200).map(|number| item.replace('@', &number.to_string())))
+                .chain([end.to_owned()])
+        };
+        sections.into_iter().flat_map(list_section).collect()
+    }
+
+    proptest! {
+        #[test]
+        fn edits_of_a_large_file_merge_after_parsing_a_small_part(indexes in prop::array::uniform2(0..606_usize)) {
+            let mut versions: [_; 4] = from_fn(|_| list_lines());
+            prop_assume!(indexes.iter().all(|&index| versions[0][index].contains('1')));
+            for (side, index) in [1, 2].into_iter().zip(indexes) {
+                let edited = versions[0][index].replacen('1', &(side + 1).to_string(), 1);
+                (versions[side][index], versions[3][index]) = (edited.clone(), edited);
+            }
+            let [base, local, deployed, expected] = versions.map(|lines| lines.join("\n"));
+            let elision = Elision::compute("large.mr", FileKind::Module, [&base, &local, &deployed]).unwrap();
+            prop_assert!(elision.texts[1].len() < local.len() / 5);
+            prop_assert!(elision.is_valid(&elision.texts.each_ref().map(|text| Tree::parse(text, false).unwrap())));
+            prop_assert_eq!(elision.restore_runs(&elision.texts[1]), Some(local.clone()));
+
+            let [base, local, deployed] = [base, local, deployed].map(|text| Sources::from_text("large.mr", text));
+            let merge = merge_sources(&base, &local, &deployed);
+            if indexes[0] == indexes[1] {
+                prop_assert_eq!(merge.conflicts[0].local.as_ref().unwrap().line, Some(indexes[0] + 1));
+            } else {
+                prop_assert_eq!((merge.conflicts, &merge.result.files["large.mr"]), (Vec::new(), &expected));
+            }
+        }
+    }
+
+    #[test]
+    fn a_run_whose_text_is_in_another_context_is_invalid() {
+        let base = format!("let a = [\n{}\n]", (1..400).map(|number| format!("{number}::/16")).join(", "));
+        let commented = base.replace("[\n", "[\n# ");
+        let elision = Elision::compute("context.mr", FileKind::Module, [&base, &commented, &base]).unwrap();
+        assert!(!elision.is_valid(&elision.texts.each_ref().map(|text| Tree::parse(text, false).unwrap())));
+    }
+}
