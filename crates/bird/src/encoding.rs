@@ -84,7 +84,7 @@ pub(crate) fn encode_rank(rank: Option<Rank>) -> u64 {
     rank.unwrap_or(ABSENT_RANK)
 }
 
-fn get_member_field(id: ComponentId) -> usize {
+pub(crate) fn get_member_field(id: ComponentId) -> usize {
     2 * id + 2
 }
 

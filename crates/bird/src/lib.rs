@@ -13,6 +13,7 @@ mod library;
 mod limits;
 mod links;
 mod manifest;
+mod member_search;
 mod originations;
 mod predicate;
 mod prefix_sets;

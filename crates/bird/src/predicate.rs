@@ -14,7 +14,7 @@ const MAX_PARAMETER_COUNT: usize = 6;
 
 pub(crate) struct SharedFunction {
     pub(crate) definition: String,
-    call: String,
+    pub(crate) call: String,
 }
 
 impl FilterWriter<'_> {
@@ -27,6 +27,7 @@ impl FilterWriter<'_> {
             Predicate::Constant(value) => value.to_string(),
             Predicate::Not(operand) => format!("!({})", self.render_expression(operand, depth)),
             Predicate::All(operands) => join_expressions(self.render_operands(operands, depth), "&&", true),
+            Predicate::Any(operands) if let Some(call) = self.render_member_search(operands) => call,
             Predicate::Any(operands) => {
                 let expression = join_expressions(self.render_operands(operands, depth + 1), "||", false);
                 if expression.len() > MAX_INLINE_BYTES && depth < MAX_CALL_DEPTH {

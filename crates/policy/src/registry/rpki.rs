@@ -105,5 +105,8 @@ fn read_rows(file: CsvFile<RowMessage>) -> Result<Vec<Vrp>, String> {
 fn parse_row(row: &Row) -> Result<Vrp, String> {
     let asn = parse_asn(row.get_required(0)).ok_or("expected an ASN such as AS64500")?;
     let prefix = row.get_required(1).parse().map_err(|_| "expected a prefix such as 192.0.2.0/24")?;
-    build_vrp(asn, prefix, row.get_required(2).parse().map_err(|_| "expected a maximum length such as 24")?)
+    // Data frames write an integer column as `24.0`.
+    let max_length = row.get_required(2);
+    let max_length = max_length.strip_suffix(".0").unwrap_or(max_length);
+    build_vrp(asn, prefix, max_length.parse().map_err(|_| "expected a maximum length such as 24")?)
 }

@@ -97,7 +97,7 @@ fn csv_dialects_give_the_same_source() {
         CSV.replace("IP Prefix,Max Length", "Prefix,Max prefix length"),
         format!("Validated ROAs\n\n{}\n;;;;\n", CSV.replace(',', ";")),
         CSV.replace("test", "\"a \"\"quoted\"\", name\"").replace("AS6", "as6"),
-        CSV.repeat(2),
+        CSV.repeat(2).replace(",24,", ",24.0,"),
     ] {
         assert_eq!(load_validator("a.csv", &text), load_validator("a.csv", CSV), "{text}");
     }

@@ -52,6 +52,7 @@ fn map_connectors(profile: &str, count_a: usize, count_b: usize) -> Option<Vec<(
         ("2c4p trunk (shuffle)", 2, 2) | ("4c4p trunk (shuffle)", 4, 4) => iproduct!(0..count, 0..count).collect(),
         // The export does not say which connectors are unused.
         _ if has_word(profile, &["shuffle"]) || has_word(profile, &["trunk"]) && count_a != count_b => return None,
+        (_, 2.., 2..) if !profile.is_empty() && !has_word(profile, &["trunk"]) => return None,
         _ => (0..count).map(|index| (index * count_a / count, index * count_b / count)).collect(),
     })
 }

@@ -40,6 +40,9 @@ impl BirdArguments {
                 metaroute_prover::check(&policy).render(false)
             )));
         }
+        for warning in &policy.warnings {
+            eprintln!("Warning: {}: {}", policy.sources.locate_span(warning.span), warning.message);
+        }
         let progress = start_progress("Exporting", None);
         let network = Network::load(&self.network)?;
         let directory = ExportDirectory { path: &self.output_directory, force: self.force };
