@@ -71,6 +71,7 @@ impl Elision {
         let common = outline.runs.iter().enumerate().filter_map(|(index, run)| {
             Some((run.clone(), [offsets[0][index]?, offsets[1][index]?, offsets[2][index]?]))
         });
+        #[expect(clippy::result_large_err, reason = "`coalesce` returns two separate items as an error")]
         let joined = common.coalesce(|(left, left_offsets), (right, right_offsets)| {
             let distance = right.bytes.start - left.bytes.start;
             if left.middle.end != right.bytes.start || left_offsets.map(|offset| offset + distance) != right_offsets {
