@@ -1,8 +1,8 @@
 //! The first step of every verdict: compiling a policy and proving it safe.
 
-use crate::{ApiError, ApiResult, Verdict, VerdictState, get_cancellation};
+use crate::{ApiError, ApiResult, Verdict, VerdictState};
 use metaroute_policy::{DiagnosticReport, Policy, Sources, compile, compile_submission};
-use metaroute_prover::{CheckReport, check_cancellable};
+use metaroute_prover::{CheckReport, check};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -18,7 +18,7 @@ pub struct SourceReport {
 impl SourceReport {
     pub(crate) fn from_sources(sources: &Sources) -> ApiResult<Self> {
         let report = match compile_submission(sources) {
-            Ok(policy) => check_cancellable(&policy, &get_cancellation())?,
+            Ok(policy) => check(&policy),
             Err(diagnostics) => return Ok(Self { diagnostics: diagnostics.to_reports(), check: None }),
         };
         Ok(Self { diagnostics: report.diagnostics.clone(), check: Some(report) })
@@ -36,7 +36,7 @@ pub fn check_stored_policy(sources: &Sources) -> ApiResult<(Policy, Verdict)> {
 }
 
 fn prove_policy(policy: Policy) -> ApiResult<(Policy, Verdict)> {
-    let report = check_cancellable(&policy, &get_cancellation())?;
+    let report = check(&policy);
     if report.accepted {
         crate::compatibility::cache_signature(&policy)?;
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Mutex, PoisonError};
 
 use metaroute_policy::{Policy, Sources, compile};
-use metaroute_prover::{compute_compatibility_key_cancellable, find_incompatibility};
+use metaroute_prover::{compute_compatibility_key, find_incompatibility};
 
 use crate::{ApiError, ApiResult, get_cancellation};
 
@@ -19,8 +19,7 @@ static SIGNATURES: Mutex<VecDeque<(String, Signature)>> = Mutex::new(VecDeque::n
 /// Caches the signature of `policy`, which must be accepted.
 pub(crate) fn cache_signature(policy: &Policy) -> ApiResult<()> {
     let names = policy.program.components.iter().map(|component| component.name.clone()).collect();
-    let entry =
-        (policy.sources.compute_hash(), (compute_compatibility_key_cancellable(policy, &get_cancellation())?, names));
+    let entry = (policy.sources.compute_hash(), (compute_compatibility_key(policy), names));
     let mut signatures = SIGNATURES.lock().unwrap_or_else(PoisonError::into_inner);
     signatures.push_front(entry);
     signatures.truncate(CACHE_CAPACITY);

@@ -16,8 +16,7 @@ impl ProvedPolicy {
 
     /// The rejection, if any, and the compiler's warnings.
     pub(crate) fn list_diagnostics(&self) -> Vec<Diagnostic> {
-        let rejection =
-            Rejection::explain(&self.policy, &self.proof, &Default::default()).map(|rejection| rejection.diagnostic);
+        let rejection = Rejection::explain(&self.policy, &self.proof).map(|rejection| rejection.diagnostic);
         rejection.into_iter().chain(self.policy.warnings.iter().cloned()).collect()
     }
 

@@ -82,7 +82,7 @@ impl Algebra {
                     outer.extend = Action::build_if(condition, outer.extend.clone(), keep());
                 }
                 for inner in &mut parts[1].0 {
-                    inner.extend = Action::build_if(condition, build_reset(inner, self.span), inner.extend.clone());
+                    inner.extend = Action::build_if(condition, inner.build_reset(self.span), inner.extend.clone());
                 }
                 guard_denials(&mut parts[0].1, condition);
                 guard_denials(&mut parts[1].1, &condition.clone().negate());
@@ -106,7 +106,7 @@ impl Algebra {
         let is_active = Condition::RouteCompare(self.components.start, Comparison::Equal, Operand::Constant(arm));
         let stays_active = build_selection_condition(&selector.extend, arm);
         for component in components {
-            let reset = build_reset(component, self.span);
+            let reset = component.build_reset(self.span);
             component.originate = Action::build_if(&is_originated, component.originate.clone(), reset.clone());
             let active_action = Action::build_if(&stays_active, component.extend.clone(), reset);
             component.extend = Action::build_if(&is_active, active_action, Action::Apply(Operation::Keep, self.span));
@@ -115,13 +115,16 @@ impl Algebra {
     }
 }
 
-fn build_reset(component: &Component, span: Span) -> Action {
-    let operation = match component.get_best_value() {
-        ComponentValue::Absent => Operation::Clear,
-        ComponentValue::Scalar(value) => Operation::Set(Operand::Constant(value)),
-        ComponentValue::Set(_) | ComponentValue::Sequence(_) => Operation::SetMembers(Vec::new()),
-    };
-    Action::Apply(operation, span)
+impl Component {
+    /// The action that sets [`Self::get_best_value`].
+    pub fn build_reset(&self, span: Span) -> Action {
+        let operation = match self.get_best_value() {
+            ComponentValue::Absent => Operation::Clear,
+            ComponentValue::Scalar(value) => Operation::Set(Operand::Constant(value)),
+            ComponentValue::Set(_) | ComponentValue::Sequence(_) => Operation::SetMembers(Vec::new()),
+        };
+        Action::Apply(operation, span)
+    }
 }
 
 fn guard_denials(denials: &mut [Denial], guard: &Condition) {

@@ -1,6 +1,5 @@
 //! Limits the solver's work. It is counted in steps, so that a verdict is the same on every machine.
 
-use crate::Cancellation;
 use crate::circuit::{Bit, Circuit};
 use crate::encode::Encoder;
 
@@ -31,8 +30,8 @@ impl Budget {
     }
 
     /// A circuit that stops growing when building it would cost more than the budget.
-    pub(crate) fn create_circuit(&self, cancellation: &Cancellation) -> Circuit {
-        Circuit::new(self.0 / GATE_CONSTRUCTION_WORK, self.0 * REQUESTS_PER_WORK_UNIT, cancellation)
+    pub(crate) fn create_circuit(&self) -> Circuit {
+        Circuit::new(self.0 / GATE_CONSTRUCTION_WORK, self.0 * REQUESTS_PER_WORK_UNIT)
     }
 
     pub(crate) fn charge_construction(&mut self, circuit: &Circuit) {
@@ -59,6 +58,14 @@ impl Budget {
             result = self.run_solver(&mut encoder.circuit, &[goal], MAX_CONFLICT_COUNT);
         }
         result
+    }
+
+    /// As [`Self::solve_goal`], but a solution has small values and few members if possible.
+    pub(crate) fn solve_simply(&mut self, encoder: &mut Encoder, goal: Bit) -> Option<bool> {
+        if !self.solve_goal(encoder, goal)? {
+            return Some(false);
+        }
+        if self.simplify_solution(encoder, goal) { Some(true) } else { self.solve_goal(encoder, goal) }
     }
 
     /// Solves `goal` with as many preferences as are compatible. Returns whether there is a solution to read.

@@ -10,6 +10,7 @@ use metaroute_policy::{
     Preference, Value,
 };
 
+use crate::abstraction::DataMode;
 use crate::composition::derive_effect;
 use crate::encode::Layout;
 use crate::invariant::Verifier;
@@ -23,28 +24,22 @@ pub fn find_incompatibility(
     base: &Policy,
     cancellation: &Cancellation,
 ) -> Result<Option<DiagnosticReport>, Cancelled> {
-    let [new, old] = [policy, base].map(|policy| Version::new(policy, cancellation));
-    let cause = find_order_difference(&new, &old).or_else(|| Some((None, find_proof_gap(&new, &old)?.to_owned())));
-    cancellation.validate_result(cause.map(|(component, reason)| {
-        let span = component.map_or(policy.body_span, |id| policy.program.components[id].span);
-        let message = format!("`{}` is not proved compatible with the base: {reason}", policy.name);
-        Diagnostic::warning(span, message).to_report(&policy.sources)
-    }))
+    cancellation.run(|| {
+        let [new, old] = [policy, base].map(Version::new);
+        let cause = find_order_difference(&new, &old).or_else(|| Some((None, find_proof_gap(&new, &old)?.to_owned())));
+        cause.map(|(component, reason)| {
+            let span = component.map_or(policy.body_span, |id| policy.program.components[id].span);
+            let message = format!("`{}` is not proved compatible with the base: {reason}", policy.name);
+            Diagnostic::warning(span, message).to_report(&policy.sources)
+        })
+    })
 }
 
 /// Canonical text of the order of an accepted policy's weights, and of what its proof assumes about them. Any number
 /// of policies with equal keys are safe together, if components correspond by position and symbols by text.
 pub fn compute_compatibility_key(policy: &Policy) -> String {
-    compute_compatibility_key_cancellable(policy, &Cancellation::default()).expect("the flag is never set")
-}
-
-/// As [`compute_compatibility_key`], but stops soon after `cancellation` is set.
-pub fn compute_compatibility_key_cancellable(
-    policy: &Policy,
-    cancellation: &Cancellation,
-) -> Result<String, Cancelled> {
-    let version = Version::new(policy, cancellation);
-    cancellation.validate_result(version.format_key(&version.find_invariant().unwrap_or_default()))
+    let version = Version::new(policy);
+    version.format_key(&version.find_invariant().unwrap_or_default())
 }
 
 /// The first component of `new` that ranks differently, if it has one, and the difference in words.
@@ -91,8 +86,8 @@ struct Version<'a> {
 }
 
 impl<'a> Version<'a> {
-    fn new(policy: &'a Policy, cancellation: &'a Cancellation) -> Self {
-        Self { policy, layout: Layout::new(&policy.program, &policy.algebra, cancellation) }
+    fn new(policy: &'a Policy) -> Self {
+        Self { policy, layout: Layout::new(&policy.program, &policy.algebra) }
     }
 
     /// Returns `None` if the policy is rejected.
@@ -115,8 +110,8 @@ impl<'a> Version<'a> {
                 *members = MemberDomain { domain: Domain::Integer { min: 0, max: MAX_INTEGER }, attribute: None };
             }
         }
-        let layout = Layout::new(&program, algebra, self.layout.cancellation);
-        Verifier::new(&layout, algebra).verify_invariant(&invariant).is_ok()
+        let layout = Layout::new(&program, algebra);
+        Verifier::new(&layout, algebra, DataMode::Exact).verify_invariant(&invariant).is_ok()
     }
 
     fn format_key(&self, invariant: &Invariant) -> String {

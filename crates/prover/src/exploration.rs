@@ -5,11 +5,10 @@ use std::collections::BTreeMap;
 
 use foldhash::HashSet;
 use itertools::Itertools;
-use metaroute_policy::{ABSENT, Domain, Operand, Program, Value, Weight};
+use metaroute_policy::{ABSENT, Domain, Operand, Program, Value, Weight, poll_cancellation};
 
 use crate::Violation;
 use crate::encode::list_operands;
-use crate::violation::Label;
 
 /// The number of rules that are evaluated in one search, within the bounds on the number of extensions.
 const RULE_EVALUATION_COUNT: usize = 2_000_000;
@@ -36,9 +35,10 @@ struct Route {
 
 /// Stops at the first improvement, or at the first tie unless `can_improve`.
 pub(crate) fn explore_routes(program: &Program, seed: &Violation, can_improve: bool) -> Exploration {
-    let (explorer, prefix) = (Explorer { program, seed }, seed.prefix);
+    let explorer = Explorer { program, seed };
     let originate = |attributes| {
-        let weight = program.originate(&Label { program, attributes: &attributes, prefix }).ok()?;
+        poll_cancellation();
+        let weight = program.originate(&seed.to_context_at(program, &attributes)).ok()?;
         Some(Route { weight, path: vec![attributes] })
     };
     let mut routes = explorer.list_labels(true).into_iter().filter_map(originate).collect_vec();
@@ -50,16 +50,16 @@ pub(crate) fn explore_routes(program: &Program, seed: &Violation, can_improve: b
             for attributes in
                 links.iter().filter_map(|link| explorer.attach_link(link, &route.path)).take(remaining_count)
             {
+                poll_cancellation();
                 remaining_count -= 1;
-                let Ok(weight) = program.extend(&route.weight, &Label { program, attributes: &attributes, prefix })
-                else {
+                let Ok(weight) = program.extend(&route.weight, &seed.to_context_at(program, &attributes)) else {
                     continue;
                 };
                 let (ordering, mut path) = (program.compare(&weight, &route.weight), route.path.clone());
                 if ordering.is_lt() || (ordering.is_eq() && exploration.violation.is_none()) {
                     let weights = vec![route.weight.clone()];
                     exploration.violation =
-                        Some(Violation { weights, attributes: attributes.clone(), prefix, path: path.clone() });
+                        Some(Violation { weights, attributes: attributes.clone(), path: path.clone(), ..seed.clone() });
                     if ordering.is_lt() || !can_improve {
                         return exploration;
                     }

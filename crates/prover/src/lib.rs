@@ -4,6 +4,8 @@
 //! Otherwise it is a satisfiability question: is there a weight and a link that violate it? A violation counts only
 //! after it has been replayed on the reference evaluator.
 //!
+//! Every function stops within milliseconds of a [`metaroute_policy::Cancellation`] of its thread.
+//!
 //! ```
 //! use metaroute_policy::{Sources, compile};
 //!
@@ -15,6 +17,7 @@
 //! # Ok::<(), metaroute_policy::Diagnostics>(())
 //! ```
 
+mod abstraction;
 mod budget;
 mod circuit;
 mod compatibility;
@@ -34,12 +37,10 @@ mod slice;
 mod summary;
 mod violation;
 
-pub use compatibility::{compute_compatibility_key, compute_compatibility_key_cancellable, find_incompatibility};
+pub use compatibility::{compute_compatibility_key, find_incompatibility};
 pub use invariant::Invariant;
 pub use metaroute_policy::{Cancellation, Cancelled};
-pub use proof::{Finding, Proof, is_accepted, is_accepted_cancellable, prove, prove_cancellable};
+pub use proof::{Finding, Proof, is_accepted, prove};
 pub use rejection::Rejection;
-pub use report::{
-    CheckReport, Derivation, Properties, Repair, Verdict, Witness, WitnessStep, check, check_cancellable,
-};
+pub use report::{CheckReport, Derivation, Properties, Repair, Verdict, Witness, WitnessStep, check};
 pub use violation::Violation;

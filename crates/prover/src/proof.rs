@@ -2,12 +2,15 @@
 
 use metaroute_policy::{Algebra, Policy};
 
+use crate::abstraction::DataMode;
 use crate::budget::{Budget, WORK_LIMIT};
+use crate::composition::derive_effect;
 use crate::encode::Layout;
 use crate::exploration::explore_routes;
-use crate::invariant::infer_invariant;
+use crate::invariant::{Failure, Verifier, infer_invariant};
 use crate::search::Search;
-use crate::{Cancellation, Cancelled, Invariant, Properties, Verdict, Violation};
+use crate::summary::Effect;
+use crate::{Invariant, Properties, Verdict, Violation};
 
 /// What is known about one property.
 #[derive(Clone, Debug)]
@@ -32,67 +35,68 @@ pub struct Proof {
 
 /// Whether the policy is proved strictly monotonic: the verdict of [`crate::check`], without the explanation.
 pub fn is_accepted(policy: &Policy) -> bool {
-    is_accepted_cancellable(policy, &Cancellation::default()) == Ok(true)
-}
-
-/// As [`is_accepted`], but stops soon after `cancellation` is set.
-pub fn is_accepted_cancellable(policy: &Policy, cancellation: &Cancellation) -> Result<bool, Cancelled> {
-    let ([_, strictly_monotonic], _) =
-        decide_verdict(&Layout::new(&policy.program, &policy.algebra, cancellation), policy);
-    cancellation.validate_result(matches!(strictly_monotonic, Finding::Holds))
+    let ([_, strictly_monotonic], _) = decide_verdict(&Layout::new(&policy.program, &policy.algebra), policy);
+    matches!(strictly_monotonic, Finding::Holds)
 }
 
 /// Derives the properties of the policy and of each of its sub-expressions.
 pub fn prove(policy: &Policy) -> Proof {
-    prove_cancellable(policy, &Cancellation::default()).expect("the flag is never set")
-}
-
-/// As [`prove`], but stops soon after `cancellation` is set.
-pub fn prove_cancellable(policy: &Policy, cancellation: &Cancellation) -> Result<Proof, Cancelled> {
-    let layout = Layout::new(&policy.program, &policy.algebra, cancellation);
+    let layout = Layout::new(&policy.program, &policy.algebra);
     let (verdict, invariant) = decide_verdict(&layout, policy);
-    Ok(Proof { invariant, ..prove_algebra(&layout, &policy.algebra, Some(verdict), &mut Budget(WORK_LIMIT))? })
+    Proof { invariant, ..prove_algebra(&layout, &policy.algebra, Some(verdict), &mut Budget(WORK_LIMIT)) }
 }
 
 /// Returns the findings for monotonicity and strict monotonicity, and the invariant if they need one.
 pub(crate) fn decide_verdict(layout: &Layout, policy: &Policy) -> ([Finding; 2], Option<Invariant>) {
+    if let Some(invariant) = prove_for_any_data(layout, &policy.algebra) {
+        return ([Finding::Holds, Finding::Holds], Some(invariant).filter(|invariant| !invariant.is_empty()));
+    }
     let (monotonic, violation) =
         match Search::new(layout, &policy.algebra, true).decide_monotonicity(&mut Budget(WORK_LIMIT)) {
             [monotonic, Finding::Fails(violation)] => (monotonic, violation),
             findings => return (findings, None),
         };
-    let explore = |seed: &Violation| explore_routes(&policy.program, seed, matches!(monotonic, Finding::Fails(_)));
+    let explore = |seed: &Violation| explore_routes(layout.program, seed, matches!(monotonic, Finding::Fails(_)));
     let exploration = explore(&violation);
     let violation = match exploration.violation {
         Some(reachable) => reachable,
-        None => match infer_invariant(layout, &policy.algebra, &exploration.weights) {
-            Ok(invariant) => return ([Finding::Holds, Finding::Holds], Some(invariant)),
-            Err(Some(remaining)) => explore(&remaining).violation.unwrap_or(remaining),
-            Err(None) => violation,
-        },
+        None => {
+            match infer_invariant(layout, Verifier::new(layout, &policy.algebra, DataMode::Exact), &exploration.weights)
+            {
+                Ok(invariant) => return ([Finding::Holds, Finding::Holds], Some(invariant)),
+                Err(Some(remaining)) => explore(&remaining).violation.unwrap_or(remaining),
+                Err(None) => violation,
+            }
+        }
     };
     ([monotonic, Finding::Fails(violation)], None)
 }
 
-fn prove_algebra(
-    layout: &Layout,
-    algebra: &Algebra,
-    verdict: Option<[Finding; 2]>,
-    budget: &mut Budget,
-) -> Result<Proof, Cancelled> {
+/// Proves the policy strictly monotonic without reading any list, so that no edit of a list can change the result.
+/// Returns the invariant, which is empty if the proof holds for all weights.
+fn prove_for_any_data(layout: &Layout, algebra: &Algebra) -> Option<Invariant> {
+    if derive_effect(layout.program, algebra) == Effect::Worsens {
+        return Some(Invariant::default());
+    }
+    let mut verifier = Verifier::new(layout, algebra, DataMode::Unconstrained);
+    match verifier.verify_invariant(&Invariant::default()) {
+        Ok(()) => Some(Invariant::default()),
+        Err(Failure::Violation(seed)) => {
+            let exploration = explore_routes(layout.program, &seed, false);
+            exploration.violation.is_none().then(|| infer_invariant(layout, verifier, &exploration.weights).ok())?
+        }
+        Err(_) => None,
+    }
+}
+
+fn prove_algebra(layout: &Layout, algebra: &Algebra, verdict: Option<[Finding; 2]>, budget: &mut Budget) -> Proof {
     let search = Search::new(layout, algebra, verdict.is_some());
-    let findings = verdict.unwrap_or_else(|| budget.spend_share(|share| search.decide_monotonicity(share)));
-    let [monotonic, strictly_monotonic] = layout.cancellation.validate_result(findings)?;
-    let isotonic = layout.cancellation.validate_result(budget.spend_share(|share| search.decide_isotonicity(share)))?;
+    let [monotonic, strictly_monotonic] =
+        verdict.unwrap_or_else(|| budget.spend_share(|share| search.decide_monotonicity(share)));
+    let isotonic = budget.spend_share(|share| search.decide_isotonicity(share));
     drop(search);
     let children = algebra.children.iter().map(|child| prove_algebra(layout, child, None, budget));
-    Ok(Proof {
-        monotonic,
-        strictly_monotonic,
-        isotonic,
-        invariant: None,
-        children: children.collect::<Result<_, _>>()?,
-    })
+    Proof { monotonic, strictly_monotonic, isotonic, invariant: None, children: children.collect() }
 }
 
 impl Finding {

@@ -8,8 +8,7 @@ use metaroute_policy::{
 };
 
 use crate::repair::find_repair;
-use crate::violation::Label;
-use crate::{Cancellation, Finding, Proof, Repair, Violation, Witness, WitnessStep};
+use crate::{Finding, Proof, Repair, Violation, Witness, WitnessStep};
 
 /// Why a policy is rejected.
 #[derive(Clone, Debug)]
@@ -30,11 +29,10 @@ pub(crate) struct Culprit {
 
 impl Rejection {
     /// Explains `proof`, the result of [`crate::prove`]. Returns `None` if the policy is accepted.
-    /// `cancellation` stops the search for a repair.
-    pub fn explain(policy: &Policy, proof: &Proof, cancellation: &Cancellation) -> Option<Self> {
+    pub fn explain(policy: &Policy, proof: &Proof) -> Option<Self> {
         match &proof.strictly_monotonic {
             Finding::Holds => None,
-            Finding::Fails(violation) => Some(Self::from_violation(policy, violation, cancellation)),
+            Finding::Fails(violation) => Some(Self::from_violation(policy, violation)),
             Finding::Unknown => {
                 let message = format!("the proof that `{}` is strictly monotonic exceeded its budget", policy.name);
                 let diagnostic = Diagnostic::error(policy.body_span, message)
@@ -47,7 +45,7 @@ impl Rejection {
         }
     }
 
-    fn from_violation(policy: &Policy, violation: &Violation, cancellation: &Cancellation) -> Self {
+    fn from_violation(policy: &Policy, violation: &Violation) -> Self {
         let (program, before) = (&policy.program, &violation.weights[0]);
         let after = program.extend(before, &violation.to_context(program)).expect("a violation is not prohibited");
         let improved = program.find_deciding_component(before, &after);
@@ -77,7 +75,7 @@ impl Rejection {
         };
         let message =
             format!("`{}` is not strictly monotonic: a route can {effect} when it crosses a link", policy.name);
-        let repair = find_repair(policy, culprit, improved, cancellation);
+        let repair = find_repair(policy, culprit, improved);
         let help = repair
             .as_ref()
             .map(|repair| format!("the policy is accepted if you {};\nthen {}", repair.description, repair.effect));
@@ -122,7 +120,7 @@ fn format_attributes(
 fn replay_path(program: &Program, violation: &Violation, symbols: &[String]) -> Vec<WitnessStep> {
     let mut route = None;
     let replay_step = |attributes| {
-        let label = Label { program, attributes, prefix: violation.prefix };
+        let label = violation.to_context_at(program, attributes);
         let result = route.as_ref().map_or_else(|| program.originate(&label), |weight| program.extend(weight, &label));
         let weight = route.insert(result.expect("the path of a violation is not prohibited"));
         WitnessStep {

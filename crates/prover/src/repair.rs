@@ -11,7 +11,7 @@ use metaroute_policy::{
 
 use crate::rejection::Culprit;
 use crate::summary::reads_components;
-use crate::{Cancellation, Repair, is_accepted_cancellable};
+use crate::{Repair, is_accepted};
 
 const HOP_COUNT: &str = "distance(max = 255) { originate 0  extend add 1 }";
 /// The longest expression that is quoted in the description of a repair.
@@ -25,12 +25,7 @@ struct Edit {
 }
 
 /// `improved` is the first component that improves in the witness, or `None` for a tie.
-pub(crate) fn find_repair(
-    policy: &Policy,
-    culprit: Culprit,
-    improved: Option<ComponentId>,
-    cancellation: &Cancellation,
-) -> Option<Repair> {
+pub(crate) fn find_repair(policy: &Policy, culprit: Culprit, improved: Option<ComponentId>) -> Option<Repair> {
     let candidates = match improved {
         None => vec![
             replace_keyword(
@@ -51,15 +46,15 @@ pub(crate) fn find_repair(
         ],
     };
     let Edit { span, replacement, description, effect } =
-        candidates.into_iter().flatten().find(|edit| is_accepted_after(policy, edit, cancellation))?;
+        candidates.into_iter().flatten().find(|edit| is_accepted_after(policy, edit))?;
     Some(Repair { description, effect: effect.to_owned(), location: policy.sources.locate_span(span), replacement })
 }
 
-fn is_accepted_after(policy: &Policy, edit: &Edit, cancellation: &Cancellation) -> bool {
+fn is_accepted_after(policy: &Policy, edit: &Edit) -> bool {
     let mut sources = policy.sources.clone();
     let text = sources.files.values_mut().nth(edit.span.file as usize).expect("the span is in one of the files");
     text.replace_range(edit.span.range(), &edit.replacement);
-    compile(&sources).is_ok_and(|repaired| is_accepted_cancellable(&repaired, cancellation) == Ok(true))
+    compile(&sources).is_ok_and(|repaired| is_accepted(&repaired))
 }
 
 /// The operation at `span` in the `extend` of component `id`.

@@ -7,7 +7,7 @@ use metaroute_policy::{Algebra, DiagnosticReport, Location, Policy};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Cancellation, Cancelled, Proof, Rejection, prove_cancellable};
+use crate::{Proof, Rejection, prove};
 
 /// Whether a property holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -102,15 +102,10 @@ pub struct CheckReport {
 
 /// Derives the properties of `policy`, and accepts it if it is strictly monotonic.
 pub fn check(policy: &Policy) -> CheckReport {
-    check_cancellable(policy, &Cancellation::default()).expect("the flag is never set")
-}
-
-/// As [`check`], but stops soon after `cancellation` is set.
-pub fn check_cancellable(policy: &Policy, cancellation: &Cancellation) -> Result<CheckReport, Cancelled> {
-    let proof = prove_cancellable(policy, cancellation)?;
-    let rejection = Rejection::explain(policy, &proof, cancellation);
+    let proof = prove(policy);
+    let rejection = Rejection::explain(policy, &proof);
     let error = rejection.as_ref().map(|rejection| &rejection.diagnostic);
-    cancellation.validate_result(CheckReport {
+    CheckReport {
         policy: policy.name.clone(),
         accepted: rejection.is_none(),
         properties: proof.to_properties(),
@@ -126,7 +121,7 @@ pub fn check_cancellable(policy: &Policy, cancellation: &Cancellation) -> Result
             .collect(),
         witness: rejection.as_ref().and_then(|rejection| rejection.witness.clone()),
         repair: rejection.and_then(|rejection| rejection.repair),
-    })
+    }
 }
 
 fn build_derivation(policy: &Policy, algebra: &Algebra, proof: &Proof) -> Derivation {

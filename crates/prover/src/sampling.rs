@@ -9,6 +9,7 @@ use std::ops::Range;
 use ipnet::IpNet;
 use metaroute_policy::{
     ComponentId, ComponentKind, ComponentValue, Domain, MemberDomain, Operand, Program, Value, Weight,
+    poll_cancellation,
 };
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -36,7 +37,8 @@ pub(crate) fn sample_violation(
         _ => TRIALS_PER_COMPONENT,
     };
     let trial_count = MAX_TRIAL_COUNT.min(components.clone().map(count_trials).sum());
-    (0..trial_count).take_while(|_| !layout.cancellation.is_cancelled()).find_map(|_| {
+    (0..trial_count).find_map(|_| {
+        poll_cancellation();
         let mut candidate = sampler.sample_candidate(components.clone());
         // A route that has crossed this link already has the tags that the link inserts.
         if sampler.rng.random_bool(0.25) && layout.is_active(components.start, &candidate.weights[1]) {
@@ -72,6 +74,7 @@ impl Sampler<'_> {
             attributes: std::mem::take(&mut self.attributes),
             prefix,
             path: Vec::new(),
+            assumed_data: None,
         }
     }
 

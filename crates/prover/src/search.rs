@@ -1,10 +1,11 @@
-//! Decides one property of one sub-expression: by composition, by sampling, or with the solver.
+//! Decides one property of one sub-expression: by composition, by abstraction, by sampling, or with a circuit.
 
 use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use metaroute_policy::{Action, Algebra, Component, Condition, Operation, Program};
 
+use crate::abstraction::{Abstraction, DataMode};
 use crate::budget::Budget;
 use crate::circuit::Bit;
 use crate::composition::{derive_effect, is_isotonic_by_composition};
@@ -13,7 +14,7 @@ use crate::sampling::sample_violation;
 use crate::slice::{Selection, Slice};
 use crate::summary::Effect;
 use crate::violation::Property;
-use crate::{Finding, Violation};
+use crate::{Finding, Invariant, Violation};
 
 /// The number of rules of each list in the slices that are tried before the whole sub-expression.
 const RULE_LIMITS: [usize; 2] = [8, 128];
@@ -76,15 +77,22 @@ impl<'a> Search<'a> {
 
     /// Returns the findings for monotonicity and for strict monotonicity.
     pub(crate) fn decide_monotonicity(&self, budget: &mut Budget) -> [Finding; 2] {
-        let monotonic = match derive_effect(self.layout.program, self.algebra) {
-            Effect::Worsens => return [Finding::Holds, Finding::Holds],
-            Effect::NeverImproves => Finding::Holds,
-            Effect::MayImprove => self.find_violation(Property::Monotonic, budget),
+        let effect = derive_effect(self.layout.program, self.algebra);
+        if effect == Effect::Worsens {
+            return [Finding::Holds, Finding::Holds];
+        }
+        let scope = self.algebra.components.clone();
+        let mut abstraction = Abstraction::new(self.layout, self.get_reduced(), scope, Budget(budget.0));
+        let mut decide = |property| match abstraction.decide_property(property, &Invariant::default(), DataMode::Exact)
+        {
+            Finding::Unknown => self.find_violation(property, budget),
+            finding => finding,
         };
+        let monotonic = if effect == Effect::MayImprove { decide(Property::Monotonic) } else { Finding::Holds };
         if let Finding::Fails(_) = monotonic {
             return [monotonic.clone(), monotonic];
         }
-        match self.find_violation(Property::StrictlyMonotonic, budget) {
+        match decide(Property::StrictlyMonotonic) {
             Finding::Holds => [Finding::Holds, Finding::Holds],
             strictly_monotonic => [monotonic, strictly_monotonic],
         }
@@ -156,7 +164,7 @@ impl<'a> Search<'a> {
 
     fn solve_slice(&self, slice: &Slice, property: Property, budget: &mut Budget) -> Answer {
         let layout = self.layout.with_probes(slice, self.algebra.components.start);
-        let circuit = budget.create_circuit(layout.cancellation);
+        let circuit = budget.create_circuit();
         let mut encoder = Encoder::new(&layout, self.algebra.components.clone(), circuit);
         let is_violated = encoder.encode_violation(slice, property);
         budget.charge_construction(&encoder.circuit);
@@ -210,8 +218,8 @@ mod tests {
     use metaroute_testing::{Safety, Scale, compile_policy, for_each_seed, generate_policy};
 
     use super::*;
+    use crate::Verdict;
     use crate::budget::WORK_LIMIT;
-    use crate::{Cancellation, Verdict};
 
     /// Random policies are too small to be sliced with [`RULE_LIMITS`], and few of them need the solver.
     #[test]
@@ -220,9 +228,8 @@ mod tests {
         for_each_seed(3000, |seed| {
             let safety = if seed % 2 == 0 { Safety::Arbitrary } else { Safety::UsuallyAccepted };
             let source = generate_policy(seed, Scale::Small, safety);
-            let (policy, cancellation) = (compile_policy(&source), Cancellation::default());
-            let (layout, budget) =
-                (Layout::new(&policy.program, &policy.algebra, &cancellation), &mut Budget(WORK_LIMIT));
+            let policy = compile_policy(&source);
+            let (layout, budget) = (Layout::new(&policy.program, &policy.algebra), &mut Budget(WORK_LIMIT));
             let search = Search::new(&layout, &policy.algebra, true);
             let findings = search.decide_monotonicity(budget).into_iter().chain([search.decide_isotonicity(budget)]);
             for (finding, property) in

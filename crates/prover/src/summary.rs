@@ -5,8 +5,8 @@ use std::ops::Range;
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_policy::{
-    ABSENT, AbsentRank, Action, Comparison, Component, ComponentId, ComponentKind, Condition, Domain, Operand,
-    Operation, Preference, Program, Value,
+    ABSENT, AbsentRank, Action, Component, ComponentId, ComponentKind, Condition, Domain, Operand, Operation,
+    Preference, Program, Value, poll_cancellation,
 };
 
 /// How an extension that is not prohibited changes the rank. A later variant guarantees less.
@@ -102,6 +102,7 @@ impl<'a> Summarizer<'a> {
     }
 
     pub(crate) fn summarize_action(&self, action: &Action, guard: Guard) -> Summary {
+        poll_cancellation();
         match action {
             Action::If { branches, otherwise } => {
                 branches.iter().fold(self.summarize_action(otherwise, guard), |summary, (condition, action)| {
@@ -115,7 +116,7 @@ impl<'a> Summarizer<'a> {
     }
 
     pub(crate) fn summarize_branch(&self, condition: &Condition, action: &Action, guard: Guard) -> Summary {
-        let summary = self.summarize_action(action, self.narrow_guard(guard, condition));
+        let summary = self.summarize_action(action, self.narrow_guard(guard, condition, true));
         Summary { is_isotonic: summary.is_isotonic && !reads_components(condition, &self.scope), ..summary }
     }
 
@@ -129,30 +130,35 @@ impl<'a> Summarizer<'a> {
         summaries.reduce(|first, second| first.combine(second, combine_effects)).expect("the action has children")
     }
 
-    fn narrow_guard(&self, guard: Guard, condition: &Condition) -> Guard {
-        use Comparison::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual};
-        use ComponentKind::{Number, Ranked};
+    /// Adds to `guard` what follows if `condition` has the truth value `is_true`.
+    pub(crate) fn narrow_guard(&self, guard: Guard, condition: &Condition, is_true: bool) -> Guard {
         match (guard, condition) {
-            (_, Condition::All(operands)) => {
-                operands.iter().fold(guard, |guard, operand| self.narrow_guard(guard, operand))
+            (_, Condition::Not(operand)) => self.narrow_guard(guard, operand, !is_true),
+            (_, Condition::All(operands) | Condition::Any(operands))
+                if matches!(condition, Condition::All(_)) == is_true =>
+            {
+                operands.iter().fold(guard, |guard, operand| self.narrow_guard(guard, operand, is_true))
             }
             (Guard::MaxRank(max_rank), &Condition::RouteCompare(id, comparison, Operand::Constant(bound)))
                 if id == self.id && bound != ABSENT =>
             {
-                match (&self.component.kind, comparison) {
-                    (Ranked(_) | Number { .. }, Equal)
-                    | (Number { preference: Preference::Smaller, .. }, Less | LessOrEqual)
-                    | (Number { preference: Preference::Larger, .. }, Greater | GreaterOrEqual) => {
-                        Guard::MaxRank(max_rank.min(self.rank_scalar(bound)))
-                    }
-                    _ => guard,
+                let can_be = |value| comparison.evaluate(value, bound) == is_true;
+                let can_be_worse = match self.component.kind {
+                    _ if self.component.absent.is_some() && can_be(ABSENT) => true,
+                    ComponentKind::Number { preference: Preference::Larger, .. } => bound > 0 && can_be(bound - 1),
+                    ComponentKind::Number { .. } | ComponentKind::Ranked(_) => can_be(bound + 1),
+                    _ => true,
+                };
+                if can_be_worse {
+                    return guard;
                 }
+                Guard::MaxRank(max_rank.min(self.rank_scalar(bound).saturating_sub((!can_be(bound)).into())))
             }
             _ => guard,
         }
     }
 
-    fn rank_scalar(&self, value: Value) -> u64 {
+    pub(crate) fn rank_scalar(&self, value: Value) -> u64 {
         match self.component.kind {
             ComponentKind::Ranked(_) => self.ranks_by_value[&value],
             ComponentKind::Number { max, preference: Preference::Larger } => max.saturating_sub(value),
@@ -207,7 +213,7 @@ impl<'a> Summarizer<'a> {
     }
 
     /// The type checker allows each arithmetic operation only where it does not improve the weight.
-    fn find_effect(&self, operation: &Operation, guard: Guard) -> Effect {
+    pub(crate) fn find_effect(&self, operation: &Operation, guard: Guard) -> Effect {
         let if_present = match *operation {
             Operation::Prohibit => return Effect::Worsens,
             Operation::Set(Operand::Constant(value)) => {
@@ -243,7 +249,7 @@ impl<'a> Summarizer<'a> {
 }
 
 /// What the enclosing conditions say about the weight that an action starts from.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Guard {
     /// It is the route's weight, and its rank is at most this.
     MaxRank(u64),

@@ -1,10 +1,12 @@
 //! Concrete violations of a property, and their replay on the reference evaluator.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
-use metaroute_policy::{Condition, Context, Operand, PrefixListId, Program, Value, Weight};
+use metaroute_policy::{Condition, Context, Domain, Operand, PrefixListId, Program, Value, Weight};
+
+use crate::encode::list_operands;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Property {
@@ -28,13 +30,24 @@ pub struct Violation {
     pub prefix: IpNet,
     /// The attributes of an origination and of each link after it that yield the weight. Empty if none is known.
     pub path: Vec<BTreeMap<Operand, Value>>,
+    /// If present, it replaces the lists. No violation in a [`crate::Proof`] has it.
+    pub(crate) assumed_data: Option<Box<AssumedData>>,
+}
+
+/// Results of the tests of a prefix, which no prefix need have.
+#[derive(Clone, Debug)]
+pub(crate) struct AssumedData {
+    pub containing_lists: BTreeSet<PrefixListId>,
+    /// Each AS that a VRP table authorizes.
+    pub authorized_origins: BTreeSet<(PrefixListId, Value)>,
 }
 
 /// One origination or link, and a prefix.
-pub(crate) struct Label<'a> {
-    pub program: &'a Program,
-    pub attributes: &'a BTreeMap<Operand, Value>,
-    pub prefix: IpNet,
+struct Label<'a> {
+    program: &'a Program,
+    attributes: &'a BTreeMap<Operand, Value>,
+    prefix: IpNet,
+    assumed_data: Option<&'a AssumedData>,
 }
 
 impl Context for Label<'_> {
@@ -43,18 +56,52 @@ impl Context for Label<'_> {
     }
 
     fn is_prefix_in(&self, list: PrefixListId) -> bool {
-        self.program.prefix_lists[list].contains(&self.prefix)
+        match self.assumed_data {
+            Some(data) => data.containing_lists.contains(&list),
+            None => self.program.prefix_lists[list].contains(&self.prefix),
+        }
     }
 
     fn is_origin_authorized(&self, list: PrefixListId, asn: Value) -> bool {
-        self.program.prefix_lists[list].authorizes(&self.prefix, asn)
+        match self.assumed_data {
+            Some(data) => data.authorized_origins.contains(&(list, asn)),
+            None => self.program.prefix_lists[list].authorizes(&self.prefix, asn),
+        }
     }
 }
 
 impl Violation {
     /// The link and prefix, for the reference evaluator.
     pub fn to_context<'a>(&'a self, program: &'a Program) -> impl Context + 'a {
-        Label { program, attributes: &self.attributes, prefix: self.prefix }
+        self.to_context_at(program, &self.attributes)
+    }
+
+    /// The prefix, at the origination or link with `attributes`.
+    pub(crate) fn to_context_at<'a>(
+        &'a self,
+        program: &'a Program,
+        attributes: &'a BTreeMap<Operand, Value>,
+    ) -> impl Context + 'a {
+        Label { program, attributes, prefix: self.prefix, assumed_data: self.assumed_data.as_deref() }
+    }
+
+    /// Gives a value to every other operand that an origination, or else an extension, can read.
+    pub(crate) fn fill_attributes(&mut self, program: &Program, is_origination: bool) {
+        let first_unnamed = program.symbols.len() as Value;
+        for operand in list_operands(program, is_origination) {
+            let id = operand.get_attribute().expect("the operand is an attribute");
+            let value = match (operand, &program.attributes[id].domain) {
+                (_, &Domain::Integer { min, .. }) => min,
+                (_, Domain::Enum(values)) => values[0],
+                // The two ends of a link differ in their names. One other symbol fits every capacity.
+                (Operand::Neighbor(_), _) => match self.attributes[&Operand::Router(id)] {
+                    name if program.attributes[id].name == "name" => first_unnamed.max(name + 1),
+                    symbol => symbol,
+                },
+                _ => first_unnamed,
+            };
+            self.attributes.entry(operand).or_insert(value);
+        }
     }
 
     /// Whether the reference evaluator agrees that this violates `property` of `reduced`, a part of `program`.
@@ -74,8 +121,9 @@ impl Violation {
         };
         match property {
             _ if property != Property::EstablishesInvariant && !satisfies_invariant(first) => false,
-            Property::PreservesInvariant | Property::EstablishesInvariant => {
-                extend(first).is_ok_and(|after| !satisfies_invariant(&after))
+            Property::PreservesInvariant => extend(first).is_ok_and(|after| !satisfies_invariant(&after)),
+            Property::EstablishesInvariant => {
+                reduced.originate(&self.to_context(program)).is_ok_and(|weight| !satisfies_invariant(&weight))
             }
             Property::Monotonic => compare_extension(first).is_lt(),
             Property::StrictlyMonotonic => compare_extension(first).is_le(),

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use metaroute_analysis::Scenario;
-use metaroute_api::{ApiError, ApiResult, check_cancellation, get_cancellation};
+use metaroute_api::{ApiError, ApiResult, check_cancellation};
 use metaroute_engine::Model;
 use metaroute_network::{Event, EventScript, Network, Phase, Step, StepKind};
 use metaroute_policy::{Policy, compile};
-use metaroute_prover::is_accepted_cancellable;
+use metaroute_prover::is_accepted;
 
 use super::Intent;
 use crate::state::{Rollout, State};
@@ -19,7 +19,6 @@ impl Intent {
         let policies = compile_policies(state)?;
         let programs = policies.iter().map(|policy| &policy.program).collect_vec();
         // A cancelled proof ends the validation with an error that no client reads.
-        let is_accepted = |policy: &Policy| is_accepted_cancellable(policy, &get_cancellation()).unwrap_or(false);
         script.validate(&self.network, &programs, is_accepted).map_err(ApiError::bad_input)?;
         policies
             .into_iter()

@@ -4,8 +4,8 @@ mod word;
 
 use batsat::{Callbacks, ClauseKind, Lit, Solver, SolverInterface, SolverOpts, lbool};
 use foldhash::HashMap;
+use metaroute_policy::poll_cancellation;
 
-use crate::Cancellation;
 pub(crate) use word::Word;
 
 pub(crate) type Bit = Lit;
@@ -16,7 +16,7 @@ const MAX_GATE_COUNT: u64 = 2_000_000;
 const MAX_REQUEST_COUNT: u64 = 100_000_000;
 
 /// Stops the solver after a number of conflicts. Unlike a timeout, it gives the same verdict on every machine.
-struct ConflictLimit(u64, Cancellation);
+struct ConflictLimit(u64);
 
 impl Callbacks for ConflictLimit {
     fn on_new_clause(&mut self, _: &[Lit], kind: ClauseKind) {
@@ -24,7 +24,8 @@ impl Callbacks for ConflictLimit {
     }
 
     fn stop(&self) -> bool {
-        self.0 == 0 || self.1.is_cancelled()
+        poll_cancellation();
+        self.0 == 0
     }
 }
 
@@ -42,8 +43,8 @@ pub(crate) struct Circuit {
 }
 
 impl Circuit {
-    pub(crate) fn new(max_gate_count: u64, max_request_count: u64, cancellation: &Cancellation) -> Self {
-        let mut solver = Solver::new(SolverOpts::default(), ConflictLimit(0, cancellation.clone()));
+    pub(crate) fn new(max_gate_count: u64, max_request_count: u64) -> Self {
+        let mut solver = Solver::new(SolverOpts::default(), ConflictLimit(0));
         let true_bit = Lit::new(solver.new_var_default(), true);
         solver.add_clause_reuse(&mut vec![true_bit]);
         Self {
@@ -66,11 +67,10 @@ impl Circuit {
         self.solver.num_propagations()
     }
 
-    /// Whether the circuit has stopped growing, because of its size or a cancellation.
+    /// Whether the circuit has stopped growing, because of its size.
     pub(crate) fn is_aborted(&self) -> bool {
-        self.gate_count() >= self.max_gate_count
-            || self.request_count >= self.max_request_count
-            || self.solver.cb().1.is_cancelled()
+        poll_cancellation();
+        self.gate_count() >= self.max_gate_count || self.request_count >= self.max_request_count
     }
 
     pub(crate) fn get_constant(&self, value: bool) -> Bit {

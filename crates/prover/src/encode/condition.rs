@@ -91,6 +91,7 @@ impl Encoder<'_> {
                 };
                 let (is_covered, result) =
                     (self.encode_condition(&Condition::PrefixIn(list)), self.circuit.create_bit());
+                self.circuit.add_clause(&[!result, !origin.is_absent]);
                 self.origin_tests.push((list, source, origin, result));
                 self.circuit.and(is_covered, result)
             }

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use metaroute_policy::{ABSENT, ComponentId, ComponentKind, ComponentValue, Domain, Operand, Value, Weight};
+use metaroute_policy::{ABSENT, ComponentId, ComponentKind, ComponentValue, Domain, Operand, Source, Value, Weight};
 
 use super::weight::Input;
 use super::{Encoder, RouteIndex};
 use crate::Violation;
 use crate::prefix_classes::DEFAULT_PREFIX;
+use crate::violation::AssumedData;
 
 /// The size of the largest tag set that is built for a witness.
 const MAX_MEMBER_COUNT: u64 = 1 << 17;
@@ -27,8 +28,31 @@ impl Encoder<'_> {
             weights,
             attributes,
             path: Vec::new(),
+            assumed_data: None,
             prefix: choice.map_or(DEFAULT_PREFIX, |&(_, prefix)| prefix),
         })
+    }
+
+    /// Makes `candidate`, the solution of the last query, assume that solution's results for the tests of the prefix.
+    pub(crate) fn assume_data(&self, candidate: &mut Violation) {
+        let lists = self.prefix_lists.iter().filter(|&(_, &is_member)| self.circuit.read_bit(is_member));
+        let containing_lists: BTreeSet<_> = lists.map(|(&list, _)| list).collect();
+        let mut authorized_origins = BTreeSet::new();
+        for &(table, source, ref origin, result) in &self.origin_tests {
+            if !containing_lists.contains(&table) || !self.circuit.read_bit(result) {
+                continue;
+            }
+            let mut asn = Some(self.circuit.read_word(&origin.measure));
+            if let Source::Route(id) = source
+                && let ComponentValue::Set(tags) = &mut candidate.weights[0].0[id]
+                && let ComponentKind::Tags { members, .. } = &self.layout.program.components[id].kind
+            {
+                asn = tags.first().copied().or_else(|| self.list_other_members(id, &members.domain).next());
+                tags.extend(asn);
+            }
+            authorized_origins.extend(asn.map(|asn| (table, asn)));
+        }
+        candidate.assumed_data = Some(Box::new(AssumedData { containing_lists, authorized_origins }));
     }
 
     fn decode_operand(&self, operand: Operand) -> Value {
@@ -62,15 +86,20 @@ impl Encoder<'_> {
     fn decode_members(&self, id: ComponentId, input: &Input, domain: &Domain) -> Option<BTreeSet<Value>> {
         let other_count =
             Some(self.circuit.read_word(&input.other_count)).filter(|&count| count <= MAX_MEMBER_COUNT)?;
-        let probe_values = self.layout.probes[id].iter().map(|&probe| self.decode_operand(probe));
-        let probes: BTreeMap<_, _> =
-            probe_values.zip(input.value.members.iter().map(|&bit| self.circuit.read_bit(bit))).collect();
+        let probes = self.layout.probes[id].iter().zip(&input.value.members);
+        let members =
+            probes.filter(|&(_, &bit)| self.circuit.read_bit(bit)).map(|(&probe, _)| self.decode_operand(probe));
+        Some(members.chain(self.list_other_members(id, domain).take(other_count as usize)).collect())
+    }
+
+    /// The values of `domain` that equal no probe of component `id`.
+    fn list_other_members(&self, id: ComponentId, domain: &Domain) -> impl Iterator<Item = Value> {
+        let probes: BTreeSet<_> = self.layout.probes[id].iter().map(|&probe| self.decode_operand(probe)).collect();
         let candidates: Box<dyn Iterator<Item = Value>> = match domain {
             Domain::Integer { min, max } => Box::new(*min..=*max),
             Domain::Enum(values) => Box::new(values.iter().copied()),
             Domain::Symbol { .. } => Box::new(self.layout.program.symbols.len() as Value..),
         };
-        let others = candidates.filter(|candidate| !probes.contains_key(candidate)).take(other_count as usize);
-        Some(probes.iter().filter_map(|(&value, is_member)| is_member.then_some(value)).chain(others).collect())
+        candidates.filter(move |candidate| !probes.contains(candidate))
     }
 }

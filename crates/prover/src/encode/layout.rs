@@ -8,13 +8,11 @@ use metaroute_policy::{
 };
 
 use super::members::list_symbol_sources;
-use crate::Cancellation;
 use crate::slice::{Slice, SlicedAction, Test};
 
 #[derive(Clone)]
 pub(crate) struct Layout<'a> {
     pub program: &'a Program,
-    pub cancellation: &'a Cancellation,
     /// For each component, sorted: the operands whose membership the encoded rules can observe or change.
     /// All other members of a set are interchangeable, so only their number matters.
     pub probes: Vec<Vec<Operand>>,
@@ -25,10 +23,9 @@ pub(crate) struct Layout<'a> {
 }
 
 impl<'a> Layout<'a> {
-    pub(crate) fn new(program: &'a Program, algebra: &Algebra, cancellation: &'a Cancellation) -> Self {
+    pub(crate) fn new(program: &'a Program, algebra: &Algebra) -> Self {
         let mut layout = Self {
             program,
-            cancellation,
             probes: vec![Vec::new(); program.components.len()],
             insertions: BTreeSet::new(),
             activations: vec![Vec::new(); program.components.len()],
@@ -41,8 +38,14 @@ impl<'a> Layout<'a> {
     /// The layout for encoding `slice`, whose first component is `first_id`.
     pub(crate) fn with_probes(&self, slice: &Slice, first_id: ComponentId) -> Self {
         let mut layout = self.clone();
-        slice.denials.iter().chain(&slice.invariant).for_each(|condition| layout.visit_condition(condition));
         (first_id..).zip(&slice.actions).for_each(|(id, action)| layout.visit_action(action, id));
+        layout.with_condition_probes(slice.denials.iter().copied().chain(slice.invariant))
+    }
+
+    /// The layout for encoding `conditions`.
+    pub(crate) fn with_condition_probes<'c>(&self, conditions: impl IntoIterator<Item = &'c Condition>) -> Self {
+        let mut layout = self.clone();
+        conditions.into_iter().for_each(|condition| layout.visit_condition(condition));
         for probes in &mut layout.probes {
             probes.sort_unstable();
             probes.dedup();
@@ -57,6 +60,12 @@ impl<'a> Layout<'a> {
     /// Whether each union around component `id` selects its arm in `weight`.
     pub(crate) fn is_active(&self, id: ComponentId, weight: &Weight) -> bool {
         self.activations[id].iter().all(|&(selector, arm)| weight.0[selector] == ComponentValue::Scalar(arm))
+    }
+
+    /// Whether each component that is not active holds its reset weight, as in every route.
+    pub(crate) fn has_reset_inactive_arms(&self, weight: &Weight) -> bool {
+        let mut components = self.program.components.iter().enumerate();
+        components.all(|(id, component)| self.is_active(id, weight) || weight.0[id] == component.get_best_value())
     }
 
     fn visit_node(&mut self, node: &Algebra) {

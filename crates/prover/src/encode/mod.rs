@@ -116,6 +116,12 @@ impl<'a> Encoder<'a> {
         self.circuit.all(requirements.into_iter().chain(assumption))
     }
 
+    /// Encodes `condition` for the first route. Only the components and attributes that it reads become inputs.
+    pub(crate) fn encode_test_of_route(&mut self, condition: &Condition) -> Bit {
+        self.route = 0;
+        self.encode_condition(condition)
+    }
+
     /// Encodes `condition` as if the first route had `weight`.
     fn encode_condition_on(&mut self, condition: &Condition, mut weight: Vec<SymbolicValue>) -> Bit {
         let mut swap_inputs = |encoder: &mut Self| {

@@ -1,16 +1,35 @@
 //! The tests that an invariant is built from: those of the policy's conditions, and of the constants that it assigns.
 
+use foldhash::HashSet;
 use itertools::Itertools;
 use metaroute_policy::{
-    ABSENT, Action, ComponentId, ComponentKind, Condition, Domain, Operand, Operation, Program, Value,
+    ABSENT, Action, ComponentId, ComponentKind, ComponentValue, Condition, Domain, Operand, Operation, Program, Value,
+    Weight,
 };
 
 use super::{Atom, Relation};
 
-/// The number of constants of one component that yield atoms.
-const MAX_CONSTANT_COUNT: usize = 24;
+/// The number of constants of one component that yield atoms before any weight has them.
+const INITIAL_CONSTANT_COUNT: usize = 24;
 
-pub(super) fn list_atoms(program: &Program) -> Vec<Atom> {
+/// The constants of a policy that have no atoms yet. However many there are, each gets its atoms once a weight has it.
+pub(crate) struct UnusedConstants(HashSet<(ComponentId, Value)>);
+
+impl UnusedConstants {
+    /// Removes the constants that occur in `weight`, and returns their atoms.
+    pub(super) fn take_atoms(&mut self, program: &Program, weight: &Weight) -> Vec<Atom> {
+        let list_constants = |(id, value): (ComponentId, &ComponentValue)| match value {
+            &ComponentValue::Scalar(scalar) => vec![(id, scalar)],
+            ComponentValue::Set(tags) => tags.iter().map(|&tag| (id, tag)).collect(),
+            ComponentValue::Absent | ComponentValue::Sequence(_) => Vec::new(),
+        };
+        let constants = weight.0.iter().enumerate().flat_map(list_constants).filter(|constant| self.0.remove(constant));
+        constants.flat_map(|(id, value)| list_constant_atoms(program, id, value)).collect()
+    }
+}
+
+/// Returns the initial atoms, and the constants that they leave out.
+pub(crate) fn list_atoms(program: &Program) -> (Vec<Atom>, UnusedConstants) {
     let mut tested = vec![Vec::new(); program.components.len()];
     program.denials.iter().for_each(|denial| collect_tested(&denial.condition, &mut tested));
     for action in program.components.iter().flat_map(|component| component.extend.list_descendants()) {
@@ -18,30 +37,47 @@ pub(super) fn list_atoms(program: &Program) -> Vec<Atom> {
             branches.iter().for_each(|(condition, _)| collect_tested(condition, &mut tested));
         }
     }
-    tested.into_iter().enumerate().flat_map(|(id, tested)| list_component_atoms(program, id, tested)).collect()
+    let (mut atoms, mut unused) = (Vec::new(), HashSet::default());
+    for (id, tested) in tested.into_iter().enumerate() {
+        let mut constants = list_constants(program, id, tested).into_iter().unique();
+        let initial = constants.by_ref().take(INITIAL_CONSTANT_COUNT);
+        atoms.extend(initial.flat_map(|value| list_constant_atoms(program, id, value)));
+        atoms.extend(program.components[id].absent.map(|_| Atom {
+            component: id,
+            relation: Relation::Equal,
+            value: ABSENT,
+        }));
+        unused.extend(constants.map(|value| (id, value)));
+    }
+    (atoms, UnusedConstants(unused))
 }
 
-fn list_component_atoms(program: &Program, id: ComponentId, tested: Vec<Value>) -> Vec<Atom> {
+fn list_constants(program: &Program, id: ComponentId, tested: Vec<Value>) -> Vec<Value> {
     let component = &program.components[id];
     let [extended, originated] = [&component.extend, &component.originate].map(|action| list_assigned(program, action));
+    let is_tested: HashSet<_> = tested.iter().copied().collect();
     let mut constants = [extended, tested, originated].concat();
-    let relations: &[_] = match &component.kind {
-        ComponentKind::Ranked(values) => {
-            constants.extend(values);
-            &[Relation::Equal]
-        }
+    match &component.kind {
+        ComponentKind::Ranked(values) => constants.extend(values),
         ComponentKind::Number { .. } => {
             let bounds = constants.iter().copied().minmax().into_option();
             constants.splice(0..0, bounds.into_iter().flat_map(<[Value; 2]>::from));
-            &[Relation::AtLeast, Relation::AtMost]
         }
+        ComponentKind::Tags { .. } => constants.sort_by_key(|tag| !is_tested.contains(tag)),
+        ComponentKind::Sequence { .. } => {}
+    }
+    constants
+}
+
+fn list_constant_atoms(program: &Program, component: ComponentId, value: Value) -> impl Iterator<Item = Atom> {
+    let relations: &[_] = match program.components[component].kind {
+        ComponentKind::Ranked(_) => &[Relation::Equal],
+        ComponentKind::Number { .. } => &[Relation::AtLeast, Relation::AtMost],
         ComponentKind::Tags { .. } => &[Relation::Has],
         // The engine does not track a member that only a loop can repeat, so a proof must hold for any members.
         ComponentKind::Sequence { .. } => &[],
     };
-    let constants = constants.into_iter().unique().take(MAX_CONSTANT_COUNT);
-    let tests = constants.cartesian_product(relations).chain(component.absent.map(|_| (ABSENT, &Relation::Equal)));
-    tests.map(|(value, &relation)| Atom { component: id, relation, value }).collect()
+    relations.iter().map(move |&relation| Atom { component, relation, value })
 }
 
 /// The bounds of the operands that `action` assigns. The general cases, which are written last, come first.

@@ -2,7 +2,7 @@
 //!
 //! An invariant reads only the weight. So it also holds for a stale route, whose links have since changed.
 
-mod atoms;
+pub(crate) mod atoms;
 mod inference;
 mod verifier;
 
@@ -12,23 +12,25 @@ use metaroute_policy::{
 };
 
 pub(crate) use inference::infer_invariant;
-pub(crate) use verifier::Verifier;
+pub(crate) use verifier::{Failure, Verifier};
 
 /// A conjunction of clauses. The default has none, so every weight satisfies it.
 #[derive(Clone, Debug, Default)]
 pub struct Invariant {
-    clauses: Vec<Clause>,
+    pub(crate) clauses: Vec<Clause>,
 }
 
-/// Holds if any of the atoms has the given truth value.
-type Clause = Vec<(Atom, bool)>;
+/// Holds if any of the literals does.
+type Clause = Vec<Literal>;
+/// Holds if the atom has the given truth value.
+pub(crate) type Literal = (Atom, bool);
 
 /// A test of one component against a constant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Atom {
-    component: ComponentId,
+pub(crate) struct Atom {
+    pub component: ComponentId,
     relation: Relation,
-    value: Value,
+    pub value: Value,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -40,7 +42,7 @@ enum Relation {
 }
 
 impl Atom {
-    fn get_comparison(self) -> Option<Comparison> {
+    pub(crate) fn get_comparison(self) -> Option<Comparison> {
         match self.relation {
             Relation::AtLeast => Some(Comparison::GreaterOrEqual),
             Relation::AtMost => Some(Comparison::LessOrEqual),
@@ -59,7 +61,7 @@ impl Atom {
         }
     }
 
-    fn to_condition(self, is_true: bool) -> Condition {
+    pub(crate) fn to_condition(self, is_true: bool) -> Condition {
         let condition = match self.get_comparison() {
             Some(comparison) => Condition::RouteCompare(self.component, comparison, Operand::Constant(self.value)),
             None => Condition::RouteHas(self.component, Operand::Constant(self.value)),
@@ -129,7 +131,7 @@ impl Invariant {
         translated
     }
 
-    fn to_condition(&self) -> Condition {
+    pub(crate) fn to_condition(&self) -> Condition {
         let convert_clause = |clause: &Clause| {
             Condition::Any(clause.iter().map(|&(atom, is_true)| atom.to_condition(is_true)).collect())
         };

@@ -6,4 +6,5 @@ mod invariants;
 mod large_policies;
 mod random;
 mod repairs;
+mod unrelated_rules;
 mod verdicts;

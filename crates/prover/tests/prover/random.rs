@@ -33,7 +33,7 @@ fn assert_explained(policy: &Policy, proof: &Proof, source: &str) {
     let ordering = program.compare(&program.extend(before, &violation.to_context(program)).unwrap(), before);
     assert!(ordering.is_le(), "{source}");
     assert!(ordering.is_eq() || proof.monotonic.to_verdict() == Verdict::Fails, "{source}");
-    let witness = Rejection::explain(policy, proof, &Default::default()).unwrap().witness.unwrap();
+    let witness = Rejection::explain(policy, proof).unwrap().witness.unwrap();
     assert!(witness.path.last().is_none_or(|step| step.weight == witness.before), "{source}");
     assert_eq!(witness.improved_component.is_some(), ordering.is_lt(), "{source}");
 }

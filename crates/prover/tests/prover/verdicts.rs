@@ -1,7 +1,7 @@
 //! Verdicts on either side of a boundary that only an exact prover finds, and their explanations.
 
-use metaroute_policy::Policy;
-use metaroute_prover::{Cancellation, Cancelled, CheckReport, Verdict, check, check_cancellable};
+use metaroute_policy::{Cancellation, Cancelled, Policy};
+use metaroute_prover::{CheckReport, Verdict, check};
 use metaroute_testing::compile_policy;
 
 const HOPS: &str = "distance(max = 255) { originate 0 extend add 1 }";
@@ -103,7 +103,7 @@ fn compile_pigeonhole_policy() -> Policy {
 fn cancelled_proof_has_no_verdict() {
     let (policy, cancellation) = (compile_pigeonhole_policy(), Cancellation::default());
     std::thread::scope(|scope| {
-        let proof = scope.spawn(|| check_cancellable(&policy, &cancellation));
+        let proof = scope.spawn(|| cancellation.run(|| check(&policy)));
         std::thread::sleep(std::time::Duration::from_millis(20));
         cancellation.cancel();
         assert_eq!(proof.join().unwrap(), Err(Cancelled));
