@@ -132,6 +132,8 @@ pub struct HeldJobs {
     pub ids: Vec<JobId>,
     /// Those of `ids` that no longer delay the start of others.
     pub long_ids: Vec<JobId>,
+    /// The CPU time that the process has used. The worker's driver sets it.
+    pub cpu_time: Duration,
 }
 
 impl HeldJobs {

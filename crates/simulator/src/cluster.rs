@@ -77,8 +77,8 @@ pub(crate) struct Cluster<L> {
     /// The time that a (sender, receiver) channel needs for each message.
     pub(crate) message_durations: BTreeMap<(u32, u32), Duration>,
     pub(crate) uplinks: BTreeMap<u32, Uplink>,
-    /// The jobs that take an hour.
-    pub(crate) long_jobs: Vec<EncodedJob>,
+    /// The jobs that take an hour, and on which worker.
+    pub(crate) long_jobs: Vec<(WorkerId, EncodedJob)>,
     /// Every job that a worker has started.
     pub(crate) started_jobs: Vec<(WorkerId, JobRequest)>,
     /// The workers whose jobs take an hour.
@@ -286,7 +286,12 @@ impl<L: ControlModel> Cluster<L> {
         outputs.into_iter().for_each(|output| self.handle_output(id, output));
     }
 
-    fn handle_output(&mut self, id: WorkerId, output: Output) {
+    fn handle_output(&mut self, id: WorkerId, mut output: Output) {
+        if let Output::Controller(_, WorkerMessage::HeldJobs(held)) = &mut output
+            && !self.stalled_workers.contains(&id)
+        {
+            held.cpu_time = self.now;
+        }
         match output {
             Output::Controller(controller, message) => {
                 self.send_lossy((id, controller), (message.get_lane(), encode_value(&message)), id, || {
@@ -309,7 +314,8 @@ impl<L: ControlModel> Cluster<L> {
             Output::StartTask(task_id, task) => {
                 let input =
                     Input::TaskFinished(task_id, self.processes[&id].runner.run_task(&task, &Progress::default()));
-                let is_long = self.stalled_workers.contains(&id) || self.long_jobs.contains(&task.request.job);
+                let is_long =
+                    self.stalled_workers.contains(&id) || self.long_jobs.contains(&(id, task.request.job.clone()));
                 self.started_jobs.push((id, task.request));
                 let duration = Duration::from_millis(if is_long { 3_600_000 } else { 100 });
                 self.schedule_delivery(self.now + duration, id, Delivery::Worker(Box::new(input)));

@@ -239,7 +239,9 @@ impl Leader {
         match message {
             WorkerMessage::Status(status) => self.handle_status(worker, *status),
             WorkerMessage::HeldJobs(held) if held.term != self.options.term => {}
-            WorkerMessage::HeldJobs(held) => self.scheduler.handle_held_jobs(worker, &held, &mut self.outputs),
+            WorkerMessage::HeldJobs(held) => {
+                self.scheduler.handle_held_jobs(self.now, worker, &held, &mut self.outputs)
+            }
             WorkerMessage::FetchChunk(request) => self.send_chunk(worker, request),
             WorkerMessage::JobResult { id, result } => match self.scheduler.handle_result(self.now, worker, id, result)
             {

@@ -2,6 +2,7 @@
 
 use crate::{common::*, fixture::*};
 use itertools::Itertools;
+use metaroute_network::GeneratorOptions;
 use std::{fs, io::Write, net::TcpStream, thread::sleep, time::Duration};
 
 /// The policy is safe only by the pigeonhole principle, so the prover uses its whole budget.
@@ -40,4 +41,29 @@ fn slow_proofs_of_a_read_token_block_no_rollout_and_stop_when_their_clients_leav
     sleep(Duration::from_secs(3));
     let tick_count = read_cpu_ticks(&leader["pid"]) - start_ticks;
     assert!(tick_count < 100, "the idle leader used {tick_count} of 300 ticks");
+}
+
+#[test]
+fn a_long_dry_run_blocks_no_verdict_and_stops_when_its_client_leaves() {
+    let options = GeneratorOptions { router_count: 600, destination_count: 3_000, ..GeneratorOptions::SMALL };
+    let cluster = TestCluster::start_with(generate_network_directory(options), 1);
+    let routers = fs::read_to_string(cluster.network.path().join("routers.csv")).unwrap();
+    let region = routers.lines().nth(1).unwrap().split(',').nth(1).unwrap();
+    let events =
+        cluster.write_file("events.txt", &format!("isolate region={region}\nwait\nheal\nwait\n").repeat(5_000));
+    let (policy, config) = (get_policy("delay-first"), cluster.directory.path().join("cluster.toml"));
+    let mut client =
+        create_command(&[&"verify", &policy, &"--events", &events, &"--cluster", &config]).spawn().unwrap();
+    let pid = &cluster.get_node("worker-1")["pid"];
+    let start_ticks = read_cpu_ticks(pid);
+    wait_until(|| read_cpu_ticks(pid) > start_ticks + 200);
+
+    cluster.run_json(0, &[&"verify", &policy]);
+    assert_eq!(client.try_wait().unwrap(), None, "the long dry run has ended");
+    client.kill().and_then(|()| client.wait()).unwrap();
+    sleep(Duration::from_secs(1));
+    let start_ticks = read_cpu_ticks(pid);
+    sleep(Duration::from_secs(2));
+    let tick_count = read_cpu_ticks(pid) - start_ticks;
+    assert!(tick_count < 20, "the idle worker used {tick_count} of 200 ticks");
 }

@@ -14,19 +14,17 @@ fn start_busy_cluster(long_job_count: usize) -> Cluster {
     let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 4);
     cluster.run_seconds(3);
     cluster.started_jobs.clear();
-    (0..long_job_count).for_each(|_| start_dry_run(&mut cluster, "ada", true));
+    (0..long_job_count).for_each(|_| start_dry_run(&mut cluster, "ada", &[1, 2, 3, 4]));
     cluster.run_seconds(5);
     cluster
 }
 
-fn start_dry_run(cluster: &mut Cluster, author: &'static str, is_long: bool) {
+fn start_dry_run(cluster: &mut Cluster, author: &'static str, slow_workers: &'static [u32]) {
     let start_job = move |cluster: &mut Cluster, response| {
         let Ok(Response::Intent(intent, _)) = response else { panic!("expected the intent: {response:?}") };
-        let overrides = Overrides::from_allow_loss(is_long);
+        let overrides = Overrides::from_allow_loss(!slow_workers.is_empty());
         let plan = intent.plan_dry_run(intent.policy.clone(), Default::default(), Default::default(), &overrides, None);
-        if is_long {
-            cluster.long_jobs.push(plan.encoded_job.clone());
-        }
+        cluster.long_jobs.extend(slow_workers.iter().map(|&worker| (worker, plan.encoded_job.clone())));
         let request = Request::RunJob { author: author.to_owned(), plan: plan.into() };
         cluster.start_client(move || request.clone(), |_, response| _ = response.unwrap());
     };
@@ -37,7 +35,7 @@ fn start_dry_run(cluster: &mut Cluster, author: &'static str, is_long: bool) {
 fn a_small_verdict_overtakes_long_ones() {
     for (long_job_count, author) in [(3, "ada"), (20, "grace")] {
         let mut cluster = start_busy_cluster(long_job_count);
-        start_dry_run(&mut cluster, author, false);
+        start_dry_run(&mut cluster, author, &[]);
         cluster.run_for(Duration::from_millis(300));
         assert_eq!(cluster.leader.count_clients(), long_job_count);
     }
@@ -66,4 +64,12 @@ fn a_silence_of_all_workers_restarts_no_job() {
     let mut starts = BTreeSet::new();
     assert!(cluster.started_jobs.iter().all(|(worker, job)| starts.insert((worker, job.slice_index))));
     assert_eq!(cluster.count_running_tasks(), starts.len());
+}
+
+#[test]
+fn a_slice_that_is_much_larger_than_the_others_runs_once() {
+    let mut cluster = start_busy_cluster(0);
+    start_dry_run(&mut cluster, "ada", &[2]);
+    cluster.run_seconds(20);
+    assert_eq!(cluster.started_jobs.len(), 4);
 }

@@ -1,5 +1,6 @@
 //! Spreads the slices of jobs over the workers, redoes lost ones elsewhere, and merges the outputs.
 
+mod activity;
 mod affinity;
 mod background;
 mod loads;
@@ -14,11 +15,11 @@ use metaroute_protocol::{
     Bytes, Chunk, ChunkRequest, ControllerMessage, HeldJobs, JobError, JobId, JobPriority, JobRequest, WorkerId,
 };
 
-use self::{affinity::Affinity, background::BackgroundJobs, loads::Loads};
+use self::{activity::Activity, affinity::Affinity, background::BackgroundJobs, loads::Loads};
 use super::{Intent, JobPlan, Output, RequestId};
 
 /// A slice is also given to an idle worker once it has taken this many times as long as the slowest completed slice of
-/// its job, and at least `MIN_HEDGE_DELAY`. A worker that sends heartbeats but barely computes then delays no verdict.
+/// its job, and at least `MIN_HEDGE_DELAY`, unless its worker is computing. A stalled worker then delays no verdict.
 const HEDGE_FACTOR: u32 = 3;
 const MIN_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
@@ -70,6 +71,7 @@ pub(super) struct Scheduler {
     jobs: BTreeMap<Rank, ScheduledJob>,
     assignments: BTreeMap<(WorkerId, JobId), Assignment>,
     background: BackgroundJobs,
+    activity: Activity,
     boot_ids: BTreeMap<WorkerId, u64>,
 }
 
@@ -127,7 +129,14 @@ impl Scheduler {
     }
 
     /// Takes back the slices whose request or result was lost, and repeats lost cancellations.
-    pub(super) fn handle_held_jobs(&mut self, worker: WorkerId, held: &HeldJobs, outputs: &mut Vec<Output>) {
+    pub(super) fn handle_held_jobs(
+        &mut self,
+        now: Duration,
+        worker: WorkerId,
+        held: &HeldJobs,
+        outputs: &mut Vec<Output>,
+    ) {
+        self.activity.record_cpu_time(now, worker, held.cpu_time);
         let is_needed = |id| self.assignments.contains_key(&(worker, id)) || self.background.has_job(worker, id);
         let obsolete = held.ids.iter().filter(|&&id| !is_needed(id));
         outputs.extend(obsolete.map(|&id| Output::Worker(worker, ControllerMessage::CancelJob(id))));
@@ -252,14 +261,15 @@ impl Scheduler {
             job.has_started |= !slices.is_empty();
             assigned.extend(slices.into_iter().map(|(slice, worker)| (rank, slice, worker)));
         }
-        let overdue = self.assignments.values_mut().filter(|assignment| {
+        let overdue = self.assignments.iter_mut().filter(|((worker, _), assignment)| {
             let delay =
                 self.jobs[&assignment.rank].max_duration.map(|duration| MIN_HEDGE_DELAY.max(duration * HEDGE_FACTOR));
-            !assignment.is_hedged
+            !self.activity.is_computing(now, *worker)
+                && !assignment.is_hedged
                 && !assignment.is_replaced
                 && delay.is_some_and(|delay| now >= assignment.time + delay)
         });
-        for assignment in overdue {
+        for (_, assignment) in overdue {
             let (priority, job) = (assignment.rank.priority, &self.jobs[&assignment.rank]);
             let affinity = Affinity::new(&job.plan.intent, responsive, &self.background);
             let candidates = [affinity.list_replicas(assignment.slice), responsive];
