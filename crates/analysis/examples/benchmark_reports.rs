@@ -33,7 +33,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let bases = simulations.iter().cloned().map(Base::new).collect_vec();
     let time_comparison = |name: &str, bases: &[Base], changed: &[Simulation]| -> Result<(), Box<dyn Error>> {
         let start = Instant::now();
-        let compare_slice = |index| compare_simulations(bases.get(index), &changed[index], &assertions, &[], progress);
+        let compare_slice =
+            |index| compare_simulations(bases.get(index), &changed[index], &assertions, &Default::default(), progress);
         let mut output = compare_slice(0)?;
         (1..changed.len()).try_for_each(|index| compare_slice(index).map(|other| output.merge(other)))?;
         let diff = output.finish(&assertions, &network).diff.unwrap_or_default();

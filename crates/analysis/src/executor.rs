@@ -92,9 +92,8 @@ impl Executor {
                     if base_network.shares_state_with(&state.network) { model.network() } else { base_network };
                 let base = base.as_ref().map(|base| self.load_policy(base)).transpose()?;
                 let base = base.map(|policy| BaseVersion { policy, network: network.clone() });
-                let (version, allowed_loss) = (*version, &overrides.allow_loss_to);
-                let dry_run =
-                    DryRun { model, version, base, events, assertions, allowed_loss, progress, on_phase: &drop };
+                let version = *version;
+                let dry_run = DryRun { model, version, base, events, assertions, overrides, progress, on_phase: &drop };
                 let sweep =
                     sweep.as_ref().map(|query| self.sweep_change(&dry_run, query, slice, &destinations)).transpose()?;
                 let (mut output, simulation) = dry_run.run_slice(slice, destinations, &self.bases)?;
@@ -128,7 +127,7 @@ impl Executor {
                         base.as_ref(),
                         &simulation,
                         assertions,
-                        &[],
+                        &Default::default(),
                         progress,
                     )?);
                     intact.discard_diff_details();

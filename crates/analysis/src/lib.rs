@@ -41,7 +41,7 @@ pub use dry_run_layout::DryRunLayout;
 pub use error::AnalysisError;
 pub use executor::{Executor, NetworkState};
 pub use explain::explain_simulated_route;
-pub use gate::{Allowance, Overrides, Verdict, VerdictState};
+pub use gate::{Allowance, FindingKind, Overrides, Verdict, VerdictState};
 pub use job::{Job, JobOutput, JobReport, Task};
 pub use metaroute_engine::Progress;
 pub use query::*;
@@ -52,6 +52,6 @@ pub use render::{
 pub use report::*;
 pub use routes::{Lookup, list_routes, parse_lookups, parse_routes_csv, write_routes_csv};
 pub use scenario::Scenario;
-pub use selector::list_destinations_within;
+pub use selector::{PrefixItem, list_destinations_within};
 pub use slice::{Slice, list_base_destinations};
 pub use traffic::write_loads_csv;

@@ -37,6 +37,19 @@ impl PrefixTree {
         Self { sorted_prefixes: order.iter().map(|&index| prefixes[index]).collect(), order, parents, has_packets }
     }
 
+    /// Returns `index`, then the indexes of the prefixes that cover it, longest first.
+    #[inline]
+    pub(crate) fn list_matches(&self, index: u32) -> impl Iterator<Item = u32> + Clone {
+        std::iter::successors(Some(index), |&index| self.parents[index as usize])
+    }
+
+    /// Returns the index of each prefix that is more specific than `block`, with that prefix, in ascending order.
+    pub(crate) fn list_longer_prefixes(&self, block: IpNet) -> impl Iterator<Item = (usize, IpNet)> {
+        let start = self.sorted_prefixes.partition_point(|prefix| *prefix <= block);
+        let tail = self.order[start..].iter().copied().zip(self.sorted_prefixes[start..].iter().copied());
+        tail.take_while(move |(_, prefix)| block.contains(prefix))
+    }
+
     /// Returns the index of the longest prefix that is equal to `target` or covers it.
     pub(crate) fn find_longest_match(&self, target: IpNet) -> Option<usize> {
         // Every match precedes `target`, and covers the prefixes between them.

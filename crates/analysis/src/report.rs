@@ -46,6 +46,9 @@ impl PhaseReport {
 /// The result of a dry run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DryRunReport {
+    /// What the change makes worse: first what the gate refuses, then what an override or exception allows.
+    #[serde(default)]
+    pub findings: Vec<Finding>,
     /// The initial convergence, then one entry for each phase of the events.
     pub phases: Vec<PhaseReport>,
     /// The diff of phase 0. Present if the dry run has a base.
@@ -58,10 +61,13 @@ pub struct DryRunReport {
     /// The symbols that the policy quotes and the network lacks, unless the same is true of the base.
     #[serde(default)]
     pub unknown_names: Vec<String>,
-    /// Whether more links lack a `relation` than in the base, so that a leak over them cannot be found.
+    /// Whether the change removes a link's `relation` or an origination's `class`, so that a leak could go unnoticed.
     #[serde(default)]
     pub removes_relations: bool,
     pub assertions: Vec<AssertionResult>,
+    /// The assertions that were checked only in part, and have no violation in that part.
+    #[serde(default)]
+    pub undecided_assertions: Vec<UndecidedAssertion>,
     /// The failures that the change makes worse or better, if the request asked for them.
     #[serde(default)]
     pub sweep: Option<Box<SweepReport>>,

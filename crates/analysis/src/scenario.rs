@@ -31,9 +31,9 @@ impl Scenario {
     }
 
     /// Applies the steps of `phase` that fit this network, which may be another inventory than they were written for.
-    /// Returns a warning for the first step that does not. A canary is part of the change, so the base omits it.
+    /// Returns a warning for the first step that does not. A rollout or canary is part of the change.
     pub(crate) fn apply_phase_to_base(&mut self, file_name: &str, phase: &Phase) -> Option<String> {
-        let steps = phase.steps.iter().filter(|step| !matches!(step.kind, StepKind::Canary { .. }));
+        let steps = phase.steps.iter().filter(|step| matches!(step.kind, StepKind::Event(_)));
         let errors: Vec<_> = steps.filter_map(|step| self.apply_step(file_name, step).err()).collect();
         errors.first().map(|error| format!("the base is compared without an event that does not fit it: {error}"))
     }

@@ -36,6 +36,7 @@ pub fn to_audit_report(result: Result<LocalReport, ReadError>, has_quorum: bool)
         is_complete: outage.is_empty(),
         outage,
         assertions: None,
+        undecided_assertions: Vec::new(),
     })
 }
 

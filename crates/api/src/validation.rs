@@ -1,9 +1,10 @@
 //! Checks of requests that need no state of the cluster.
 
 use crate::{
-    ADMIN_TOKEN_NAME, Allowance, ApiError, ApiResult, Overrides, RolloutRequest, TokenRequest, VerifyRequest,
-    WorkerRequest,
+    ADMIN_TOKEN_NAME, ApiError, ApiResult, ErrorKind, Identity, Overrides, Right, RolloutRequest, TokenRequest,
+    VerifyRequest, WorkerRequest,
 };
+use metaroute_analysis::FindingKind;
 use metaroute_network::list_content_lines;
 use metaroute_transport::Role;
 
@@ -50,19 +51,33 @@ pub(crate) fn require_assertions(text: &str) -> ApiResult<()> {
     Ok(())
 }
 
-fn validate_overrides(overrides: &Overrides, is_rollback: bool) -> ApiResult<()> {
-    require!(
-        is_rollback || !overrides.allow.contains(&Allowance::Assertion),
-        "only a rollback accepts `--allow assertion`; for any other change, an admin must edit the assertions"
-    );
-    for prefix in &overrides.allow_loss_to {
-        require!(
-            *prefix == prefix.trunc(),
-            "allow_loss_to: {prefix} has host bits set; its network is {}",
-            prefix.trunc()
-        );
+/// Refuses the allowance `assertion`, unless an admin asks for it or the request only undoes changes.
+pub(crate) fn authorize_overrides(
+    overrides: &Overrides,
+    Identity { name, right }: &Identity,
+    is_undo: bool,
+) -> ApiResult<()> {
+    if *right == Right::Admin
+        || is_undo
+        || overrides.allow.iter().all(|allowance| allowance.kind != FindingKind::Assertion)
+    {
+        return Ok(());
     }
-    Ok(())
+    let message = format!(
+        "token `{name}` has the right `{right}`; `--allow assertion` needs `admin`, or a rollback whose base is not \
+         older than the version that it restores"
+    );
+    Err(ApiError::new(ErrorKind::Forbidden, message))
+}
+
+/// Returns whether `request` only undoes changes. A rollback from an older base applies the changes since that base.
+pub(crate) fn is_undo(request: &RolloutRequest) -> bool {
+    let base = &request.base;
+    let is_newer = |target| base.base_version.or(request.expect_version).is_none_or(|version| version >= target);
+    request.rollback_version.is_some_and(is_newer)
+        && request.network.is_none()
+        && base.policy_checkout.is_none()
+        && base.network_checkout.is_none()
 }
 
 /// A request body with checks beyond those of its deserialization.
@@ -72,10 +87,8 @@ pub trait Validate {
 }
 
 impl Validate for VerifyRequest {
-    /// Refuses empty assertions, and overrides that a rollout of the same change could not have.
     fn validate(&self) -> ApiResult<()> {
-        self.assertions.as_deref().map_or(Ok(()), require_assertions)?;
-        validate_overrides(&self.overrides, false)
+        self.assertions.as_deref().map_or(Ok(()), require_assertions)
     }
 }
 
@@ -84,7 +97,6 @@ impl Validate for RolloutRequest {
         let source_count = usize::from(self.policy.is_some()) + usize::from(self.rollback_version.is_some());
         require!(source_count < 2, "policy and rollback_version exclude each other");
         require!(source_count == 1 || self.network.is_some(), "a rollout needs policy, rollback_version or network");
-        validate_overrides(&self.overrides, self.rollback_version.is_some() && self.network.is_none())?;
         require!(
             !self.rollback_inventory || (self.rollback_version.is_some() && self.network.is_none()),
             "rollback_inventory needs rollback_version, and excludes network"

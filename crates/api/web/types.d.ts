@@ -72,7 +72,7 @@ type TrafficChange = {
   moved_mbps: number;
   newly_dropped_mbps: number;
   newly_delivered_mbps: number;
-  base_max_utilization: number;
+  base_max_utilization: number | null;
   links: { link: LinkLoad; old_load_mbps: number; old_utilization: number; demands: MovedDemand[] }[];
 };
 type LatencyChange = {
@@ -138,8 +138,8 @@ type AssertionResult = {
 type SourceDiff = { added_line_count: number; removed_line_count: number; text: string; is_truncated: boolean };
 type TableDiff = { added_count: number; removed_count: number; changed_count: number; samples: string[] };
 type InventoryDiff = Record<string, TableDiff>;
-type Allowance = "leak" | "unknown-name" | "overload" | "assertion";
-type Overrides = { allow_loss: boolean; allow_loss_to: string[]; allow: Allowance[] };
+type Finding = { is_allowed: boolean; description: string; allowance: string | null };
+type Overrides = { allow_loss: boolean; allow_loss_to: string[]; allow: string[] };
 type Verdict = {
   state: string;
   reason: string | null;
@@ -157,10 +157,12 @@ type Verdict = {
     convergence_seconds: number;
     routed_count: number;
     violation_count: number;
-    traffic: { max_utilization: number } | null;
+    traffic: { max_utilization: number | null } | null;
   }[];
   diff: Diff | null;
   comparisons: StateComparison[];
+  findings: Finding[];
+  undecided_assertions: { text: string; reason: string }[];
   assertions: AssertionResult[];
   warnings: string[];
   events: string[];

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use metaroute_analysis::FindingKind;
 use metaroute_controller::leader::{Request, Response, Submission, Write};
 use metaroute_controller::state::State;
 use metaroute_network::{Network, NetworkFiles};
@@ -85,7 +86,9 @@ impl Cluster {
         let mut request = RolloutRequest {
             request_id: marker.clone(),
             overrides: Overrides {
-                allow: [Allowance::Leak, Allowance::UnknownName].into(),
+                allow: [FindingKind::Diversion, FindingKind::Leak, FindingKind::UnknownName]
+                    .map(Allowance::from)
+                    .into(),
                 ..Overrides::from_allow_loss(true)
             },
             timeout: (*[0.2, 20.0, 20.0].choose(&mut self.rng).unwrap()).try_into().unwrap(),

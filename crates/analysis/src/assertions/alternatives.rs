@@ -1,6 +1,7 @@
 //! Decides whether any policy could satisfy an `avoid` without losing the route or creating a valley.
 
 use super::measure::{SEQUENCE_LIMIT, Triggers, advance_sequence};
+use crate::forwarding::Origin;
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, RouterId};
 
@@ -43,10 +44,13 @@ impl AlternativeGraph {
     }
 
     /// Returns a predicate: whether a router has a path to one of `origins` with neither forbidden sequence.
-    pub(super) fn find_alternatives(&self, origins: Vec<RouterId>) -> impl Fn(RouterId) -> bool {
+    pub(super) fn find_alternatives(&self, origins: &[Origin]) -> impl Fn(RouterId) -> bool {
         // By node, then by the values of the two sequences.
         let mut is_visited = vec![[[false; 2]; 2]; self.edges.len()];
-        let mut stack = origins.into_iter().map(|origin| (self.nodes[origin as usize], 0_u64, 0_u64)).collect_vec();
+        let mut stack = origins
+            .iter()
+            .map(|origin| (self.nodes[origin.router as usize], 0_u64, u64::from(origin.is_upstream)))
+            .collect_vec();
         while let Some((node, transit, valley)) = stack.pop() {
             if transit.max(valley) <= SEQUENCE_LIMIT
                 && !std::mem::replace(&mut is_visited[node][transit as usize][valley as usize], true)

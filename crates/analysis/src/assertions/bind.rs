@@ -2,16 +2,19 @@
 
 use super::alternatives::AlternativeGraph;
 use super::check::{BoundSet, Check, Checks, Test};
-use super::measure::{Measure, SEQUENCE_LIMIT, Triggers, list_transit_triggers, read_costs, read_valley_triggers};
+use super::measure::{
+    Measure, SEQUENCE_LIMIT, Triggers, UNKNOWN_SUM, list_transit_triggers, read_costs, read_valley_triggers,
+};
 use super::{Assertion, Assertions, Rule};
 use crate::FailureKind;
+use crate::forwarding::Owners;
 use crate::prefix_tree::PrefixTree;
-use crate::selector::{PrefixItem, RouterSelector, select_routers};
+use crate::selector::{PrefixItem, RouterSelector, VersionRule, select_in_versions};
 use crate::sweep::{NO_GROUP_MESSAGE, has_shared_risk_groups};
 use foldhash::HashMap;
-use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{DEMANDS_FILE, Network, RouterId};
+use metaroute_policy::PrefixList;
 use std::sync::Arc;
 
 const DELAY_COLUMN: &str = "delay_us";
@@ -21,10 +24,6 @@ pub(super) struct Binding {
     /// Describes an unknown value of a router selector, or a link that lacks a column.
     pub(super) error: Option<String>,
     pub(super) unmatched_items: Vec<PrefixItem>,
-    /// The items that select only destinations without packets.
-    pub(super) shadowed_items: Vec<PrefixItem>,
-    /// A destination that the assertion names, and that has no packets to judge.
-    pub(super) shadowed_prefix: Option<IpNet>,
 }
 
 /// Identifies the measures that checks share.
@@ -40,17 +39,21 @@ type Resolved<T> = (T, Option<String>);
 
 struct Binder<'a> {
     network: &'a Network,
+    base: Option<&'a Network>,
     checks: Checks,
     valley_triggers: Resolved<Vec<Triggers>>,
     /// The live routers that each selector matches.
-    router_sets: HashMap<&'a RouterSelector, Resolved<Arc<[bool]>>>,
+    router_sets: HashMap<(&'a RouterSelector, VersionRule), Resolved<Arc<[bool]>>>,
     measure_indexes: HashMap<MeasureKey<'a>, Resolved<usize>>,
     /// The first error of the current assertion.
     error: Option<String>,
 }
 
 impl Checks {
-    pub(crate) fn new(assertions: &Assertions, network: &Network) -> Self {
+    /// A router selector also matches the routers that it matches in `base`.
+    pub(crate) fn new(assertions: &Assertions, network: &Network, base: Option<&Network>) -> Self {
+        let tree = PrefixTree::new(network.prefixes());
+        let owners = Arc::new(assertions.find_owners(network, &tree));
         let (items, measures, delay_index, increase_limits, unmeasured_indexes, bindings) = Default::default();
         let leak_assertion = Assertion {
             line: 0,
@@ -61,15 +64,8 @@ impl Checks {
         };
         let mut binder = Binder {
             network,
-            checks: Self {
-                tree: PrefixTree::new(network.prefixes()),
-                items,
-                measures,
-                delay_index,
-                increase_limits,
-                unmeasured_indexes,
-                bindings,
-            },
+            base: base.filter(|base| !base.shares_attributes_with(network)),
+            checks: Self { tree, owners, items, measures, delay_index, increase_limits, unmeasured_indexes, bindings },
             valley_triggers: read_valley_triggers(network),
             router_sets: HashMap::default(),
             measure_indexes: HashMap::default(),
@@ -79,7 +75,7 @@ impl Checks {
         binder.checks.bindings = assertions.items.iter().map(|assertion| binder.bind_assertion(assertion)).collect();
         let index = binder.add_sum(DELAY_COLUMN);
         let mut checks = binder.checks;
-        let has_delays = matches!(&checks.measures[index].0, Measure::Sum(costs) if costs.iter().any(|&cost| cost > 0));
+        let has_delays = matches!(&checks.measures[index].0, Measure::Sum(costs) if costs.iter().any(|cost| (1..UNKNOWN_SUM).contains(cost)));
         checks.delay_index = has_delays.then_some(index);
         checks.increase_limits.sort_by_key(|&(measure_index, ..)| measure_index);
         for (_, sets) in &mut checks.measures {
@@ -91,6 +87,19 @@ impl Checks {
 }
 
 impl Assertions {
+    /// Only `avoid` asks where else the packets of a destination could end.
+    fn find_owners(&self, network: &Network, tree: &PrefixTree) -> Owners {
+        let avoidances = self.items.iter().filter(|assertion| matches!(assertion.rule, Rule::Avoid(_)));
+        let selectors: Option<Vec<_>> = avoidances.map(|assertion| assertion.prefixes.as_ref()).collect();
+        let prefixes = selectors.map(|selectors| {
+            PrefixList::new(
+                String::new(),
+                selectors.iter().flat_map(|selector| selector.list_ranges(network)).collect(),
+            )
+        });
+        Owners::new(network, tree, |id| prefixes.as_ref().is_none_or(|list| list.contains(&network.get_prefix(id))))
+    }
+
     /// Returns the index of the check that decides each assertion. An auxiliary check follows some of them.
     pub(crate) fn list_check_indexes(&self) -> impl Iterator<Item = usize> {
         self.items.iter().scan(Checks::LEAK_INDEX + 1, |next_index, assertion| {
@@ -103,7 +112,8 @@ impl Assertions {
 impl<'a> Binder<'a> {
     fn bind_assertion(&mut self, assertion: &'a Assertion) -> Binding {
         let (tests, measure_index) = self.bind_rule(&assertion.rule);
-        let (is_router_checked, judges_packets) = (self.select_routers(&assertion.routers), assertion.judges_packets());
+        let (is_router_checked, judges_packets) =
+            (self.select_routers(&assertion.routers, VersionRule::Either), assertion.judges_packets());
         let prefixes = assertion.prefixes.as_ref().map(|selector| selector.resolve_list(self.network));
         let Checks { tree, items, measures, unmeasured_indexes, .. } = &mut self.checks;
         for test in tests {
@@ -131,18 +141,7 @@ impl<'a> Binder<'a> {
             let judges_packets = judges_packets || test == Test::UnreachableWithoutRoute;
             items.push(Check { test, judges_packets, is_router_checked, prefixes });
         }
-        let is_shadowed = |prefix: &IpNet| {
-            self.network.find_destination(prefix).is_some_and(|destination| !tree.has_packets[destination as usize])
-        };
-        let items = assertion.prefixes.iter().filter(|_| judges_packets).flat_map(|selector| selector.items());
-        Binding {
-            shadowed_prefix: items.map(|item| item.get_prefix()).find(is_shadowed),
-            shadowed_items: (assertion.prefixes.iter().filter(|_| judges_packets))
-                .flat_map(|selector| selector.list_shadowed_items(self.network, tree))
-                .collect(),
-            unmatched_items: assertion.list_unmatched_items(self.network, tree),
-            error: self.error.take(),
-        }
+        Binding { unmatched_items: assertion.list_unmatched_items(self.network, tree), error: self.error.take() }
     }
 
     /// Returns the tests of `rule`, and the index of their measure.
@@ -155,18 +154,18 @@ impl<'a> Binder<'a> {
             }
             Rule::Reachable => (vec![Test::Reachable { is_expected: true }], None),
             Rule::Unreachable => (vec![Test::Reachable { is_expected: false }], None),
-            Rule::Origin(selector) => (vec![Test::Origin(self.select_routers(selector))], None),
+            Rule::Origin(selector) => (vec![Test::Origin(self.select_routers(selector, VersionRule::Both))], None),
             Rule::Prohibited => (vec![Test::Prohibited, Test::UnreachableWithoutRoute], None),
             Rule::OnlyChange(selector) => (vec![Test::Unchanged(selector.resolve_list(network))], None),
             Rule::Avoid(selector) => {
-                let triggers = list_transit_triggers(network, &self.select_routers(selector));
+                let triggers = list_transit_triggers(network, &self.select_routers(selector, VersionRule::Either));
                 let graph = AlternativeGraph::new(network, &triggers, &self.valley_triggers.0);
                 let index = self.add_measure(MeasureKey::Transit(selector), Measure::Sequence, || (triggers, None));
                 (vec![Test::Sequence, Test::UnavoidableSequence(graph)], Some(index))
             }
             Rule::ValleyFree => {
                 let triggers = self.valley_triggers.clone();
-                (vec![Test::Sequence], Some(self.add_measure(MeasureKey::Valley, Measure::Sequence, || triggers)))
+                (vec![Test::Sequence], Some(self.add_measure(MeasureKey::Valley, Measure::Valley, || triggers)))
             }
             Rule::Maximum { column, limit } => (vec![Test::Sum(*limit)], Some(self.add_sum(column))),
             Rule::MaximumIncrease { column, limit } => {
@@ -186,9 +185,9 @@ impl<'a> Binder<'a> {
         self.add_measure(MeasureKey::Sum(column), Measure::Sum, || read_costs(network, column))
     }
 
-    fn select_routers(&mut self, selector: &'a RouterSelector) -> Arc<[bool]> {
-        let resolved = self.router_sets.entry(selector).or_insert_with(|| {
-            let (is_selected, error) = select_routers(selector, self.network);
+    fn select_routers(&mut self, selector: &'a RouterSelector, rule: VersionRule) -> Arc<[bool]> {
+        let resolved = self.router_sets.entry((selector, rule)).or_insert_with(|| {
+            let (is_selected, error) = select_in_versions(selector, self.network, self.base, rule);
             let routers = 0..self.network.router_count() as RouterId;
             (routers.map(|router| is_selected[router as usize] && self.network.is_router_live(router)).collect(), error)
         });

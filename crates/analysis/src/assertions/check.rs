@@ -4,7 +4,7 @@ use super::IncreaseLimit;
 use super::alternatives::AlternativeGraph;
 use super::bind::Binding;
 use super::measure::{Measure, SEQUENCE_LIMIT};
-use crate::forwarding::{Forwarding, PathForest};
+use crate::forwarding::{Forwarding, Owners, PathForest};
 use crate::prefix_tree::PrefixTree;
 use ipnet::IpNet;
 use metaroute_network::{DestinationId, Network, RouterId};
@@ -17,6 +17,7 @@ const MAX_SELECTION_TEST_COUNT: usize = 8;
 /// The assertions and the gate's test for leaks, bound to one state of the network.
 pub(crate) struct Checks {
     pub(crate) tree: PrefixTree,
+    pub(crate) owners: Arc<Owners>,
     /// The same assertions have the same indexes on every network.
     pub(crate) items: Vec<Check>,
     /// Each measure with its bounds, lowest limit first. The same assertions give the same indexes on every network.
@@ -55,10 +56,10 @@ pub(super) enum Test {
     Reachable {
         is_expected: bool,
     },
-    /// Whether each router may deliver the packets.
+    /// Whether the packets may end at an origination of each router.
     Origin(Arc<[bool]>),
     Prohibited,
-    /// Violated by packets that reach an origin from a router that has no route to their destination.
+    /// Violated by packets that are delivered from a router that has no route to their destination.
     UnreachableWithoutRoute,
     /// The check's [`Measure::Sum`] is at most this limit.
     Sum(u64),
@@ -80,7 +81,26 @@ pub(crate) struct Violation {
     pub(crate) router: RouterId,
 }
 
+impl Violation {
+    /// Returns the violation of a check that measures nothing.
+    pub(crate) fn new(router: RouterId) -> Self {
+        Self { value: Reverse(None), router }
+    }
+
+    /// Returns whether `others`, which is sorted by router, has one at `counterpart` that is at least as bad.
+    pub(crate) fn is_matched_in(&self, others: &[Self], counterpart: Option<RouterId>) -> bool {
+        let index = counterpart.and_then(|router| others.binary_search_by_key(&router, |other| other.router).ok());
+        index.is_some_and(|index| others[index].value.0 >= self.value.0)
+    }
+}
+
 impl Check {
+    /// Returns whether the check still judges the packets of a selected destination in the change that removes it.
+    pub(crate) fn follows_removed_prefixes(&self) -> bool {
+        self.prefixes.is_some()
+            && !matches!(self.test, Test::Reachable { is_expected: false } | Test::UnreachableWithoutRoute)
+    }
+
     pub(crate) fn contains_prefix(&self, prefix: IpNet) -> bool {
         self.prefixes.as_ref().is_none_or(|list| list.contains(&prefix))
     }
@@ -99,7 +119,7 @@ impl Check {
                 .map(|router| Violation { value: Reverse(get_value(router)), router })
                 .collect()
         };
-        let is_reachable = |router| forest.is_reachable(forwarding, router);
+        let is_reachable = |router| forest.is_delivered(router);
         let has_sequence =
             |router| forest.get_value(router) > SEQUENCE_LIMIT && (self.judges_packets || forest.has_route(router));
         match &self.test {
@@ -112,7 +132,7 @@ impl Check {
             Test::Sum(limit) => list_routers(&|router| forest.get_value(router) > *limit),
             Test::Sequence => list_routers(&has_sequence),
             Test::UnavoidableSequence(graph) => {
-                let has_alternative = graph.find_alternatives(forwarding.list_effective_origins());
+                let has_alternative = graph.find_alternatives(forwarding.candidates);
                 list_routers(&|router| has_sequence(router) && !has_alternative(router))
             }
             Test::Unchanged(_) | Test::Deferred => Vec::new(),
@@ -130,15 +150,35 @@ impl Checks {
     }
 
     /// Sets the value of each path of `forest` to that of the measure at `index`.
-    pub(crate) fn measure_paths(&self, index: usize, forest: &mut PathForest) {
-        self.measures[index].0.measure_paths(forest);
+    pub(crate) fn measure_paths(&self, index: usize, forwarding: &Forwarding, forest: &mut PathForest) {
+        self.measures[index].0.measure_paths(forwarding, forest);
     }
 
     /// Returns whether the check at `index` applies to `destination`.
     pub(crate) fn applies_to(&self, index: usize, network: &Network, destination: DestinationId) -> bool {
         let check = &self.items[index];
-        (!check.judges_packets || self.tree.has_packets[destination as usize])
-            && check.contains_prefix(network.get_prefix(destination))
+        match check.judges_packets {
+            true => self.tree.has_packets[destination as usize] && self.selects_packets(index, network, destination),
+            false => check.contains_prefix(network.get_prefix(destination)),
+        }
+    }
+
+    /// Returns `destination`, and each covering one that its packets stand for: one that has no packets of its own, or
+    /// one within which an event announced `destination`.
+    pub(crate) fn list_represented_destinations(
+        &self,
+        destination: DestinationId,
+    ) -> impl Iterator<Item = DestinationId> {
+        std::iter::successors(Some(destination), |&child| {
+            self.tree.parents[child as usize].filter(|&parent| {
+                !self.tree.has_packets[parent as usize] || self.owners.is_announced_within_assignment(child)
+            })
+        })
+    }
+
+    pub(crate) fn selects_packets(&self, index: usize, network: &Network, destination: DestinationId) -> bool {
+        self.list_represented_destinations(destination)
+            .any(|id| self.items[index].contains_prefix(network.get_prefix(id)))
     }
 
     /// Returns the index of each check that passes `is_selected` and that some of `routers` violate, with the
@@ -163,7 +203,7 @@ impl Checks {
             if bounds.clone().nth(MAX_SELECTION_TEST_COUNT).is_none() && !bounds.any(|&(_, index)| is_selected(index)) {
                 continue;
             }
-            let maximum = measure.measure_paths(forest);
+            let maximum = measure.measure_paths(forwarding, forest);
             for set in sets.iter().take_while(|set| set.bounds[0].0 < maximum) {
                 let is_checked = &self.items[set.bounds[0].1].is_router_checked;
                 let candidates = if routers.len() == is_checked.len() { &set.routers } else { routers };

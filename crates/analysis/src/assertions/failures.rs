@@ -2,15 +2,6 @@
 
 use super::{Assertions, Rule};
 use crate::FailureKind;
-use crate::selector::select_routers;
-use metaroute_network::Network;
-
-/// A `max utilization` assertion.
-pub(crate) struct UtilizationLimit {
-    pub(crate) line: u32,
-    pub(crate) fraction: f64,
-    pub(crate) is_router_checked: Vec<bool>,
-}
 
 impl Assertions {
     /// Returns the kinds of failure and the check index of each `survives`.
@@ -28,17 +19,5 @@ impl Assertions {
             !assertion.needs_base() && !matches!(assertion.rule, Rule::Survives(_) | Rule::Utilization(_))
         });
         checks.map(|(_, index)| index).collect()
-    }
-
-    pub(crate) fn list_utilization_limits(&self, network: &Network) -> Vec<UtilizationLimit> {
-        let limits = self.items.iter().filter_map(|assertion| {
-            let Rule::Utilization(fraction) = assertion.rule else { return None };
-            Some(UtilizationLimit {
-                line: assertion.line,
-                fraction,
-                is_router_checked: select_routers(&assertion.routers, network).0,
-            })
-        });
-        limits.collect()
     }
 }

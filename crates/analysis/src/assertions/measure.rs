@@ -1,6 +1,6 @@
 //! Functions of a path that read its arcs from the origin outward.
 
-use crate::forwarding::PathForest;
+use crate::forwarding::{Forwarding, PathForest};
 use metaroute_network::{ArcId, Network, parse_integer};
 
 /// Whether an arc is the first, and whether it is the second, of two that must not follow each other on a path.
@@ -9,6 +9,9 @@ pub(super) type Triggers = [bool; 2];
 /// The highest value of a [`Measure::Sequence`] on a path that does not have the forbidden sequence.
 pub(super) const SEQUENCE_LIMIT: u64 = 1;
 
+/// The cost of an arc whose cell is empty, and the [`Measure::Sum`] of every path over it. It exceeds every limit.
+pub(crate) const UNKNOWN_SUM: u64 = u64::MAX;
+
 /// Each variant has one entry for each arc.
 #[derive(PartialEq)]
 pub(super) enum Measure {
@@ -16,14 +19,20 @@ pub(super) enum Measure {
     Sum(Vec<u64>),
     /// 1 after a first trigger, and 2 after a second trigger on a later arc.
     Sequence(Vec<Triggers>),
+    /// A `Sequence` that starts at 1 if the origination was learned from a peer or provider.
+    Valley(Vec<Triggers>),
 }
 
 impl Measure {
     /// Sets the value of each path of `forest`, and returns the highest.
-    pub(super) fn measure_paths(&self, forest: &mut PathForest) -> u64 {
+    pub(super) fn measure_paths(&self, forwarding: &Forwarding, forest: &mut PathForest) -> u64 {
+        let is_upstream = |router| forwarding.tables[0].find_origin(router).is_some_and(|origin| origin.is_upstream);
         match self {
-            Self::Sum(costs) => forest.fold_paths(costs, u64::saturating_add),
-            Self::Sequence(triggers) => forest.fold_paths(triggers, advance_sequence),
+            Self::Sum(costs) => forest.fold_paths(costs, |_| 0, u64::saturating_add),
+            Self::Sequence(triggers) => forest.fold_paths(triggers, |_| 0, advance_sequence),
+            Self::Valley(triggers) => {
+                forest.fold_paths(triggers, |router| is_upstream(router).into(), advance_sequence)
+            }
         }
     }
 }
@@ -33,17 +42,18 @@ pub(super) fn advance_sequence(value: u64, [first, second]: Triggers) -> u64 {
     value + u64::from((value == 0) & first | (value == 1) & second)
 }
 
-/// Returns the value of each arc, and an error message if one has no `expected` value. That arc has the default.
-fn read_arcs<T: Default>(
+/// Returns the value of each arc, and an error message if one has no `expected` value. That arc has `unknown`.
+fn read_arcs<T: Copy>(
     network: &Network,
     expected: &str,
+    unknown: T,
     read_value: impl Fn(ArcId) -> Option<T>,
 ) -> (Vec<T>, Option<String>) {
     let mut invalid_arc = None;
     let values = (0..network.arc_count() as ArcId).map(|arc| {
         read_value(arc).unwrap_or_else(|| {
             invalid_arc.get_or_insert(arc);
-            T::default()
+            unknown
         })
     });
     let values = values.collect();
@@ -72,7 +82,7 @@ pub(super) fn read_valley_triggers(network: &Network) -> (Vec<Triggers>, Option<
         ("customer", [false, true]),
         ("internal", [false, false]),
     ];
-    read_arcs(network, "`relation`", |arc| {
+    read_arcs(network, "`relation`", [false; 2], |arc| {
         let cell = network.get_link_attribute(arc, "relation")?;
         Some(relations.iter().find(|(name, _)| name.eq_ignore_ascii_case(cell))?.1)
     })
@@ -80,7 +90,7 @@ pub(super) fn read_valley_triggers(network: &Network) -> (Vec<Triggers>, Option<
 
 /// The column `hops` is 1 unless `links.csv` has a value for it.
 pub(super) fn read_costs(network: &Network, column: &str) -> (Vec<u64>, Option<String>) {
-    read_arcs(network, &format!("integer `{column}`"), |arc| {
+    read_arcs(network, &format!("integer `{column}`"), UNKNOWN_SUM, |arc| {
         network.get_link_attribute(arc, column).map_or((column == "hops").then_some(1), parse_integer)
     })
 }

@@ -9,14 +9,16 @@ mod parse;
 mod results;
 mod utilization;
 
+use crate::Allowance;
 use crate::error::{AnalysisError, Result};
 use crate::prefix_tree::PrefixTree;
 use crate::selector::{PrefixItem, PrefixSelector, RouterSelector};
 pub(crate) use check::{Check, Checks, Violation};
-pub(crate) use failures::UtilizationLimit;
+pub(crate) use measure::UNKNOWN_SUM;
 use metaroute_network::{Network, hash_text, list_content_lines};
-pub(crate) use results::AssertionOutputs;
+pub(crate) use results::{AssertionOutputs, describe_failure};
 use serde::{Deserialize, Serialize};
+pub(crate) use utilization::UtilizationLimit;
 
 /// Each assertion can cost a pass over all routes.
 const MAX_ASSERTION_COUNT: usize = 1000;
@@ -30,6 +32,8 @@ pub struct Assertions {
     /// A cache key that does not retain the selectors, which can be megabytes long.
     pub(crate) text_hash: u64,
     items: Vec<Assertion>,
+    /// The standing exceptions, each with its line.
+    pub(crate) exceptions: Vec<(u32, Allowance)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,10 +50,10 @@ struct Assertion {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Rule {
-    /// Packets are delivered at an origin of their destination.
+    /// Packets are delivered.
     Reachable,
     Unreachable,
-    /// Packets are delivered at none but these routers.
+    /// Packets end at no origination but those of these routers.
     Origin(RouterSelector),
     /// No packet enters these routers and leaves them again.
     Avoid(RouterSelector),
@@ -65,7 +69,7 @@ enum Rule {
     },
     /// No link's load exceeds this fraction of its capacity.
     Utilization(f64),
-    /// Packets that reach an origin still do after any single failure of these kinds.
+    /// Packets that are delivered still are after any single failure of these kinds.
     Survives(Vec<crate::FailureKind>),
     /// There is no route.
     Prohibited,
@@ -113,16 +117,24 @@ impl Assertions {
         if text.len() > MAX_FILE_BYTES {
             return Err(AnalysisError::Input(format!("{file_name}: the file exceeds {} MiB", MAX_FILE_BYTES >> 20)));
         }
-        let mut items = Vec::new();
+        let mut assertions = Self { file_name: file_name.to_owned(), ..Self::default() };
         for (line, content) in list_content_lines(text) {
-            let assertion = match items.len() < MAX_ASSERTION_COUNT {
-                true => parse::parse_assertion(line, &content),
-                false => Err(format!("the file has more than {MAX_ASSERTION_COUNT} assertions")),
-            };
-            items.push(assertion.map_err(|message| AnalysisError::from_line(file_name, line, message))?);
+            assertions
+                .add_line(line, &content)
+                .map_err(|message| AnalysisError::from_line(file_name, line, message))?;
         }
-        let text_hash = if items.is_empty() { 0 } else { hash_text(text) };
-        Ok(Self { file_name: file_name.to_owned(), text_hash, items })
+        Ok(Self { text_hash: if assertions.is_empty() { 0 } else { hash_text(text) }, ..assertions })
+    }
+
+    fn add_line(&mut self, line: u32, content: &str) -> Result<(), String> {
+        match content.split_once(char::is_whitespace).filter(|(name, _)| name.eq_ignore_ascii_case("allow")) {
+            Some((_, exception)) => self.exceptions.push((line, exception.parse()?)),
+            None => self.items.push(parse::parse_assertion(line, content)?),
+        }
+        match self.items.len().max(self.exceptions.len()) <= MAX_ASSERTION_COUNT {
+            true => Ok(()),
+            false => Err(format!("the file has more than {MAX_ASSERTION_COUNT} assertions or exceptions")),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -135,10 +147,13 @@ impl Assertions {
 
     /// Refuses an assertion that names a router, column or prefix that `network` lacks, since it could never fail.
     pub fn validate(&self, network: &Network) -> Result<()> {
+        for (line, exception) in &self.exceptions {
+            exception.validate(network).map_err(|message| AnalysisError::from_line(&self.file_name, *line, message))?;
+        }
         if self.is_empty() {
             return Ok(());
         }
-        let checks = Checks::new(self, network);
+        let checks = Checks::new(self, network, None);
         let errors = checks.bindings.iter().map(|binding| {
             binding.error.clone().or_else(|| Some(binding.unmatched_items.first()?.describe_mismatch()))
         });

@@ -3,21 +3,18 @@
 use super::{Assertion, IncreaseLimit, Rule};
 use crate::FailureKind;
 use crate::render::abbreviate_text;
+use crate::selector::{Clauses, parse_clauses};
 use itertools::Itertools;
 
 const USAGE: &str = "expected `reachable`, `unreachable`, `origin ROUTERS`, `avoid ROUTERS`, `max COLUMN NUMBER`, \
     `max-increase COLUMN NUMBER`, `max utilization NUMBER%`, `survives KINDS`, `prohibited`, \
-    `valley-free` or `only-change PREFIXES`, \
+    `valley-free`, `only-change PREFIXES` or `allow FINDING`, \
     then optionally `from ROUTERS` and `to PREFIXES`";
 
 pub(super) fn parse_assertion(line: u32, text: &str) -> Result<Assertion, String> {
-    let words = text.split_whitespace().collect_vec();
-    let is_keyword = |word: &str| word.eq_ignore_ascii_case("from") || word.eq_ignore_ascii_case("to");
-    let mut clauses =
-        words.chunk_by(|_, next| !is_keyword(next)).map(|clause| (clause[0].to_lowercase(), &clause[1..]));
-    let (name, arguments) = clauses.next().ok_or(USAGE)?;
+    let Clauses { name, arguments, routers, prefixes } = parse_clauses(text)?;
     let text = abbreviate_text(text);
-    let rule = match (name.as_str(), arguments) {
+    let rule = match (name.as_str(), &arguments[..]) {
         ("reachable", []) => Rule::Reachable,
         ("unreachable", []) => Rule::Unreachable,
         ("origin", _) => Rule::Origin(arguments.join(" ").parse()?),
@@ -39,16 +36,7 @@ pub(super) fn parse_assertion(line: u32, text: &str) -> Result<Assertion, String
         ("only-change", _) => Rule::OnlyChange(arguments.join(" ").parse()?),
         _ => return Err(format!("`{text}`: {USAGE}")),
     };
-    let (mut routers, mut prefixes) = (None, None);
-    for (keyword, arguments) in clauses {
-        let is_repeated = match keyword.as_str() {
-            "from" => routers.replace(arguments.join(" ").parse()?).is_some(),
-            _ => prefixes.replace(arguments.join(" ").parse()?).is_some(),
-        };
-        if is_repeated {
-            return Err(format!("`{keyword}` appears twice; separate its values with commas"));
-        }
-    }
+
     if matches!(rule, Rule::Utilization(_)) && prefixes.is_some() {
         return Err("`max utilization` takes no `to`, because a link's load includes every destination".into());
     }

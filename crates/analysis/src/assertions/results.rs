@@ -1,21 +1,22 @@
 //! The mergeable counts of violations, and their conversion to results.
 
 use super::bind::Binding;
-use super::{Assertion, Assertions, Check, Checks, Rule};
+use super::{Assertion, Assertions, Check, Checks, Rule, UNKNOWN_SUM};
 use crate::AssertionResult;
+use crate::gate::{FindingCounter, StateFinding, Subject};
 use crate::route_counter::RouteCounter;
 use crate::selector::PrefixItem;
 use itertools::{Itertools, izip};
 use metaroute_network::{Network, RouterId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use thousands::Separable;
 
 /// The pairs that violate one check.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ViolationCounters {
-    pub(crate) new: RouteCounter,
-    /// Those that violate it in the base too.
+    pub(crate) new: FindingCounter,
+    /// Those that violate it in the base too, by at least as much.
     pub(crate) preexisting: RouteCounter,
 }
 
@@ -33,6 +34,8 @@ struct NameFindings {
     warning: Option<String>,
     /// The violations of `reachable` for what is no destination.
     violations: ViolationCounters,
+    /// Whether both versions lack a router or column that the assertion names.
+    is_partial: bool,
 }
 
 /// The violations in some slices.
@@ -42,8 +45,8 @@ pub(crate) struct AssertionOutputs {
     counters: BTreeMap<usize, ViolationCounters>,
     /// One for each assertion, or none. They are equal in all slices that have them.
     name_findings: Vec<NameFindings>,
-    /// Whether `survives` skipped prefixes that are routed as in the base.
-    pub(crate) is_survival_partial: bool,
+    /// The indexes of the checks that skipped prefixes that are routed as in the base.
+    pub(crate) partial_checks: BTreeSet<usize>,
 }
 
 impl AssertionOutputs {
@@ -54,7 +57,7 @@ impl AssertionOutputs {
             let base = base.map(|base| &base.bindings[index]);
             NameFindings::new(assertion, network, &checks.items[check_index], &checks.bindings[index], base)
         });
-        Self { counters: BTreeMap::new(), name_findings: name_findings.collect(), is_survival_partial: false }
+        Self { name_findings: name_findings.collect(), ..Self::default() }
     }
 
     pub(crate) fn has_violations(&self) -> bool {
@@ -71,14 +74,18 @@ impl AssertionOutputs {
 
     pub(crate) fn merge(&mut self, other: Self) {
         other.counters.into_iter().for_each(|(index, counters)| self.get_counters(index).merge(counters));
-        self.is_survival_partial |= other.is_survival_partial;
+        self.partial_checks.extend(other.partial_checks);
         if self.name_findings.is_empty() {
             self.name_findings = other.name_findings;
         }
     }
 
-    /// Returns the result of each assertion that was checked.
-    pub(crate) fn finish(mut self, assertions: &Assertions, has_base: bool) -> Vec<AssertionResult> {
+    /// Returns the result of each assertion that was checked, with its findings.
+    pub(crate) fn finish(
+        mut self,
+        assertions: &Assertions,
+        has_base: bool,
+    ) -> Vec<(AssertionResult, Vec<StateFinding>)> {
         let name_findings = std::mem::take(&mut self.name_findings).into_iter();
         let name_findings = name_findings.chain(std::iter::repeat_with(NameFindings::default));
         izip!(&assertions.items, assertions.list_check_indexes(), name_findings)
@@ -87,29 +94,34 @@ impl AssertionOutputs {
             .collect()
     }
 
-    fn take_result(&mut self, assertion: &Assertion, check_index: usize, findings: NameFindings) -> AssertionResult {
-        let NameFindings { error, mut warning, mut violations } = findings;
+    fn take_result(
+        &mut self,
+        assertion: &Assertion,
+        check_index: usize,
+        findings: NameFindings,
+    ) -> (AssertionResult, Vec<StateFinding>) {
+        let NameFindings { error, mut warning, mut violations, is_partial } = findings;
         violations.merge(self.take_counters(check_index));
         let ViolationCounters { new, preexisting } = violations;
+        let findings = new.list_findings(Subject::Assertion(assertion.line), |_| describe_failure(&assertion.text));
+        let new = new.into_total();
         let (violation_count, preexisting_count) = (new.count + preexisting.count, preexisting.count);
         let holds = violation_count == 0 && error.is_none();
 
         let mut take_auxiliary_counter = || {
-            let ViolationCounters { mut new, preexisting } = self.take_counters(check_index + 1);
-            new.merge(preexisting);
-            new
+            let ViolationCounters { new, mut preexisting } = self.take_counters(check_index + 1);
+            preexisting.merge(new.into_total());
+            preexisting
         };
         let mut no_alternative_count = 0;
         match assertion.rule {
             Rule::Avoid(_) => no_alternative_count = take_auxiliary_counter().count,
             Rule::Prohibited => warning = warning.or(describe_covered_packets(take_auxiliary_counter())),
-            Rule::Survives(_) if self.is_survival_partial => {
-                warning = warning.or(Some("only the prefixes that the change can affect were checked".to_owned()));
-            }
+
             _ => {}
         }
         let counter = if new.count > 0 { new } else { preexisting };
-        AssertionResult {
+        let result = AssertionResult {
             line: assertion.line,
             text: assertion.text.clone(),
             holds,
@@ -117,13 +129,19 @@ impl AssertionOutputs {
             violation_count,
             preexisting_count,
             no_alternative_count,
-            measured_value: counter.get_measured_value(),
+            measured_value: counter.get_measured_value().filter(|&sum| sum != UNKNOWN_SUM),
             example: counter.finish().example,
             link: None,
             error,
             warning,
-        }
+            is_partial: is_partial || self.partial_checks.contains(&check_index),
+        };
+        (result, findings)
     }
+}
+
+pub(crate) fn describe_failure(assertion_text: &str) -> String {
+    format!("assertion `{assertion_text}` failed")
 }
 
 fn describe_covered_packets(counter: RouteCounter) -> Option<String> {
@@ -139,48 +157,35 @@ fn describe_covered_packets(counter: RouteCounter) -> Option<String> {
 impl NameFindings {
     fn new(assertion: &Assertion, network: &Network, check: &Check, binding: &Binding, base: Option<&Binding>) -> Self {
         let mut findings = match base.is_some_and(|base| base.error == binding.error) {
-            true => Self { warning: binding.error.clone(), ..Self::default() },
+            true => Self { warning: binding.error.clone(), is_partial: binding.error.is_some(), ..Self::default() },
             false => Self { error: binding.error.clone(), ..Self::default() },
         };
         let mismatch = binding.unmatched_items.first().map(|item| item.describe_mismatch());
-        let shadowing = (binding.shadowed_prefix).map(|prefix| {
-            format!("no packet takes the route to {prefix}: longer destinations contain all of its addresses")
-        });
-        let is_new = |item: &&PrefixItem| base.is_some_and(|base| base.shadowed_items.binary_search(item).is_err());
-        let capture = binding.shadowed_items.iter().find(is_new).map(|item| {
-            format!(
-                "longer destinations, which the assertion does not select, now take all packets of {}",
-                item.get_prefix()
-            )
-        });
-        findings.error = findings.error.or(capture);
-        findings.warning = findings.warning.or(mismatch).or(shadowing);
+        findings.warning = findings.warning.or(mismatch);
         if assertion.rule == Rule::Reachable && !binding.unmatched_items.is_empty() {
-            findings.violations = count_missing_destinations(network, check, binding, base);
+            let was_matched =
+                |item: &PrefixItem| base.is_some_and(|base| base.unmatched_items.binary_search(item).is_err());
+            let (removed, missing): (Vec<_>, Vec<_>) = binding.unmatched_items.iter().copied().partition(was_matched);
+            let removal = removed.first().map(|item| format!("the change removes the last destination of {item}"));
+            findings.error = findings.error.or(removal);
+            let ViolationCounters { new, preexisting } = &mut findings.violations;
+            count_missing_addresses(
+                network,
+                check,
+                &missing,
+                if base.is_some() { preexisting } else { &mut new.refused },
+            );
         }
         findings
     }
 }
 
-/// No router reaches an address that no destination contains, or a block whose last destination the change removes.
-fn count_missing_destinations(
-    network: &Network,
-    check: &Check,
-    binding: &Binding,
-    base: Option<&Binding>,
-) -> ViolationCounters {
-    let mut violations = ViolationCounters::default();
+/// No router reaches an address that no destination contains.
+fn count_missing_addresses(network: &Network, check: &Check, items: &[PrefixItem], counter: &mut RouteCounter) {
     let routers = check.is_router_checked.iter().positions(|&is_checked| is_checked).collect_vec();
-    let Some(&router) = routers.first() else { return violations };
-    let router_name = network.get_router_name(router as RouterId);
-    for item in &binding.unmatched_items {
-        let was_matched = base.map(|base| base.unmatched_items.binary_search(item).is_err());
-        let counter = match (item, was_matched) {
-            (PrefixItem::Address(_), Some(false)) => &mut violations.preexisting,
-            (PrefixItem::Address(_), None) | (_, Some(true)) => &mut violations.new,
-            (PrefixItem::Range { .. }, _) => continue,
-        };
-        counter.add_routes(routers.len(), None, (item.get_prefix(), router_name), Default::default);
+    let Some(&router) = routers.first() else { return };
+    for item in items.iter().filter(|item| matches!(item, PrefixItem::Address(_))) {
+        let route = (item.get_prefix(), network.get_router_name(router as RouterId));
+        counter.add_routes(routers.len(), None, route, Default::default);
     }
-    violations
 }

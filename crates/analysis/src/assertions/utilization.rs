@@ -1,23 +1,25 @@
 //! `max utilization N%`, which only the merged loads of all slices can decide.
 
 use super::{Assertions, Rule};
-use crate::AssertionResult;
-use crate::comparison::TrafficComparison;
-use crate::selector::select_routers;
+use crate::selector::{VersionRule, select_in_versions};
+use metaroute_network::Network;
+use serde::{Deserialize, Serialize};
+
+/// A `max utilization` assertion.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct UtilizationLimit {
+    pub(crate) line: u32,
+    pub(crate) fraction: f64,
+    pub(crate) is_router_checked: Vec<bool>,
+}
 
 impl Assertions {
-    /// Completes the results of the assertions about utilization.
-    pub(crate) fn check_utilization(&self, traffic: &TrafficComparison, results: &mut [AssertionResult]) {
-        for assertion in &self.items {
-            let Rule::Utilization(limit) = assertion.rule else { continue };
-            let Some(result) = results.iter_mut().find(|result| result.line == assertion.line) else { continue };
-            let (is_sender_checked, _) = select_routers(&assertion.routers, traffic.network);
-            let [new, preexisting] =
-                traffic.count_links_over(limit, |arc| is_sender_checked[traffic.network.get_receiver(arc) as usize]);
-            (result.violation_count, result.preexisting_count) = (new.count + preexisting.count, preexisting.count);
-            result.link = new.example.or(preexisting.example);
-            result.holds &= result.violation_count == 0;
-            result.phase = (!result.holds).then_some(0);
-        }
+    pub(crate) fn list_utilization_limits(&self, network: &Network, base: Option<&Network>) -> Vec<UtilizationLimit> {
+        let limits = self.items.iter().filter_map(|assertion| {
+            let Rule::Utilization(fraction) = assertion.rule else { return None };
+            let (is_router_checked, _) = select_in_versions(&assertion.routers, network, base, VersionRule::Either);
+            Some(UtilizationLimit { line: assertion.line, fraction, is_router_checked })
+        });
+        limits.collect()
     }
 }

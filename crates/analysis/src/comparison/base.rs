@@ -55,7 +55,7 @@ impl Base {
         progress: &Progress,
     ) -> Result<Arc<Side>> {
         get_or_compute(&self.sides, (assertions.text_hash, extra_destinations.to_vec()), || {
-            Ok(Arc::new(Side::new(&self.simulation, assertions, extra_destinations, progress)))
+            Ok(Arc::new(Side::new(&self.simulation, assertions, None, extra_destinations, progress)))
         })
     }
 }

@@ -1,5 +1,6 @@
 //! The distribution of the change in path delay, and its worst cases.
 
+use crate::assertions::UNKNOWN_SUM;
 use crate::selector::REGION_COLUMN;
 use crate::{LatencyBucket, LatencyChange, LatencyIncrease};
 use ipnet::IpNet;
@@ -35,7 +36,7 @@ impl Histogram {
     #[inline]
     pub(super) fn add_change(&mut self, [old, new]: [u64; 2], weight: i64) {
         let change = new.min(i64::MAX as u64) as i64 - old.min(i64::MAX as u64) as i64;
-        if change != 0 {
+        if change != 0 && old.max(new) != UNKNOWN_SUM {
             self.weights[BUCKET_STARTS.iter().filter(|&&start| start <= change).count()] += weight;
             self.weighted_sum += i128::from(change) * i128::from(weight);
         }
@@ -61,6 +62,7 @@ struct WorstPath {
 pub(super) struct LatencyCounts {
     pub(super) by_path: Histogram,
     pub(super) by_rate: Histogram,
+    pub(super) unknown_path_count: u64,
     /// Sorted by rank, with distinct pairs of regions.
     worst_paths: Vec<WorstPath>,
 }
@@ -92,6 +94,7 @@ impl LatencyCounts {
     pub(super) fn merge(&mut self, other: Self) {
         self.by_path.merge(other.by_path);
         self.by_rate.merge(other.by_rate);
+        self.unknown_path_count += other.unknown_path_count;
         other.worst_paths.into_iter().for_each(|path| self.offer_path(path.rank, path.region_ids, || path.report));
     }
 
@@ -106,6 +109,7 @@ impl LatencyCounts {
         LatencyChange {
             distribution: buckets.collect(),
             mean_change_us: histogram.weighted_sum as f64 / histogram.weights.iter().sum::<i64>().max(1) as f64,
+            unknown_path_count: self.unknown_path_count,
             worst_increases: self.worst_paths.into_iter().map(|path| path.report).collect(),
         }
     }

@@ -52,7 +52,7 @@ impl LargestMoves {
     }
 
     pub(super) fn explain_moves(self, pair: &SimulationPair, sides: [&Side; 2]) -> ExplainedMoves {
-        let capacities = &sides[NEW].state.capacities;
+        let capacities = sides[NEW].load_capacities();
         let ranks = self.into_moves().filter_map(|(arc, demand)| {
             let share = demand.rate.0 as f64 / capacities[arc as usize]?.max(1) as f64;
             Some((Reverse(share.to_bits()), demand, arc))

@@ -6,15 +6,16 @@ use super::side::Side;
 use super::traffic::DemandChanges;
 use crate::assertions::AssertionOutputs;
 use crate::diff::{NEW, OLD, PrefixPair, SimulationPair};
-use crate::forwarding::{PacketClassId, PathForest};
+use crate::forwarding::{Forwarding, PacketClassId, PathForest};
+use crate::gate::{Exemptions, FindingCounter};
 use crate::groups::Groups;
 use crate::prefix_tree::{PrefixTree, find_covering_destinations};
-use crate::route_counter::RouteCounter;
-use crate::selector::build_block_list;
+
 use crate::traffic::DemandIndex;
-use ipnet::IpNet;
+
 use itertools::Itertools;
-use metaroute_policy::PrefixList;
+use metaroute_network::DestinationId;
+use metaroute_policy::poll_cancellation;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +23,10 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct PathCounts {
     pub(super) violations: AssertionOutputs,
-    pub(super) lost: RouteCounter,
+    pub(super) lost: FindingCounter,
+    /// The pairs whose packets are no longer delivered, other than those of `lost`.
+    pub(super) dropped: FindingCounter,
+    pub(super) diverted: FindingCounter,
     pub(super) base_leak_count: u64,
     pub(super) origin_changed_count: u64,
     pub(super) unreachable_count: u64,
@@ -33,6 +37,8 @@ impl PathCounts {
     pub(super) fn merge(&mut self, other: Self) {
         self.violations.merge(other.violations);
         self.lost.merge(other.lost);
+        self.dropped.merge(other.dropped);
+        self.diverted.merge(other.diverted);
         self.base_leak_count += other.base_leak_count;
         self.origin_changed_count += other.origin_changed_count;
         self.unreachable_count += other.unreachable_count;
@@ -51,7 +57,8 @@ pub(super) struct Accumulator {
 pub(super) struct PathComparison<'a> {
     pub(super) pair: &'a SimulationPair<'a>,
     pub(super) sides: [&'a Side; 2],
-    pub(super) allowed_loss: PrefixList,
+    pub(super) exemptions: &'a Exemptions<'a>,
+    pub(super) has_events: bool,
     has_same_tests: bool,
     /// The indexes of the checks of `only-change`.
     pub(super) only_change_indexes: Vec<usize>,
@@ -65,19 +72,20 @@ pub(super) struct PathComparison<'a> {
 }
 
 impl<'a> PathComparison<'a> {
-    pub(super) fn new(pair: &'a SimulationPair<'a>, sides: [&'a Side; 2], allowed_loss: &[IpNet]) -> Self {
+    pub(super) fn new(pair: &'a SimulationPair<'a>, sides: [&'a Side; 2], exemptions: &'a Exemptions<'a>) -> Self {
         let [old, new] = sides.map(|side| &side.state.checks);
         let [old_prefixes, new_prefixes] = [old, new].map(|checks| &checks.tree.sorted_prefixes);
         let merge_trees = || PrefixTree::new(&old_prefixes.iter().merge(new_prefixes).dedup().copied().collect_vec());
         let merged_tree = (!std::ptr::eq(old, new) && old_prefixes != new_prefixes).then(merge_trees);
-        let merged_demands = pair.networks[NEW].demands().zip(merged_tree.as_ref());
+        let network = pair.networks[NEW];
         Self {
             pair,
             sides,
-            allowed_loss: build_block_list(allowed_loss),
+            exemptions,
+            has_events: pair.networks[OLD].has_events_in_force(),
             has_same_tests: pair.has_same_ids && old.has_same_tests(new),
             only_change_indexes: new.items.iter().positions(|check| check.get_exempt_prefixes().is_some()).collect(),
-            merged_demand_index: merged_demands.map(|(demands, tree)| DemandIndex::new(demands, tree)),
+            merged_demand_index: merged_tree.as_ref().and_then(|tree| DemandIndex::new(network, network, tree)),
             merged_tree,
             has_comparable_flows: sides[NEW].has_comparable_flows(sides[OLD]),
             delay_index: old.delay_index.and(new.delay_index),
@@ -91,6 +99,7 @@ impl<'a> PathComparison<'a> {
             Box::new(Accumulator { forests: self.pair.networks.map(PathForest::new), counts, demand_changes })
         };
         let accumulators = groups.par_iter().fold(create_accumulator, |mut accumulator, members| {
+            poll_cancellation();
             GroupComparison::new(self, members).compare_paths(&mut accumulator);
             accumulator
         });
@@ -105,17 +114,59 @@ impl<'a> PathComparison<'a> {
 
     /// Returns the packet class of the longest match of `prefix` on `side`, and whether that is `prefix` itself.
     pub(super) fn classify_prefix(&self, side: usize, prefix: &PrefixPair) -> (Option<PacketClassId>, bool) {
-        let destination = prefix.destinations[side];
-        let longest_match =
-            destination.or_else(|| find_covering_destinations(self.pair.networks[side], prefix.prefix).next());
-        (longest_match.and_then(|destination| self.sides[side].classes.get_class(destination)), destination.is_some())
+        let class =
+            self.find_match(side, prefix).and_then(|destination| self.sides[side].classes.get_class(destination));
+        (class, prefix.destinations[side].is_some())
+    }
+
+    /// Returns the longest destination of `side` that is equal to `prefix` or covers it.
+    pub(super) fn find_match(&self, side: usize, prefix: &PrefixPair) -> Option<DestinationId> {
+        prefix.destinations[side].or_else(|| find_covering_destinations(self.pair.networks[side], prefix.prefix).next())
+    }
+
+    pub(super) fn get_forwarding(&self, side: usize, prefix: &PrefixPair) -> Forwarding<'a> {
+        let (class, is_destination) = self.classify_prefix(side, prefix);
+        self.sides[side].classes.get_forwarding(class, is_destination)
+    }
+
+    /// Returns whether the check at `index` applies to `prefix` after the change.
+    pub(super) fn is_checked(&self, index: usize, prefix: &PrefixPair) -> bool {
+        let checks = &self.sides[NEW].state.checks;
+        match (prefix.destinations[NEW], checks.items[index].judges_packets && self.merged_tree.is_some()) {
+            (destination, false) => destination.is_some_and(|id| self.sides[NEW].is_checked(index, id)),
+            (Some(destination), true) => {
+                checks.tree.has_packets[destination as usize] && self.selects_packets(index, prefix)
+            }
+            (None, true) => {
+                checks.items[index].follows_removed_prefixes()
+                    && self.has_packets(prefix)
+                    && prefix.destinations[OLD].is_some_and(|id| self.sides[OLD].is_checked(index, id))
+            }
+        }
+    }
+
+    /// Returns whether the check at `index` selects the packets of `prefix` in either version. Selecting a default route
+    /// does not select the destinations that a change adds or removes.
+    pub(super) fn selects_packets(&self, index: usize, prefix: &PrefixPair) -> bool {
+        [NEW, OLD].into_iter().any(|side| {
+            let network = self.pair.networks[side];
+            let found = self
+                .find_match(side, prefix)
+                .filter(|&id| prefix.destinations[side].is_some() || network.get_prefix(id).prefix_len() > 0);
+            found.is_some_and(|destination| self.sides[side].state.checks.selects_packets(index, network, destination))
+        })
     }
 
     /// Returns whether an unchanged path to `prefix` keeps its violations, so that only changed paths need a visit.
     pub(super) fn has_same_checks(&self, prefix: &PrefixPair) -> bool {
-        let has_packets =
-            |side: usize| Some(self.sides[side].state.checks.tree.has_packets[prefix.destinations[side]? as usize]);
-        self.has_same_tests && has_packets(OLD) == has_packets(NEW)
+        let list_selectors = |side: usize| {
+            let (checks, destination) = (&self.sides[side].state.checks, prefix.destinations[side]?);
+            let prefixes =
+                checks.list_represented_destinations(destination).map(|id| self.pair.networks[side].get_prefix(id));
+            Some((checks.tree.has_packets[destination as usize], prefixes.collect_vec()))
+        };
+        std::sync::Arc::ptr_eq(&self.sides[OLD].state, &self.sides[NEW].state)
+            || (self.has_same_tests && list_selectors(OLD) == list_selectors(NEW))
     }
 
     /// Returns whether `prefix` has an address that no longer destination of either side contains.

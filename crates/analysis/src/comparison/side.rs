@@ -1,16 +1,18 @@
 //! One side of a comparison: a simulation with its packet classes, its checks and their cached results.
 
 use super::latency::list_region_ids;
-use crate::Assertions;
 use crate::assertions::{AssertionOutputs, Checks, Violation};
 use crate::diff::PrefixPair;
 use crate::forwarding::{PacketClassId, PacketClasses, PathForest};
+use crate::gate::{Exemptions, PairSet};
 use crate::groups::Groups;
 use crate::path::list_names;
 use crate::traffic::{DemandIndex, Flows, Loads, ParallelLinks};
+use crate::{Assertions, FindingKind};
 use itertools::Itertools;
 use metaroute_engine::{Progress, Simulation};
 use metaroute_network::{ArcId, DestinationId, Network, Rate, RouterId};
+use metaroute_policy::poll_cancellation;
 use rayon::prelude::*;
 use std::sync::{Arc, OnceLock};
 
@@ -27,17 +29,14 @@ pub(super) struct BoundState {
     pub(super) checks: Checks,
     pub(super) region_ids: Vec<RouterId>,
     pub(super) demand_index: Option<DemandIndex>,
-    /// By arc; empty if there are no demands.
-    pub(super) capacities: Vec<Option<Rate>>,
+    capacities: OnceLock<Vec<Option<Rate>>>,
 }
 
 impl BoundState {
-    fn new(assertions: &Assertions, network: &Network) -> Self {
-        let checks = Checks::new(assertions, network);
-        let demand_index = network.demands().map(|demands| DemandIndex::new(demands, &checks.tree));
-        let arcs = demand_index.iter().flat_map(|_| 0..network.arc_count() as ArcId);
-        let capacities = arcs.map(|arc| network.get_capacity(arc)).collect();
-        Self { checks, region_ids: list_region_ids(network), demand_index, capacities }
+    fn new(assertions: &Assertions, network: &Network, base: Option<&Network>) -> Self {
+        let checks = Checks::new(assertions, network, base);
+        let demand_index = DemandIndex::new(network, network, &checks.tree);
+        Self { checks, region_ids: list_region_ids(network), demand_index, capacities: OnceLock::new() }
     }
 }
 
@@ -56,10 +55,11 @@ impl Side {
     pub(super) fn new(
         simulation: &Simulation,
         assertions: &Assertions,
+        base_network: Option<&Network>,
         extra_destinations: &[DestinationId],
         progress: &Progress,
     ) -> Self {
-        let state = Arc::new(BoundState::new(assertions, simulation.model().network()));
+        let state = Arc::new(BoundState::new(assertions, simulation.model().network(), base_network));
         let missing = PacketClasses::list_missing_destinations(simulation, &state.checks.tree, extra_destinations);
         let covering = Simulation::converge(simulation.model().clone(), &missing, progress);
         Self::from_simulations([simulation.clone(), covering], state)
@@ -77,9 +77,19 @@ impl Side {
         let network = simulations[0].model().network();
         let all_routers = (0..network.router_count() as RouterId).collect_vec();
         let live_count = all_routers.iter().filter(|&&router| network.is_router_live(router)).count() as u64;
-        let classes = PacketClasses::new(simulations, &state.checks.tree, |table| table.routed_count() < live_count);
+        let classes = PacketClasses::new(simulations, &state.checks.tree, &state.checks.owners, |table| {
+            table.routed_count() < live_count
+        });
         let summaries = std::iter::repeat_with(OnceLock::new).take(classes.len()).collect();
         Self { state, classes, all_routers, summaries, parallel_links: OnceLock::new(), traffic: OnceLock::new() }
+    }
+
+    /// Returns the capacity of each arc.
+    pub(super) fn load_capacities(&self) -> &[Option<Rate>] {
+        let network = self.classes.network();
+        self.state
+            .capacities
+            .get_or_init(|| (0..network.arc_count() as ArcId).map(|arc| network.get_capacity(arc)).collect())
     }
 
     pub(super) fn is_checked(&self, check_index: usize, destination: DestinationId) -> bool {
@@ -178,13 +188,13 @@ impl Side {
     }
 
     /// Counts every violation as new, for a simulation that has no base.
-    pub(super) fn count_violations(&self) -> AssertionOutputs {
+    pub(super) fn count_violations(&self, exemptions: &Exemptions) -> AssertionOutputs {
         let network = self.classes.network();
         let groups = self.group_destinations();
         let create_state = || (AssertionOutputs::default(), PathForest::new(network));
         let states = groups.par_iter().fold(create_state, |(mut outputs, mut forest), group| {
-            let summaries = self.load_summaries(group[0], &mut forest);
-            summaries.iter().for_each(|summary| self.add_summary(summary, group, &mut outputs));
+            poll_cancellation();
+            self.check_group(group, exemptions, &mut forest, &mut outputs);
             (outputs, forest)
         });
         states.map(|(outputs, _)| outputs).reduce(AssertionOutputs::default, |mut outputs, other| {
@@ -193,17 +203,28 @@ impl Side {
         })
     }
 
-    fn add_summary(&self, summary: &ViolationSummary, group: &[DestinationId], outputs: &mut AssertionOutputs) {
-        let (network, &ViolationSummary { check_index, count, worst }) = (self.classes.network(), summary);
-        let members = group.iter().filter(|&&member| self.is_checked(check_index, member));
-        let prefixes = members.map(|&member| network.get_prefix(member)).collect_vec();
-        let Some(&prefix) = prefixes.iter().min() else { return };
-        let list_paths = || {
-            let forwarding = self.classes.get_forwarding(Some(self.get_class(group[0])), true);
-            let path = forwarding.trace_path(worst.router, self.state.checks.items[check_index].judges_packets);
-            [Vec::new(), list_names(path.as_ref(), network)]
-        };
-        let route = (prefix, network.get_router_name(worst.router));
-        outputs.get_counters(check_index).new.add_routes(count * prefixes.len(), worst.value.0, route, list_paths);
+    fn check_group(
+        &self,
+        group: &[DestinationId],
+        exemptions: &Exemptions,
+        forest: &mut PathForest,
+        outputs: &mut AssertionOutputs,
+    ) {
+        let (network, checks) = (self.classes.network(), &self.state.checks);
+        let list_members = |index| group.iter().filter(move |&&member| self.is_checked(index, member));
+        let is_selected = |index| index != Checks::LEAK_INDEX && list_members(index).next().is_some();
+        let forwarding = self.classes.get_forwarding(Some(self.get_class(group[0])), true);
+        forest.load_paths(&forwarding, &self.all_routers);
+        for (index, violations) in checks.find_violations(&forwarding, forest, &self.all_routers, is_selected) {
+            let prefixes = list_members(index).map(|&member| network.get_prefix(member)).sorted().collect_vec();
+            let list_paths = &|router| {
+                [
+                    Vec::new(),
+                    list_names(forwarding.trace_path(router, checks.items[index].judges_packets).as_ref(), network),
+                ]
+            };
+            let pairs = PairSet { prefixes: &prefixes, violations: &violations, list_paths };
+            exemptions.count_findings(FindingKind::Assertion, pairs, &mut outputs.get_counters(index).new);
+        }
     }
 }

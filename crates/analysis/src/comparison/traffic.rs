@@ -3,8 +3,8 @@
 use super::moved_demands::{ExplainedMoves, LargestMoves};
 use super::side::Side;
 use crate::diff::{NEW, OLD, SimulationPair};
-use crate::traffic::{Flows, LinkStates, Loads};
-use crate::{LinkCount, LinkLoad, Overloads, Traffic, TrafficChange, UtilizationIncrease};
+use crate::traffic::{Flows, LinkStates, Loads, has_same_demands};
+use crate::{LinkLoad, Traffic, TrafficChange, UtilizationIncrease};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, Rate, to_mbps};
 use serde::{Deserialize, Serialize};
@@ -53,11 +53,24 @@ struct SideLoads {
     capacities: Vec<Option<Rate>>,
 }
 
-/// The traffic of some slices. Both sides are in the arc ids of the changed network, and removed arcs follow those.
+impl SideLoads {
+    /// Converts `loads` of the base `old` to the arc ids of the changed network. Removed arcs follow those.
+    fn from_base(pair: &SimulationPair, old: &Side, loads: &Loads) -> Self {
+        let [old_arcs, arcs] = pair.networks.map(|network| 0..network.arc_count() as ArcId);
+        let removed_arcs = old_arcs.filter(|&arc| pair.match_link(OLD, arc).is_none());
+        let old_arcs = arcs.map(|arc| pair.match_link(NEW, arc)).chain(removed_arcs.map(Some)).collect_vec();
+        let capacities = old_arcs.iter().map(|&arc| old.load_capacities()[arc? as usize]).collect();
+        Self { loads: loads.select_arcs(&old_arcs), capacities }
+    }
+}
+
+/// The traffic of some slices, with one matrix on both sides.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct TrafficOutput {
-    /// The sum of the demands of the changed network.
+    /// The sum of the demands.
     total_rate: Rate,
+    /// Whether the change replaces this matrix.
+    is_replaced: bool,
     old: Option<SideLoads>,
     new: SideLoads,
     changes: RateChanges,
@@ -67,14 +80,25 @@ pub(super) struct TrafficOutput {
 impl TrafficOutput {
     /// Returns the traffic of a side that has no base, if it has demands.
     pub(super) fn from_side(side: &Side) -> Option<Self> {
-        Self::from_loads(side, side.load_traffic()?.1.clone())
+        Self::from_loads(side, side, side.load_traffic()?.1.clone())
     }
 
-    fn from_loads(side: &Side, loads: Loads) -> Option<Self> {
+    /// Returns both sides under the demands of the base, if it has any and the change replaces them.
+    pub(super) fn from_base_demands(pair: &SimulationPair, [old, new]: [&Side; 2]) -> Option<Self> {
+        if has_same_demands(pair.networks) {
+            return None;
+        }
+        let output = Self::from_loads(new, old, new.route_demands(pair.networks[OLD])?)?;
+        Some(Self { old: Some(SideLoads::from_base(pair, old, &old.load_traffic()?.1)), is_replaced: true, ..output })
+    }
+
+    /// `loads` are those of the routes of `side` under the demands of `demand_side`.
+    fn from_loads(side: &Side, demand_side: &Side, loads: Loads) -> Option<Self> {
         Some(Self {
-            total_rate: side.state.demand_index.as_ref()?.total_rate,
+            is_replaced: false,
+            total_rate: demand_side.state.demand_index.as_ref()?.total_rate,
             old: None,
-            new: SideLoads { loads, capacities: side.state.capacities.clone() },
+            new: SideLoads { loads, capacities: side.load_capacities().to_vec() },
             changes: RateChanges::default(),
             moves: ExplainedMoves::default(),
         })
@@ -83,22 +107,18 @@ impl TrafficOutput {
     /// Returns `None` if the changed network has no demands.
     pub(super) fn from_changes(pair: &SimulationPair, [old, new]: [&Side; 2], changes: DemandChanges) -> Option<Self> {
         new.state.demand_index.as_ref()?;
-        let old_traffic = old.load_traffic();
-        let mut output = match old_traffic.filter(|_| new.has_comparable_flows(old)) {
+        let mut output = match old.load_traffic().filter(|_| new.has_comparable_flows(old)) {
             Some((old_flows, _)) => {
                 let mut flows = old_flows.clone();
                 flows.merge(&changes.flows);
-                Self::from_loads(new, new.compute_loads(&flows))?
+                Self::from_loads(new, new, new.compute_loads(&flows))?
             }
             None => Self::from_side(new)?,
         };
-        if let Some((_, loads)) = old_traffic {
-            let [old_arcs, arcs] = pair.networks.map(|network| 0..network.arc_count() as ArcId);
-            let removed_arcs = old_arcs.filter(|&arc| pair.match_link(OLD, arc).is_none());
-            let old_arcs = arcs.map(|arc| pair.match_link(NEW, arc)).chain(removed_arcs.map(Some)).collect_vec();
-            let capacities = old_arcs.iter().map(|&arc| old.state.capacities[arc? as usize]).collect();
-            output.old = Some(SideLoads { loads: loads.select_arcs(&old_arcs), capacities });
-        }
+        output.old = Some(match has_same_demands(pair.networks) {
+            true => SideLoads::from_base(pair, old, &old.load_traffic()?.1),
+            false => SideLoads::from_base(pair, old, &old.route_demands(pair.networks[NEW])?),
+        });
         Some(Self { changes: changes.rates, moves: changes.largest_moves.explain_moves(pair, [old, new]), ..output })
     }
 
@@ -123,9 +143,9 @@ impl TrafficOutput {
 }
 
 /// The traffic of all slices.
-pub(crate) struct TrafficComparison<'a> {
+pub(super) struct TrafficComparison<'a> {
     output: &'a TrafficOutput,
-    pub(crate) network: &'a Network,
+    network: &'a Network,
     old: Option<LinkStates<'a>>,
     new: LinkStates<'a>,
 }
@@ -154,27 +174,25 @@ impl TrafficComparison<'_> {
             .filter(|&change| change > UTILIZATION_TOLERANCE)
     }
 
-    /// Returns the selected links whose utilization exceeds `limit`: those on which it has risen, then the others.
-    pub(crate) fn count_links_over(&self, limit: f64, is_selected: impl Fn(ArcId) -> bool) -> [LinkCount; 2] {
-        let arcs =
-            self.new.list_loaded_arcs().filter(|&arc| self.new.get_utilization(arc) > Some(limit) && is_selected(arc));
-        let (risen, others): (Vec<_>, Vec<_>) =
-            arcs.partition(|&arc| self.get_increase(arc).is_some() || self.get_old_utilization(arc) <= limit);
-        [risen, others].map(|arcs| LinkCount {
-            count: arcs.len() as u64,
-            example: self.new.find_busiest_arc(arcs.into_iter()).map(|arc| self.new.describe_link(self.network, arc)),
+    /// Returns each link whose utilization exceeds `limit`, and whether that has risen. Under a replaced matrix, only
+    /// a rise matters.
+    pub(super) fn list_links_over(&self, limit: f64) -> impl Iterator<Item = (ArcId, bool, LinkLoad)> {
+        let arcs = self.new.list_loaded_arcs().filter(move |&arc| self.new.get_utilization(arc) > Some(limit));
+        arcs.filter_map(move |arc| {
+            let has_risen = self.get_increase(arc).is_some() || self.get_old_utilization(arc) <= limit;
+            (has_risen || !self.output.is_replaced).then(|| (arc, has_risen, self.new.describe_link(self.network, arc)))
         })
     }
 
-    pub(super) fn find_overloads(&self) -> Overloads {
-        let [links, _] = self.count_links_over(1.0, |_| true);
-        let had_capacity = |arc| self.old.as_ref().is_some_and(|old| old.get_utilization(arc).is_some());
-        let arc = self.new.list_loaded_arcs().find(|&arc| self.new.get_utilization(arc).is_none() && had_capacity(arc));
-        let link = arc.map(|arc| self.new.describe_link(self.network, arc));
-        let error = link.map(|link| {
-            format!("the change removes the capacity of the link from {} to {}", link.router, link.neighbor)
-        });
-        Overloads { count: links.count, example: links.example, error }
+    /// Returns the arcs that carry traffic and have no capacity.
+    pub(super) fn list_arcs_without_capacity(&self) -> impl Iterator<Item = ArcId> {
+        self.new.list_loaded_arcs().filter(|&arc| self.new.get_utilization(arc).is_none())
+    }
+
+    pub(super) fn find_removed_capacity(&self) -> Option<LinkLoad> {
+        let old = self.old.as_ref()?;
+        let arc = self.list_arcs_without_capacity().find(|&arc| old.get_utilization(arc).is_some())?;
+        Some(self.new.describe_link(self.network, arc))
     }
 
     pub(super) fn describe_change(&self) -> TrafficChange {
@@ -187,12 +205,12 @@ impl TrafficComparison<'_> {
             old_utilization: self.get_old_utilization(arc),
             demands: self.output.moves.list_demands(self.network, arc),
         });
-        let base_arc = self.old.as_ref().and_then(|old| old.find_busiest_arc(old.list_loaded_arcs()));
+
         TrafficChange {
             moved_mbps: to_mbps(self.output.changes.moved),
             newly_dropped_mbps: to_mbps(self.output.changes.newly_dropped),
             newly_delivered_mbps: to_mbps(self.output.changes.newly_delivered),
-            base_max_utilization: base_arc.map_or(0.0, |arc| self.get_old_utilization(arc)),
+            base_max_utilization: self.old.as_ref().and_then(LinkStates::find_max_utilization),
             links: links.collect(),
         }
     }

@@ -65,6 +65,11 @@ impl<'a> SimulationPair<'a> {
         list_side(NEW).chain(list_side(OLD).filter(|pair| pair.destinations[NEW].is_none())).collect()
     }
 
+    /// Returns the routers that only the base has.
+    pub(crate) fn list_removed_routers(&self) -> impl Iterator<Item = RouterId> {
+        self.routers.iter().filter_map(|ids| ids[OLD].filter(|_| ids[NEW].is_none()))
+    }
+
     /// Returns the tables of `destinations`, if both exist and their slots mean the same.
     pub(super) fn find_comparable_tables(&self, destinations: [Option<DestinationId>; 2]) -> Option<TablePair<'a>> {
         let [old, new] = [OLD, NEW].map(|side| Some(get_table(self.simulations[side], destinations[side]?)));

@@ -8,13 +8,12 @@ use crate::base_cache::BaseCache;
 use crate::comparison::compare_simulations;
 use crate::derivation::{derive_model, derive_simulation};
 use crate::error::{AnalysisError, Result, check_cancellation};
-use crate::gate::{list_new_unknown_names, removes_relations};
+use crate::gate::list_new_unknown_names;
 use crate::slice::list_base_destinations;
-use crate::{Assertions, Base, DryRunReport, PhaseReport, Scenario, Slice};
-use ipnet::IpNet;
+use crate::{Assertions, Base, DryRunReport, Overrides, PhaseReport, Scenario, Slice};
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation, Totals};
-use metaroute_network::{DestinationId, EventScript, Network, StepKind};
+use metaroute_network::{DestinationId, EventScript, Network};
 use metaroute_policy::Policy;
 pub(crate) use output::DryRunOutput;
 use output::{PhaseOutput, StateOutput};
@@ -36,8 +35,7 @@ pub struct DryRun<'a> {
     pub base: Option<BaseVersion>,
     pub events: &'a EventScript,
     pub assertions: &'a Assertions,
-    /// The blocks within which routes may be lost.
-    pub allowed_loss: &'a [IpNet],
+    pub overrides: &'a Overrides,
     pub progress: &'a Progress,
     /// Called as each phase ends.
     pub on_phase: &'a dyn Fn(PhaseReport),
@@ -101,16 +99,11 @@ impl DryRun<'_> {
 
     fn list_warnings(&self) -> Vec<String> {
         let policy = self.model.policy();
-        let mut steps = self.events.phases.iter().flat_map(|phase| &phase.steps);
-        let rollout = steps.find(|step| matches!(step.kind, StepKind::Rollout(..)));
+
         let diagnostics = policy.warnings.iter().chain(self.model.bindings().warnings());
         diagnostics
             .map(|warning| format!("{}: {}", policy.sources.locate_span(warning.span), warning.message))
             .chain(self.assertions.list_missing_base_warnings().filter(|_| self.base.is_none()))
-            .chain(rollout.filter(|_| self.base.is_some()).map(|step| {
-                let (file, line) = (&self.events.file, step.line);
-                format!("{file}:{line}: the base gets this rollout too, so the gate does not judge its policy")
-            }))
             .collect()
     }
 }
@@ -169,6 +162,7 @@ impl<'a> SliceRun<'a> {
         let create_scenario = |model: &Model| Scenario::new(model.network().clone(), model.policy().clone(), version);
         let mut scenario = create_scenario(simulation.model());
         let initial = base.is_some().then(|| simulation.clone());
+        let mut judged_policy = scenario.policy.clone();
         let mut base = base.map(|base| (create_scenario(base.simulation.model()), base));
         for (index, phase) in (1..).zip(&events.phases) {
             let old_network = scenario.network.clone();
@@ -193,6 +187,12 @@ impl<'a> SliceRun<'a> {
                 let new_base = self.derive_base(previous, &base_scenario, &scenario.network);
                 let new_base = self.record_error(Some(index), "the base policy does not fit", new_base)?;
                 base = new_base.map(|new_base| (base_scenario, new_base));
+            }
+            if let Some((_, base)) = base.as_ref().filter(|_| !Arc::ptr_eq(&judged_policy, &scenario.policy)) {
+                judged_policy = scenario.policy.clone();
+                let names =
+                    list_new_unknown_names(&[base.simulation.model().clone(), simulation.model().clone()], None);
+                self.output.unknown_names = self.output.unknown_names.drain(..).merge(names).dedup().collect();
             }
             let lost_count = initial.as_ref().map_or(0, |initial| count_lost_routes(initial, &simulation));
             self.compare_state(Some(index), base.as_ref().map(|(_, base)| base), &simulation, lost_count)?;
@@ -223,15 +223,14 @@ impl<'a> SliceRun<'a> {
         changed: &Simulation,
         phase_lost_count: u64,
     ) -> Result<()> {
-        let DryRun { assertions, allowed_loss, progress, .. } = *self.inputs;
+        let DryRun { assertions, overrides, progress, .. } = *self.inputs;
         check_cancellation(progress)?;
         // A base that is missing from a later phase has already caused a refusal.
         if base.is_none() && (!self.inputs.needs_paths() || self.inputs.base.is_some()) {
             return Ok(());
         }
-        let mut comparison = compare_simulations(base, changed, assertions, allowed_loss, progress)?;
-        self.output.removes_relations |=
-            base.is_some_and(|base| removes_relations(base.simulation.model().network(), changed.model().network()));
+        let mut comparison = compare_simulations(base, changed, assertions, overrides, progress)?;
+
         if phase != Some(0) {
             comparison.discard_diff_details();
         }

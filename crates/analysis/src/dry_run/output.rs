@@ -1,7 +1,8 @@
 //! Merges the slices of a dry run into its report.
 
 use crate::comparison::ComparisonOutput;
-use crate::{AssertionResult, Assertions, DryRunReport, PhaseReport, StateComparison};
+use crate::gate::{StateFinding, Subject, merge_findings, summarize_names};
+use crate::{AssertionResult, Assertions, DryRunReport, FindingKind, PhaseReport, StateComparison, UndecidedAssertion};
 use itertools::Itertools;
 use metaroute_engine::{Totals, Violation};
 use metaroute_network::Network;
@@ -18,7 +19,7 @@ pub(crate) struct DryRunOutput {
     pub(crate) sweep: Option<Box<crate::sweep::SweepOutput>>,
     /// The same in every slice, as are the following.
     pub(super) unknown_names: Vec<String>,
-    pub(super) removes_relations: bool,
+
     pub(super) refused_rollouts: Vec<String>,
     pub(super) warnings: Vec<String>,
 }
@@ -72,21 +73,26 @@ impl DryRunOutput {
     }
 
     pub(crate) fn finish(self, assertions: &Assertions, network: &Network) -> DryRunReport {
-        let Self { phases, states, errors, unknown_names, removes_relations, refused_rollouts, warnings, .. } = self;
+        let Self { phases, states, errors, unknown_names, refused_rollouts, warnings, .. } = self;
         let phases = phases.into_iter().map(|phase| {
             PhaseReport::from_totals(&phase.totals, phase.version, measure_union(phase.intervals), network)
         });
-        let mut report = DryRunReport {
-            phases: phases.collect(),
-            unknown_names,
-            removes_relations,
-            refused_rollouts,
-            warnings,
-            ..Default::default()
-        };
-        let (mut comparisons, mut results) = (BTreeMap::new(), Vec::new());
+        let mut report =
+            DryRunReport { phases: phases.collect(), unknown_names, refused_rollouts, warnings, ..Default::default() };
+        let (mut comparisons, mut results, mut findings) = (BTreeMap::new(), Vec::new(), Vec::new());
+        if let Some(names) = summarize_names(&report.unknown_names) {
+            let is_allowed =
+                states.values().any(|state| state.comparison.exemptions.allows_all(FindingKind::UnknownName));
+            let finding = StateFinding::new(
+                Subject::UnknownNames,
+                is_allowed,
+                format!("the policy names what the network lacks: {names}"),
+            );
+            findings.push((Some(0), StateFinding { count: report.unknown_names.len() as u64, ..finding }));
+        }
         for (phase, StateOutput { comparison, phase_lost_count }) in states {
             let comparison = comparison.finish(assertions, network);
+            findings.extend(comparison.findings.into_iter().map(|finding| (phase, finding)));
             let set_phase = |result: AssertionResult| AssertionResult { phase: result.phase.and(phase), ..result };
             results.extend(comparison.assertions.into_iter().map(|result| (phase, set_phase(result))));
             if let Some(index) = phase {
@@ -108,12 +114,26 @@ impl DryRunOutput {
             comparisons.insert(phase, state);
             if phase == Some(0) {
                 (report.diff, report.removed_routers) = (Some(diff), comparison.removed_routers);
+                report.warnings.extend(comparison.warnings);
             }
         }
         for (phase, error) in errors {
             comparisons.insert(phase, StateComparison { phase, error: Some(error), ..Default::default() });
         }
-        DryRunReport { comparisons: comparisons.into_values().collect(), assertions: select_results(results), ..report }
+        let (undecided, assertions): (Vec<_>, _) =
+            select_results(results).into_iter().partition(|result| result.holds && result.is_partial);
+        let undecided = undecided.into_iter().map(|AssertionResult { line, text, warning, .. }| {
+            let reason = warning.unwrap_or("only the prefixes that the change can affect were checked".into());
+            UndecidedAssertion { line, text, reason }
+        });
+        DryRunReport {
+            removes_relations: findings.iter().any(|(_, finding)| finding.subject == Subject::RemovedRelations),
+            findings: merge_findings(findings),
+            comparisons: comparisons.into_values().collect(),
+            assertions,
+            undecided_assertions: undecided.collect(),
+            ..report
+        }
     }
 }
 
@@ -125,6 +145,7 @@ fn select_results(mut results: Vec<(Option<u32>, AssertionResult)>) -> Vec<Asser
             result.line,
             !result.is_regression(),
             result.holds,
+            result.holds && !result.is_partial,
             result.holds && result.warning.is_none(),
             phase.is_none(),
             *phase,

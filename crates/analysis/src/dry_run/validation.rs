@@ -13,9 +13,6 @@ pub fn validate_new_assertions(
     base_network: Option<&Network>,
     events: &EventScript,
 ) -> Result<()> {
-    if assertions.is_empty() {
-        return Ok(());
-    }
     let mut network = network.clone();
     for step in events.phases.iter().flat_map(|phase| &phase.steps) {
         if let StepKind::Event(event @ Event::Announce { .. }) = &step.kind {

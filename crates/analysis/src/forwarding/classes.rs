@@ -1,11 +1,13 @@
-//! Packet classes: destinations whose packets every router forwards alike.
+//! Packet classes: destinations whose packets have the same path and the same outcome from every router.
 
-use super::{Forwarding, TableView};
+use super::owners::Ownership;
+use super::{Forwarding, Owners, TableView};
 use crate::prefix_tree::PrefixTree;
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_engine::{ClassId, Simulation, Table};
 use metaroute_network::{DestinationId, Network};
+use std::sync::Arc;
 
 /// An index into [`PacketClasses`].
 pub(crate) type PacketClassId = u32;
@@ -16,6 +18,7 @@ struct PacketClass {
     table_index: u32,
     /// The class of the covering destination.
     parent: Option<PacketClassId>,
+    ownership: Ownership,
 }
 
 pub(crate) struct PacketClasses {
@@ -24,6 +27,7 @@ pub(crate) struct PacketClasses {
     /// By destination; `None` if neither simulation holds it.
     ids: Vec<Option<PacketClassId>>,
     classes: Vec<PacketClass>,
+    owners: Arc<Owners>,
 }
 
 impl PacketClasses {
@@ -44,16 +48,24 @@ impl PacketClasses {
     }
 
     /// `needs_parent` may return false for a table in which every live router has a route, which merges classes.
-    pub(crate) fn new(simulations: [Simulation; 2], tree: &PrefixTree, needs_parent: impl Fn(&Table) -> bool) -> Self {
+    pub(crate) fn new(
+        simulations: [Simulation; 2],
+        tree: &PrefixTree,
+        owners: &Arc<Owners>,
+        needs_parent: impl Fn(&Table) -> bool,
+    ) -> Self {
         let (mut ids, mut classes, mut nested) = (vec![None; tree.parents.len()], Vec::new(), Vec::new());
         for simulation in &simulations {
             for (class, destinations) in (0..).zip(simulation.classes().iter()) {
                 let (table_index, needs_parent) = (classes.len() as u32, needs_parent(simulation.get_table(class)));
-                classes.push(PacketClass { table_index, parent: None });
+                let ownership = owners.get_ownership(destinations[0]);
+                classes.push(PacketClass { table_index, parent: None, ownership });
                 for &destination in destinations {
                     ids[destination as usize] = Some(table_index);
                     let parent = tree.parents[destination as usize].filter(|_| needs_parent);
-                    nested.extend(parent.map(|parent| (destination, table_index, parent)));
+                    if parent.is_some() || owners.get_ownership(destination) != ownership {
+                        nested.push((destination, table_index, parent));
+                    }
                 }
             }
         }
@@ -61,13 +73,14 @@ impl PacketClasses {
         nested.sort_by_key(|&(destination, ..)| network.get_prefix(destination).prefix_len());
         let mut nested_ids = HashMap::default();
         for (destination, table_index, parent) in nested {
-            let class = PacketClass { table_index, parent: ids[parent as usize] };
+            let parent = parent.and_then(|parent| ids[parent as usize]);
+            let class = PacketClass { table_index, parent, ownership: owners.get_ownership(destination) };
             ids[destination as usize] = Some(*nested_ids.entry(class).or_insert_with(|| {
                 classes.push(class);
                 classes.len() as PacketClassId - 1
             }));
         }
-        Self { simulations, ids, classes }
+        Self { simulations, ids, classes, owners: owners.clone() }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -88,8 +101,13 @@ impl PacketClasses {
 
     /// Returns the index of each table that matches the packets of `class`, longest match first.
     pub(crate) fn list_table_indexes(&self, class: Option<PacketClassId>) -> impl Iterator<Item = u32> {
+        self.list_chain(class).map(|class| class.table_index)
+    }
+
+    #[inline]
+    fn list_chain(&self, class: Option<PacketClassId>) -> impl Iterator<Item = &PacketClass> {
         let ids = std::iter::successors(class, |&id| self.classes[id as usize].parent);
-        ids.map(|id| self.classes[id as usize].table_index)
+        ids.map(|id| &self.classes[id as usize])
     }
 
     fn locate_table(&self, table_index: u32) -> (&Simulation, ClassId) {
@@ -103,18 +121,26 @@ impl PacketClasses {
     pub(crate) fn has_same_tables(&self, class: PacketClassId, other: &Self, other_class: PacketClassId) -> bool {
         let [own, others] = [(self, class), (other, other_class)].map(|(classes, class)| {
             let tables = classes.list_table_indexes(Some(class)).map(|index| classes.locate_table(index));
-            tables.map(|(simulation, class)| std::sync::Arc::as_ptr(simulation.get_table(class)))
+            tables.map(|(simulation, class)| Arc::as_ptr(simulation.get_table(class)))
         });
         own.eq(others)
     }
 
     /// Returns the forwarding of a destination of `class`, or else of a prefix whose longest match is in `class`.
     pub(crate) fn get_forwarding(&self, class: Option<PacketClassId>, is_destination: bool) -> Forwarding<'_> {
-        let tables = self.list_table_indexes(class).map(|table_index| {
+        let tables = self.list_chain(class).map(|&PacketClass { table_index, ownership, .. }| {
             let (simulation, class) = self.locate_table(table_index);
-            let originations = self.network().get_originations(simulation.classes().get_destinations(class)[0]);
-            TableView { table: simulation.get_table(class), originations, overrides: &[] }
+            let (origins, is_default_route) = (self.owners.get_origins(ownership.origins), ownership.is_default_route);
+            TableView { table: simulation.get_table(class), origins, is_default_route, overrides: &[] }
         });
-        Forwarding { network: self.network(), tables: tables.collect(), is_destination }
+        let ownership = class.map(|id| self.classes[id as usize].ownership);
+        Forwarding {
+            network: self.network(),
+            tables: tables.collect(),
+            is_destination,
+            owner: ownership.map_or(&[], |ownership| self.owners.get_origins(ownership.owner)),
+            candidates: ownership.map_or(&[], |ownership| self.owners.get_origins(ownership.candidates)),
+            is_assigned: ownership.is_some_and(|ownership| ownership.is_assigned),
+        }
     }
 }

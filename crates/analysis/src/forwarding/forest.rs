@@ -7,7 +7,10 @@ use metaroute_network::{ArcId, Network, RouterId};
 
 /// Values of an endpoint that are no router.
 const NOT_LOADED: RouterId = RouterId::MAX;
-const DROPPED: RouterId = RouterId::MAX - 1;
+const NO_MATCH: RouterId = RouterId::MAX - 1;
+/// Set in an endpoint that does not deliver the packets.
+const DROPPED_BIT: RouterId = 1 << (RouterId::BITS - 1);
+
 /// Values of [`Edge::arc`] that are no arc.
 const PROHIBITED: ArcId = ArcId::MAX;
 const ORIGINATED: ArcId = ArcId::MAX - 1;
@@ -56,7 +59,7 @@ impl SlotDecoder {
 
 /// A reusable buffer for one network, in which a function of whole paths costs one step for each router.
 pub(crate) struct PathForest {
-    /// By router, like the next three fields: the router that delivers its packets.
+    /// By router, like the next three fields: the router at which its packets end.
     endpoints: Vec<RouterId>,
     edges: Vec<Edge>,
     has_route: Vec<bool>,
@@ -87,11 +90,13 @@ impl PathForest {
         if routers.len() == self.endpoints.len() && !forwarding.tables.is_empty() {
             self.decode_table(forwarding);
             self.endpoints.fill(NOT_LOADED);
-            sort_routers(&self.order_hint, &mut self.endpoints, &mut self.order, |router| self.edges[router as usize]);
+            sort_routers(forwarding, &self.order_hint, &mut self.endpoints, &mut self.order, |router| {
+                self.edges[router as usize]
+            });
             return self.order_hint.copy_from_slice(&self.order);
         }
         self.order.iter().for_each(|&router| self.endpoints[router as usize] = NOT_LOADED);
-        sort_routers(routers, &mut self.endpoints, &mut self.order, |router| {
+        sort_routers(forwarding, routers, &mut self.endpoints, &mut self.order, |router| {
             let (selection, has_route) = forwarding.find_match(router);
             self.has_route[router as usize] = has_route;
             self.edges[router as usize] = Edge::new(forwarding.network, router, selection);
@@ -127,10 +132,12 @@ impl PathForest {
         self.has_route[router as usize]
     }
 
-    /// Returns the router that delivers the packets of a loaded router; `None` if they are dropped.
+    /// Returns the router at whose origination the packets of a loaded router end; `None` if that has no match.
     #[inline]
     pub(crate) fn get_endpoint(&self, router: RouterId) -> Option<RouterId> {
-        Some(self.endpoints[router as usize]).filter(|&endpoint| endpoint < DROPPED)
+        Some(self.endpoints[router as usize])
+            .filter(|&endpoint| endpoint < NO_MATCH)
+            .map(|endpoint| endpoint & !DROPPED_BIT)
     }
 
     /// Returns whether `router` is one of those that were loaded, or on one of their paths.
@@ -139,9 +146,10 @@ impl PathForest {
         self.endpoints[router as usize] != NOT_LOADED
     }
 
-    /// Returns whether the packets of a loaded router are delivered at an origin of their destination.
-    pub(crate) fn is_reachable(&self, forwarding: &Forwarding, router: RouterId) -> bool {
-        self.get_endpoint(router).is_some_and(|endpoint| forwarding.is_origin(endpoint))
+    /// Returns whether the packets of a loaded router end at their owner.
+    #[inline]
+    pub(crate) fn is_delivered(&self, router: RouterId) -> bool {
+        self.endpoints[router as usize] < DROPPED_BIT
     }
 
     /// Returns the arcs of the path of a loaded router.
@@ -152,13 +160,22 @@ impl PathForest {
         edges.map(|edge| edge.arc).take_while(|&arc| arc < ORIGINATED)
     }
 
-    /// Folds the `inputs` of the arcs of each loaded path, from 0 at its endpoint. Returns the highest value.
+    /// Folds the `inputs` of the arcs of each loaded path, starting at its endpoint. Returns the highest value.
     #[inline]
-    pub(crate) fn fold_paths<T: Copy>(&mut self, inputs: &[T], extend_value: impl Fn(u64, T) -> u64) -> u64 {
+    pub(crate) fn fold_paths<T: Copy>(
+        &mut self,
+        inputs: &[T],
+        get_initial_value: impl Fn(RouterId) -> u64,
+        extend_value: impl Fn(u64, T) -> u64,
+    ) -> u64 {
         let (edges, values) = (&self.edges[..], &mut self.values[..self.edges.len()]);
         self.order.iter().fold(0, |maximum, &router| {
             let Edge { arc, sender } = edges[router as usize];
-            let value = inputs.get(arc as usize).map_or(0, |&input| extend_value(values[sender as usize], input));
+            let value = match inputs.get(arc as usize) {
+                Some(&input) => extend_value(values[sender as usize], input),
+                None if arc == ORIGINATED => get_initial_value(router),
+                None => 0,
+            };
             values[router as usize] = value;
             maximum.max(value)
         })
@@ -174,6 +191,7 @@ impl PathForest {
 /// Sets `order` to the routers on the paths of `routers`, each after its sender, and sets their `endpoints`.
 #[inline]
 fn sort_routers(
+    forwarding: &Forwarding,
     routers: &[RouterId],
     endpoints: &mut [RouterId],
     order: &mut Vec<RouterId>,
@@ -193,8 +211,12 @@ fn sort_routers(
         }
         let start = order.len() - 1;
         loop {
-            // The provisional `DROPPED` also ends a loop, which only a table that fails the audit has.
-            endpoints[router as usize] = if edge.arc == ORIGINATED { router } else { DROPPED };
+            // The provisional `NO_MATCH` also ends a loop, which only a table that fails the audit has.
+            endpoints[router as usize] = match edge.arc {
+                ORIGINATED if forwarding.delivers_at(router) => router,
+                ORIGINATED => router | DROPPED_BIT,
+                _ => NO_MATCH,
+            };
             (router, endpoint) = (edge.sender, endpoints[edge.sender as usize]);
             if endpoint != NOT_LOADED {
                 break;

@@ -1,11 +1,12 @@
-//! Forwarding by longest match.
+//! Forwarding by longest match, and the outcome of each packet: where it ends, and whether that is its owner.
 //!
 //! A router that has no route to a destination forwards its packets by the longest covering route. The next hop has
 //! that route too, so the match never gets shorter along a path. Hence packets cannot loop, only the first router
-//! can drop them, and from a router that has the destination's own route they follow that route's path.
+//! can lack a match, and from a router that has the destination's own route they follow that route's path.
 
 mod classes;
 mod forest;
+mod owners;
 
 use crate::groups::has_many_differences;
 use crate::path::Path;
@@ -13,14 +14,16 @@ pub(crate) use classes::{PacketClassId, PacketClasses};
 pub(crate) use forest::PathForest;
 use itertools::Itertools;
 use metaroute_engine::{Selection, Table};
-use metaroute_network::{Network, Origination, RouterId};
+use metaroute_network::{Network, RouterId};
+pub(crate) use owners::{CLASS_COLUMN, Origin, Owners};
 use smallvec::SmallVec;
 
 /// The routes to one destination.
 #[derive(Clone, Copy)]
 pub(crate) struct TableView<'a> {
     table: &'a Table,
-    originations: &'a [Origination],
+    pub(crate) origins: &'a [Origin],
+    pub(crate) is_default_route: bool,
     /// Selections that replace those of `table`, sorted by router.
     pub(crate) overrides: &'a [(RouterId, Selection)],
 }
@@ -34,13 +37,9 @@ impl TableView<'_> {
         }
     }
 
-    fn has_same_origins(&self, other: &Self, network: &Network) -> bool {
-        std::ptr::eq(self.originations, other.originations)
-            || self.list_live_origins(network).eq(other.list_live_origins(network))
-    }
-
-    fn list_live_origins(&self, network: &Network) -> impl Iterator<Item = RouterId> {
-        self.originations.iter().map(|origination| origination.router).filter(|&router| network.is_router_live(router))
+    #[inline]
+    pub(crate) fn find_origin(&self, router: RouterId) -> Option<Origin> {
+        self.origins.binary_search_by_key(&router, |origin| origin.router).ok().map(|index| self.origins[index])
     }
 }
 
@@ -51,7 +50,12 @@ pub(crate) struct Forwarding<'a> {
     /// The tables that match, longest first.
     pub(crate) tables: SmallVec<[TableView<'a>; 2]>,
     /// Whether the prefix is a destination, so that the first table is its own.
-    is_destination: bool,
+    pub(crate) is_destination: bool,
+    pub(crate) owner: &'a [Origin],
+    /// The origins at which some policy could make the packets end.
+    pub(crate) candidates: &'a [Origin],
+    /// Whether a destination of the inventory other than a default route contains the addresses.
+    pub(crate) is_assigned: bool,
 }
 
 impl Forwarding<'_> {
@@ -77,33 +81,42 @@ impl Forwarding<'_> {
         })
     }
 
-    pub(crate) fn is_origin(&self, router: RouterId) -> bool {
-        self.is_destination
-            && self.tables[0].originations.binary_search_by_key(&router, |origination| origination.router).is_ok()
+    /// Returns the index of the table that matches at `endpoint`, where packets end, and the origination there.
+    #[inline]
+    pub(crate) fn find_origination(&self, endpoint: RouterId) -> Option<(usize, Origin)> {
+        let index = self.tables.iter().position(|view| view.get_selection(endpoint) != Selection::Prohibited)?;
+        Some((index, self.tables[index].find_origin(endpoint)?))
     }
 
-    /// Returns whether the prefix is a destination with the same live origins in `other`, whose router ids are equal.
-    pub(crate) fn has_same_origins(&self, other: &Self) -> bool {
-        self.is_destination && other.is_destination && self.tables[0].has_same_origins(&other.tables[0], self.network)
+    /// Returns whether the packets that end at `endpoint` are delivered.
+    #[inline]
+    pub(crate) fn delivers_at(&self, endpoint: RouterId) -> bool {
+        self.find_origination(endpoint).is_some_and(|(_, origin)| origin.belongs_to(self.owner))
     }
 
-    /// Returns the live origins of the longest match that has any.
-    pub(crate) fn list_effective_origins(&self) -> Vec<RouterId> {
-        let mut origin_lists = self.tables.iter().map(|table| table.list_live_origins(self.network).collect_vec());
-        origin_lists.find(|origins| !origins.is_empty()).unwrap_or_default()
+    /// Follows the packets from one router. A [`PathForest`] is faster for many.
+    pub(crate) fn delivers_from(&self, mut router: RouterId) -> bool {
+        // The limit ends a loop, which only a table that fails the audit has.
+        for _ in 0..self.network.router_count() {
+            match self.find_match(router).0 {
+                Selection::Learned(arc) => router = self.network.get_sender(arc),
+                selection => return selection == Selection::Originated && self.delivers_at(router),
+            }
+        }
+        false
     }
 
     /// Returns, in ascending order, the routers from which the path of the packets or of the route differs from that
     /// in `old`, which has the same topology and live routers.
-    /// Returns `None` if they exceed `limit` or if the origins differ.
+    /// Returns `None` if they exceed `limit` or if the origins or the owners differ.
     pub(crate) fn list_affected_routers(&self, old: &Self, limit: usize) -> Option<Vec<RouterId>> {
+        if (self.owner, self.candidates) != (old.owner, old.candidates) {
+            return None;
+        }
         let mut routers = Vec::new();
         for tables in old.tables.iter().zip_longest(&self.tables) {
             let (old_view, view) = tables.both()?;
-            if !view.has_same_origins(old_view, self.network) {
-                return None;
-            }
-            if has_many_differences(old_view.table, view.table, limit) {
+            if view.origins != old_view.origins || has_many_differences(old_view.table, view.table, limit) {
                 return None;
             }
             old_view.table.for_each_difference(view.table, |router, _, _| routers.push(router));

@@ -12,8 +12,17 @@ pub fn render_assertions(results: &[AssertionResult], format: Format) -> String 
     Document::render(format, |document| document.add_table("Assertions", [Left("result"), Left("assertion")], rows))
 }
 
+pub(super) fn render_undecided_assertions(assertions: &[UndecidedAssertion], format: Format) -> String {
+    let rows = assertions
+        .iter()
+        .map(|UndecidedAssertion { line, text, reason }| [format!("line {line}: {text}"), reason.clone()]);
+    let heading = "Assertions with no new violation that were not checked in full";
+    Document::render(format, |document| document.add_table(heading, [Left("assertion"), Left("reason")], rows))
+}
+
 fn list_rows(result: &AssertionResult) -> Vec<(&'static str, String)> {
     let outcome = match (result.holds, result.is_regression()) {
+        (true, _) if result.is_partial => "not checked in full",
         (true, _) => "ok",
         (false, true) => "FAILED",
         (false, false) => "already failing",

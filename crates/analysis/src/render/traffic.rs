@@ -37,7 +37,12 @@ pub(super) fn summarize_traffic(report: &DryRunReport) -> Option<String> {
         Some(change) => {
             let rates = [change.moved_mbps, change.newly_dropped_mbps, change.newly_delivered_mbps];
             let [moved, dropped, delivered] = rates.map(format_rate);
-            format!("Traffic: {moved} moved, {dropped} newly dropped, {delivered} newly delivered.")
+            let total = (traffic.dropped_mbps > change.newly_dropped_mbps)
+                .then(|| format!(" In all, {} is dropped.", format_rate(traffic.dropped_mbps)));
+            format!(
+                "Traffic: {moved} moved, {dropped} newly dropped, {delivered} newly delivered.{}",
+                total.unwrap_or_default()
+            )
         }
         None => {
             let [delivered, dropped] = [traffic.delivered_mbps, traffic.dropped_mbps].map(format_rate);
@@ -45,8 +50,8 @@ pub(super) fn summarize_traffic(report: &DryRunReport) -> Option<String> {
         }
     };
     if let Some(link) = &traffic.busiest_link {
-        let base =
-            change.map(|change| format!("; the maximum was {}", format_utilization(change.base_max_utilization)));
+        let base = change
+            .and_then(|change| Some(format!("; the maximum was {}", format_utilization(change.base_max_utilization?))));
         line += &format!(" The busiest link is {}{}.", format_link(link), base.unwrap_or_default());
     }
     if traffic.unknown_capacity_count > 0 {
@@ -59,8 +64,11 @@ pub(super) fn summarize_traffic(report: &DryRunReport) -> Option<String> {
 }
 
 pub(super) fn summarize_latency(latency: &LatencyChange) -> String {
+    let unknown = (latency.unknown_path_count > 0).then(|| {
+        format!("unknown for {} over links without delay_us", format_count(latency.unknown_path_count, "changed path"))
+    });
     if latency.distribution.is_empty() {
-        return "Latency: unchanged.".into();
+        return format!("Latency: {}.", unknown.as_deref().unwrap_or("unchanged"));
     }
     let [rising, falling] = [true, false].map(|is_rising| {
         let buckets = latency.distribution.iter().filter(|bucket| (bucket.min_change_us > Some(0)) == is_rising);
@@ -74,7 +82,11 @@ pub(super) fn summarize_latency(latency: &LatencyChange) -> String {
         format!("; at worst +{increase}, from {} to {}", worst.from_region, worst.to_region)
     });
     let mean = latency.mean_change_us.round() / 1000.0;
-    format!("Latency: higher for {rising}, lower for {falling}; {mean:+} ms on average{}.", worst.unwrap_or_default())
+    format!(
+        "Latency: higher for {rising}, lower for {falling}; {mean:+} ms on average{}{}.",
+        worst.unwrap_or_default(),
+        unknown.map(|text| format!("; {text}")).unwrap_or_default()
+    )
 }
 
 pub(super) fn add_phase_traffic(document: &mut Document, phases: &[PhaseReport]) {

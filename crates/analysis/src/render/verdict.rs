@@ -1,6 +1,6 @@
 //! Renders verdicts and dry runs. A verdict starts with all that a reviewer needs for a decision.
 
-use super::assertions::render_assertions;
+use super::assertions::{render_assertions, render_undecided_assertions};
 use super::diff::{render_diff, summarize_diff};
 use super::document::{
     Column::{Left, Right},
@@ -82,7 +82,11 @@ fn summarize_change(verdict: &Verdict) -> Vec<String> {
 }
 
 fn summarize_effect(report: &DryRunReport) -> Vec<String> {
-    let mut lines = report.diff.as_ref().map(summarize_diff).unwrap_or_default();
+    let allowed =
+        report.findings.iter().filter(|finding| finding.is_allowed).map(|finding| finding.description.clone());
+    let mut lines =
+        Vec::from_iter(summarize_names(&allowed.collect_vec()).map(|findings| format!("Allowed: {findings}.")));
+    lines.extend(report.diff.iter().flat_map(summarize_diff));
     lines.extend(summarize_traffic(report));
     lines.extend(report.diff.as_ref().and_then(|diff| diff.latency.as_ref()).map(summarize_latency));
     if let Some(state) = report.find_worst_state(|state| state.lost_count).filter(|state| state.phase != Some(0)) {
@@ -105,11 +109,15 @@ fn summarize_effect(report: &DryRunReport) -> Vec<String> {
         lines.push(format!("Paths that are not valley-free{qualifier}: {new} new, {old} in the base."));
     }
     lines.extend(report.sweep.as_deref().map(summarize_sweep));
-    if !report.assertions.is_empty() {
+    if report.assertions.len() + report.undecided_assertions.len() > 0 {
         let counts = report.assertions.iter().counts_by(|result| (result.holds, result.is_regression()));
         let [failed, already_failing, ok] =
             [(false, true), (false, false), (true, false)].map(|outcome| counts.get(&outcome).unwrap_or(&0));
-        lines.push(format!("Assertions: {failed} failed, {already_failing} already failing, {ok} ok."));
+        let undecided = match report.undecided_assertions.len() {
+            0 => String::new(),
+            count => format!(", {count} not checked in full"),
+        };
+        lines.push(format!("Assertions: {failed} failed, {already_failing} already failing, {ok} ok{undecided}."));
     }
     lines
 }
@@ -141,7 +149,10 @@ fn render_details(report: &DryRunReport, format: Format) -> String {
         }
     });
     let diff = report.diff.as_ref().map(|diff| render_diff(diff, format)).unwrap_or_default();
-    head + &render_assertions(&report.assertions, format) + &diff + &render_phases(&report.phases, format)
+    head + &render_assertions(&report.assertions, format)
+        + &render_undecided_assertions(&report.undecided_assertions, format)
+        + &diff
+        + &render_phases(&report.phases, format)
 }
 
 fn add_states(document: &mut Document, report: &DryRunReport) {

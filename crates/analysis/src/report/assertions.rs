@@ -14,7 +14,7 @@ pub struct AssertionResult {
     /// The index of the first phase in which the assertion fails. The other fields describe that phase.
     pub phase: Option<u32>,
     pub violation_count: u64,
-    /// The part of `violation_count` that violates the assertion in the base too.
+    /// The part of `violation_count` that violates the assertion in the base too, by at least as much.
     #[serde(default)]
     pub preexisting_count: u64,
     /// For `avoid`: the part of `violation_count` that has no valley-free path around the routers, whatever the policy.
@@ -22,7 +22,7 @@ pub struct AssertionResult {
     pub no_alternative_count: u64,
     /// A new violation if there is one. For `max`, it is the one with the highest sum.
     pub example: Option<RouteExample>,
-    /// For `max`: the sum over the path of `example`. For `max-increase`: its increase.
+    /// For `max`: the sum over the path of `example`. For `max-increase`: its increase. Null if that is unknown.
     pub measured_value: Option<u64>,
     /// For `max utilization`, whose counts are of link directions: the busiest one that violates it, a new one if any.
     pub link: Option<LinkLoad>,
@@ -30,6 +30,17 @@ pub struct AssertionResult {
     pub error: Option<String>,
     /// Why the assertion checks less than it seems to.
     pub warning: Option<String>,
+    /// Whether some prefixes or links were not checked, so that there may be more violations.
+    #[serde(default)]
+    pub is_partial: bool,
+}
+
+/// An assertion that is not known to hold, and not known to fail.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct UndecidedAssertion {
+    pub line: u32,
+    pub text: String,
+    pub reason: String,
 }
 
 impl AssertionResult {

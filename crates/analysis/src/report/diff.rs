@@ -29,10 +29,10 @@ pub struct Diff {
     pub changed_count: u64,
     pub lost_count: u64,
     pub gained_count: u64,
-    /// The pairs whose packets are delivered before and after the change, at different routers.
+    /// The pairs whose packets end at an origination before and after the change, at different routers.
     #[serde(default)]
     pub origin_changed_count: u64,
-    /// The pairs whose packets were delivered at an origin of their destination, and no longer are.
+    /// The pairs whose packets were delivered, and no longer are.
     #[serde(default)]
     pub unreachable_count: u64,
     /// Null if the changed network has no demands.

@@ -1,6 +1,6 @@
 //! The comparison of a change with its base in one state of the network.
 
-use crate::{Overloads, RouteCount};
+use crate::{FindingKind, Overloads, RouteCount};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -18,7 +18,7 @@ pub struct StateComparison {
     pub lost_count: u64,
     pub gained_count: u64,
     pub changed_count: u64,
-    /// The part of `lost_count` outside `allow_loss_to`.
+    /// The part of `lost_count` that no override or exception allows.
     pub unexpected_losses: RouteCount,
     /// The routes that are not valley-free, and were valley-free or absent in the base.
     pub leaks: RouteCount,
@@ -26,4 +26,19 @@ pub struct StateComparison {
     pub base_leak_count: u64,
     /// The link directions that the change pushes over their capacity, or further over it.
     pub overloads: Overloads,
+}
+
+/// One way in which a change makes the network worse, in the state where it does so most.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Finding {
+    pub kind: FindingKind,
+    /// Whether an override or a standing exception accepts it.
+    pub is_allowed: bool,
+    /// The index in `phases`, or null for the inventory without the events in force.
+    pub phase: Option<u32>,
+    /// The number of (prefix, router) pairs, routers, links or names.
+    pub count: u64,
+    pub description: String,
+    /// A value for `--allow` that accepts all refused findings of this kind in all states. Null if `is_allowed`.
+    pub allowance: Option<String>,
 }

@@ -11,7 +11,7 @@ pub enum FailureKind {
     Link,
     Router,
     Region,
-    /// The links of one shared-risk group.
+    /// The links and routers of one shared-risk group.
     Srlg,
     /// Two links.
     Pair,

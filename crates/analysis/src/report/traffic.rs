@@ -9,8 +9,8 @@ use utoipa::ToSchema;
 pub struct Traffic {
     pub delivered_mbps: f64,
     pub dropped_mbps: f64,
-    /// 1 is full.
-    pub max_utilization: f64,
+    /// 1 is full. Null if links carry traffic and none of them has a capacity.
+    pub max_utilization: Option<f64>,
     pub busiest_link: Option<LinkLoad>,
     /// The number of link directions that carry traffic and have no `bandwidth_mbps`.
     pub unknown_capacity_count: u64,
@@ -24,13 +24,6 @@ pub struct LinkLoad {
     pub load_mbps: f64,
     /// Null if the link has no `bandwidth_mbps`.
     pub utilization: Option<f64>,
-}
-
-/// A number of link directions, with the one that has the highest utilization.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct LinkCount {
-    pub count: u64,
-    pub example: Option<LinkLoad>,
 }
 
 /// The link directions that a change pushes over their capacity, or further over it.
@@ -50,7 +43,7 @@ pub struct TrafficChange {
     pub moved_mbps: f64,
     pub newly_dropped_mbps: f64,
     pub newly_delivered_mbps: f64,
-    pub base_max_utilization: f64,
+    pub base_max_utilization: Option<f64>,
     /// The links whose utilization rises most.
     pub links: Vec<UtilizationIncrease>,
 }
@@ -79,6 +72,9 @@ pub struct LatencyChange {
     pub distribution: Vec<LatencyBucket>,
     /// The mean over the paths whose delay changes, weighted by traffic if the network has demands.
     pub mean_change_us: f64,
+    /// The changed paths that cross a link without `delay_us`. No other field counts them.
+    #[serde(default)]
+    pub unknown_path_count: u64,
     /// The region pairs with the largest increases, each with its worst path.
     pub worst_increases: Vec<LatencyIncrease>,
 }

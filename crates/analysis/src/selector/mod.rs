@@ -3,9 +3,36 @@
 mod prefixes;
 mod routers;
 
-pub use prefixes::list_destinations_within;
-pub(crate) use prefixes::{PrefixItem, PrefixSelector, build_block_list};
-pub(crate) use routers::{RouterSelector, select_routers};
+pub(crate) use prefixes::PrefixSelector;
+pub use prefixes::{PrefixItem, list_destinations_within};
+pub(crate) use routers::{RouterSelector, VersionRule, select_in_versions, select_routers};
+
+/// A line that may end in `from ROUTERS` and `to PREFIXES`.
+pub(crate) struct Clauses<'a> {
+    /// The first word, in lower case.
+    pub(crate) name: String,
+    pub(crate) arguments: Vec<&'a str>,
+    pub(crate) routers: Option<RouterSelector>,
+    pub(crate) prefixes: Option<PrefixSelector>,
+}
+
+pub(crate) fn parse_clauses(text: &str) -> Result<Clauses<'_>, String> {
+    let words: Vec<_> = text.split_whitespace().collect();
+    let is_keyword = |word: &str| word.eq_ignore_ascii_case("from") || word.eq_ignore_ascii_case("to");
+    let mut clauses =
+        words.chunk_by(|_, next| !is_keyword(next)).map(|clause| (clause[0].to_lowercase(), &clause[1..]));
+    let ((name, arguments), mut routers, mut prefixes) = (clauses.next().unwrap_or_default(), None, None);
+    for (keyword, arguments) in clauses {
+        let is_repeated = match keyword.as_str() {
+            "from" => routers.replace(arguments.join(" ").parse()?).is_some(),
+            _ => prefixes.replace(arguments.join(" ").parse()?).is_some(),
+        };
+        if is_repeated {
+            return Err(format!("`{keyword}` appears twice; separate its values with commas"));
+        }
+    }
+    Ok(Clauses { name, arguments: arguments.to_vec(), routers, prefixes })
+}
 
 /// The column of `routers.csv` by which diffs are summarized and regions fail.
 pub(crate) const REGION_COLUMN: &str = "region";

@@ -6,14 +6,15 @@ use itertools::Itertools;
 use metaroute_network::{DestinationId, Network, parse_prefix};
 use metaroute_policy::{PrefixList, PrefixRange};
 use serde::{Deserialize, Serialize};
-use std::{iter::Peekable, net::IpAddr, str::FromStr};
+use std::{fmt, iter::Peekable, net::IpAddr, str::FromStr};
 
 /// Addresses and the items of a prefix list, sorted and distinct.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct PrefixSelector(Vec<PrefixItem>);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum PrefixItem {
+/// An address, or an item of a prefix list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum PrefixItem {
     /// The destinations within `prefix` whose length is in `min_length..=max_length`.
     Range { prefix: IpNet, min_length: u8, max_length: u8 },
     /// The longest destination that contains the address.
@@ -32,7 +33,35 @@ impl FromStr for PrefixSelector {
         if items.is_empty() {
             return Err("expected prefixes or addresses, such as `10.0.0.0/8, 0.0.0.0/0 exact, 2001:db8::1`".into());
         }
-        Ok(Self(items.into_iter().sorted_unstable().dedup().collect()))
+        Ok(items.into_iter().collect())
+    }
+}
+
+impl FromIterator<PrefixItem> for PrefixSelector {
+    fn from_iter<T: IntoIterator<Item = PrefixItem>>(items: T) -> Self {
+        Self(items.into_iter().sorted_unstable().dedup().collect())
+    }
+}
+
+impl FromStr for PrefixItem {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let items = text.parse::<PrefixSelector>()?.0.into_iter();
+        items.exactly_one().map_err(|_| format!("expected one prefix or address, found `{text}`"))
+    }
+}
+
+impl fmt::Display for PrefixItem {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Address(address) => address.fmt(formatter),
+            Self::Range { prefix, min_length, max_length } => match (prefix.prefix_len(), prefix.max_prefix_len()) {
+                lengths if lengths == (min_length, max_length) => prefix.fmt(formatter),
+                (length, _) if length == max_length => write!(formatter, "{prefix} exact"),
+                _ => write!(formatter, "{prefix} ge {min_length} le {max_length}"),
+            },
+        }
     }
 }
 
@@ -93,25 +122,13 @@ impl PrefixItem {
 }
 
 impl PrefixSelector {
-    pub(crate) fn items(&self) -> &[PrefixItem] {
-        &self.0
+    pub(crate) fn list_ranges(&self, network: &Network) -> impl Iterator<Item = PrefixRange> {
+        self.0.iter().filter_map(|item| item.resolve_range(network))
     }
 
     /// Returns a list that contains the selected destinations of `network`.
     pub(crate) fn resolve_list(&self, network: &Network) -> PrefixList {
-        PrefixList::new(String::new(), self.0.iter().filter_map(|item| item.resolve_range(network)).collect())
-    }
-
-    /// Returns the items that select only destinations without packets, sorted.
-    pub(crate) fn list_shadowed_items(&self, network: &Network, tree: &PrefixTree) -> Vec<PrefixItem> {
-        let is_shadowed = |range: PrefixRange| {
-            let prefixes = find_prefixes_within(&tree.sorted_prefixes, range.prefix).iter();
-            let selected =
-                prefixes.filter(|prefix| (range.min_length..=range.max_length).contains(&prefix.prefix_len()));
-            let mut destinations = selected.filter_map(|prefix| network.find_destination(prefix)).peekable();
-            destinations.peek().is_some() && destinations.all(|destination| !tree.has_packets[destination as usize])
-        };
-        self.0.iter().copied().filter(|item| item.resolve_range(network).is_some_and(is_shadowed)).collect()
+        PrefixList::new(String::new(), self.list_ranges(network).collect())
     }
 
     /// Returns the items that select no destination, sorted. `tree` is that of `network`.
@@ -125,7 +142,7 @@ impl PrefixSelector {
 }
 
 /// Returns a list of the prefixes that are equal to one of `blocks` or more specific.
-pub(crate) fn build_block_list(blocks: &[IpNet]) -> PrefixList {
+fn build_block_list(blocks: &[IpNet]) -> PrefixList {
     let build_range = |block: &IpNet| PrefixRange {
         prefix: block.trunc(),
         min_length: block.prefix_len(),

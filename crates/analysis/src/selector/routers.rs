@@ -9,11 +9,11 @@ use std::str::FromStr;
 const MAX_CONDITION_COUNT: usize = 16;
 
 /// Conditions joined by `and`. The default has none, and selects every router.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct RouterSelector(Vec<Condition>);
 
 /// `COLUMN=VALUE,...` or `COLUMN!=VALUE,...`, where the column is one of `routers.csv`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 struct Condition {
     column: String,
     is_negated: bool,
@@ -75,6 +75,36 @@ pub(crate) fn select_routers(selector: &RouterSelector, network: &Network) -> (V
     if selector.0.len() > 1 && !is_selected.contains(&true) {
         let columns = selector.0.iter().map(|condition| &condition.column).join(", ");
         error = error.or(Some(format!("no router satisfies all conditions on {columns}")));
+    }
+    (is_selected, error)
+}
+
+/// Which versions must match a router that both have. The rule keeps a change from exempting itself.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum VersionRule {
+    Either,
+    Both,
+    Base,
+}
+
+/// Like [`select_routers`], for the routers of `network` in a change from `base`.
+pub(crate) fn select_in_versions(
+    selector: &RouterSelector,
+    network: &Network,
+    base: Option<&Network>,
+    rule: VersionRule,
+) -> (Vec<bool>, Option<String>) {
+    let (mut is_selected, error) = select_routers(selector, network);
+    if let Some(base) = base.filter(|base| !selector.0.is_empty() && !base.shares_attributes_with(network)) {
+        for (old_router, was_selected) in (0..).zip(select_routers(selector, base).0) {
+            let Some(router) = network.find_router(base.get_router_name(old_router)) else { continue };
+            let is_selected = &mut is_selected[router as usize];
+            match rule {
+                VersionRule::Either => *is_selected |= was_selected,
+                VersionRule::Both => *is_selected &= was_selected,
+                VersionRule::Base => *is_selected = was_selected,
+            }
+        }
     }
     (is_selected, error)
 }

@@ -64,7 +64,12 @@ impl<'a> PathChecker<'a> {
                 if side_index == CHANGE {
                     let route = (prefixes.lowest, new.network.get_router_name(worst.router));
                     let list_paths = || list_paths([&old, &new], worst.router, checks.items[index].judges_packets);
-                    output.violations.get_counters(index).new.add_routes(count, worst.value.0, route, list_paths);
+                    output.violations.get_counters(index).new.refused.add_routes(
+                        count,
+                        worst.value.0,
+                        route,
+                        list_paths,
+                    );
                 } else {
                     output.prevented_violation_count += count as u64;
                 }
@@ -73,7 +78,8 @@ impl<'a> PathChecker<'a> {
     }
 }
 
-/// Removes the violations whose router, as `map_router` names it, violates the check at `index` in `forwarding` too.
+/// Removes the violations whose router, as `map_router` names it, violates the check at `index` at least as much in
+/// `forwarding`.
 fn remove_shared(
     violations: &mut Vec<Violation>,
     (checks, index): (&Checks, usize),
@@ -85,7 +91,6 @@ fn remove_shared(
         violations.iter().filter_map(|violation| map_router(violation.router)).sorted_unstable().collect_vec();
     forest.load_paths(forwarding, &routers);
     for (_, shared) in checks.find_violations(forwarding, forest, &routers, |other| other == index) {
-        let is_shared = |router| shared.binary_search_by_key(&router, |violation| violation.router).is_ok();
-        violations.retain(|violation| !map_router(violation.router).is_some_and(is_shared));
+        violations.retain(|violation| !violation.is_matched_in(&shared, map_router(violation.router)));
     }
 }

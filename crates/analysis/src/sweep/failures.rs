@@ -9,7 +9,7 @@ use metaroute_engine::{Failure, LANE_COUNT};
 use metaroute_network::{ArcId, LinkId, Network, RouterId, normalize_unicode};
 use std::collections::BTreeMap;
 
-/// The column of `links.csv` that names shared-risk link groups.
+/// The column of `links.csv` and `routers.csv` that names shared-risk groups.
 const SRLG_COLUMN: &str = "srlg";
 /// Slightly less than four blocks of classes, because a slice's boundaries are not exact.
 const SLICE_ORIGIN_SET_COUNT: usize = 4 * LANE_COUNT - 4;
@@ -60,15 +60,23 @@ pub(super) fn list_cases(network: &Network, query: &SweepQuery) -> Result<Vec<Ca
     Ok(list_kinds(query).flat_map(|kind| list_kind(network, kind)).chain(pairs).collect())
 }
 
-pub(crate) const NO_GROUP_MESSAGE: &str = "no link names a shared-risk group in the column `srlg`";
+pub(crate) const NO_GROUP_MESSAGE: &str = "no link or router names a shared-risk group in the column `srlg`";
 
 pub(crate) fn has_shared_risk_groups(network: &Network) -> bool {
     (0..network.link_count() as LinkId).any(|link| list_groups(network, link).next().is_some())
+        || (0..network.router_count() as RouterId).any(|router| list_router_groups(network, router).next().is_some())
+}
+
+fn split_groups<'a>(cells: impl IntoIterator<Item = &'a str>) -> impl Iterator<Item = &'a str> {
+    cells.into_iter().flat_map(|cell| cell.split([' ', ',', ';', '|'])).filter(|name| !name.is_empty()).unique()
+}
+
+fn list_router_groups(network: &Network, router: RouterId) -> impl Iterator<Item = &str> {
+    split_groups(network.get_router_attribute(router, SRLG_COLUMN))
 }
 
 fn list_groups(network: &Network, link: LinkId) -> impl Iterator<Item = &str> {
-    let cells = [2 * link, 2 * link + 1].into_iter().filter_map(|arc| network.get_link_attribute(arc, SRLG_COLUMN));
-    cells.flat_map(|cell| cell.split([' ', ',', ';', '|'])).filter(|name| !name.is_empty()).unique()
+    split_groups([2 * link, 2 * link + 1].into_iter().filter_map(|arc| network.get_link_attribute(arc, SRLG_COLUMN)))
 }
 
 fn list_live_links(network: &Network) -> impl Iterator<Item = LinkId> {
@@ -77,9 +85,10 @@ fn list_live_links(network: &Network) -> impl Iterator<Item = LinkId> {
 
 /// Returns the single failures of `kind` among the links that are up and the live routers.
 pub(super) fn list_kind(network: &Network, kind: FailureKind) -> Vec<Case> {
+    let routers = (0..network.router_count() as RouterId).filter(|&router| network.is_router_live(router));
     let group_routers = |column| {
-        let routers = (0..network.router_count() as RouterId).filter(|&router| network.is_router_live(router));
-        let members = routers.filter_map(|router| Some((network.get_router_attribute(router, column)?, router)));
+        let members =
+            routers.clone().filter_map(|router| Some((network.get_router_attribute(router, column)?, router)));
         let create_case = |(name, routers)| Case { kind, failure: Failure { links: Vec::new(), routers }, name };
         group_members(members).map(create_case).collect()
     };
@@ -88,9 +97,15 @@ pub(super) fn list_kind(network: &Network, kind: FailureKind) -> Vec<Case> {
         FailureKind::Router => group_routers("name"),
         FailureKind::Region => group_routers(REGION_COLUMN),
         FailureKind::Srlg => {
-            let members =
-                list_live_links(network).flat_map(|link| list_groups(network, link).map(move |name| (name, link)));
-            group_members(members).map(|(name, links)| Case::from_links(kind, name, links)).collect()
+            let mut groups = BTreeMap::<_, Failure>::new();
+            for link in list_live_links(network) {
+                list_groups(network, link).for_each(|name| groups.entry(name).or_default().links.push(link));
+            }
+            for router in routers.clone() {
+                list_router_groups(network, router)
+                    .for_each(|name| groups.entry(name).or_default().routers.push(router));
+            }
+            groups.into_iter().map(|(name, failure)| Case { kind, failure, name: Some(name.to_owned()) }).collect()
         }
         FailureKind::Pair => Vec::new(),
     }
@@ -145,6 +160,23 @@ pub(super) fn match_failures(cases: &[Case], network: &Network, base: &Network) 
         None => Failure { links: case.failure.links.iter().filter_map(match_link).collect(), routers: Vec::new() },
     };
     cases.iter().map(match_case).collect()
+}
+
+/// Returns each region or shared-risk group of `base` whose members differ in `network`, as a failure of its former
+/// members in `network` and as the failure of `base`.
+pub(super) fn list_former_groups(kinds: &[FailureKind], network: &Network, base: &Network) -> Vec<(Case, Failure)> {
+    let kinds = kinds.iter().filter(|kind| {
+        matches!(kind, FailureKind::Region | FailureKind::Srlg) && !network.shares_attributes_with(base)
+    });
+    let cases = kinds.flat_map(|&kind| list_kind(base, kind)).collect_vec();
+    let current = match_failures(&cases, base, network);
+    let groups = cases.into_iter().zip(current).filter_map(|(Case { kind, failure: old, name }, current)| {
+        let links = old.links.iter().filter_map(|link| Some(match_arc(base, 2 * link, network)? / 2)).sorted();
+        let routers = old.routers.iter().filter_map(|&router| network.find_router(base.get_router_name(router)));
+        let failure = Failure { links: links.collect(), routers: routers.collect() };
+        (failure != current).then_some((Case { kind, failure, name }, old))
+    });
+    groups.collect()
 }
 
 /// Returns the arc of `other` that has the same ends as `arc`, and the same index among parallel links.

@@ -57,7 +57,11 @@ pub(crate) fn sweep_slice(
         sides: &sides,
         judged_side_count: judged_sides.len(),
         failures: sides.iter().map(|side| match_failures(&cases, network, side.network())).collect(),
-        traffic: judged_sides.iter().filter(|_| has_demands).map_while(TrafficInputs::new).collect(),
+        traffic: judged_sides
+            .iter()
+            .filter(|_| has_demands)
+            .map_while(|side| TrafficInputs::new(network, side))
+            .collect(),
         indexes,
         path_checks,
         follows_packets,

@@ -58,7 +58,7 @@ impl SweepOutput {
     }
 
     pub(crate) fn finish(self, query: &SweepQuery, assertions: &Assertions, network: &Network) -> Result<SweepReport> {
-        let (cases, limits) = (list_cases(network, query)?, assertions.list_utilization_limits(network));
+        let (cases, limits) = (list_cases(network, query)?, assertions.list_utilization_limits(network, None));
         let reporter =
             Reporter { assertions, network, limits, evaluators: self.loads.map(|loads| loads.map(LoadEvaluator::new)) };
         let mut impacts = (self.failures.into_iter().sorted_unstable_by_key(|&(index, _)| index))
@@ -104,7 +104,8 @@ impl Reporter<'_> {
             Some(self.evaluators[index].as_ref()?.summarize_change(&output.loads[index], network))
         };
         let has_results = output.violations.has_violations() || !self.limits.is_empty();
-        let mut results = if has_results { output.violations.finish(self.assertions, true) } else { Vec::new() };
+        let results = if has_results { output.violations.finish(self.assertions, true) } else { Vec::new() };
+        let mut results = results.into_iter().map(|(result, _)| result).collect_vec();
         self.check_utilization(&output.loads, &mut results);
         FailureImpact {
             kind: case.kind,

@@ -3,13 +3,13 @@
 use super::groups::Group;
 use super::output::FailureOutput;
 use super::side::{BASE, CHANGE, FailedSide};
-use crate::diff::match_destination;
+
 use crate::forwarding::Forwarding;
 use crate::path::{get_next_hop, list_names};
-use crate::slice::list_origin_routers;
+
 use itertools::Itertools;
 use metaroute_engine::Selection;
-use metaroute_network::{Network, RouterId};
+use metaroute_network::RouterId;
 
 /// Returns the router names on the path from `router` in each of `forwardings`.
 pub(super) fn list_paths(forwardings: [&Forwarding; 2], router: RouterId, follows_packets: bool) -> [Vec<String>; 2] {
@@ -32,7 +32,11 @@ pub(super) fn count_losses(sides: &[FailedSide], group: &Group, output: &mut Fai
         output.lost.add_routes(count, None, (group.prefixes.lowest, network.get_router_name(router)), || {
             list_paths([&side.intact.get_forwarding(group.class), &side.get_forwarding(group.class)], router, false)
         });
-        if !has_live_origin(side, network, group) {
+        if !side.intact.get_forwarding(group.class).tables[0]
+            .origins
+            .iter()
+            .any(|origin| side.is_router_live(origin.router))
+        {
             output.lost_with_origin_count += count as u64;
         }
     }
@@ -40,14 +44,6 @@ pub(super) fn count_losses(sides: &[FailedSide], group: &Group, output: &mut Fai
         let routers = base.list_losing_routers(class).filter(|&router| has_route(CHANGE, router) == Some(true));
         output.kept_count += (routers.count() * group.prefixes.count) as u64;
     }
-}
-
-/// Returns whether an origin of `group` is live on `side`. The ids of the group's destinations are those of `network`.
-pub(super) fn has_live_origin(side: &FailedSide, network: &Network, group: &Group) -> bool {
-    let own_network = side.intact.network();
-    match_destination(network, group.destinations[0], own_network).is_some_and(|destination| {
-        list_origin_routers(own_network, destination).any(|origin| side.is_router_live(origin))
-    })
 }
 
 /// Counts the routes that have another next hop than with no failure.
@@ -84,7 +80,7 @@ pub(super) fn count_differences([side, base]: [&FailedSide; 2], group: &Group, o
         let mut violators = pairs.iter().filter(|routers| check.is_router_checked[routers[1] as usize]);
         let Some(routers) = violators.next() else { continue };
         let route = (prefixes.lowest, side.intact.network().get_router_name(routers[1]));
-        output.violations.get_counters(index).new.add_routes(
+        output.violations.get_counters(index).new.refused.add_routes(
             (1 + violators.count()) * prefixes.count,
             None,
             route,

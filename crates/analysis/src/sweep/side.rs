@@ -27,16 +27,18 @@ impl Side {
         follows_packets: bool,
         progress: &Progress,
     ) -> Vec<Self> {
+        let base_network = base.map(|base| base.model().network());
         let create_side = |(simulation, other): (&Simulation, Option<&Simulation>)| {
             let network = simulation.model().network();
-            let checks = Checks::new(assertions, network);
+            let checks = Checks::new(assertions, network, base_network);
             let missing = if follows_packets {
                 PacketClasses::list_missing_destinations(simulation, &checks.tree, &[])
             } else {
                 Vec::new()
             };
             let covering = Simulation::converge(simulation.model().clone(), &missing, progress);
-            let classes = PacketClasses::new([simulation.clone(), covering], &checks.tree, |_| follows_packets);
+            let classes =
+                PacketClasses::new([simulation.clone(), covering], &checks.tree, &checks.owners, |_| follows_packets);
             let find_counterpart = |router| {
                 let other = other?.model().network();
                 other.find_router(network.get_router_name(router)).filter(|&router| other.is_router_live(router))

@@ -1,29 +1,34 @@
-//! The assertion `survives`: packets that reach an origin still reach one after any single failure of some kinds.
+//! The assertion `survives`: packets that are delivered still are after any single failure of some kinds.
 
-use super::failures::{Case, list_kind};
+use super::failures::{Case, list_former_groups, list_kind, match_failures};
 use super::groups::{Group, build_batches, list_affected_destinations, list_destinations, load_batch};
-use super::routes::{has_live_origin, list_paths};
+use super::routes::list_paths;
 use super::side::{BASE, CHANGE, FailedSide, Side};
-use crate::assertions::AssertionOutputs;
+use crate::assertions::{AssertionOutputs, Violation};
 use crate::derivation::is_model_of;
 use crate::error::{Result, check_cancellation};
-use crate::forwarding::PacketClassId;
-use crate::route_counter::RouteCounter;
-use crate::{Assertions, Progress};
-use foldhash::HashMap;
+use crate::gate::{Exemptions, FindingCounter, PairSet};
+use crate::{Assertions, FailureKind, FindingKind, Progress};
 use itertools::Itertools;
-use metaroute_engine::{Selection, Simulation};
+use metaroute_engine::{Failure, Simulation};
 use metaroute_network::RouterId;
 use rayon::prelude::*;
+use std::collections::BTreeMap;
 
-/// The routers whose packets some failure stops, each with the index of the first such failure.
-type FragileRouters = HashMap<RouterId, usize>;
+/// A failure that stops the packets of a router. The lowest is the one to report.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Outage {
+    /// Whether the base does not deliver them under this failure either.
+    is_preexisting: bool,
+    case_index: usize,
+}
 
 /// Counts the violations of each `survives` among the destinations of `simulation` that may differ from `base`.
 pub(crate) fn check_survival(
     base: Option<&Simulation>,
     simulation: &Simulation,
     assertions: &Assertions,
+    exemptions: &Exemptions,
     progress: &Progress,
 ) -> Result<AssertionOutputs> {
     let (mut outputs, checks_by_kinds) =
@@ -36,27 +41,29 @@ pub(crate) fn check_survival(
     let (side, model) = (&sides[CHANGE], simulation.model());
     let is_unchanged = base.is_some_and(|base| is_model_of(base.model(), model.policy(), model.network()));
     let affected = if is_unchanged { list_destinations(side) } else { list_affected_destinations(&sides) };
+    let is_checked = |index, destination| side.checks.applies_to(index, side.network(), destination);
     for (kinds, check_indexes) in checks_by_kinds {
-        let is_checked = |&destination: &_| {
-            check_indexes.iter().any(|&index| side.checks.applies_to(index, side.network(), destination))
-        };
-        let destinations = affected.iter().copied().filter(is_checked).collect_vec();
-        outputs.is_survival_partial |=
-            destinations.len() < list_destinations(side).into_iter().filter(is_checked).count();
+        for &index in &check_indexes {
+            let count_checked = |destinations: &[_]| destinations.iter().filter(|&&id| is_checked(index, id)).count();
+            outputs
+                .partial_checks
+                .extend((count_checked(&affected) < count_checked(&list_destinations(side))).then_some(index));
+        }
+        let destinations = affected
+            .iter()
+            .copied()
+            .filter(|&id| check_indexes.iter().any(|&index| is_checked(index, id)))
+            .collect_vec();
         if destinations.is_empty() {
             continue;
         }
-        let list_cases = |side: &Side| kinds.iter().flat_map(|&kind| list_kind(side.network(), kind)).collect();
-        let checker = SurvivalChecker {
-            is_unchanged,
-            sides: &sides,
-            cases: sides.iter().map(list_cases).collect(),
-            check_indexes: &check_indexes,
-            progress,
-        };
+        let checker = SurvivalChecker::new(&sides, kinds, &check_indexes, exemptions);
         let batches = build_batches(&sides, destinations, &check_indexes);
-        let results: Vec<_> =
-            batches.par_iter().with_max_len(1).map(|batch| checker.check_batch(batch)).collect::<Result<_>>()?;
+        let results: Vec<_> = batches
+            .par_iter()
+            .with_max_len(1)
+            .map(|batch| checker.check_batch(batch, progress))
+            .collect::<Result<_>>()?;
         results.into_iter().for_each(|result| outputs.merge(result));
     }
     Ok(outputs)
@@ -64,114 +71,131 @@ pub(crate) fn check_survival(
 
 struct SurvivalChecker<'a> {
     sides: &'a [Side],
-    /// Whether the base is the same version.
-    is_unchanged: bool,
-    /// The failures of each side.
-    cases: Vec<Vec<Case>>,
+    /// The failures of the change, then the groups as the base defines them, so that regrouping hides no regression.
+    cases: Vec<Case>,
+    current_case_count: usize,
+    /// The base's version of each of `cases`.
+    base_failures: Vec<Failure>,
     check_indexes: &'a [usize],
-    progress: &'a Progress,
+    exemptions: &'a Exemptions<'a>,
 }
 
-impl SurvivalChecker<'_> {
-    fn check_batch(&self, batch: &[Group]) -> Result<AssertionOutputs> {
-        let mut outputs = AssertionOutputs::default();
-        let (mut side, fragile) = self.find_fragile_routers(CHANGE, batch)?;
-        let needs_base = self.sides.len() > BASE && fragile.iter().any(|routers| !routers.is_empty());
-        let base_fragile = if self.is_unchanged {
-            fragile.clone()
-        } else if needs_base {
-            self.find_fragile_routers(BASE, batch)?.1
-        } else {
-            Vec::new()
-        };
-        let (intact, network) = (side.intact, side.intact.network());
-        for ((group_index, group), &index) in batch.iter().enumerate().cartesian_product(self.check_indexes) {
-            let Some(prefixes) = group.checked_prefixes[index] else { continue };
-            // A change that makes a prefix reachable at all is no regression.
-            let is_preexisting = |router| {
-                group.base_class.zip(intact.find_counterpart(router)).is_some_and(|(class, router)| {
-                    base_fragile[group_index].contains_key(&router)
-                        || !is_reachable_intact(&self.sides[BASE], class, router)
-                })
-            };
-            let routers = fragile[group_index]
-                .iter()
-                .filter(|&(&router, _)| intact.checks.items[index].is_router_checked[router as usize]);
-            for (is_preexisting, routers) in routers.into_group_map_by(|&(&router, _)| is_preexisting(router)) {
-                let Some((&router, &case_index)) = routers.iter().copied().min() else { continue };
-                let (case, mut counter) = (&self.cases[CHANGE][case_index], RouteCounter::default());
-                side.set_failure(&case.failure);
-                counter.add_routes(
-                    routers.len() * prefixes.count,
-                    None,
-                    (prefixes.lowest, network.get_router_name(router)),
-                    || {
-                        list_paths(
-                            [&intact.get_forwarding(group.class), &side.get_forwarding(group.class)],
-                            router,
-                            true,
-                        )
-                    },
-                );
-                counter.set_failure(format!("{} {}", case.kind.as_str(), case.format_name(network)));
-                let counters = outputs.get_counters(index);
-                if is_preexisting { &mut counters.preexisting } else { &mut counters.new }.merge(counter);
+impl<'a> SurvivalChecker<'a> {
+    fn new(sides: &'a [Side], kinds: &[FailureKind], check_indexes: &'a [usize], exemptions: &'a Exemptions) -> Self {
+        let network = sides[CHANGE].network();
+        let cases = kinds.iter().flat_map(|&kind| list_kind(network, kind)).collect_vec();
+        let (current_case_count, mut pairs) = (cases.len(), (cases, Vec::new()));
+        if let Some(base) = sides.get(BASE) {
+            pairs.1 = match_failures(&pairs.0, network, base.network());
+            pairs.extend(list_former_groups(kinds, network, base.network()));
+        }
+        Self { sides, cases: pairs.0, current_case_count, base_failures: pairs.1, check_indexes, exemptions }
+    }
+
+    fn check_batch(&self, batch: &[Group], progress: &Progress) -> Result<AssertionOutputs> {
+        let (mut side, mut base) = (
+            load_batch(self.sides, CHANGE, batch, !batch.iter().all(|group| self.is_originated_by_owner(group))),
+            None,
+        );
+        let mut outages = vec![BTreeMap::<RouterId, Outage>::new(); batch.len()];
+        for (case_index, case) in self.cases.iter().enumerate() {
+            check_cancellation(progress)?;
+            if !side.set_failure(&case.failure) {
+                continue;
             }
+            let mut has_base_failed = false;
+            for (group, outages) in batch.iter().zip(&mut outages) {
+                for router in self.list_stopped_routers(&side, group) {
+                    let is_preexisting =
+                        group.base_class.zip(side.intact.find_counterpart(router)).is_some_and(|(class, router)| {
+                            let base = base.get_or_insert_with(|| load_batch(self.sides, BASE, batch, false));
+                            if !std::mem::replace(&mut has_base_failed, true) {
+                                base.set_failure(&self.base_failures[case_index]);
+                            }
+                            !base.get_forwarding(class).delivers_from(router)
+                        });
+                    if !is_preexisting || case_index < self.current_case_count {
+                        let outage = Outage { is_preexisting, case_index };
+                        outages.entry(router).and_modify(|first| *first = outage.min(*first)).or_insert(outage);
+                    }
+                }
+            }
+        }
+        let mut outputs = AssertionOutputs::default();
+        let pairs = outages
+            .into_iter()
+            .enumerate()
+            .flat_map(|(index, outages)| outages.into_iter().map(move |(router, outage)| ((outage, index), router)));
+        for ((outage, index), routers) in pairs.into_group_map() {
+            side.set_failure(&self.cases[outage.case_index].failure);
+            self.count_outage(&side, &batch[index], (outage, &routers), &mut outputs);
         }
         Ok(outputs)
     }
 
-    /// Returns the fragile routers of each group of `batch`, among those that a check selects.
-    fn find_fragile_routers(
+    /// Returns the selected routers whose packets the failure of `side` stops. A failure of the whole owner is exempt.
+    fn list_stopped_routers(&self, side: &FailedSide, group: &Group) -> Vec<RouterId> {
+        if !side.affects_class(Some(group.class)) {
+            return Vec::new();
+        }
+        let checks = self.check_indexes.iter().filter(|&&index| group.checked_prefixes[index].is_some());
+        let is_checked =
+            |router| checks.clone().any(|&index| side.intact.checks.items[index].is_router_checked[router as usize]);
+        let mut routers = Vec::new();
+        match self.is_originated_by_owner(group) {
+            true => routers.extend(
+                side.list_losing_routers(group.class).chain(side.get_covered_routers(group.class).iter().copied()),
+            ),
+            false => side.list_affected_routers(group.class, &mut routers),
+        }
+        let (intact, failed) = (side.intact.get_forwarding(group.class), side.get_forwarding(group.class));
+        let has_live_owner = failed.owner.iter().any(|origin| side.is_router_live(origin.router));
+        routers.retain(|&router| {
+            has_live_owner
+                && is_checked(router)
+                && side.is_router_live(router)
+                && !failed.delivers_from(router)
+                && intact.delivers_from(router)
+        });
+        routers
+    }
+
+    /// Returns whether every route to the destinations of `group` delivers their packets.
+    fn is_originated_by_owner(&self, group: &Group) -> bool {
+        let forwarding = self.sides[CHANGE].get_forwarding(group.class);
+        forwarding.tables[0].origins.iter().all(|origin| origin.belongs_to(forwarding.owner))
+    }
+
+    /// Counts `routers`, which are in ascending order. `side` must have the failure of `outage`.
+    fn count_outage(
         &self,
-        side_index: usize,
-        batch: &[Group],
-    ) -> Result<(FailedSide<'_>, Vec<FragileRouters>)> {
-        let (mut side, intact) = (load_batch(self.sides, side_index, batch, false), &self.sides[side_index]);
-        let is_checked = |router: RouterId| {
-            self.check_indexes.iter().any(|&index| intact.checks.items[index].is_router_checked[router as usize])
+        side: &FailedSide,
+        group: &Group,
+        (outage, routers): (Outage, &[RouterId]),
+        outputs: &mut AssertionOutputs,
+    ) {
+        let (checks, network, case) = (&side.intact.checks, side.intact.network(), &self.cases[outage.case_index]);
+        let list_paths = &|router| {
+            list_paths([&side.intact.get_forwarding(group.class), &side.get_forwarding(group.class)], router, true)
         };
-        let mut fragile = vec![FragileRouters::default(); batch.len()];
-        for (case_index, case) in self.cases[side_index].iter().enumerate() {
-            check_cancellation(self.progress)?;
-            if !side.set_failure(&case.failure) {
-                continue;
+        for &index in self.check_indexes {
+            let destinations = group.destinations.iter().filter(|&&id| checks.applies_to(index, network, id));
+            let prefixes = destinations.map(|&id| network.get_prefix(id)).sorted().collect_vec();
+            let routers =
+                routers.iter().copied().filter(|&router| checks.items[index].is_router_checked[router as usize]);
+            let (violations, mut counter) = (routers.map(Violation::new).collect_vec(), FindingCounter::default());
+            let pairs = PairSet { prefixes: &prefixes, violations: &violations, list_paths };
+            match outage.is_preexisting {
+                true => self.exemptions.count_pairs(pairs, &mut counter.allowed),
+                false => self.exemptions.count_findings(FindingKind::Assertion, pairs, &mut counter),
             }
-            for (group, fragile) in batch.iter().zip(&mut fragile) {
-                let Some(class) = group.get_class(side_index).filter(|&class| side.affects_class(Some(class))) else {
-                    continue;
-                };
-                let mut routers = (side
-                    .list_losing_routers(class)
-                    .chain(side.get_covered_routers(class).iter().copied()))
-                .filter(|&router| is_checked(router) && side.is_router_live(router))
-                .filter(|&router| !is_reachable(&side, class, router) && is_reachable_intact(intact, class, router))
-                .peekable();
-                if routers.peek().is_some() && has_live_origin(&side, self.sides[CHANGE].network(), group) {
-                    routers.for_each(|router| _ = fragile.entry(router).or_insert(case_index));
-                }
+            for counter in [&mut counter.refused, &mut counter.allowed] {
+                counter.set_failure(format!("{} {}", case.kind.as_str(), case.format_name(network)));
+            }
+            match outage.is_preexisting {
+                true => outputs.get_counters(index).preexisting.merge(counter.allowed),
+                false => outputs.get_counters(index).new.merge(counter),
             }
         }
-        Ok((side, fragile))
-    }
-}
-
-fn is_reachable(side: &FailedSide, class: PacketClassId, mut router: RouterId) -> bool {
-    loop {
-        match side.find_match(class, router) {
-            Some((table_index, _)) if table_index == side.intact.get_table_index(class) => return true,
-            Some((_, Selection::Learned(arc))) => router = side.intact.network().get_sender(arc),
-            Some(_) => return side.intact.get_forwarding(class).is_origin(router),
-            None => return false,
-        }
-    }
-}
-
-fn is_reachable_intact(side: &Side, class: PacketClassId, router: RouterId) -> bool {
-    side.get_table(class).get_selection(router) != Selection::Prohibited || {
-        let forwarding = side.get_forwarding(class);
-        let endpoint =
-            forwarding.trace_path(router, true).and_then(|path| path.list_routers(side.network()).next_back());
-        endpoint.is_some_and(|endpoint| forwarding.is_origin(endpoint))
     }
 }

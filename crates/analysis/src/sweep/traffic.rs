@@ -19,11 +19,12 @@ pub(super) struct TrafficInputs {
 }
 
 impl TrafficInputs {
-    pub(super) fn new(side: &super::side::Side) -> Option<Self> {
+    /// Every side carries the demands of `source`, so that only the routes differ.
+    pub(super) fn new(source: &Network, side: &super::side::Side) -> Option<Self> {
         let network = side.network();
         let count_links = |arc| network.find_arcs(network.get_receiver(arc), network.get_sender(arc)).len();
         Some(Self {
-            index: DemandIndex::new(network.demands()?, &side.checks.tree),
+            index: DemandIndex::new(source, network, &side.checks.tree)?,
             has_parallel_link: (0..network.arc_count() as ArcId).map(|arc| count_links(arc) > 1).collect(),
         })
     }
@@ -59,9 +60,9 @@ impl<'a> BatchTraffic<'a> {
     ) -> Self {
         let (own_network, mut hops) = (side.intact.network(), Vec::new());
         let list_flows = |group: &Group| {
-            let (class, demands) = (group.get_class(side_index)?, own_network.demands()?);
+            let class = group.get_class(side_index)?;
             let destinations = group.destinations.iter().filter_map(|&id| match_destination(network, id, own_network));
-            let demands = destinations.flat_map(|destination| inputs.index.list_demands(demands, destination as usize));
+            let demands = destinations.flat_map(|destination| inputs.index.list_demands(destination as usize));
             let rates = demands.map(|(_, demand)| (demand.router, demand.rate)).into_grouping_map().sum();
             let flows = rates.into_iter().sorted_unstable().map(|(router, rate)| {
                 let start = hops.len();
@@ -122,7 +123,7 @@ fn forward_rate(
 ) -> bool {
     let network = side.intact.network();
     while let Some((table_index, selection)) = side.find_match(class, router) {
-        let Selection::Learned(arc) = selection else { return true };
+        let Selection::Learned(arc) = selection else { return side.get_forwarding(class).delivers_at(router) };
         if inputs.has_parallel_link[arc as usize] {
             let arcs = network.find_arcs(router, network.get_sender(arc)).iter().copied();
             let arcs: smallvec::SmallVec<[_; 8]> =

@@ -1,38 +1,103 @@
-//! Assigns each demand to the destination whose packets it consists of.
+//! Assigns each demand to the destinations whose packets it consists of.
 
 use crate::prefix_tree::PrefixTree;
+use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_network::{Demand, Demands, Rate};
+use metaroute_network::{Demand, Network, Rate, RouterId};
+use std::collections::BTreeMap;
 
-/// The targets of the demands, by their index in the input of a [`PrefixTree`].
+/// The fraction that stands for all addresses of a target.
+const WHOLE: u64 = 1 << 63;
+
+/// The part of a target's demands from `start` to `end`, in fractions of [`WHOLE`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Share {
+    target_index: u32,
+    start: u64,
+    end: u64,
+}
+
+impl Share {
+    /// The parts of all shares sum to exactly `rate`.
+    #[inline]
+    fn divide_rate(self, rate: Rate) -> Rate {
+        let scale_rate = |fraction| (rate as u128 * u128::from(fraction) / u128::from(WHOLE)) as Rate;
+        scale_rate(self.end) - scale_rate(self.start)
+    }
+}
+
+/// One traffic matrix, by the index of a prefix in the input of a [`PrefixTree`].
 pub(crate) struct DemandIndex {
-    /// The start of each prefix in `targets`, then the end of the last.
+    /// The network that has the demands.
+    source: Network,
+    /// By router of `source`: its id in the network that carries the traffic.
+    router_ids: Vec<Option<RouterId>>,
+    /// The start of each prefix in `shares`, then the end of the last.
     offsets: Vec<u32>,
-    targets: Vec<u32>,
+    shares: Vec<Share>,
     /// The sum of all demands, including those that no prefix matches.
     pub(crate) total_rate: Rate,
 }
 
 impl DemandIndex {
-    pub(crate) fn new(demands: &Demands, tree: &PrefixTree) -> Self {
-        let matches = demands.targets().iter().zip(0..).filter_map(|(&target, target_index)| {
-            let index = tree.find_longest_match(target)?;
-            // The traffic to a prefix that has no packets of its own goes to its first address.
-            let index = if tree.has_packets[index] { index } else { tree.find_longest_match(target.addr().into())? };
-            Some((index, target_index))
-        });
-        let (indexes, targets): (Vec<_>, _) = matches.sorted().unzip();
-        let offsets = (0..=tree.parents.len()).map(|index| indexes.partition_point(|&other| other < index) as u32);
+    /// Indexes the demands of `source`, if it has any, for the routers of `network`.
+    pub(crate) fn new(source: &Network, network: &Network, tree: &PrefixTree) -> Option<Self> {
+        let (demands, mut shares) = (source.demands()?, Vec::new());
+        for (&target, target_index) in demands.targets().iter().zip(0..) {
+            let mut start = 0;
+            divide_target(target, tree, |index, fraction| {
+                shares.push((index, Share { target_index, start, end: start + fraction }));
+                start += fraction;
+            });
+        }
+        shares.sort();
+        let mut offsets = vec![0; tree.parents.len() + 1];
+        shares.iter().for_each(|&(index, _)| offsets[index + 1] += 1);
+        (1..offsets.len()).for_each(|index| offsets[index] += offsets[index - 1]);
+        let names = (0..source.router_count() as RouterId).map(|router| source.get_router_name(router));
         let rows = (0..demands.targets().len()).flat_map(|index| demands.get_demands(index));
-        Self { offsets: offsets.collect(), targets, total_rate: rows.map(|demand| demand.rate).sum() }
+        Some(Self {
+            source: source.clone(),
+            router_ids: names.map(|name| network.find_router(name)).collect(),
+            offsets,
+            shares: shares.iter().map(|&(_, share)| share).collect(),
+            total_rate: rows.map(|demand| demand.rate).sum(),
+        })
     }
 
     /// Returns the demands for the packets of the prefix at `index`, each with the index of its target.
     #[inline]
-    pub(crate) fn list_demands(&self, demands: &Demands, index: usize) -> impl Iterator<Item = (u32, Demand)> {
-        let targets = &self.targets[self.offsets[index] as usize..self.offsets[index + 1] as usize];
-        targets
-            .iter()
-            .flat_map(|&target| demands.get_demands(target as usize).iter().map(move |&demand| (target, demand)))
+    pub(crate) fn list_demands(&self, index: usize) -> impl Iterator<Item = (u32, Demand)> {
+        let demands = self.source.demands().expect("the source has demands");
+        self.shares[self.offsets[index] as usize..self.offsets[index + 1] as usize].iter().flat_map(move |share| {
+            demands.get_demands(share.target_index as usize).iter().filter_map(move |demand| {
+                let router = self.router_ids[demand.router as usize]?;
+                Some((share.target_index, Demand { router, rate: share.divide_rate(demand.rate) }))
+            })
+        })
     }
+}
+
+/// Visits the index of each prefix that gets a part of the traffic to `target`, with that fraction. A destination with
+/// packets of its own gets all of it. Any other target divides it evenly over its addresses.
+fn divide_target(target: IpNet, tree: &PrefixTree, mut visit: impl FnMut(usize, u64)) {
+    let (longest_match, mut longer) = (tree.find_longest_match(target), tree.list_longer_prefixes(target).peekable());
+    let has_own_packets = |index: usize| tree.has_packets[index] && tree.sorted_prefixes.binary_search(&target).is_ok();
+    if longer.peek().is_none() || longest_match.is_some_and(has_own_packets) {
+        return longest_match.into_iter().for_each(|index| visit(index, WHOLE));
+    }
+    let mut fractions = BTreeMap::from([(longest_match, WHOLE)]);
+    for (index, prefix) in longer {
+        let fraction = WHOLE.unbounded_shr(u32::from(prefix.prefix_len() - target.prefix_len()));
+        fractions.entry(tree.parents[index].map(|parent| parent as usize)).and_modify(|rest| *rest -= fraction);
+        fractions.insert(Some(index), fraction);
+    }
+    let parts = fractions.into_iter().filter_map(|(index, fraction)| Some((index.filter(|_| fraction > 0)?, fraction)));
+    parts.for_each(|(index, fraction)| visit(index, fraction));
+}
+
+/// Returns whether two networks have the same traffic matrix, or none.
+pub(crate) fn has_same_demands([old, new]: [&Network; 2]) -> bool {
+    [old, new].map(|network| network.demands().map(std::ptr::from_ref)).iter().all_equal()
+        || (old.demands().is_some() == new.demands().is_some() && old.list_demands().eq(new.list_demands()))
 }

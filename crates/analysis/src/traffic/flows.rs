@@ -50,6 +50,15 @@ impl ParallelLinks {
         }
         Self(sharings)
     }
+
+    pub(crate) fn has_parallel_link(&self, arc: ArcId) -> bool {
+        self.0[arc as usize] != Sharing::None
+    }
+
+    /// Returns whether any link has a parallel one.
+    pub(crate) fn has_bundles(&self) -> bool {
+        self.0.iter().any(|&sharing| sharing != Sharing::None)
+    }
 }
 
 /// A sum of demands along their paths, or the difference of two such sums.
@@ -73,7 +82,7 @@ impl Flows {
         demand: Demand,
     ) {
         self.rates.resize(links.0.len(), 0);
-        self.delivered_rate += forest.get_endpoint(demand.router).map_or(0, |_| demand.rate);
+        self.delivered_rate += if forest.is_delivered(demand.router) { demand.rate } else { 0 };
         for arc in forest.list_arcs(demand.router) {
             *match links.0[arc as usize] {
                 Sharing::ByWeight => self.weighted_rates.entry((destination, arc)).or_default(),
@@ -89,8 +98,14 @@ impl Flows {
         self.delivered_rate += other.delivered_rate;
     }
 
+    /// Returns the destinations whose traffic crosses parallel links that the policy can rank differently.
+    pub(crate) fn list_weighted_destinations(&self) -> Vec<DestinationId> {
+        self.weighted_rates.keys().map(|&(destination, _)| destination).sorted_unstable().dedup().collect()
+    }
+
     /// Divides each rate equally among the parallel links that rank equal to the selected one.
-    pub(crate) fn to_loads(&self, links: &ParallelLinks, classes: &PacketClasses, tree: &PrefixTree) -> Loads {
+    pub(crate) fn to_loads(&self, balancer: &LoadBalancer) -> Loads {
+        let LoadBalancer { links, classes, .. } = balancer;
         let network = classes.network();
         let mut loads = Loads::new(network, self.delivered_rate);
         for (arc, &rate) in (0..).zip(&self.rates).filter(|&(_, &rate)| rate != 0) {
@@ -104,23 +119,42 @@ impl Flows {
         for (&(destination, arc), &rate) in self.weighted_rates.iter().filter(|&(_, &rate)| rate != 0) {
             class_rates.entry((classes.get_class(destination), arc)).or_insert((destination, 0)).1 += rate;
         }
-        let evaluator = PathEvaluator::new(classes.simulations[0].model());
-        let shares = (class_rates.into_par_iter()).map(|((_, arc), (destination, rate))| {
-            (find_equal_arcs(&evaluator, classes, tree, destination, arc), arc, rate)
-        });
-        for (arcs, arc, rate) in shares.collect::<Vec<_>>() {
-            loads.add_rate(arcs.as_deref().unwrap_or(&[arc]), rate);
-        }
+        let shares = class_rates
+            .into_par_iter()
+            .map(|((_, arc), (destination, rate))| (balancer.list_members(destination, arc), rate));
+        shares.collect::<Vec<_>>().into_iter().for_each(|(arcs, rate)| loads.add_rate(&arcs, rate));
         loads
+    }
+}
+
+/// Finds the parallel links that share the traffic of a selected one.
+pub(crate) struct LoadBalancer<'a> {
+    pub(crate) links: &'a ParallelLinks,
+    classes: &'a PacketClasses,
+    tree: &'a PrefixTree,
+    evaluator: PathEvaluator<'a>,
+}
+
+impl<'a> LoadBalancer<'a> {
+    pub(crate) fn new(links: &'a ParallelLinks, classes: &'a PacketClasses, tree: &'a PrefixTree) -> Self {
+        Self { links, classes, tree, evaluator: PathEvaluator::new(classes.simulations[0].model()) }
+    }
+
+    /// Returns the arcs that carry the packets of `destination` where a router selects `arc` for them.
+    pub(crate) fn list_members(&self, destination: DestinationId, arc: ArcId) -> Vec<ArcId> {
+        let members = match self.links.0[arc as usize] {
+            Sharing::None => None,
+            Sharing::Always => Some(list_parallel_arcs(self.classes.network(), arc).collect()),
+            Sharing::ByWeight => find_equal_arcs(self, destination, arc),
+        };
+        members.unwrap_or_else(|| vec![arc])
     }
 }
 
 /// Returns the arcs that rank equal to `arc` for the route by which its receiver forwards the packets of `destination`.
 /// Only a table that fails the audit gives `None`.
 fn find_equal_arcs(
-    evaluator: &PathEvaluator,
-    classes: &PacketClasses,
-    tree: &PrefixTree,
+    LoadBalancer { evaluator, classes, tree, .. }: &LoadBalancer,
     destination: DestinationId,
     arc: ArcId,
 ) -> Option<Vec<ArcId>> {

@@ -84,6 +84,12 @@ impl LinkStates<'_> {
         arcs.min_by(|left, right| right.0.total_cmp(&left.0)).map(|(_, arc)| arc)
     }
 
+    /// Returns `None` if links carry traffic and none of them has a capacity.
+    pub(crate) fn find_max_utilization(&self) -> Option<f64> {
+        let utilizations = self.list_loaded_arcs().map(|arc| self.get_utilization(arc));
+        utilizations.reduce(|highest, other| if other > highest { other } else { highest }).unwrap_or(Some(0.0))
+    }
+
     pub(crate) fn describe_link(&self, network: &Network, arc: ArcId) -> LinkLoad {
         let [router, neighbor] =
             [arc, arc ^ 1].map(|arc| network.get_router_name(network.get_receiver(arc)).to_owned());
@@ -96,7 +102,7 @@ impl LinkStates<'_> {
         Traffic {
             delivered_mbps: to_mbps(self.delivered_rate),
             dropped_mbps: to_mbps(total_rate - self.delivered_rate),
-            max_utilization: busiest_link.as_ref().and_then(|link| link.utilization).unwrap_or(0.0),
+            max_utilization: self.find_max_utilization(),
             busiest_link,
             unknown_capacity_count: self
                 .list_loaded_arcs()

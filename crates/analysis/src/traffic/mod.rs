@@ -7,7 +7,7 @@ mod demand_index;
 mod flows;
 mod loads;
 
-pub(crate) use demand_index::DemandIndex;
-pub(crate) use flows::{Flows, ParallelLinks};
+pub(crate) use demand_index::{DemandIndex, has_same_demands};
+pub(crate) use flows::{Flows, LoadBalancer, ParallelLinks};
 pub use loads::write_loads_csv;
 pub(crate) use loads::{LinkStates, Loads};

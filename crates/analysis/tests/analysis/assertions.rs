@@ -25,8 +25,14 @@ pub(crate) fn is_violation(network: &Network, line: u32, (prefix, router): &(IpN
             let relations = hops.map(|(router, next)| {
                 network.get_link_attribute(network.find_arcs(router, next)[0], "relation").unwrap()
             });
-            let descent =
-                relations.filter(|&relation| relation != "internal").skip_while(|&relation| relation == "provider");
+            let originations = network.get_originations(network.find_destination(prefix).unwrap()).iter();
+            let classes = originations
+                .filter(|entry| path.last().is_some_and(|name| name == network.get_router_name(entry.router)))
+                .filter_map(|&entry| network.get_origination_attribute(entry, "class"));
+            let descent = relations
+                .chain(classes)
+                .filter(|&relation| relation != "internal")
+                .skip_while(|&relation| relation == "provider");
             descent.skip(1).any(|relation| relation != "customer")
         }
         _ => is_covered("10.0.0.0/9") && path.len() > 6,
@@ -55,10 +61,7 @@ fn counts_and_examples_match_a_check_of_every_path() {
 #[test]
 fn business_relations_leave_no_valley() {
     let job = create_dry_run(&load_example("rasmark"), None, "", "valley-free");
-    assert_eq!(
-        run_dry_run(&generate_files(5).files.parse().unwrap(), &job, 1).find_refusal_reason(&Default::default()),
-        None
-    );
+    assert_eq!(run_dry_run(&generate_files(5).files.parse().unwrap(), &job, 1).find_refusal_reason(), None);
 }
 
 #[test]
@@ -69,8 +72,8 @@ fn failure_names_its_first_phase() {
     assert_eq!((result.phase, result.violation_count), (Some(1), 2));
     assert_eq!(result.example.as_ref().unwrap().path, ["d", "a", "c"]);
     assert_eq!(
-        report.find_refusal_reason(&Default::default()).unwrap(),
-        "assertion `max delay_us 10` failed in phase 1"
+        report.find_refusal_reason().unwrap(),
+        "assertion `max delay_us 10` failed in phase 1, such as 10.0.0.0/8 at d"
     );
 }
 

@@ -152,16 +152,8 @@ fn hubs_and_parallel_links_are_counted_by_next_hop() {
     );
 }
 
-fn run_network_update([old_network, network]: [&Network; 2], [base, policy]: &[Arc<Sources>; 2]) -> DryRunReport {
-    let (state, job) =
-        (NetworkState { epoch: 0, network: network.clone() }, create_dry_run(policy, Some(base), "", ""));
-    let [mut output, other] = [0, 1].map(|index| {
-        Executor::new()
-            .run_slice_against(&state, old_network, &job, Slice { index, count: 2 }, &Progress::default())
-            .unwrap()
-    });
-    output.merge(other).unwrap();
-    normalize_dry_run(output.finish(&job, network).unwrap())
+fn run_network_update(networks: [&Network; 2], [base, policy]: &[Arc<Sources>; 2]) -> DryRunReport {
+    run_change(networks, &create_dry_run(policy, Some(base), "", ""), 2)
 }
 
 #[test]

@@ -98,6 +98,17 @@ pub(crate) fn run_dry_run(network: &Network, job: &Job, slice_count: u32) -> Dry
     normalize_dry_run(run_job(network, job, slice_count).unwrap())
 }
 
+/// Runs the dry run `job` on the second of `networks`, with its base on the first.
+pub(crate) fn run_change([old_network, network]: [&Network; 2], job: &Job, slice_count: u32) -> DryRunReport {
+    let (executor, state) = (Executor::new(), NetworkState { epoch: 0, network: network.clone() });
+    let mut outputs = Slice::list_all(slice_count)
+        .into_iter()
+        .map(|slice| executor.run_slice_against(&state, old_network, job, slice, &Progress::default()).unwrap());
+    let mut merged = outputs.next().unwrap();
+    outputs.for_each(|output| merged.merge(output).unwrap());
+    normalize_dry_run(merged.finish(job, network).unwrap())
+}
+
 /// Returns the path of every prefix at every live router. A prohibited one has an empty path.
 pub(crate) fn compute_routes(network: &Network, sources: &Sources) -> Routes {
     let model = Model::new(Arc::new(compile(sources).unwrap()), network.clone()).unwrap();

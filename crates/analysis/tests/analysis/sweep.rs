@@ -50,9 +50,10 @@ fn simulate_failure(
     let counts =
         [list_changes(ChangeKind::Lost).count(), lost_with_origin.count(), list_changes(ChangeKind::Changed).count()];
     let count_violations = |line| {
-        let violations = changes
-            .iter()
-            .filter(|(key, old, new)| is_violation(intact, line, key, new) && !is_violation(intact, line, key, old));
+        let violations = changes.iter().filter(|(key, old, new)| {
+            is_violation(intact, line, key, new)
+                && (!is_violation(intact, line, key, old) || (line == 5 && new.len() > old.len()))
+        });
         (line, violations.count() as u64)
     };
     let violations = (1..=5).map(count_violations).filter(|&(_, count)| count > 0).collect_vec();

@@ -48,19 +48,20 @@ fn comparison_and_survives_equal_simulating_each_link_failure() {
         ["deny route.hops > 7 and prefix in [10.0.0.0/8]", "deny route.delay > 30000 and prefix in [10.0.0.0/8]"];
     let [base, policy] = &rules.map(|rule| create_policy("delay, hops", rule));
     let intact = [base, policy].map(|policy| compute_routes(&network, policy));
-    let (mut expected, mut fragile) = (Vec::new(), [BTreeSet::new(), BTreeSet::new()]);
+    let (mut expected, mut fragile) = (Vec::new(), BTreeSet::new());
     for link in 0..network.link_count() {
         let failed = [base, policy].map(|policy| compute_routes(&remove_links(&files, &[link]), policy));
-        let count_only_on = |side: usize, is_bad: fn(&[String]) -> bool| {
-            let keys = intact[side].keys().filter(|&key| !is_bad(&intact[side][key]) && is_bad(&failed[side][key]));
-            keys.filter(|&key| !is_bad(&failed[1 - side][key])).count() as u64
+        let list_worse_keys = |side: usize, measure_harm: fn(&[String]) -> usize| {
+            let is_worse = |key: &&_| {
+                measure_harm(&failed[side][key])
+                    > measure_harm(&intact[side][key]).max(measure_harm(&failed[1 - side][key]))
+            };
+            intact[side].keys().filter(is_worse).collect_vec()
         };
-        let counts = [<[_]>::is_empty, |path: &[String]| path.len() > 7]
-            .map(|is_bad| [1, 0].map(|side| count_only_on(side, is_bad)));
+        let measures = [|path: &[String]| usize::from(path.is_empty()), |path: &[String]| path.len().saturating_sub(7)];
+        let counts = measures.map(|measure_harm| [1, 0].map(|side| list_worse_keys(side, measure_harm).len() as u64));
         expected.extend((counts != [[0; 2]; 2]).then_some(counts));
-        for (fragile, routes) in fragile.iter_mut().zip(failed) {
-            fragile.extend(routes.into_iter().filter(|(_, path)| path.is_empty()).map(|(key, _)| key));
-        }
+        fragile.extend(list_worse_keys(1, measures[0]));
     }
     assert!((0..4).all(|index| expected.iter().any(|counts| counts.as_flattened()[index] > 0)));
     let report = run_sweep(&network, policy, Some(base), select_kind(FailureKind::Link), "max hops 6");
@@ -75,7 +76,7 @@ fn comparison_and_survives_equal_simulating_each_link_failure() {
     *sweep = Some(select_kind(FailureKind::Link));
     let verdict = run_dry_run(&network, &job, 3);
     assert_eq!(verdict.sweep.unwrap().failures, report.failures);
-    let new_count = fragile[1].difference(&fragile[0]).filter(|&key| !intact[1][key].is_empty()).count();
+    let new_count = fragile.len();
     assert!(new_count > 0);
     assert_eq!(verdict.assertions[1].new_violation_count(), new_count as u64);
 }
@@ -115,7 +116,7 @@ fn loads_under_links_groups_and_pairs_equal_simulating_each_alone() {
         run_dry_run(network, &create_dry_run(&policy, None, "", ""), 1).phases.remove(0).traffic.unwrap()
     };
     // With the busiest link nearly full, some failures cause an overload.
-    let factor = 0.98 / simulate_traffic(&files.parse().unwrap()).max_utilization;
+    let factor = 0.98 / simulate_traffic(&files.parse().unwrap()).max_utilization.unwrap();
     let scale_row = |row: &str| {
         let (pair, mbps) = row.rsplit_once(',').unwrap();
         mbps.parse().map_or(row.to_owned(), |mbps: f64| format!("{pair},{}", mbps * factor))
@@ -136,8 +137,8 @@ fn loads_under_links_groups_and_pairs_equal_simulating_each_alone() {
     assert_eq!(report.failure_count, failures.len() as u64);
     let is_harmful = |&[dropped, utilization]: &[i64; 2]| dropped > 0 || utilization > 1000;
     let expected = failures.iter().map(|indexes| simulate_traffic(&remove_links(&files, indexes)));
-    let expected =
-        expected.map(|traffic| round_values([traffic.dropped_mbps - intact.dropped_mbps, traffic.max_utilization]));
+    let expected = expected
+        .map(|traffic| round_values([traffic.dropped_mbps - intact.dropped_mbps, traffic.max_utilization.unwrap()]));
     let expected = expected.filter(is_harmful).sorted().collect_vec();
     assert!(expected.iter().any(|values| values[1] > 1000));
     let actual = report.failures.into_iter().map(|failure| failure.traffic.unwrap());

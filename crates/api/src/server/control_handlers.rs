@@ -3,6 +3,7 @@
 use super::body::{Input, Operation, QueryInput, create_csv_response};
 use super::request_context::WriteQuery;
 use crate::regions::{RegionDetail, RegionQuery};
+use crate::validation::{authorize_overrides, is_undo};
 use crate::{ApiResult, Caller, ControlPlane, RegionGraph, SourceReport, run_computation, validation::Validate};
 use axum::{
     Extension, Json,
@@ -34,8 +35,14 @@ pub(super) async fn check_source(Input(sources): Input<Sources>) -> ApiResult<Js
 
 /// Check, converge, audit and diff a policy, and store the verdict
 #[utoipa::path(post, path = "/v1/verify", request_body = VerifyRequest, responses((status = OK, body = Verdict)))]
-pub(super) async fn verify_policy(plane: Plane, operation: Operation, request: Input<VerifyRequest>) -> Response {
-    operation.respond_with(|caller| async move { plane.verify_policy(caller, request.0).await }).await
+pub(super) async fn verify_policy(
+    plane: Plane,
+    operation: Operation,
+    Extension(identity): Extension<Identity>,
+    request: Input<VerifyRequest>,
+) -> ApiResult<Response> {
+    authorize_overrides(&request.0.overrides, &identity, false)?;
+    Ok(operation.respond_with(|caller| async move { plane.verify_policy(caller, request.0).await }).await)
 }
 
 /// Verify and deploy a policy, an earlier version or a network inventory
@@ -44,8 +51,10 @@ pub(super) async fn verify_policy(plane: Plane, operation: Operation, request: I
 pub(super) async fn roll_out(
     plane: Plane,
     operation: Operation,
+    Extension(identity): Extension<Identity>,
     mut request: Input<RolloutRequest>,
 ) -> ApiResult<Response> {
+    authorize_overrides(&request.0.overrides, &identity, is_undo(&request.0))?;
     operation.override_request_id(&mut request.0.request_id);
     request.0.validate()?;
     Ok(operation.respond_with(|caller| async move { plane.roll_out(caller, request.0).await }).await)

@@ -12,12 +12,7 @@ const PAGE_SIZE = 20;
 const HEADERS = ["Version", "Policy", "Author", "Time", "Message", "#Lost", "#Gained", "#Changed", ""];
 
 const output = getElement("history-verdict");
-const overrideControls = new OverrideControls(getElement("rollback-overrides"), [
-  "leak",
-  "unknown-name",
-  "overload",
-  "assertion",
-]);
+const overrideControls = new OverrideControls(getElement("rollback-overrides"));
 
 /** @param {Error} error */
 const showError = (error) => showSubmission({ error }, output);

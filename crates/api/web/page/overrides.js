@@ -5,20 +5,31 @@ import { createElement, setContent } from "./dom.js";
 /** @type {Overrides} */
 export const NO_OVERRIDES = { allow_loss: false, allow_loss_to: [], allow: [] };
 
-/** @type {Record<Allowance, string>} */
+/** @type {Record<string, string>} */
 const LABELS = {
+  diversion: "Allow diverted packets",
   leak: "Allow route leaks",
   "unknown-name": "Allow unknown names",
   overload: "Allow overloaded links",
   assertion: "Allow assertion violations",
 };
 
+/** @param {string} value */
+const quoteValue = (value) => (value.includes(" ") ? `'${value}'` : value);
+
+/** @type {(text: string, separator: string) => string[]} */
+const splitItems = (text, separator) =>
+  text
+    .split(separator)
+    .map((item) => item.trim())
+    .filter(Boolean);
+
 /** Returns the command-line flags, by which the gate's reasons name the overrides. @param {Overrides} overrides */
 export const formatOverrides = ({ allow_loss, allow_loss_to, allow }) =>
   [
     allow_loss && "--allow-loss",
-    allow_loss_to.length > 0 && `--allow-loss-to ${allow_loss_to.join(",")}`,
-    ...allow.map((allowance) => `--allow ${allowance}`),
+    allow_loss_to.length > 0 && `--allow-loss-to ${quoteValue(allow_loss_to.join(","))}`,
+    ...allow.map((allowance) => `--allow ${quoteValue(allowance)}`),
   ]
     .filter(Boolean)
     .join(" ");
@@ -28,12 +39,8 @@ export const confirmChange = (question, overrides) =>
   confirm([question, formatOverrides(overrides)].filter(Boolean).join("\n\nOverrides: "));
 
 export class OverrideControls {
-  /**
-   * Fills `container` with the controls.
-   * @param {HTMLElement} container
-   * @param {Allowance[]} allowances
-   */
-  constructor(container, allowances) {
+  /** Fills `container` with the controls. @param {HTMLElement} container */
+  constructor(container) {
     /** @type {(type: string, label: string, flag: string) => HTMLInputElement} */
     const addInput = (type, label, flag) => {
       const input = Object.assign(document.createElement("input"), { type });
@@ -43,19 +50,23 @@ export class OverrideControls {
     };
     setContent(container);
     this.loss = addInput("checkbox", "Allow lost routes", "--allow-loss");
-    this.allowances = allowances.map((name) => ({
+    this.allowances = Object.keys(LABELS).map((name) => ({
       name,
       input: addInput("checkbox", LABELS[name], `--allow ${name}`),
     }));
     this.prefixes = addInput("text", "Allow losses within prefixes", "--allow-loss-to");
+    this.selective = addInput("text", "Allow selected findings, separated by semicolons", "--allow");
   }
 
   /** @returns {Overrides} */
   readOverrides() {
     return {
       allow_loss: this.loss.checked,
-      allow_loss_to: this.prefixes.value.split(/[\s,]+/).filter(Boolean),
-      allow: this.allowances.filter(({ input }) => input.checked).map(({ name }) => name),
+      allow_loss_to: splitItems(this.prefixes.value, ","),
+      allow: [
+        ...this.allowances.filter(({ input }) => input.checked).map(({ name }) => name),
+        ...splitItems(this.selective.value, ";"),
+      ],
     };
   }
 
@@ -66,5 +77,6 @@ export class OverrideControls {
     this.loss.checked = overrides.allow_loss;
     this.prefixes.value = overrides.allow_loss_to.join(", ");
     for (const { name, input } of this.allowances) input.checked = overrides.allow.includes(name);
+    this.selective.value = overrides.allow.filter((allowance) => !(allowance in LABELS)).join("; ");
   }
 }

@@ -6,7 +6,7 @@ import { addDraftListener, getDraft, getNewestVersion, isEdited, isLocked, updat
 import { OverrideControls, confirmChange } from "./overrides.js";
 import { showSubmission, submitChange } from "./submission.js";
 
-const overrideControls = new OverrideControls(getElement("overrides"), ["leak", "unknown-name", "overload"]);
+const overrideControls = new OverrideControls(getElement("overrides"));
 let missingDeployRight = "";
 /** @type {string[]} */
 let eventsInForce = [];

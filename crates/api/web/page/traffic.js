@@ -14,11 +14,13 @@ export const formatRate = (mbps) =>
 /** @param {number} microseconds */
 const formatDelay = (microseconds) => `${formatCount(microseconds / 1000)} ms`;
 
-/** @param {number} utilization 1 is full. */
+/** @param {number | null} utilization 1 is full. */
 export const createUtilization = (utilization) =>
-  createElement(utilization > 1 ? "span.badge.bad" : "span", `${(100 * utilization).toFixed(1)}%`);
+  utilization === null
+    ? createElement("span", "unknown")
+    : createElement(utilization > 1 ? "span.badge.bad" : "span", `${(100 * utilization).toFixed(1)}%`);
 
-/** @type {(change: TrafficChange, maxUtilization: number) => Content} */
+/** @type {(change: TrafficChange, maxUtilization: number | null) => Content} */
 export const createTrafficChange = (change, maxUtilization) => {
   const rows = change.links.map(({ link, old_load_mbps, old_utilization, demands }) => [
     createPath([link.router, link.neighbor]),

@@ -12,10 +12,17 @@ export const createVerdict = (verdict) => [
   verdict.warnings.map((warning) => createElement("p.notice.warning", warning)),
   verdict.source_diff && createSourceDiff(verdict.source_diff),
   verdict.inventory_diff && createInventoryDiff(verdict.inventory_diff),
+  createFindings(verdict.findings),
   createStates(verdict.comparisons),
   createAssertions(verdict.assertions),
+  createTableCard(
+    "Assertions not checked in full",
+    ["Assertion", "Reason"],
+    verdict.undecided_assertions.map(({ text, reason }) => [createElement("code", text), reason]),
+  ),
   verdict.sweep && createFailureComparison(verdict.sweep),
-  verdict.diff?.traffic && createTrafficChange(verdict.diff.traffic, verdict.phases[0]?.traffic?.max_utilization ?? 0),
+  verdict.diff?.traffic &&
+    createTrafficChange(verdict.diff.traffic, verdict.phases[0]?.traffic?.max_utilization ?? null),
   verdict.diff?.latency && createLatencyChange(verdict.diff.latency),
   verdict.diff && createRouteDiff(verdict.diff),
 ];
@@ -61,6 +68,16 @@ const createExample = (example) =>
     ": ",
     createPath(example.path),
   ];
+
+/** @param {Finding[]} findings */
+function createFindings(findings) {
+  const rows = findings.map(({ is_allowed, description, allowance }) => [
+    createBadge(is_allowed ? "allowed" : "refused"),
+    description,
+    allowance && createElement("code", allowance),
+  ]);
+  return createTableCard("Findings", ["Decision", "Finding", "Override that accepts it"], rows);
+}
 
 /** Lists the states of the network in which the change does harm. @param {StateComparison[]} states */
 function createStates(states) {

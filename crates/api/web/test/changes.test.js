@@ -158,7 +158,7 @@ test("a loss that an event hides is shown with its state", async () => {
 test("each reason of the gate needs its own override, which the history records", async () => {
   await startDraft(addRule(`${LOSSY_RULE}\n  deny router.name == "misspelled"`));
   await submitDraft("Roll out", "refused");
-  for (const expected of ["--allow-loss", "--allow unknown-name"]) await waitForText("#verdict pre", expected);
+  for (const expected of ["--allow 'loss", "--allow unknown-name"]) await waitForText("#verdict pre", expected);
   await locateOverride("Allow unknown names").check();
   await locateOverride("Allow losses within").fill("192.0.2.0/24");
   await submitDraft("Roll out", "refused");
@@ -196,7 +196,7 @@ test("an override holds for one rollback", async () => {
   await locateVersion(1).getByRole("button", { name: "Roll back" }).click();
   await waitForText("#versions td", "Roll back to version 1");
   await locateVersion(version).getByRole("button", { name: "Roll back" }).click();
-  await waitForText("#history-verdict .notice.bad", "--allow-loss");
+  await waitForText("#history-verdict .notice.bad", "--allow 'loss");
 });
 
 test("a split is named on every view", async () => {

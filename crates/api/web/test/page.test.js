@@ -60,7 +60,7 @@ test("an overbroad filter is refused, and the explorer finds its rule", async ()
   await clickButton("Roll out");
   await waitForText("#verdict h2", "refused");
   await waitForText("#verdict td", rule);
-  await waitForText("#refusals tr", /^refused.*--allow-loss/);
+  await waitForText("#refusals tr", /^refused.*--allow 'loss/);
   await saveScreenshot("refused");
   await clickButton("Dismiss");
   await openView("Routes");

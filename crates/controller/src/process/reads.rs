@@ -2,7 +2,7 @@
 
 use super::{Controller, service::expect_variant};
 use crate::leader::{Request, Response, RunningState};
-use metaroute_analysis::{AssertionResult, Assertions, ExplainQuery, Explanation, JobReport, LinkLoad, Task, Traffic};
+use metaroute_analysis::{Assertions, DryRunReport, ExplainQuery, Explanation, JobReport, LinkLoad, Task};
 use metaroute_api::{ApiError, ApiResult, Caller, run_computation};
 use metaroute_network::EventScript;
 use metaroute_protocol::{Query, ReadError, Timeout};
@@ -44,7 +44,7 @@ impl Controller {
 
     /// Checks the stored assertions and sums the traffic in `state`. Both need whole paths, which no worker's tables have, so a job
     /// recomputes the routes, and the digest shows that they are the audited ones.
-    pub(super) async fn audit_paths(&self, state: RunningState) -> ApiResult<(Vec<AssertionResult>, Option<Traffic>)> {
+    pub(super) async fn audit_paths(&self, state: RunningState) -> ApiResult<DryRunReport> {
         let audited = state.local.report.to_phase_report(&state.local.network);
         let plan = run_computation(move || {
             let intent = state.to_intent()?;
@@ -61,7 +61,7 @@ impl Controller {
                 "the running tables have digest {actual}, but a dry run of the same network has {expected}"
             )));
         }
-        Ok((report.assertions, report.phases[0].traffic.clone()))
+        Ok(*report)
     }
 }
 

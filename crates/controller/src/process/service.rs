@@ -75,8 +75,9 @@ impl NetworkReader for Service {
         let result = self.0.read_network(Query::Audit, request.timeout).await?;
         let mut report = to_audit_report(result.clone().map(|state| state.local), true)?;
         if let Some(state) = result.ok().filter(|_| report.phase.is_successful()) {
-            let (assertions, traffic) = limit_time(request.timeout.to_duration(), self.0.audit_paths(state)).await?;
-            (report.assertions, report.phase.traffic) = (Some(assertions), traffic);
+            let paths = limit_time(request.timeout.to_duration(), self.0.audit_paths(state)).await?;
+            report.phase.traffic = paths.phases.into_iter().next().and_then(|phase| phase.traffic);
+            (report.assertions, report.undecided_assertions) = (Some(paths.assertions), paths.undecided_assertions);
         }
         Ok(report)
     }

@@ -1,23 +1,27 @@
 //! The flags that make the gate accept harm.
 
-use clap::builder::{PossibleValuesParser, TypedValueParser};
-use ipnet::IpNet;
-use metaroute_analysis::{Allowance, Overrides};
-use metaroute_network::parse_prefix;
-use strum::VariantNames;
+use metaroute_analysis::{Allowance, Overrides, PrefixItem};
 
 #[derive(clap::Args)]
 pub(crate) struct OverrideArguments {
-    /// Accept a change that loses routes or removes routers
+    /// Short for `--allow loss`: accept lost routes, dropped packets and removed routers
     #[arg(long)]
     allow_loss: bool,
-    /// Accept lost routes to the destinations within these prefixes, separated by commas
-    #[arg(long, value_name = "PREFIXES", value_delimiter = ',', value_parser = parse_prefix)]
-    allow_loss_to: Vec<IpNet>,
-    /// Accept these findings, separated by commas. Only `rollback` can accept `assertion`
-    #[arg(long, value_name = "KINDS", value_delimiter = ',')]
-    #[arg(value_parser = PossibleValuesParser::new(Allowance::VARIANTS).try_map(|name| name.parse::<Allowance>()))]
-    allow: Vec<Allowance>,
+    /// Short for `--allow 'loss to PREFIXES'`, such as `10.0.0.0/8,0.0.0.0/0 exact`
+    #[arg(long, value_name = "PREFIXES", value_delimiter = ',')]
+    allow_loss_to: Vec<PrefixItem>,
+    /// Accept `FINDING [from ROUTERS] [to PREFIXES]`. FINDING is loss, diversion, leak, unknown-name, overload or
+    /// assertion. On a cluster, `assertion` needs an admin token or a rollback
+    #[arg(long, value_name = "FINDING", value_parser = parse_allowances)]
+    allow: Vec<Box<[Allowance]>>,
+}
+
+/// Parses one allowance, or several without selectors that commas separate.
+fn parse_allowances(text: &str) -> Result<Box<[Allowance]>, String> {
+    match text.split(',').any(|part| part.trim().contains(char::is_whitespace)) {
+        true => Ok([text.parse()?].into()),
+        false => text.split(',').map(str::parse).collect(),
+    }
 }
 
 impl OverrideArguments {
@@ -25,7 +29,7 @@ impl OverrideArguments {
         Overrides {
             allow_loss: self.allow_loss,
             allow_loss_to: self.allow_loss_to.clone(),
-            allow: self.allow.iter().copied().collect(),
+            allow: self.allow.iter().flatten().cloned().collect(),
         }
     }
 }

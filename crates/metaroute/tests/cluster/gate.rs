@@ -66,11 +66,31 @@ fn removing_the_relation_of_a_link_needs_the_override_for_leaks() {
 }
 
 #[test]
-fn dry_run_warns_that_a_rollout_event_is_not_judged() {
+fn rollout_event_is_judged_as_part_of_the_change() {
     let cluster = start_cluster();
-    let (policy, events) = (cluster.write_rule(DETOUR), cluster.write_file("events.txt", "rollout hops.mr"));
-    let verdict = cluster.run_json(0, &[&"verify", &policy, &"--events", &events]);
-    assert_contains(verdict["warnings"].to_string(), "events.txt:1: the base gets this rollout too");
+    let policy = cluster.write_file("first.mr", &std::fs::read_to_string(cluster.write_rule(DETOUR)).unwrap());
+    let events = cluster.write_file("events.txt", "rollout hops.mr\nlink-down b c");
+    for (rule, reason) in
+        [(NO_BACKUP, "loses 2 routes in phase 1"), (r#"deny neighbor.name == "xx""#, "the network lacks")]
+    {
+        cluster.write_rule(rule);
+        cluster.assert_refusal(&[&"verify", &policy, &"--events", &events], reason);
+    }
+}
+
+#[test]
+fn hijack_fails_the_audit_and_its_repair_deploys() {
+    let cluster = start_cluster();
+    cluster.set_assertions(0, "reachable from name=b to 10.1.0.0/16 exact");
+    cluster.inject_text("announce 10.1.1.0/24 a");
+    assert_eq!(cluster.run_json(1, &[&"audit"])["assertions"][0]["example"]["path"], json!(["b", "a"]));
+    let policy = cluster.write_rule(r#"deny neighbor.name == "a""#);
+    let verdict = cluster.run_json(0, &[&"rollout", &policy, &"--allow=loss to 10.1.1.0/24"]);
+    assert_eq!(
+        (&verdict["diff"]["unreachable_count"], &verdict["overrides"]["allow"]),
+        (&json!(0), &json!(["loss to 10.1.1.0/24"]))
+    );
+    cluster.run_json(0, &[&"audit"]);
 }
 
 #[test]
@@ -108,7 +128,7 @@ fn each_phase_separates_the_loss_of_the_change_from_that_of_the_events() {
 fn override_covers_only_what_it_names_and_is_recorded() {
     let cluster = start_cluster();
     let policy = cluster.write_rule(&format!("{BLACKHOLE}\ndeny neighbor.name == \"xx\""));
-    let reason = "loses 1 route outside --allow-loss-to, such as 192.0.2.0/24 at a";
+    let reason = "loses 1 route, such as 192.0.2.0/24 at a";
     cluster.assert_refusal(&[&"verify", &policy, &"--allow-loss-to=10.0.0.0/8", &"--allow=unknown-name"], reason);
     cluster.assert_refusal(&[&"verify", &policy, &"--allow-loss"], "\"xx\"");
     cluster.run_json(0, &[&"rollout", &policy, &"--allow-loss-to=10.0.0.0/8,192.0.2.0/24", &"--allow=unknown-name"]);
@@ -121,7 +141,7 @@ fn override_covers_only_what_it_names_and_is_recorded() {
 }
 
 #[test]
-fn only_a_new_violation_refuses_and_only_a_rollback_can_accept_it() {
+fn only_a_new_violation_refuses_and_only_an_admin_or_an_undo_can_accept_it() {
     let cluster = start_cluster();
     cluster.run_json(0, &[&"rollout", &cluster.write_rule(BLACKHOLE), &"--allow-loss"]);
     assert_eq!(cluster.set_assertions(0, "reachable")["assertions"][0]["violation_count"], 3);
@@ -130,11 +150,17 @@ fn only_a_new_violation_refuses_and_only_a_rollback_can_accept_it() {
     assert_eq!([&result["violation_count"], &result["preexisting_count"]], [5, 5]);
 
     cluster.assert_refusal(&[&"rollback", &"2", &"--allow-loss"], "assertion `reachable` failed");
-    for command in ["verify", "rollout"] {
-        let error = cluster.run_json(2, &[&command, &cluster.write_rule(BLACKHOLE), &"--allow=assertion"]);
-        assert_contains(error, "only a rollback");
+    let token = cluster.run_command(&[&"token", &"create", &"ada", &"--right=deploy"]).assert_status(0).stdout;
+    let flags: Arguments =
+        &[&"--allow-loss", &"--allow=assertion", &"--token-file", &cluster.write_file("ada.token", &token)];
+    let policy = cluster.write_rule(BLACKHOLE);
+    let commands: [Arguments; 3] =
+        [&[&"verify", &policy], &[&"rollout", &policy], &[&"rollback", &"2", &"--base-version=1"]];
+    for command in commands {
+        assert_contains(cluster.run_json(2, &[command, flags].concat()), "`--allow assertion` needs `admin`");
     }
-    cluster.run_json(0, &[&"rollback", &"2", &"--allow-loss", &"--allow=assertion"]);
+    cluster.run_json(0, &[&"verify", &policy, &"--allow=loss,assertion"]);
+    cluster.run_json(0, &[&commands[2][..2], flags].concat());
 }
 
 #[test]
@@ -217,7 +243,7 @@ fn sweep_checks_only_change_under_each_failure() {
 fn first_leak_needs_an_override() {
     let cluster = TestCluster::start();
     let policy = cluster.write_rule("deny prefix in [198.18.0.0/15]");
-    cluster.assert_refusal(&[&"rollout", &policy, &"--allow-loss"], "--allow leak");
+    cluster.assert_refusal(&[&"rollout", &policy, &"--allow-loss"], "--allow 'leak ");
     cluster.run_json(0, &[&"rollout", &policy, &"--allow-loss", &"--allow=leak"]);
     cluster.run_json(0, &[&"verify", &cluster.write_rule("deny prefix in [198.18.0.0/16]")]);
 }

@@ -46,7 +46,8 @@ fn edit_file(path: &Path, old: &str, new: &str) {
 /// Starts a cluster with [`POLICY`] as version 2.
 fn start_cluster() -> TestCluster {
     let cluster = TestCluster::start();
-    cluster.run_json(0, &[&"rollout", &cluster.write_file("p.mr", POLICY), &"--allow=leak"]);
+    cluster.run_json(0, &[&"assertions", &"set", &cluster.write_file("intent.txt", "allow leak")]);
+    cluster.run_json(0, &[&"rollout", &cluster.write_file("p.mr", POLICY)]);
     cluster
 }
 

@@ -34,6 +34,8 @@ pub struct AuditReport {
     pub outage: Outage,
     /// The stored assertions in the audited state. Null if there is no such state, or if a worker answers.
     pub assertions: Option<Vec<AssertionResult>>,
+    /// The stored assertions that could be checked only in part.
+    pub undecided_assertions: Vec<metaroute_analysis::UndecidedAssertion>,
 }
 
 /// The routes of every live router.

@@ -1,6 +1,6 @@
 //! Follows the demands of one group from their old paths to their new ones.
 
-use super::GroupComparison;
+use super::{GroupComparison, has_same_routers};
 use crate::comparison::moved_demands::Move;
 use crate::comparison::paths::Accumulator;
 use crate::diff::{NEW, OLD, PrefixPair};
@@ -10,13 +10,10 @@ use std::cmp::Reverse;
 impl GroupComparison<'_> {
     /// Compares the demands whose routers are loaded on both sides. No other demand has changed its path.
     pub(super) fn compare_demands(&self, accumulator: &mut Accumulator) {
-        let Some((index, demands)) = self.context.get_demand_index().zip(self.context.pair.networks[NEW].demands())
-        else {
-            return;
-        };
+        let Some(index) = self.context.get_demand_index() else { return };
         for member in self.members {
             let Some(tree_index) = self.context.find_tree_index(member) else { continue };
-            index.list_demands(demands, tree_index).for_each(|(target_index, demand)| {
+            index.list_demands(tree_index).for_each(|(target_index, demand)| {
                 if accumulator.forests[NEW].is_loaded(demand.router) {
                     self.compare_demand(member, target_index, demand, accumulator);
                 }
@@ -26,25 +23,28 @@ impl GroupComparison<'_> {
 
     fn compare_demand(&self, member: &PrefixPair, target_index: u32, demand: Demand, accumulator: &mut Accumulator) {
         let (pair, Demand { router, rate }) = (self.context.pair, demand);
-        let Accumulator { forests: [old, new], counts, demand_changes: changes } = accumulator;
+        let Accumulator { forests, counts, demand_changes: changes } = accumulator;
+        let [old, new] = &*forests;
         let old_router = pair.match_router(NEW, router);
         if old_router.is_some_and(|router| !old.is_loaded(router)) {
             return;
         }
         let old_arcs =
             old_router.into_iter().flat_map(|router| old.list_arcs(router)).map(|arc| pair.match_arc(OLD, arc));
-        match (old_router.filter(|&router| old.get_endpoint(router).is_some()), new.get_endpoint(router)) {
-            (None, None) => return,
-            (None, Some(_)) => changes.rates.newly_delivered += rate,
-            (Some(_), None) => changes.rates.newly_dropped += rate,
-            (Some(old_router), Some(_)) => {
+        match (old_router.filter(|&router| old.is_delivered(router)), new.is_delivered(router)) {
+            (None, false) => {}
+            (None, true) => changes.rates.newly_delivered += rate,
+            (Some(_), false) => changes.rates.newly_dropped += rate,
+            (Some(old_router), true) => {
                 if self.context.delay_index.is_some() {
                     counts.latency.by_rate.add_change([old.get_value(old_router), new.get_value(router)], rate);
                 }
                 if old_arcs.clone().eq(new.list_arcs(router).map(Some)) {
                     return;
                 }
-                changes.rates.moved += rate;
+                if !has_same_routers(pair, forests, [old_router, router]) {
+                    changes.rates.moved += rate;
+                }
             }
         }
         if let Some(destination) = member.destinations[NEW].filter(|_| self.context.has_comparable_flows) {

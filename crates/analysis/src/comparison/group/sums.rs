@@ -1,30 +1,43 @@
 //! Compares the sums of link columns over the old and the new paths of one group.
 
 use super::GroupComparison;
-use crate::assertions::Violation;
+use crate::assertions::{UNKNOWN_SUM, Violation};
 use crate::comparison::latency::get_region;
 use crate::comparison::paths::PathCounts;
 use crate::diff::{NEW, OLD, RouterPair};
 use crate::forwarding::PathForest;
 use crate::{LatencyIncrease, RouteExample};
+use itertools::Itertools;
 use metaroute_network::RouterId;
 use std::cmp::Reverse;
 
-/// Returns each router whose packets are delivered on both sides with different values, and those values.
-#[inline]
-fn list_changed_values(
-    router_pairs: &[RouterPair],
-    forests: &[PathForest; 2],
-) -> impl Iterator<Item = (RouterId, [u64; 2])> {
-    router_pairs.iter().filter_map(|&[old, new]| {
-        let (old, new) = (old?, new?);
-        let values = [forests[OLD].get_value(old), forests[NEW].get_value(new)];
-        (values[OLD] != values[NEW] && forests[OLD].get_endpoint(old).and(forests[NEW].get_endpoint(new)).is_some())
-            .then_some((new, values))
-    })
-}
-
 impl GroupComparison<'_> {
+    /// Returns each router whose packets are delivered on both sides with sums that may differ, and those sums.
+    #[inline]
+    fn list_changed_sums(
+        &self,
+        router_pairs: &[RouterPair],
+        forests: &[PathForest; 2],
+    ) -> impl Iterator<Item = (RouterId, [u64; 2])> {
+        router_pairs.iter().filter_map(|&[old, new]| {
+            let (old, new) = (old?, new?);
+            let sums = [forests[OLD].get_value(old), forests[NEW].get_value(new)];
+            let has_other_path = || {
+                forests[OLD]
+                    .list_arcs(old)
+                    .map(|arc| self.context.pair.match_arc(OLD, arc))
+                    .ne(forests[NEW].list_arcs(new).map(Some))
+            };
+            let may_differ = sums[OLD] != sums[NEW] || (sums[NEW] == UNKNOWN_SUM && has_other_path());
+            // Filling in the cells of a path does not change its sum.
+            (may_differ
+                && forests[OLD].is_delivered(old)
+                && forests[NEW].is_delivered(new)
+                && (sums[OLD] != UNKNOWN_SUM || has_other_path()))
+            .then_some((new, sums))
+        })
+    }
+
     /// Checks `max-increase`, then counts the changes of delay. The values of `forests` are then the delays, if any.
     pub(super) fn compare_sums(
         &self,
@@ -33,42 +46,49 @@ impl GroupComparison<'_> {
         counts: &mut PathCounts,
     ) {
         let checks = self.context.sides.map(|side| &side.state.checks);
-        let measure_paths = |forests: &mut [PathForest; 2], index| {
-            checks.iter().zip(forests).for_each(|(checks, forest)| checks.measure_paths(index, forest));
-        };
         let mut measured_index = None;
+        let mut measure_paths = |forests: &mut [PathForest; 2], index| {
+            if measured_index.replace(index) != Some(index) {
+                (OLD..=NEW)
+                    .for_each(|side| checks[side].measure_paths(index, &self.forwardings[side], &mut forests[side]));
+            }
+        };
         for &(measure_index, check_index, limit) in &checks[NEW].increase_limits {
             let prefixes = self.select_members(|member| {
-                self.context.has_packets(member)
-                    && checks.iter().any(|checks| checks.items[check_index].contains_prefix(member.prefix))
+                self.context.has_packets(member) && self.context.selects_packets(check_index, member)
             });
-            if prefixes.is_none() {
+            if prefixes.is_empty() {
                 continue;
             }
-            if measured_index.replace(measure_index) != Some(measure_index) {
-                measure_paths(forests, measure_index);
-            }
-            let violations = list_changed_values(router_pairs, forests)
-                .filter(|&(_, values)| limit.is_exceeded(values))
-                .map(|(router, [old, new])| Violation { value: Reverse(Some(new - old)), router });
-            self.add_violations(check_index, false, prefixes, super::summarize_violations(violations), counts);
+            measure_paths(forests, measure_index);
+            let is_router_checked = &checks[NEW].items[check_index].is_router_checked;
+            let violations = self.list_changed_sums(router_pairs, forests).filter_map(|(router, sums @ [old, new])| {
+                let increase = if sums.contains(&UNKNOWN_SUM) {
+                    UNKNOWN_SUM
+                } else {
+                    limit.is_exceeded(sums).then(|| new - old)?
+                };
+                is_router_checked[router as usize].then_some(Violation { value: Reverse(Some(increase)), router })
+            });
+            self.count_new_violations(check_index, &prefixes, &violations.collect_vec(), counts);
         }
         if let Some(delay_index) = self.context.delay_index {
-            if measured_index != Some(delay_index) {
-                measure_paths(forests, delay_index);
-            }
+            measure_paths(forests, delay_index);
             self.count_delay_changes(router_pairs, forests, counts);
         }
     }
 
     fn count_delay_changes(&self, router_pairs: &[RouterPair], forests: &[PathForest; 2], counts: &mut PathCounts) {
-        let Some((prefix_count, prefix)) = self.select_members(|member| self.context.has_packets(member)) else {
-            return;
-        };
-        let (pair, region_ids) = (self.context.pair, &self.context.sides[NEW].state.region_ids);
+        let prefixes = self.select_members(|member| self.context.has_packets(member));
+        let Some(&prefix) = prefixes.first() else { return };
+        let (network, region_ids) = (self.context.pair.networks[NEW], &self.context.sides[NEW].state.region_ids);
         let mut threshold = counts.latency.get_threshold();
-        for (router, [old_delay_us, delay_us]) in list_changed_values(router_pairs, forests) {
-            counts.latency.by_path.add_change([old_delay_us, delay_us], prefix_count as i64);
+        for (router, delays @ [old_delay_us, delay_us]) in self.list_changed_sums(router_pairs, forests) {
+            if delays.contains(&UNKNOWN_SUM) {
+                counts.latency.unknown_path_count += prefixes.len() as u64;
+                continue;
+            }
+            counts.latency.by_path.add_change(delays, prefixes.len() as i64);
             let increase = delay_us.saturating_sub(old_delay_us);
             if increase < threshold {
                 continue;
@@ -78,9 +98,9 @@ impl GroupComparison<'_> {
                 (Reverse(increase), prefix, router),
                 ends.map(|end| region_ids[end as usize]),
                 || {
-                    let [from_region, to_region] = ends.map(|end| get_region(pair.networks[NEW], end).to_owned());
-                    let [old_path, path] = self.list_paths([pair.match_router(NEW, router), Some(router)], true);
-                    let router = pair.networks[NEW].get_router_name(router).to_owned();
+                    let [from_region, to_region] = ends.map(|end| get_region(network, end).to_owned());
+                    let [old_path, path] = self.list_paths(router, true);
+                    let router = network.get_router_name(router).to_owned();
                     let example = RouteExample { failure: None, prefix, router, path, old_path };
                     LatencyIncrease { from_region, to_region, old_delay_us, delay_us, example }
                 },

@@ -40,19 +40,19 @@ fn assertions_judge_deflected_packets() {
         prohibited from name=edge to 198.51.100.0/25";
     let state = (&create_network(DEFLECTION), &create_policy("delay, hops", EDGE_FILTER));
     let [avoid, max, prohibited] = compare_states(None, state, assertions, &[], 2).assertions.try_into().unwrap();
-    assert_eq!((avoid.violation_count, avoid.no_alternative_count, max.measured_value), (1, 1, Some(3)));
+    assert_eq!((avoid.violation_count, avoid.no_alternative_count, max.measured_value), (1, 0, Some(3)));
     assert!(prohibited.holds && prohibited.warning.unwrap().contains("along edge core untrusted other"));
 }
 
 #[test]
 fn longer_prefixes_that_capture_a_destination_are_reported() {
-    let assertions =
-        "origin name=owner to 198.51.100.0/24\nreachable to 198.51.100.0/24\nreachable to 198.51.100.0/24 exact";
-    let comparison = compare_inventories(&create_network("198.51.100.0/24,owner"), &create_network(HIJACK), assertions);
-    let [origin, reachable, exact] = comparison.assertions.try_into().unwrap();
-    assert_eq!((comparison.diff.unwrap().origin_changed_count, origin.new_violation_count()), (10, 10));
-    assert!(exact.is_regression() && !reachable.is_regression());
-    assert!(reachable.warning.unwrap().contains("no packet takes the route to 198.51.100.0/24"));
+    let assertions = "origin name=owner to 198.51.100.0/24\norigin name=owner to 198.51.100.0/24 exact";
+    for (originations, expected) in [(HIJACK, 10), (DEFLECTION, 5)] {
+        let comparison =
+            compare_inventories(&create_network("198.51.100.0/24,owner"), &create_network(originations), assertions);
+        assert_eq!(comparison.diff.unwrap().origin_changed_count, expected);
+        itertools::assert_equal(comparison.assertions.iter().map(AssertionResult::new_violation_count), [expected; 2]);
+    }
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn add_demands(network: &Network) -> Network {
 fn incremental_comparison_equals_one_from_empty_tables() {
     let (assertions, progress) = (Assertions::parse("intent.txt", ASSERTIONS).unwrap(), &Progress::default());
     let compare = |base: Option<&Base>, changed: &Simulation| {
-        compare_simulations(base, changed, &assertions, &[], progress)
+        compare_simulations(base, changed, &assertions, &Overrides::default(), progress)
             .unwrap()
             .finish(&assertions, changed.model().network())
     };

@@ -2,6 +2,7 @@
 
 mod cases;
 mod edits;
+mod gate;
 mod properties;
 mod random;
 mod traffic;
@@ -33,6 +34,8 @@ fn compare_states(
     count: u32,
 ) -> Comparison {
     let (assertions, progress) = (Assertions::parse("intent.txt", assertions).unwrap(), &Progress::default());
+    let allow_loss_to = allowed_loss.iter().map(|block| block.to_string().parse().unwrap()).collect();
+    let overrides = Overrides { allow_loss_to, ..Overrides::default() };
     let mut outputs = (0..count).map(|index| {
         let destinations = changed.0.list_destinations().filter(|id| id % count == index).collect_vec();
         let base = base.map(|base| {
@@ -40,12 +43,12 @@ fn compare_states(
                 converge_state(base, &list_base_destinations(base.0, changed.0, &destinations, Slice { index, count }));
             let base = Base::new(simulation.clone());
             for assertions in [&Assertions::default(), &assertions] {
-                compare_simulations(Some(&base), &simulation, assertions, &[], progress).unwrap();
+                compare_simulations(Some(&base), &simulation, assertions, &Overrides::default(), progress).unwrap();
             }
             base
         });
         let simulation = converge_state(changed, &destinations);
-        let output = compare_simulations(base.as_ref(), &simulation, &assertions, allowed_loss, progress).unwrap();
+        let output = compare_simulations(base.as_ref(), &simulation, &assertions, &overrides, progress).unwrap();
         postcard::from_bytes::<ComparisonOutput>(&postcard::to_stdvec(&output).unwrap()).unwrap()
     });
     let mut merged = outputs.next().unwrap();

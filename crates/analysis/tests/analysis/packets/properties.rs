@@ -11,10 +11,6 @@ use metaroute_testing::{create_rng, for_each_seed};
 use rand::Rng;
 use std::cmp::Reverse;
 
-fn remove_preexisting(new: &Violations, old: &Violations) -> Violations {
-    new.clone().into_iter().filter(|(key, _)| !old.contains_key(key)).collect()
-}
-
 fn assert_result(result: &AssertionResult, new: &Violations, old: &Violations) {
     let added = remove_preexisting(new, old);
     let counts = (result.violation_count as usize, result.new_violation_count() as usize);
@@ -27,7 +23,7 @@ fn assert_result(result: &AssertionResult, new: &Violations, old: &Violations) {
 }
 
 /// Returns the kind of change and the new path of each route that differs, those of removed routers included.
-fn list_changes([old, new]: [&Walker; 2]) -> Vec<((IpNet, String), ChangeKind, Vec<String>)> {
+pub(super) fn list_changes([old, new]: [&Walker; 2]) -> Vec<((IpNet, String), ChangeKind, Vec<String>)> {
     let changes = old.routes.keys().merge(new.routes.keys()).dedup().filter_map(|key| {
         let [old_path, path] = [old, new].map(|side| side.routes.get(key).cloned().unwrap_or_default());
         Some((key.clone(), classify_paths(&old_path, &path)?, path))
@@ -45,8 +41,11 @@ fn count_delivery_changes([old, new]: [&Walker; 2]) -> [u64; 2] {
         let [old_endpoint, endpoint] = [old, new].map(|side| side.walk_packet(address, router).pop());
         counts[0] += u64::from(old_endpoint.is_some() && endpoint.is_some() && old_endpoint != endpoint);
         let newest = if new.network.prefixes().contains(&prefix) { new } else { old };
-        counts[1] +=
-            u64::from(old.is_origin(prefix, old_endpoint.as_ref()) && !newest.is_origin(prefix, endpoint.as_ref()));
+        let is_reachable = new.is_delivered(address, router)
+            && new.find_end(address, router).is_some_and(|(_, origin)| {
+                origin.belongs_to(&newest.find_owner(address)) || old.find_assignment(address).is_none()
+            });
+        counts[1] += u64::from(old.is_delivered(address, router) && !is_reachable);
     }
     counts
 }
@@ -71,6 +70,7 @@ fn comparison_equals_walking_every_packet() {
             assert_result(&result, &new.list_violations(result.line), &Violations::new());
         }
 
+        let new = &new.with_base(old);
         let comparison =
             compare_states(Some((&old_network, &old_policy)), (&network, &policy), ASSERTIONS, &[block], slice_count);
         let changes = list_changes([old, new]).into_iter().filter(|((prefix, _), ..)| !block.contains(prefix));
@@ -84,7 +84,10 @@ fn comparison_equals_walking_every_packet() {
             let [old_violations, violations] = [old, new].map(|side| side.list_violations(result.line));
             assert_result(result, &violations, &old_violations);
             if result.line == AVOID_LINE {
-                let expected = violations.keys().filter(|key| !new.has_alternative(key)).count();
+                let expected = violations
+                    .keys()
+                    .filter(|(prefix, router)| !new.has_alternative(std::slice::from_ref(router), *prefix))
+                    .count();
                 assert_eq!(result.no_alternative_count as usize, expected);
             } else if result.line == VALLEY_FREE_LINE {
                 assert_eq!(comparison.leaks.count, result.new_violation_count());

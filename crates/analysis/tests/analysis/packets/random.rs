@@ -8,7 +8,7 @@ use metaroute_policy::Sources;
 use metaroute_testing::TestRng;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::{net::IpAddr, sync::Arc};
 
 #[derive(Clone)]
@@ -18,7 +18,11 @@ pub(super) struct Configuration {
     min_length: u8,
     /// The cells `relation,delay_us` of each link, by its higher and its lower router.
     links: BTreeMap<(usize, usize), String>,
-    originations: BTreeSet<(IpNet, usize)>,
+    /// The cells `class,origin_as` of each origination.
+    originations: BTreeMap<(IpNet, usize), String>,
+    /// The router whose region is the next one.
+    moved_router: Option<usize>,
+    demand_offset: usize,
     rules: Vec<String>,
     events: Vec<String>,
 }
@@ -26,17 +30,33 @@ pub(super) struct Configuration {
 impl Configuration {
     pub(super) fn generate(rng: &mut TestRng, min_length: u8, prefix_count: usize) -> Self {
         let (router_count, (links, originations, rules, events)) = (rng.random_range(5..24), Default::default());
-        let mut configuration = Self { router_count, min_length, links, originations, rules, events };
+        let mut configuration =
+            Self { router_count, min_length, links, originations, moved_router: None, demand_offset: 0, rules, events };
         for router in (1..router_count).chain(router_count - 4..router_count) {
             configuration.add_link(rng, router);
         }
         (0..prefix_count).for_each(|_| configuration.add_originations(rng));
         (0..rng.random_range(2..12)).for_each(|_| configuration.add_rule(rng));
         if rng.random_bool(0.3) {
-            let (prefix, _) = configuration.originations.iter().choose(rng).unwrap();
-            configuration.events = vec![format!("withdraw {prefix}"), "router-crash n03".into()];
+            configuration.originations.insert((IpNet::default(), rng.random_range(0..4)), ",".into());
+        }
+        if rng.random_bool(0.3) {
+            configuration.events = configuration.generate_events(rng);
         }
         configuration
+    }
+
+    /// The events name only routers that no edit removes.
+    pub(super) fn generate_events(&self, rng: &mut TestRng) -> Vec<String> {
+        let (prefix, _) = self.originations.keys().choose(rng).unwrap();
+        let events = [
+            format!("withdraw {prefix}"),
+            format!("announce {prefix} n01"),
+            format!("announce {} n02 origin_as=1", self.generate_prefix(rng, 32)),
+            "router-crash n03".into(),
+            "link-down n01 n00".into(),
+        ];
+        events.into_iter().choose_multiple(rng, 2)
     }
 
     fn generate_prefix(&self, rng: &mut TestRng, max_length: u8) -> IpNet {
@@ -52,7 +72,8 @@ impl Configuration {
     fn add_originations(&mut self, rng: &mut TestRng) {
         let prefix = self.generate_prefix(rng, 32);
         for _ in 0..rng.random_range(1..=2) {
-            self.originations.insert((prefix, rng.random_range(0..self.router_count)));
+            let cells = [["", "", "customer", "provider"], ["", "", "1", "2"]].map(|cells| *cells.choose(rng).unwrap());
+            self.originations.insert((prefix, rng.random_range(0..self.router_count)), cells.join(","));
         }
     }
 
@@ -67,7 +88,8 @@ impl Configuration {
 
     /// Adds the destinations that the assertions name, because a sweep refuses assertions that select none.
     pub(super) fn add_named_destinations(&mut self) {
-        self.originations.extend(["10.0.0.4/30", "10.0.0.8/29"].map(|prefix| (prefix.parse().unwrap(), 1)));
+        self.originations
+            .extend(["10.0.0.4/30", "10.0.0.8/29"].map(|prefix| ((prefix.parse().unwrap(), 1), ",".into())));
     }
 
     pub(super) fn edit_policy(&mut self, rng: &mut TestRng) {
@@ -78,22 +100,24 @@ impl Configuration {
     }
 
     pub(super) fn edit_inventory(&mut self, rng: &mut TestRng) {
-        match rng.random_range(0..5) {
+        match rng.random_range(0..7) {
             0 => self.add_link(rng, self.router_count - 1),
             1 => self.add_originations(rng),
             2 => {
-                let &(removed, _) = self.originations.iter().choose(rng).unwrap();
-                self.originations.retain(|&(prefix, _)| prefix != removed);
+                let &(removed, _) = self.originations.keys().choose(rng).unwrap();
+                self.originations.retain(|&(prefix, _), _| prefix != removed);
                 self.add_originations(rng);
             }
             3 => {
                 self.add_link(rng, self.router_count);
                 self.router_count += 1;
             }
+            4 => self.moved_router = Some(rng.random_range(3..self.router_count)),
+            5 => self.demand_offset += 4,
             _ => {
                 self.router_count -= 1;
                 self.links.retain(|&(router, _), _| router < self.router_count);
-                self.originations.retain(|&(_, router)| router < self.router_count);
+                self.originations.retain(|&(_, router), _| router < self.router_count);
                 self.add_originations(rng);
             }
         }
@@ -101,15 +125,20 @@ impl Configuration {
 
     /// The routers from 10 on are named `m10` and so on, so that adding or removing one changes the ids of others.
     pub(super) fn build_network(&self) -> Network {
-        let mut routers = (0..self.router_count).map(|router| format!("n{router:02},{}", ["x", "y", "z"][router % 3]));
+        let mut routers = (0..self.router_count).map(|router| {
+            format!("n{router:02},{}", ["x", "y", "z"][(router + usize::from(self.moved_router == Some(router))) % 3])
+        });
         let mut links = self.links.iter().map(|((high, low), cells)| format!("n{high:02},n{low:02},{cells},50"));
-        let mut originations = self.originations.iter().map(|(prefix, router)| format!("{prefix},n{router:02}"));
+        let mut originations =
+            self.originations.iter().map(|((prefix, router), cells)| format!("{prefix},n{router:02},{cells}"));
         let pairs = (0..self.router_count).cartesian_product(0..17).step_by(3);
-        let mut demands = pairs.map(|(router, host)| format!("n{router:02},10.0.0.{host},{}", 1 + (router + host) % 9));
+        let mut demands = pairs.map(|(router, host)| {
+            format!("n{router:02},10.0.0.{host},{}", 1 + (router + host + self.demand_offset) % 9)
+        });
         let files = NetworkFiles {
             routers: rename_routers(&format!("name,region\n{}", routers.join("\n"))),
             links: rename_routers(&format!("router,neighbor,relation,delay_us,bandwidth_mbps\n{}", links.join("\n"))),
-            destinations: rename_routers(&format!("prefix,router\n{}", originations.join("\n"))),
+            destinations: rename_routers(&format!("prefix,router,class,origin_as\n{}", originations.join("\n"))),
             demands: Some(rename_routers(&format!("router,destination,mbps\n{}", demands.join("\n")))),
         };
         let mut network = files.parse().unwrap();

@@ -3,7 +3,7 @@
 use super::random::Configuration;
 use super::walker::{Walker, find_address};
 use super::{State, compare_states, converge_state};
-use crate::support::{create_dry_run, create_policy, get_region, load_example, run_dry_run};
+use crate::support::{create_dry_run, create_policy, get_region, load_example, run_change, run_dry_run};
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_analysis::*;
@@ -17,23 +17,13 @@ fn list_loads(state: State) -> Vec<(String, f64)> {
     links.into_iter().map(|link| (format!("{} {}", link.router, link.neighbor), link.load_mbps)).collect()
 }
 
-fn sum_loads(walker: &Walker) -> BTreeMap<String, f64> {
-    let mut loads = BTreeMap::new();
-    for (target, router, rate) in walker.network.list_demands() {
-        for hop in walker.walk_packet(target.addr(), router).windows(2) {
-            *loads.entry(hop.join(" ")).or_default() += to_mbps(rate);
-        }
-    }
-    loads
-}
-
 /// Returns the change of delay and the new path, if the packet is delivered on both sides.
 fn measure_change(walkers: [&Walker; 2], address: IpAddr, router: &str) -> Option<(i64, Vec<String>)> {
-    let [(old_delay, old_path), (delay, path)] = walkers.map(|walker| {
+    let [(old_delay, _), (delay, path)] = walkers.map(|walker| {
         let path = walker.walk_packet(address, router);
         (walker.sum_delays(&path) as i64, path)
     });
-    (!old_path.is_empty() && !path.is_empty()).then_some((delay - old_delay, path))
+    walkers.iter().all(|walker| walker.is_delivered(address, router)).then_some((delay - old_delay, path))
 }
 
 #[test]
@@ -60,18 +50,17 @@ fn traffic_and_latency_equal_walking_every_demand() {
         assert_eq!((&diff.traffic, &diff.latency), (&other.traffic, &other.latency));
         let (change, latency) = (diff.traffic.unwrap(), diff.latency.unwrap());
 
-        let [old_loads, loads] = walkers.map(sum_loads);
+        let [old_loads, loads] = walkers.map(|walker| walker.sum_loads(&network));
         assert_eq!(BTreeMap::from_iter(list_loads((&network, &policy))), loads);
-        let get_utilization = |loads: &BTreeMap<_, f64>| loads.values().copied().fold(0.0, f64::max) / 50.0;
+        let get_utilization = |loads: &BTreeMap<_, f64>| Some(loads.values().copied().fold(0.0, f64::max) / 50.0);
         let traffic = comparison.traffic.unwrap();
         assert_eq!([change.base_max_utilization, traffic.max_utilization], [&old_loads, &loads].map(get_utilization));
-        let overloads = loads.iter().filter(|&(link, load)| *load > 50.0 && Some(load) > old_loads.get(link));
-        assert_eq!(comparison.overloads.count as usize, overloads.count());
+        assert_eq!(comparison.overloads.count as usize, super::gate::list_overloads(walkers, 50.0).len());
 
         let mut expected = [0.0; 5];
         for (target, router, rate) in network.list_demands() {
             let [old_path, path] = walkers.map(|walker| walker.walk_packet(target.addr(), router));
-            let (was_delivered, is_delivered) = (!old_path.is_empty(), !path.is_empty());
+            let [was_delivered, is_delivered] = walkers.map(|walker| walker.is_delivered(target.addr(), router));
             let is_slower = measure_change(walkers, target.addr(), router).is_some_and(|(change, _)| change > 0);
             let is_moved = was_delivered && is_delivered && old_path != path;
             let conditions =
@@ -136,11 +125,9 @@ fn overload_is_refused_with_its_demands_and_rule() {
     let assertions = "max utilization 80% from name=a\nmax-increase delay_us 300%\nmax-increase delay_us 299%";
     let report = run_dry_run(&network, &create_dry_run(&policy, Some(&base), "", assertions), 2);
     assert_eq!(report.assertions.iter().map(AssertionResult::new_violation_count).collect_vec(), [1, 0, 1]);
-    let mut overrides = Overrides { allow: [Allowance::Assertion].into(), ..Overrides::default() };
-    let expected = "the change overloads 1 link, such as b to c at 150.0% (--allow overload accepts that)";
-    assert_eq!(report.find_refusal_reason(&overrides).unwrap(), expected);
-    overrides.allow.insert(Allowance::Overload);
-    assert_eq!(report.find_refusal_reason(&overrides), None);
+    let expected =
+        "the change overloads 1 link, such as b to c at 150.0% (--allow 'overload from name=b' accepts that)";
+    assert!(report.find_refusal_reason().unwrap().ends_with(expected));
 
     let text = render_dry_run(&report, Format::Text);
     for expected in [
@@ -151,10 +138,7 @@ fn overload_is_refused_with_its_demands_and_rule() {
         assert!(text.contains(expected), "{text}");
     }
     let unchanged = run_dry_run(&network, &create_dry_run(&policy, Some(&policy), "", assertions), 2);
-    assert_eq!(
-        (unchanged.assertions[0].preexisting_count, unchanged.find_refusal_reason(&Overrides::default())),
-        (1, None)
-    );
+    assert_eq!((unchanged.assertions[0].preexisting_count, unchanged.find_refusal_reason()), (1, None));
 }
 
 #[test]
@@ -166,12 +150,8 @@ fn change_cannot_remove_what_the_test_for_overload_needs() {
         (replace_demands(Some("router,destination,mbps".into())), "all demands"),
         (create_network("a,c,1,"), "the capacity of the link from a to c"),
     ] {
-        let overloads = compare_states(Some((&base, &policy)), (&network, &policy), "", &[], 2).overloads;
-        let report = DryRunReport {
-            comparisons: vec![StateComparison { overloads, ..Default::default() }],
-            ..Default::default()
-        };
-        let reason = report.find_refusal_reason(&Overrides::default()).unwrap();
+        let report = run_change([&base, &network], &create_dry_run(&policy, Some(&policy), "", ""), 2);
+        let reason = report.find_refusal_reason().unwrap();
         assert!(reason.starts_with(&format!("the change removes {expected}, so")), "{reason}");
     }
 }
@@ -185,7 +165,7 @@ fn generated_demands_are_heavy_tailed_and_fit_the_links() {
     assert!(5 * rates[..rates.len() / 100].iter().sum::<i64>() > rates.iter().sum());
     for name in ["rasmark", "delay-first"] {
         let report = run_dry_run(&network, &create_dry_run(&load_example(name), None, "", ""), 1);
-        let utilization = report.phases[0].traffic.as_ref().unwrap().max_utilization;
+        let utilization = report.phases[0].traffic.as_ref().unwrap().max_utilization.unwrap();
         assert!((0.02..1.0).contains(&utilization), "{name}: {utilization}");
     }
 }

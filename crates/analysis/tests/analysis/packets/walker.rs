@@ -3,7 +3,7 @@
 use crate::support::{Routes, compute_routes, get_next_hop, get_region};
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_network::Network;
+use metaroute_network::{Network, to_mbps};
 use metaroute_policy::Sources;
 use std::{collections::BTreeMap, net::IpAddr};
 
@@ -18,45 +18,145 @@ pub(super) const ASSERTIONS: &str = "reachable from region=x,y and name!=n00
     valley-free
     only-change 10.0.0.0/29";
 pub(super) const AVOID_LINE: u32 = 4;
+const LAST_PACKET_LINE: u32 = 7;
 pub(super) const VALLEY_FREE_LINE: u32 = 9;
 pub(super) const ONLY_CHANGE_LINE: u32 = 10;
 
 /// The measured value and the path of each violating (prefix, router) pair.
 pub(super) type Violations = BTreeMap<(IpNet, String), (Option<u64>, Vec<String>)>;
 
-pub(super) struct Walker {
-    pub(super) network: Network,
-    pub(super) routes: Routes,
+/// Keeps the violations that `old` lacks, or has with a lower value.
+pub(super) fn remove_preexisting(new: &Violations, old: &Violations) -> Violations {
+    new.clone().into_iter().filter(|(key, (value, _))| old.get(key).is_none_or(|(old, _)| old < value)).collect()
+}
+
+/// The router and the origin AS of an origination.
+#[derive(Clone, PartialEq)]
+pub(super) struct Origin(pub(super) String, Option<String>);
+
+impl Origin {
+    pub(super) fn belongs_to(&self, owner: &[Self]) -> bool {
+        owner
+            .iter()
+            .any(|other| if self.1.is_some() && other.1.is_some() { self.1 == other.1 } else { self.0 == other.0 })
+    }
+}
+
+pub(super) fn list_origins(network: &Network, prefix: IpNet) -> Vec<Origin> {
+    let originations = network.find_destination(&prefix).map_or(&[][..], |id| network.get_originations(id));
+    let describe_origination = |&entry: &metaroute_network::Origination| {
+        Origin(
+            network.get_router_name(entry.router).into(),
+            network.get_origination_attribute(entry, "origin_as").map(Into::into),
+        )
+    };
+    originations.iter().map(describe_origination).collect()
+}
+
+/// Returns the destinations that are equal to `block` or cover it, longest first.
+pub(super) fn list_matches(network: &Network, block: impl Into<IpNet>) -> Vec<IpNet> {
+    let block = block.into();
+    network.prefixes().iter().copied().filter(|prefix| prefix.contains(&block)).sorted().rev().collect()
 }
 
 /// Returns the lowest address of `prefix` that no longer one of `prefixes` contains.
 pub(super) fn find_address(prefix: IpNet, prefixes: &[IpNet]) -> Option<IpAddr> {
-    let mut addresses = (0..=255).map(|host| IpAddr::from([10, 0, 0, host])).filter(|address| prefix.contains(address));
-    addresses.find(|address| {
+    let addresses = std::iter::once([0; 4]).chain((0..=255).map(|host| [10, 0, 0, host])).map(IpAddr::from);
+    addresses.filter(|address| prefix.contains(address)).find(|address| {
         !prefixes.iter().any(|other| other.prefix_len() > prefix.prefix_len() && other.contains(address))
     })
 }
 
+#[derive(Clone)]
+pub(super) struct Walker {
+    pub(super) network: Network,
+    pub(super) routes: Routes,
+    /// The version before the change, in which selectors match too.
+    pub(super) base: Option<Box<Walker>>,
+}
+
 impl Walker {
     pub(super) fn new(network: &Network, policy: &Sources) -> Self {
-        Self { network: network.clone(), routes: compute_routes(network, policy) }
+        Self { network: network.clone(), routes: compute_routes(network, policy), base: None }
     }
 
-    /// Returns the routers that a packet visits, or none if it is dropped.
+    pub(super) fn with_base(&self, base: &Self) -> Self {
+        Self { base: Some(base.clone().into()), ..self.clone() }
+    }
+
+    /// Returns the live routers.
+    pub(super) fn list_routers(&self) -> Vec<&str> {
+        let routers = (0..self.network.router_count() as u32).filter(|&router| self.network.is_router_live(router));
+        routers.map(|router| self.network.get_router_name(router)).collect()
+    }
+
+    /// Returns the destinations of this version and of its base.
+    pub(super) fn list_prefixes(&self) -> Vec<IpNet> {
+        self.list_versions().flat_map(|version| version.network.prefixes()).copied().unique().collect()
+    }
+
+    fn list_versions(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(self.base.as_deref())
+    }
+
+    /// Returns the region of `router` in each version that has it.
+    pub(super) fn list_regions(&self, router: &str) -> impl Iterator<Item = &str> {
+        let networks = self.list_versions().map(|version| &version.network);
+        networks
+            .filter(move |network| network.find_router(router).is_some())
+            .map(move |network| get_region(network, router))
+    }
+
+    fn find_match(&self, address: IpAddr, router: &str) -> Option<(IpNet, &Vec<String>)> {
+        let routes = list_matches(&self.network, address)
+            .into_iter()
+            .filter_map(|prefix| Some((prefix, self.routes.get(&(prefix, router.to_owned()))?)));
+        routes.into_iter().find(|(_, path)| !path.is_empty())
+    }
+
+    /// Returns the routers that a packet visits, or none if `router` has no match.
     pub(super) fn walk_packet(&self, address: IpAddr, router: &str) -> Vec<String> {
-        let matches = self.network.prefixes().iter().filter(|prefix| prefix.contains(&address)).sorted().rev();
-        let mut routes = matches.filter_map(|&prefix| self.routes.get(&(prefix, router.to_owned())));
-        match routes.find(|path| !path.is_empty()).map(|path| get_next_hop(path)) {
+        match self.find_match(address, router).map(|(_, path)| get_next_hop(path)) {
             None => Vec::new(),
             Some(next_hop) if next_hop == router => vec![router.to_owned()],
             Some(next_hop) => [vec![router.to_owned()], self.walk_packet(address, next_hop)].concat(),
         }
     }
 
-    pub(super) fn is_origin(&self, prefix: IpNet, router: Option<&String>) -> bool {
-        let originations =
-            self.network.find_destination(&prefix).map_or(&[][..], |id| self.network.get_originations(id));
-        originations.iter().any(|entry| router.is_some_and(|name| name == self.network.get_router_name(entry.router)))
+    /// Returns the destination and the origination at which a packet ends.
+    pub(super) fn find_end(&self, address: IpAddr, router: &str) -> Option<(IpNet, Origin)> {
+        let endpoint = self.walk_packet(address, router).pop()?;
+        let (prefix, _) = self.find_match(address, &endpoint)?;
+        Some((prefix, list_origins(&self.network, prefix).into_iter().find(|origin| origin.0 == endpoint)?))
+    }
+
+    /// Returns the longest destination of the inventory that contains `block`, unless it is a default route.
+    pub(super) fn find_assignment(&self, block: impl Into<IpNet>) -> Option<IpNet> {
+        list_matches(&self.network.without_events(), block).into_iter().find(|prefix| prefix.prefix_len() > 0)
+    }
+
+    pub(super) fn find_owner(&self, address: IpAddr) -> Vec<Origin> {
+        let mut announced =
+            list_matches(&self.network, address).into_iter().map(|prefix| list_origins(&self.network, prefix));
+        match self.find_assignment(address) {
+            Some(prefix) => list_origins(&self.network.without_events(), prefix),
+            None => announced.find(|origins| !origins.is_empty()).unwrap_or_default(),
+        }
+    }
+
+    pub(super) fn is_delivered(&self, address: IpAddr, router: &str) -> bool {
+        self.find_end(address, router).is_some_and(|(_, origin)| origin.belongs_to(&self.find_owner(address)))
+    }
+
+    /// Returns the load of each link direction under the demands of `source`.
+    pub(super) fn sum_loads(&self, source: &Network) -> BTreeMap<String, f64> {
+        let mut loads = BTreeMap::new();
+        for (target, router, rate) in source.list_demands() {
+            for hop in self.walk_packet(target.addr(), router).windows(2) {
+                *loads.entry(hop.join(" ")).or_default() += to_mbps(rate);
+            }
+        }
+        loads
     }
 
     fn list_cells(&self, path: &[String], column: &str) -> Vec<&str> {
@@ -69,66 +169,104 @@ impl Walker {
         self.list_cells(path, "delay_us").iter().map(|cell| cell.parse::<u64>().unwrap()).sum()
     }
 
-    fn has_valley(&self, path: &[String]) -> bool {
-        let mut pairs = self.list_cells(path, "relation").into_iter().tuple_combinations();
+    pub(super) fn find_class(&self, prefix: IpNet, router: &str) -> Option<&str> {
+        let originations = self.network.get_originations(self.network.find_destination(&prefix)?);
+        let origination = originations.iter().find(|entry| self.network.get_router_name(entry.router) == router)?;
+        Some(self.network.get_origination_attribute(*origination, "class").unwrap_or_default())
+    }
+
+    fn has_valley(&self, path: &[String], class: Option<&str>) -> bool {
+        let mut pairs = self.list_cells(path, "relation").into_iter().chain(class).tuple_combinations();
         pairs.any(|pair| matches!(pair, ("customer" | "peer", "provider" | "peer")))
     }
 
     fn crosses_avoided_region(&self, path: &[String]) -> bool {
-        let regions = path.iter().map(|name| get_region(&self.network, name)).join("");
+        let regions = path.iter().map(|name| if self.list_regions(name).contains(&"y") { 'y' } else { '-' }).join("");
         regions.trim_matches('y').contains('y')
     }
 
-    /// Returns whether `path` extends to an origin of `prefix` with no valley and no transit of the avoided region.
-    fn has_compliant_extension(&self, path: &[String], prefix: IpNet) -> bool {
-        if self.has_valley(path) || self.crosses_avoided_region(path) {
+    /// Returns whether `path` extends to an origin of a match of `prefix` with no valley and no avoided transit.
+    pub(super) fn has_alternative(&self, path: &[String], prefix: IpNet) -> bool {
+        if self.has_valley(path, None) || self.crosses_avoided_region(path) {
             return false;
         }
-        let arcs = self.network.get_incoming_arcs(self.network.find_router(path.last().unwrap()).unwrap());
+        let last = path.last().unwrap();
+        let arcs = self.network.get_incoming_arcs(self.network.find_router(last).unwrap());
         let neighbors = (arcs.iter().filter(|&&arc| self.network.is_arc_up(arc)))
             .map(|&arc| self.network.get_router_name(self.network.get_sender(arc)).to_owned());
-        self.is_origin(prefix, path.last())
+        let mut classes =
+            list_matches(&self.network, prefix).into_iter().filter_map(|block| self.find_class(block, last));
+        classes.any(|class| !self.has_valley(path, Some(class)))
             || (neighbors.filter(|neighbor| !path.contains(neighbor)))
-                .any(|neighbor| self.has_compliant_extension(&[path, &[neighbor]].concat(), prefix))
+                .any(|neighbor| self.has_alternative(&[path, &[neighbor]].concat(), prefix))
     }
 
-    pub(super) fn has_alternative(&self, (prefix, router): &(IpNet, String)) -> bool {
-        let mut blocks = std::iter::successors(Some(*prefix), IpNet::supernet);
-        let originated =
-            blocks.find(|&block| self.routes.keys().any(|(_, router)| self.is_origin(block, Some(router))));
-        self.has_compliant_extension(std::slice::from_ref(router), originated.unwrap())
+    /// Returns whether the `to` of `line` selects the packets of `prefix`, which is a destination.
+    fn selects_packets(&self, line: u32, prefix: IpNet) -> bool {
+        let is_named = match line {
+            2 => (30..=31).contains(&prefix.prefix_len()) && prefix.addr() < IpAddr::from([10, 0, 0, 16]),
+            3 => prefix.prefix_len() > 0,
+            7 => {
+                list_matches(&self.network, IpAddr::from([10, 0, 0, 5])).first() == Some(&prefix)
+                    || prefix.to_string() == "10.0.0.8/29"
+            }
+            _ => true,
+        };
+        is_named
+            || list_matches(&self.network, prefix).get(1).is_some_and(|&parent| {
+                let is_announced = self.find_assignment(prefix).is_some_and(|assignment| assignment != prefix);
+                (is_announced || find_address(parent, self.network.prefixes()).is_none())
+                    && self.selects_packets(line, parent)
+            })
+    }
+
+    /// Returns an address of the packets of `prefix`, if `line` judges them.
+    fn find_checked_address(&self, line: u32, prefix: IpNet) -> Option<IpAddr> {
+        if !self.network.prefixes().contains(&prefix) {
+            let is_checked = [3, 7].contains(&line) && self.base.as_ref()?.selects_packets(line, prefix);
+            return find_address(prefix, &self.list_prefixes()).filter(|_| is_checked);
+        }
+        let is_checked = self.list_versions().any(|version| {
+            let found = list_matches(&version.network, prefix).first().copied();
+            found.is_some_and(|found| {
+                (found == prefix || found.prefix_len() > 0) && version.selects_packets(line, found)
+            })
+        });
+        find_address(prefix, self.network.prefixes()).filter(|_| is_checked)
     }
 
     /// Returns the violations of line `line` of [`ASSERTIONS`], which must not be `only-change`.
     pub(super) fn list_violations(&self, line: u32) -> Violations {
-        let prefixes = self.network.prefixes();
-        let addresses: BTreeMap<_, _> =
-            prefixes.iter().map(|&prefix| (prefix, find_address(prefix, prefixes))).collect();
-        let named_match = prefixes.iter().filter(|prefix| prefix.contains(&IpAddr::from([10, 0, 0, 5]))).max();
-        let violations = self.routes.iter().filter_map(|((prefix, router), route)| {
-            let path = if line <= 7 { self.walk_packet(addresses[prefix]?, router) } else { route.clone() };
-            let region = get_region(&self.network, router);
-            let value: Option<u64> = match line {
+        if line > LAST_PACKET_LINE {
+            let routes = self.routes.iter().filter(|((prefix, router), path)| match (line, path.last()) {
+                (_, None) => false,
+                (VALLEY_FREE_LINE, Some(origin)) => self.has_valley(path, self.find_class(*prefix, origin)),
+                _ => self.list_regions(router).contains(&"z"),
+            });
+            return routes.map(|(key, path)| (key.clone(), (None, path.clone()))).collect();
+        }
+        let addresses = self
+            .list_prefixes()
+            .into_iter()
+            .filter_map(|prefix| Some((prefix, self.find_checked_address(line, prefix)?)));
+        let violations = addresses.cartesian_product(self.list_routers()).filter_map(|((prefix, address), router)| {
+            let (path, is_outside_z) =
+                (self.walk_packet(address, router), self.list_regions(router).any(|region| region != "z"));
+            let value = match line {
                 5 | 6 => Some(self.sum_delays(&path)),
                 7 => Some(path.len().saturating_sub(1) as u64),
                 _ => None,
             };
             let is_violation = match line {
-                1 => region != "z" && router != "n00" && !self.is_origin(*prefix, path.last()),
-                2 => {
-                    (30..=31).contains(&prefix.prefix_len())
-                        && prefix.addr() < IpAddr::from([10, 0, 0, 16])
-                        && self.is_origin(*prefix, path.last())
-                }
-                3 => path.last().is_some_and(|endpoint| get_region(&self.network, endpoint) != "x"),
+                1 => is_outside_z && router != "n00" && !self.is_delivered(address, router),
+                2 => self.is_delivered(address, router),
+                3 => path.last().is_some_and(|endpoint| self.list_regions(endpoint).any(|region| region != "x")),
                 AVOID_LINE => self.crosses_avoided_region(&path),
-                5 => region != "z" && value > Some(9),
+                5 => is_outside_z && value > Some(9),
                 6 => value > Some(14),
-                7 => (Some(prefix) == named_match || prefix.to_string() == "10.0.0.8/29") && value > Some(2),
-                8 => region == "z" && !path.is_empty(),
-                _ => self.has_valley(&path),
+                _ => value > Some(2),
             };
-            is_violation.then(|| ((*prefix, router.clone()), (value, path)))
+            is_violation.then(|| ((prefix, router.to_owned()), (value, path)))
         });
         violations.collect()
     }

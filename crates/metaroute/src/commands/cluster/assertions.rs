@@ -60,7 +60,14 @@ fn store_assertions(cluster: &ClusterArguments, file: AssertionsFile) -> anyhow:
     client.set_assertions(&file)?;
     let request = VerifyRequest { assertions: Some(file.text.clone()), timeout: cluster.timeout, ..Default::default() };
     let (assertions, warning) = match client.verify_policy(&request) {
-        Ok(verdict) => (verdict.report.assertions, verdict.reason),
+        Ok(verdict) => {
+            let undecided = verdict
+                .report
+                .undecided_assertions
+                .first()
+                .map(|entry| format!("line {}: {}", entry.line, entry.reason));
+            (verdict.report.assertions, verdict.reason.or(undecided))
+        }
         Err(error) => (Vec::new(), Some(error.message)),
     };
     Ok(StoreReport { text: file.text, assertions, warning })

@@ -55,7 +55,11 @@ fn render_audit(report: &AuditReport, failure: Option<&str>) -> String {
     let mut text = String::new();
     if report.phase.converged {
         let (phases, assertions) = (vec![report.phase.clone()], report.assertions.clone().unwrap_or_default());
-        text += &render_dry_run(&DryRunReport { phases, assertions, ..DryRunReport::default() }, Format::Text);
+        let undecided_assertions = report.undecided_assertions.clone();
+        text += &render_dry_run(
+            &DryRunReport { phases, assertions, undecided_assertions, ..DryRunReport::default() },
+            Format::Text,
+        );
         text += &format!("Audited workers: {}\n", summarize_list(&report.workers));
     }
     text += &render_outage(&report.outage);

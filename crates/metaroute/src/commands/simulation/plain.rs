@@ -86,8 +86,8 @@ pub(super) fn run_phases(
     }
     let has_timed_out = !simulation.is_converged() && simulation.dispute_wheel().is_none();
     let routes = routes.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
-    let (events, assertions, allowed_loss) = (&events, &assertions, &overrides.allow_loss_to);
-    let mut report = DryRun { model, version: 1, base, events, assertions, allowed_loss, progress, on_phase: &drop }
+    let (events, assertions, overrides) = (&events, &assertions, &overrides);
+    let mut report = DryRun { model, version: 1, base, events, assertions, overrides, progress, on_phase: &drop }
         .judge_routes(&routes)?;
     phases.iter_mut().zip(report.phases).for_each(|(phase, judged)| phase.traffic = judged.traffic);
     report.warnings.extend(options.timeout.filter(|_| has_timed_out).map(describe_timeout));

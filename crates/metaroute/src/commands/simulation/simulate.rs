@@ -10,12 +10,13 @@ use crate::output::{ExitStatus, Output, start_progress};
 use crate::output_files::{MarkdownFile, write_output_file};
 use anyhow::ensure;
 use metaroute_analysis::{
-    self as analysis, Allowance, Assertions, BaseVersion, DryRun, DryRunReport, Format, Overrides, PhaseReport,
+    self as analysis, Assertions, BaseVersion, DryRun, DryRunReport, Format, Overrides, PhaseReport,
 };
 use metaroute_api::Timeout;
 use metaroute_engine::{Model, Progress, Selection};
 use metaroute_network::{DestinationId, EventScript, Network, NetworkFiles, RouterId, read_text};
 use metaroute_plain::{DisputeWheel, Options};
+use serde::Serialize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -142,15 +143,19 @@ impl Arguments {
         if let Some((path, loads)) = self.loads_out.as_ref().zip(outcome.loads.as_ref()) {
             write_output_file(path, |file| Ok(analysis::write_loads_csv(loads, file)?))?;
         }
-        let mut overrides = self.overrides.to_overrides();
-        let gate_reason = outcome.report.find_refusal_reason(&overrides).filter(|_| outcome.report.diff.is_some());
-        if !self.gate {
-            overrides.allow_loss = true;
-            overrides.allow.extend([Allowance::Leak, Allowance::UnknownName, Allowance::Overload]);
-        }
-        let reason = outcome.report.find_refusal_reason(&overrides);
-        self.write_verdict(if reason.is_some() { "failed" } else { "passed" }, reason.as_deref(), &outcome.report)?;
-        outcome.print_report(output, reason.as_deref(), gate_reason.as_deref())?;
+        let (has_base, refusal) =
+            (self.base.is_some() || self.base_network.is_some(), outcome.report.find_refusal_reason());
+        let reason = if self.gate { refusal.clone() } else { outcome.report.find_failure_reason() };
+        let state = match (&refusal, has_base) {
+            (None, _) => "passed",
+            (Some(_), true) => "refused",
+            (Some(_), false) => "failed",
+        };
+        self.write_verdict(state, refusal.as_deref(), &outcome.report)?;
+        let decision =
+            Decision { state, gate_reason: refusal.as_deref().filter(|_| has_base), reason: reason.as_deref() };
+        let text = self.render_report(state, refusal.as_deref(), &outcome.report, Format::Text);
+        outcome.print_report(output, decision, text)?;
         Ok(if reason.is_some() { ExitStatus::NegativeVerdict } else { ExitStatus::Success })
     }
 
@@ -204,34 +209,46 @@ impl Arguments {
     }
 
     fn write_verdict(&self, state: &str, reason: Option<&str>, report: &DryRunReport) -> anyhow::Result<()> {
-        self.markdown.write_report(|| {
-            analysis::render_simulation(
-                &format!("Policy {}: {state}", self.policy.display()),
-                reason,
-                report,
-                Format::Markdown,
-            )
-        })
+        self.markdown.write_report(|| self.render_report(state, reason, report, Format::Markdown))
+    }
+
+    fn render_report(&self, state: &str, reason: Option<&str>, report: &DryRunReport, format: Format) -> String {
+        analysis::render_simulation(&format!("Policy {}: {state}", self.policy.display()), reason, report, format)
     }
 }
 
+/// The first fields of the JSON report.
+#[derive(Serialize)]
+struct Decision<'a> {
+    state: &'a str,
+    /// Why the gate refuses the change from the base.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    gate_reason: Option<&'a str>,
+    /// Why the exit status is 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'a str>,
+}
+
+#[derive(Serialize)]
+struct JsonReport<'a> {
+    #[serde(flatten)]
+    decision: Decision<'a>,
+    #[serde(flatten)]
+    details: serde_json::Value,
+}
+
 impl Outcome {
-    fn print_report(&self, output: Output, reason: Option<&str>, gate_reason: Option<&str>) -> anyhow::Result<()> {
-        let mut json = serde_json::to_value(&self.report)?;
-        let mut text = analysis::render_dry_run(&self.report, Format::Text);
+    fn print_report(&self, output: Output, decision: Decision, mut text: String) -> anyhow::Result<()> {
+        let mut details = serde_json::to_value(&self.report)?;
         if let Some(wheel) = &self.dispute_wheel {
-            json["phases"][self.report.phases.len() - 1]["dispute_wheel"] = serde_json::to_value(wheel)?;
+            details["phases"][self.report.phases.len() - 1]["dispute_wheel"] = serde_json::to_value(wheel)?;
             text += &format!("{wheel}\n");
         }
-        if let Some(gate_reason) = gate_reason {
-            json["gate_reason"] = gate_reason.into();
-            text.extend((reason != Some(gate_reason)).then(|| format!("The gate would refuse this: {gate_reason}\n")));
-        }
-        if let Some(reason) = reason {
-            json["reason"] = reason.into();
-            text += &format!("Failed: {reason}");
-        }
-        output.print_report(&json, || text)
+        // The first lines of a long report have scrolled off a terminal.
+        let gate_reason = decision.gate_reason.filter(|&reason| Some(reason) != decision.reason);
+        text.extend(gate_reason.map(|reason| format!("The gate would refuse this: {reason}\n")));
+        text.extend(decision.reason.map(|reason| format!("Failed: {reason}")));
+        output.print_report(&JsonReport { decision, details }, || text)
     }
 }
 
@@ -241,9 +258,8 @@ fn run_phases(
     progress: &Progress,
     on_phase: &dyn Fn(PhaseReport),
 ) -> anyhow::Result<Outcome> {
-    let Inputs { model, base, ref events, ref assertions, overrides, needs_loads } = inputs;
-    let allowed_loss = &overrides.allow_loss_to;
-    let dry_run = DryRun { model, version: 1, base, events, assertions, allowed_loss, progress, on_phase };
+    let Inputs { model, base, ref events, ref assertions, ref overrides, needs_loads } = inputs;
+    let dry_run = DryRun { model, version: 1, base, events, assertions, overrides, progress, on_phase };
     if !keeps_routes && !needs_loads {
         return Ok(Outcome { report: dry_run.compute_report()?, ..Outcome::default() });
     }

@@ -1,0 +1,74 @@
+//! The traffic that visits the same routers after a change, and moves between parallel links.
+
+use super::group::has_same_routers;
+use super::paths::PathComparison;
+use crate::diff::{NEW, OLD, PrefixPair};
+use crate::forwarding::PathForest;
+use crate::groups::Groups;
+use crate::traffic::LoadBalancer;
+use foldhash::HashMap;
+use itertools::Itertools;
+use metaroute_network::{ArcId, Rate};
+use metaroute_policy::poll_cancellation;
+use rayon::prelude::*;
+
+impl PathComparison<'_> {
+    /// Returns the rate that moves. It can do so while no table changes.
+    pub(super) fn sum_rebalanced_rate(&self) -> Rate {
+        let balancers = self.sides.map(|side| side.create_balancer());
+        if !balancers.iter().any(|balancer| balancer.links.has_bundles()) {
+            return 0;
+        }
+        let prefixes = match self.sides[OLD].load_traffic().filter(|_| self.has_comparable_flows) {
+            Some((flows, _)) => (flows.list_weighted_destinations().into_iter())
+                .map(|id| PrefixPair { prefix: self.pair.networks[NEW].get_prefix(id), destinations: [Some(id); 2] })
+                .collect(),
+            None => self.pair.list_prefixes(),
+        };
+        let groups = Groups::new(&prefixes, |prefix| [NEW, OLD].map(|side| self.classify_prefix(side, prefix)));
+        let create_forests = || self.pair.networks.map(PathForest::new);
+        let sum_group = |forests: &mut _, members| self.sum_rebalanced_group(&balancers, members, forests).unwrap_or(0);
+        groups.par_iter().map_init(create_forests, sum_group).sum()
+    }
+
+    fn sum_rebalanced_group(
+        &self,
+        balancers: &[LoadBalancer; 2],
+        members: &[PrefixPair],
+        forests: &mut [PathForest; 2],
+    ) -> Option<Rate> {
+        poll_cancellation();
+        let (index, [old_match, new_match]) =
+            (self.get_demand_index()?, [OLD, NEW].map(|side| self.find_match(side, &members[0])));
+        let (old_match, new_match) = old_match.zip(new_match)?;
+        let demands =
+            members.iter().filter_map(|member| self.find_tree_index(member)).flat_map(|id| index.list_demands(id));
+        let (routers, rates): (Vec<_>, Vec<_>) = demands.map(|(_, demand)| (demand.router, demand.rate)).unzip();
+        let old_routers = routers.iter().filter_map(|&router| self.pair.match_router(NEW, router)).collect_vec();
+        forests[OLD].load_paths(&self.get_forwarding(OLD, &members[0]), &old_routers);
+        forests[NEW].load_paths(&self.get_forwarding(NEW, &members[0]), &routers);
+
+        // The fraction of one hop's traffic that can stay on its link.
+        let compute_kept_fraction = |(old_arc, arc): (ArcId, ArcId)| {
+            let (old, new) =
+                (balancers[OLD].list_members(old_match, old_arc), balancers[NEW].list_members(new_match, arc));
+            let kept = old.iter().filter_map(|&arc| self.pair.match_link(OLD, arc)).filter(|arc| new.contains(arc));
+            kept.count() as f64 / old.len().max(new.len()) as f64
+        };
+        let mut fractions = HashMap::default();
+        let moved_rates = routers.into_iter().zip(rates).filter_map(|(router, rate)| {
+            let old_router = self.pair.match_router(NEW, router)?;
+            let is_delivered = forests[OLD].is_delivered(old_router) && forests[NEW].is_delivered(router);
+            (is_delivered && has_same_routers(self.pair, forests, [old_router, router])).then(|| {
+                let hops = forests[OLD].list_arcs(old_router).zip(forests[NEW].list_arcs(router));
+                let bundles = hops.filter(|&(old, new)| {
+                    balancers[OLD].links.has_parallel_link(old) || balancers[NEW].links.has_parallel_link(new)
+                });
+                let kept: f64 =
+                    bundles.map(|hop| *fractions.entry(hop).or_insert_with(|| compute_kept_fraction(hop))).product();
+                ((1.0 - kept) * rate as f64).round() as Rate
+            })
+        });
+        Some(moved_rates.sum())
+    }
+}

@@ -1,0 +1,119 @@
+//! Who owns the addresses of each destination. A packet is delivered only if it ends at its owner.
+
+use crate::prefix_tree::PrefixTree;
+use foldhash::fast::RandomState;
+use indexmap::IndexSet;
+use itertools::Itertools;
+use metaroute_network::{DestinationId, Network, Origination, RouterId, hash_text, parse_integer};
+
+const ORIGIN_AS_COLUMN: &str = "origin_as";
+pub(crate) const CLASS_COLUMN: &str = "class";
+
+/// What outcomes need to know about an origination.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Origin {
+    pub(crate) router: RouterId,
+    /// The origin AS, or the hash of a cell that is no number.
+    pub(crate) asn: Option<u64>,
+    /// Whether the `class` says that the route was learned from a peer or provider.
+    pub(crate) is_upstream: bool,
+}
+
+impl Origin {
+    pub(crate) fn new(network: &Network, origination: Origination) -> Self {
+        let get_cell = |column| network.get_origination_attribute(origination, column);
+        let parse_asn = |cell: &str| {
+            parse_integer(cell.trim_start_matches(['A', 'S', 'a', 's'])).unwrap_or_else(|| hash_text(cell))
+        };
+        let is_upstream = |cell: &str| cell.eq_ignore_ascii_case("peer") || cell.eq_ignore_ascii_case("provider");
+        Self {
+            router: origination.router,
+            asn: get_cell(ORIGIN_AS_COLUMN).map(parse_asn),
+            is_upstream: get_cell(CLASS_COLUMN).is_some_and(is_upstream),
+        }
+    }
+
+    /// Compares origin ASes where both originations name one, and otherwise routers.
+    #[inline]
+    pub(crate) fn belongs_to(self, owner: &[Self]) -> bool {
+        owner
+            .iter()
+            .any(|other| self.asn.zip(other.asn).map_or(self.router == other.router, |(own, other)| own == other))
+    }
+}
+
+/// An index of a list of origins, which is sorted by router.
+type OriginListId = u32;
+
+/// All that the outcomes of a destination's packets depend on, besides the tables.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Ownership {
+    /// The originations of the destination, after events.
+    pub(crate) origins: OriginListId,
+    pub(crate) owner: OriginListId,
+    /// The origins at which some policy could make the packets end.
+    pub(crate) candidates: OriginListId,
+    pub(crate) is_default_route: bool,
+    /// Whether a destination of the inventory other than a default route contains the addresses.
+    pub(crate) is_assigned: bool,
+}
+
+pub(crate) struct Owners {
+    lists: IndexSet<Box<[Origin]>, RandomState>,
+    /// By destination.
+    ownerships: Vec<Ownership>,
+    /// The destinations from this id on were added by events.
+    inventory_count: DestinationId,
+}
+
+impl Owners {
+    /// `candidates` includes covering destinations only where `needs_candidates`, because that splits packet classes.
+    pub(crate) fn new(network: &Network, tree: &PrefixTree, needs_candidates: impl Fn(DestinationId) -> bool) -> Self {
+        let (inventory, mut lists) = (network.without_events(), IndexSet::<Box<[Origin]>, _>::default());
+        let inventory_count = inventory.list_destinations().end;
+        // Events only append origin sets and profiles, so the inventory's ids are valid in `network`.
+        let mut list_ids = vec![None; network.origin_set_count()];
+        let mut intern_origins = |source: &Network, destination| {
+            *list_ids[source.get_origin_set(destination) as usize].get_or_insert_with(|| {
+                let origins = source.get_originations(destination).iter().map(|&entry| Origin::new(network, entry));
+                lists.insert_full(origins.collect()).0 as OriginListId
+            })
+        };
+        let is_default_route = |destination| network.get_prefix(destination).prefix_len() == 0;
+        let find_ownership = |destination| {
+            let origins = intern_origins(network, destination);
+            let assignment = tree.list_matches(destination).find(|&id| id < inventory_count && !is_default_route(id));
+            let owner = match assignment {
+                Some(assignment) => intern_origins(&inventory, assignment),
+                None => (tree.list_matches(destination).find(|&id| !network.get_originations(id).is_empty()))
+                    .map_or(origins, |id| intern_origins(network, id)),
+            };
+            let (is_default_route, is_assigned) = (is_default_route(destination), assignment.is_some());
+            Ownership { origins, owner, candidates: origins, is_default_route, is_assigned }
+        };
+        let mut ownerships = network.list_destinations().map(find_ownership).collect_vec();
+        let nested = network.list_destinations().filter(|&id| tree.parents[id as usize].is_some());
+        for destination in nested.filter(|&id| needs_candidates(id)) {
+            let origins =
+                tree.list_matches(destination).flat_map(|id| &lists[ownerships[id as usize].origins as usize]);
+            let origins = origins.copied().sorted_unstable().dedup().collect();
+            ownerships[destination as usize].candidates = lists.insert_full(origins).0 as OriginListId;
+        }
+        Self { lists, ownerships, inventory_count }
+    }
+
+    #[inline]
+    pub(crate) fn get_ownership(&self, destination: DestinationId) -> Ownership {
+        self.ownerships[destination as usize]
+    }
+
+    #[inline]
+    pub(crate) fn get_origins(&self, list: OriginListId) -> &[Origin] {
+        &self.lists[list as usize]
+    }
+
+    /// Returns whether an event added `destination` within addresses that the inventory assigns.
+    pub(crate) fn is_announced_within_assignment(&self, destination: DestinationId) -> bool {
+        destination >= self.inventory_count && self.get_ownership(destination).is_assigned
+    }
+}

@@ -1,0 +1,146 @@
+//! The overrides of a request and the standing exceptions, resolved on the two versions of a change.
+
+use super::{Allowance, FindingCounter, FindingKind, Overrides};
+use crate::Assertions;
+use crate::assertions::Violation;
+use crate::error::{AnalysisError, Result};
+use crate::route_counter::RouteCounter;
+use crate::selector::{VersionRule, select_in_versions, select_routers};
+use ipnet::IpNet;
+use itertools::Itertools;
+use metaroute_network::{Network, RouterId};
+use metaroute_policy::PrefixList;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Each pair of one of `prefixes`, which are in ascending order, and the router of one of `violations`, which are in
+/// name order. The routers of the base follow those of the changed network, see [`Exemptions::locate_router`].
+#[derive(Clone, Copy)]
+pub(crate) struct PairSet<'a> {
+    pub(crate) prefixes: &'a [IpNet],
+    pub(crate) violations: &'a [Violation],
+    /// Returns the old and the new path of a router.
+    pub(crate) list_paths: &'a dyn Fn(RouterId) -> [Vec<String>; 2],
+}
+
+/// A field that is `None` selects everything.
+struct Exemption {
+    kind: FindingKind,
+    is_router_selected: Option<Vec<bool>>,
+    prefixes: Option<PrefixList>,
+}
+
+impl Exemption {
+    fn selects_router(&self, router: RouterId) -> bool {
+        self.is_router_selected.as_ref().is_none_or(|is_selected| is_selected[router as usize])
+    }
+}
+
+pub(crate) struct Exemptions<'a> {
+    network: &'a Network,
+    base: &'a Network,
+    items: Vec<Exemption>,
+}
+
+impl<'a> Exemptions<'a> {
+    /// Without a base, `base` is `network`.
+    pub(crate) fn new(
+        overrides: &Overrides,
+        assertions: &Assertions,
+        [base, network]: [&'a Network; 2],
+    ) -> Result<Self> {
+        let mut exemptions = Self { network, base, items: Vec::new() };
+        for allowance in overrides.list_allowances() {
+            let result = allowance.validate(base).or_else(|_| allowance.validate(network));
+            result.map_err(|message| AnalysisError::Input(format!("--allow {}: {message}", allowance.kind)))?;
+            exemptions.add_allowance(&allowance, VersionRule::Either, &[base, network]);
+        }
+        // A change must not move a router or an address into a standing exception.
+        for (_, allowance) in &assertions.exceptions {
+            exemptions.add_allowance(allowance, VersionRule::Base, &[base]);
+        }
+        Ok(exemptions)
+    }
+
+    /// The addresses of `allowance` are looked up in `networks`.
+    fn add_allowance(&mut self, allowance: &Allowance, rule: VersionRule, networks: &[&Network]) {
+        let is_router_selected = allowance.routers.as_ref().map(|selector| {
+            [select_in_versions(selector, self.network, Some(self.base), rule).0, select_routers(selector, self.base).0]
+                .concat()
+        });
+        let prefixes = allowance.prefixes.as_ref().map(|selector| {
+            PrefixList::new(String::new(), networks.iter().flat_map(|network| selector.list_ranges(network)).collect())
+        });
+        self.items.push(Exemption { kind: allowance.kind, is_router_selected, prefixes });
+    }
+
+    /// Returns the network of `router` and its id there. An id past the changed network's is one of the base.
+    pub(crate) fn locate_router(&self, router: RouterId) -> (&'a Network, RouterId) {
+        router.checked_sub(self.network.router_count() as RouterId).map_or((self.network, router), |id| (self.base, id))
+    }
+
+    fn list_items(&self, kind: FindingKind) -> impl Iterator<Item = &Exemption> {
+        self.items.iter().filter(move |item| item.kind == kind)
+    }
+
+    /// Returns whether `kind` is accepted at `router` for every prefix.
+    pub(crate) fn allows_router(&self, kind: FindingKind, router: RouterId) -> bool {
+        self.list_items(kind).any(|item| item.prefixes.is_none() && item.selects_router(router))
+    }
+
+    /// Counts `pairs` as allowed or refused findings of `kind`.
+    pub(crate) fn count_findings(&self, kind: FindingKind, pairs: PairSet, counter: &mut FindingCounter) {
+        if pairs.violations.is_empty() {
+            return;
+        }
+        let items = self.list_items(kind).collect_vec();
+        let list_matching_items = |prefix: &IpNet| {
+            items.iter().positions(|item| item.prefixes.as_ref().is_none_or(|list| list.contains(prefix))).collect_vec()
+        };
+        for (indexes, prefixes) in pairs.prefixes.iter().copied().into_group_map_by(list_matching_items) {
+            let is_allowed =
+                |violation: &Violation| indexes.iter().any(|&index| items[index].selects_router(violation.router));
+            let (allowed, refused): (Vec<_>, Vec<_>) = pairs.violations.iter().copied().partition(is_allowed);
+            self.count_pairs(PairSet { prefixes: &prefixes, violations: &allowed, ..pairs }, &mut counter.allowed);
+            self.count_pairs(PairSet { prefixes: &prefixes, violations: &refused, ..pairs }, &mut counter.refused);
+            if !refused.is_empty() {
+                counter.extent.add_prefixes(&prefixes);
+                counter.extent.add_routers(refused.iter().map(|violation| self.locate_router(violation.router)));
+            }
+        }
+    }
+
+    /// Counts all of `pairs`.
+    pub(crate) fn count_pairs(&self, pairs: PairSet, counter: &mut RouteCounter) {
+        let worst = pairs.violations.iter().min_by_key(|violation| violation.value);
+        let Some((&prefix, worst)) = pairs.prefixes.first().zip(worst) else { return };
+        let (network, router) = self.locate_router(worst.router);
+        let (count, route) = (pairs.prefixes.len() * pairs.violations.len(), (prefix, network.get_router_name(router)));
+        counter.add_routes(count, worst.value.0, route, || (pairs.list_paths)(worst.router));
+    }
+
+    /// Returns what applies to the findings that have no prefix.
+    pub(crate) fn to_sender_exemptions(&self) -> SenderExemptions {
+        let items = self.items.iter().filter(|item| item.prefixes.is_none()).into_group_map_by(|item| item.kind);
+        let list_routers = |(kind, items): (_, Vec<&Exemption>)| {
+            let routers =
+                (0..self.network.router_count() as RouterId).filter(|&router| self.allows_router(kind, router));
+            (kind, items.iter().all(|item| item.is_router_selected.is_some()).then(|| routers.collect()))
+        };
+        SenderExemptions(items.into_iter().map(list_routers).collect())
+    }
+}
+
+/// For each kind that an allowance without `to` names: the routers that it selects, or `None` if it has no `from`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SenderExemptions(BTreeMap<FindingKind, Option<Vec<RouterId>>>);
+
+impl SenderExemptions {
+    pub(crate) fn allows_all(&self, kind: FindingKind) -> bool {
+        self.0.get(&kind).is_some_and(Option::is_none)
+    }
+
+    pub(crate) fn allows_router(&self, kind: FindingKind, router: RouterId) -> bool {
+        self.0.get(&kind).is_some_and(|routers| routers.as_ref().is_none_or(|ids| ids.binary_search(&router).is_ok()))
+    }
+}

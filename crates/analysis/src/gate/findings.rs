@@ -1,0 +1,122 @@
+//! The findings in each state of the network, and their merger into those of the change.
+
+use super::extent::format_allowance;
+use super::{Extent, FindingKind, qualify_state};
+use crate::Finding;
+use crate::route_counter::RouteCounter;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+
+/// What a finding is about, in the order in which a refusal lists them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Subject {
+    /// The assertion on this line.
+    Assertion(u32),
+    RemovedRouters,
+    LostRoutes,
+    DroppedPackets,
+    DivertedPackets,
+    RemovedRelations,
+    Leaks,
+    Overloads,
+    RemovedMeasurements,
+    UnknownNames,
+}
+
+impl Subject {
+    pub(crate) fn get_kind(self) -> FindingKind {
+        match self {
+            Self::Assertion(_) => FindingKind::Assertion,
+            Self::RemovedRouters | Self::LostRoutes | Self::DroppedPackets => FindingKind::Loss,
+            Self::DivertedPackets => FindingKind::Diversion,
+            Self::RemovedRelations | Self::Leaks => FindingKind::Leak,
+            Self::Overloads | Self::RemovedMeasurements => FindingKind::Overload,
+            Self::UnknownNames => FindingKind::UnknownName,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StateFinding {
+    pub(crate) subject: Subject,
+    pub(crate) is_allowed: bool,
+    pub(crate) count: u64,
+    /// The words before and after those that name the state.
+    pub(crate) summary: String,
+    pub(crate) detail: String,
+    pub(crate) extent: Extent,
+}
+
+impl StateFinding {
+    /// Returns a finding that only an allowance without selectors accepts.
+    pub(crate) fn new(subject: Subject, is_allowed: bool, summary: String) -> Self {
+        Self { subject, is_allowed, count: 1, summary, detail: String::new(), extent: Extent::default() }
+    }
+}
+
+/// The (prefix, router) pairs that are worse in one way.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct FindingCounter {
+    pub(crate) refused: RouteCounter,
+    pub(crate) allowed: RouteCounter,
+    /// That of `refused`.
+    pub(super) extent: Box<Extent>,
+}
+
+impl FindingCounter {
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.refused.merge(other.refused);
+        self.allowed.merge(other.allowed);
+        self.extent.merge(*other.extent);
+    }
+
+    /// Returns all pairs. The example is a refused one if there is one.
+    pub(crate) fn into_total(self) -> RouteCounter {
+        let count = self.refused.count + self.allowed.count;
+        let mut total = if self.refused.count > 0 { self.refused } else { self.allowed };
+        total.count = count;
+        total
+    }
+
+    pub(crate) fn list_findings(&self, subject: Subject, summarize_count: impl Fn(u64) -> String) -> Vec<StateFinding> {
+        let findings =
+            [(&self.refused, false), (&self.allowed, true)].into_iter().filter_map(|(counter, is_allowed)| {
+                let (count, example) = (counter.count, counter.clone().finish().example?);
+                let detail = format!(", such as {} at {}", example.prefix, example.router);
+                Some(StateFinding {
+                    subject,
+                    is_allowed,
+                    count,
+                    summary: summarize_count(count),
+                    detail,
+                    extent: Extent::clone(&self.extent),
+                })
+            });
+        findings.collect()
+    }
+}
+
+/// Describes each subject in its worst state. A tie goes to phase 0, then to the earlier state. `findings` has the
+/// phase of each, which is `None` for the inventory with no events.
+pub(crate) fn merge_findings(mut findings: Vec<(Option<u32>, StateFinding)>) -> Vec<Finding> {
+    findings.sort_by_key(|(phase, finding)| {
+        (finding.is_allowed, finding.subject, Reverse(finding.count), *phase != Some(0), *phase)
+    });
+    let refused = findings.iter().map(|(_, finding)| finding).filter(|finding| !finding.is_allowed);
+    let extents = refused.map(|finding| (finding.subject.get_kind(), &finding.extent)).into_group_map();
+    let allowances: foldhash::HashMap<_, _> =
+        extents.into_iter().map(|(kind, extents)| (kind, format_allowance(kind, extents.into_iter()))).collect();
+    let worst = findings
+        .iter()
+        .dedup_by(|(_, left), (_, right)| (left.is_allowed, left.subject) == (right.is_allowed, right.subject));
+    let describe_finding = |(phase, finding): &(Option<u32>, StateFinding)| Finding {
+        kind: finding.subject.get_kind(),
+        is_allowed: finding.is_allowed,
+        phase: *phase,
+        count: finding.count,
+        description: format!("{}{}{}", finding.summary, qualify_state(*phase), finding.detail),
+        allowance: allowances.get(&finding.subject.get_kind()).filter(|_| !finding.is_allowed).cloned(),
+    };
+    worst.map(describe_finding).collect()
+}

@@ -1,0 +1,98 @@
+//! What a change of the inventory does wrong apart from the routes that it changes.
+
+use super::{Exemptions, FindingKind, StateFinding, Subject, format_count, summarize_names};
+use crate::diff::{NEW, OLD, PrefixPair, SimulationPair, match_destination};
+use crate::forwarding::{CLASS_COLUMN, Origin};
+use crate::groups::get_table;
+use crate::path::Path;
+use crate::replay::PathEvaluator;
+use crate::route_counter::RouteCounter;
+use crate::slice::list_origin_routers;
+use itertools::Itertools;
+use metaroute_engine::Selection;
+use metaroute_network::{ArcId, DestinationId, Network, RouterId};
+
+/// Finds removed routers, and removed values from which leaks are found.
+pub(crate) fn judge_inventory(pair: &SimulationPair, exemptions: &Exemptions) -> Vec<StateFinding> {
+    let ([base, network], mut findings) = (pair.networks, Vec::new());
+    if base.shares_attributes_with(network) {
+        return findings;
+    }
+    let is_allowed =
+        |router: &RouterId| exemptions.allows_router(FindingKind::Loss, network.router_count() as RouterId + router);
+    for (is_allowed, routers) in pair.list_removed_routers().into_group_map_by(is_allowed).into_iter().sorted() {
+        let (count, names) =
+            (routers.len() as u64, routers.iter().map(|&id| base.get_router_name(id).to_owned()).collect_vec());
+        let summary = format!(
+            "the change removes {}: {}",
+            format_count(count, "router"),
+            summarize_names(&names).unwrap_or_default()
+        );
+        let mut finding = StateFinding { count, ..StateFinding::new(Subject::RemovedRouters, is_allowed, summary) };
+        finding.extent.add_routers(routers.iter().map(|&router| (base, router)));
+        findings.push(finding);
+    }
+    let links = removes_link_relations(base, network).then_some("links without a `relation`");
+    if let Some(rows) = links.or_else(|| removes_origin_classes(pair).then_some("originations without a `class`")) {
+        let is_allowed = exemptions.to_sender_exemptions().allows_all(FindingKind::Leak);
+        findings.push(StateFinding::new(
+            Subject::RemovedRelations,
+            is_allowed,
+            format!("the change leaves {rows}, which hides leaks"),
+        ));
+    }
+    findings
+}
+
+/// Returns whether `base` has a `relation` on some link, and `changed` lacks it on more links than `base` does.
+fn removes_link_relations(base: &Network, changed: &Network) -> bool {
+    let count_missing = |network: &Network| {
+        (0..network.arc_count() as ArcId).filter(|&arc| network.get_link_attribute(arc, "relation").is_none()).count()
+    };
+    count_missing(base) < count_missing(changed).min(base.arc_count())
+}
+
+/// Returns whether an origination that was learned from a peer or provider stays, and no longer has a `class`.
+fn removes_origin_classes(pair: &SimulationPair) -> bool {
+    let [base, network] = pair.networks;
+    let destinations = network.list_destinations().filter_map(|id| Some((match_destination(network, id, base)?, id)));
+    let mut visited = foldhash::HashSet::default();
+    destinations.filter(|&(old, new)| visited.insert((base.get_origin_set(old), network.get_origin_set(new)))).any(
+        |(old, new)| {
+            let unclassified = (network.get_originations(new).iter())
+                .filter(|&&origination| network.get_origination_attribute(origination, CLASS_COLUMN).is_none());
+            unclassified.cartesian_product(base.get_originations(old)).any(|(origination, &old)| {
+                pair.match_router(NEW, origination.router) == Some(old.router) && Origin::new(base, old).is_upstream
+            })
+        },
+    )
+}
+
+/// Counts the originations of `prefixes` that the change adds, and that the policy prohibits at every neighbor.
+pub(crate) fn count_rejected_originations(pair: &SimulationPair, prefixes: &[PrefixPair]) -> RouteCounter {
+    let ([base, network], simulation, mut counter) = (pair.networks, pair.simulations[NEW], RouteCounter::default());
+    if base.shares_attributes_with(network) {
+        return counter;
+    }
+    let evaluator = PathEvaluator::new(simulation.model());
+    let is_rejected = |destination: DestinationId, router| {
+        let table = get_table(simulation, destination);
+        let mut arcs = network.get_incoming_arcs(router).iter().map(|arc| arc ^ 1);
+        !arcs.clone().any(|arc| table.get_selection(network.get_receiver(arc)) == Selection::Learned(arc))
+            && !(evaluator.evaluate_path(destination, &Path { router, arcs: Vec::new() }))
+                .is_ok_and(|weight| arcs.any(|arc| evaluator.extend_weight(destination, &weight, arc).is_ok()))
+    };
+    for &PrefixPair { prefix, destinations: [old, new] } in prefixes {
+        let Some(destination) = new else { continue };
+        let is_new = |&router: &RouterId| {
+            old.zip(pair.match_router(NEW, router))
+                .is_none_or(|(old, id)| !list_origin_routers(pair.networks[OLD], old).contains(&id))
+        };
+        for router in
+            list_origin_routers(network, destination).filter(is_new).filter(|&id| is_rejected(destination, id))
+        {
+            counter.add_routes(1, None, (prefix, network.get_router_name(router)), Default::default);
+        }
+    }
+    counter
+}

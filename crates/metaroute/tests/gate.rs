@@ -1,0 +1,307 @@
+//! What the gate refuses and reports on files. The tests that need a cluster are in `cluster/gate.rs`.
+
+mod common;
+
+use common::*;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+/// The files of one version. The backbone has a fast path over `north`, and a slow and thin one over `south`.
+#[derive(Clone)]
+struct Version {
+    routers: String,
+    links: String,
+    destinations: String,
+    demands: String,
+    rules: String,
+}
+
+const AVOID_NORTH: &str = r#"deny neighbor.name == "north""#;
+const NO_BACKUP: &str = r#"deny neighbor.name == "south""#;
+
+fn create_version() -> Version {
+    Version {
+        routers: "name,role,srlg\nwest,edge\neast,edge\nnorth,core\nsouth,core\nshop,client\nbank,client\nrival,peer"
+            .into(),
+        links: "router,neighbor,relation,cost,delay_us,bandwidth_mbps
+west,north,internal,1,10,1000
+north,east,internal,1,10,1000
+west,south,internal,5,900,100
+south,east,internal,5,900,100
+west,shop,customer,1,10,1000
+east,bank,customer,1,10,1000
+west,rival,peer,1,10,1000"
+            .into(),
+        destinations: "prefix,router,class,origin_as\n10.1.0.0/16,shop\n10.2.0.0/16,bank".into(),
+        demands: "router,destination,mbps\nwest,10.2.0.0/16,80".into(),
+        rules: "deny false".into(),
+    }
+}
+
+impl Version {
+    fn add_rule(&self, rule: &str) -> Self {
+        Self { rules: format!("{}\n{rule}", self.rules), ..self.clone() }
+    }
+
+    fn add_destinations(&self, rows: &str) -> Self {
+        Self { destinations: format!("{}\n{rows}", self.destinations), ..self.clone() }
+    }
+
+    /// Replaces `old` in the CSV files.
+    fn replace_text(&self, old: &str, new: &str) -> Self {
+        let files = [&self.routers, &self.links, &self.destinations, &self.demands];
+        assert!(files.iter().any(|text| text.contains(old)), "no file contains {old:?}");
+        let [routers, links, destinations, demands] = files.map(|text| text.replace(old, new));
+        Self { routers, links, destinations, demands, rules: self.rules.clone() }
+    }
+
+    fn write_files(&self) -> TempDir {
+        let directory = TempDir::new().unwrap();
+        let files = [
+            ("routers", &self.routers),
+            ("links", &self.links),
+            ("destinations", &self.destinations),
+            ("demands", &self.demands),
+        ];
+        for (name, text) in files {
+            write_file(&directory, &format!("{name}.csv"), text);
+        }
+        let cost = "distance(max = 999) { originate 0  extend add link.cost }";
+        write_file(
+            &directory,
+            "policy.mr",
+            format!("attribute link.cost: 1..99\npolicy test = filter({cost}) {{\n{}\n}}", self.rules),
+        );
+        directory
+    }
+}
+
+fn simulate_change(versions: [&Version; 2], assertions: &str, flags: &[&str]) -> CommandOutput {
+    let [old, new] = versions.map(Version::write_files);
+    let [base, policy] = [&old, &new].map(|directory| directory.path().join("policy.mr"));
+    let assertions =
+        format!("--assertions={}", write_file(&new, "intent.txt", format!("{assertions}\nmax hops 99")).display());
+    let (old, new) = (old.path(), new.path());
+    let arguments: Arguments = &[&"simulate", &policy, &"--network", &new, &"--base", &base, &assertions];
+    let mut arguments = arguments.to_vec();
+    let [old_inventory, inventory] =
+        versions.map(|version| [&version.routers, &version.links, &version.destinations, &version.demands]);
+    if old_inventory != inventory {
+        arguments.extend([&"--base-network", &old] as [&dyn AsRef<std::ffi::OsStr>; 2]);
+    }
+    flags.iter().for_each(|flag| arguments.push(flag));
+    run_command(&arguments)
+}
+
+/// Asserts the kinds of the refused findings, and returns the report.
+#[track_caller]
+fn assert_findings(versions: [&Version; 2], assertions: &str, flags: &[&str], expected: &[&str]) -> Value {
+    let output = simulate_change(versions, assertions, &[flags, &["--gate", "--json"]].concat());
+    let report = output.assert_status(i32::from(!expected.is_empty())).parse_json();
+    let findings = report["findings"].as_array().unwrap().iter().filter(|finding| finding["is_allowed"] == false);
+    let mut kinds: Vec<_> = findings.map(|finding| finding["kind"].as_str().unwrap()).collect();
+    kinds.dedup();
+    assert_eq!(kinds, expected, "{}", report["gate_reason"]);
+    report
+}
+
+#[test]
+fn removing_the_filter_of_longer_prefixes_is_a_diversion() {
+    let hijack = create_version().add_destinations("10.2.0.0/17,shop\n10.2.128.0/17,shop");
+    let filtered = hijack.add_rule(r#"deny neighbor.name == "shop" and not prefix in [10.1.0.0/16]"#);
+    let report = assert_findings([&filtered, &hijack], "", &[], &["diversion"]);
+    let allowance = report["findings"][0]["allowance"].as_str().unwrap();
+    assert_eq!(
+        allowance,
+        "diversion from name=bank,east,north,rival,south,west to 10.2.0.0/17 exact,10.2.128.0/17 exact"
+    );
+    assert_findings([&filtered, &hijack], "", &["--allow", allowance], &[]);
+    assert_findings([&filtered, &hijack], "", &["--allow", &allowance.replace("bank,", "")], &["diversion"]);
+    assert_findings(
+        [&filtered, &hijack],
+        "origin name=bank from role=edge to 10.2.0.0/16 exact",
+        &[],
+        &["assertion", "diversion"],
+    );
+}
+
+#[test]
+fn new_origination_is_no_diversion_within_one_origin_as_or_from_a_default_route() {
+    let base = create_version().replace_text("/16,bank", "/16,bank,,64500").add_destinations("0.0.0.0/0,east");
+    for (row, expected) in
+        [("10.2.1.0/24,shop,,AS64500", &[][..]), ("10.2.0.0/16,shop,,64501", &["diversion"]), ("10.3.0.0/16,shop", &[])]
+    {
+        assert_findings([&base, &base.add_destinations(row)], "", &[], expected);
+    }
+}
+
+#[test]
+fn packets_that_end_at_an_aggregate_are_dropped() {
+    let base = create_version()
+        .add_destinations("10.2.0.0/15,east")
+        .add_rule(r#"deny neighbor.name == "east" and prefix in [10.2.0.0/16]"#);
+    let blackhole = base.add_destinations("10.2.0.0/15,north");
+    let report = assert_findings([&base, &blackhole], "", &["--allow=diversion to 10.2.0.0/15 exact"], &["loss"]);
+    assert_eq!(
+        [&report["diff"]["traffic"]["newly_dropped_mbps"], &report["phases"][0]["traffic"]["dropped_mbps"]],
+        [80.0; 2]
+    );
+    assert_findings([&blackhole, &base], "", &[], &[]);
+
+    let directory = base.write_files();
+    let report = run_json(
+        0,
+        &[&"sweep", &directory.path().join("policy.mr"), &"--network", &directory.path(), &"--failures=link"],
+    );
+    let failure = report["failures"].as_array().unwrap().iter().find(|failure| failure["name"] == "east bank").unwrap();
+    assert_eq!(failure["traffic"]["dropped_mbps"], 80.0);
+}
+
+#[test]
+fn every_new_leak_is_refused_unless_a_standing_exception_selects_it() {
+    let leaking =
+        create_version().add_destinations("20.0.0.0/8,east,provider\n21.0.0.0/8,east,provider\n22.0.0.0/8,east,peer");
+    let base = leaking.add_rule(r#"deny router.name == "rival" and prefix in [22.0.0.0/8]"#);
+    let state = &assert_findings([&base, &leaking], "", &[], &["leak"])["comparisons"][0];
+    assert_eq!([&state["leaks"]["count"], &state["base_leak_count"]], [1, 2]);
+    assert_findings([&base, &leaking], "allow leak from role=peer", &[], &[]);
+    assert_findings([&base, &leaking], "allow leak to 20.0.0.0/7", &[], &["leak"]);
+    assert_findings(
+        [&base, &leaking.replace_text("\nrival,peer", "\nrival,client")],
+        "allow leak from role=client",
+        &[],
+        &["leak"],
+    );
+    assert_findings([&base, &leaking.replace_text("east,peer", "east")], "", &[], &["leak"]);
+}
+
+#[test]
+fn override_for_the_default_route_alone_accepts_no_other_loss() {
+    let base = create_version().add_destinations("0.0.0.0/0,east");
+    for (item, expected) in [("0.0.0.0/0 exact", &[][..]), ("0.0.0.0/0", &["loss"])] {
+        let changed = base.add_rule(&format!(r#"deny router.name == "shop" and prefix in [{item}]"#));
+        assert_findings([&base, &changed], "", &["--allow-loss-to", "0.0.0.0/0 exact"], expected);
+    }
+}
+
+#[test]
+fn invalid_override_names_its_fault() {
+    let base = create_version();
+    for (allowance, expected) in [
+        ("lost", "expected one of"),
+        ("overload to 10.0.0.0/8", "takes no `to`"),
+        ("loss from name!=nobody", "no router has name `nobody`"),
+    ] {
+        let output = simulate_change([&base, &base], "", &["--allow", allowance]).assert_status(2);
+        assert!(output.stderr.contains(expected), "{output:?}");
+    }
+}
+
+#[test]
+fn assertion_that_already_fails_may_not_fail_by_more() {
+    let base = create_version();
+    assert_findings(
+        [&base, &base.add_rule(AVOID_NORTH)],
+        "max delay_us 29 from name=west to 10.2.0.0/16",
+        &[],
+        &["assertion"],
+    );
+    assert_findings([&base.add_rule(AVOID_NORTH), &base], "max delay_us 29 from name=west to 10.2.0.0/16", &[], &[]);
+    let report = assert_findings(
+        [&base, &base.add_rule(NO_BACKUP)],
+        "survives link from name=west to 10.2.0.0/16",
+        &[],
+        &["assertion"],
+    );
+    assert_eq!(report["assertions"][0]["example"]["failure"], "link west north");
+}
+
+#[test]
+fn both_versions_are_compared_under_each_traffic_matrix() {
+    let base = create_version();
+    let busy = base.replace_text(",80", ",500");
+    assert_findings([&busy, &base.add_rule(AVOID_NORTH)], "", &[], &["overload"]);
+    assert_findings([&base, &busy.add_rule(AVOID_NORTH)], "", &[], &["overload"]);
+    assert_findings([&base, &busy.add_rule(AVOID_NORTH)], "", &["--allow=overload from name=west,south"], &[]);
+    assert_findings([&base, &base.replace_text(",80", ",5000")], "max utilization 50%", &[], &[]);
+}
+
+#[test]
+fn selector_matches_what_it_matches_in_either_version() {
+    let base = create_version();
+    let changed = base.add_rule(AVOID_NORTH).replace_text("west,edge", "west,access");
+    for assertion in [
+        "max delay_us 50 from role=edge to 10.2.0.0/16",
+        "max-increase delay_us 5 from role=edge to 10.2.0.0/16",
+        "max utilization 50% from role=edge",
+    ] {
+        assert_findings([&base, &changed], assertion, &[], &["assertion"]);
+        assert_findings([&base, &changed], &assertion.replace("role=edge", "name=east"), &[], &[]);
+    }
+}
+
+#[test]
+fn empty_delay_is_unknown() {
+    let base = create_version().replace_text(",900,", ",,");
+    let changed = base.add_rule(AVOID_NORTH);
+    let text = simulate_change([&base, &changed], "", &[]).stdout;
+    assert!(text.contains("Latency: unknown for 5 changed paths"), "{text}");
+}
+
+#[test]
+fn draining_either_of_two_parallel_links_moves_half_of_the_traffic() {
+    let base = create_version()
+        .replace_text("east,bank,customer,1,10,1000", "east,bank,customer,1,10,1000\neast,bank,customer,1,11,1000");
+    for delay in [10, 11] {
+        let drained = base.replace_text(&format!("bank,customer,1,{delay}"), &format!("bank,customer,9,{delay}"));
+        assert_eq!(assert_findings([&base, &drained], "", &[], &[])["diff"]["traffic"]["moved_mbps"], 40.0);
+    }
+}
+
+#[test]
+fn prefix_without_packets_of_its_own_divides_its_demand() {
+    let base = create_version();
+    let changed = base.add_destinations("10.2.0.0/17,bank\n10.2.128.0/18,bank\n10.2.192.0/18,shop");
+    assert_eq!(assert_findings([&base, &changed], "", &[], &["diversion"])["diff"]["traffic"]["moved_mbps"], 20.0);
+}
+
+#[test]
+fn every_report_starts_with_the_decision_whatever_the_exit_status() {
+    let (base, directory) = (create_version(), TempDir::new().unwrap());
+    let (outage, markdown) = (base.add_rule("deny true"), directory.path().join("report.md"));
+    let text =
+        simulate_change([&base, &outage], "", &["--markdown", markdown.to_str().unwrap()]).assert_status(0).stdout;
+    for report in [text, std::fs::read_to_string(markdown).unwrap()] {
+        assert!(report.lines().next().unwrap().ends_with("policy.mr: refused"), "{report}");
+    }
+    let json = simulate_change([&base, &outage], "", &["--json"]).assert_status(0).stdout;
+    assert!(json.starts_with(r#"{"state":"refused","gate_reason":"the change loses"#), "{json}");
+}
+
+#[test]
+fn new_origination_that_no_neighbor_accepts_gives_a_warning() {
+    let base = create_version().add_rule(r#"deny neighbor.name == "shop" and not prefix in [10.1.0.0/16]"#);
+    let report = assert_findings([&base, &base.add_destinations("10.1.1.0/24,shop\n10.11.0.0/16,shop")], "", &[], &[]);
+    assert_eq!(report["warnings"], json!(["no neighbor accepts 1 new origination, such as 10.11.0.0/16 at shop"]));
+}
+
+#[test]
+fn routers_of_a_shared_risk_group_fail_together_even_in_the_change_that_regroups_them() {
+    let assertion = "survives srlg from name=west to 10.2.0.0/16";
+    let shared = create_version().replace_text(",core", ",core,grid");
+    let result = &assert_findings([&shared, &shared], assertion, &[], &[])["assertions"][0];
+    assert_eq!(result["example"]["failure"], "srlg grid");
+    let base = shared.replace_text("south,core,grid", "south,core");
+    let regrouped = shared.replace_text("north,core,grid", "north,core").add_rule(NO_BACKUP);
+    assert_findings([&base, &regrouped], assertion, &[], &["assertion"]);
+}
+
+#[test]
+fn skipped_check_is_not_reported_as_holding() {
+    let base = create_version();
+    let report = assert_findings([&base, &base.add_rule("deny prefix in [192.0.2.0/24]")], "survives link", &[], &[]);
+    assert_eq!(
+        [&report["undecided_assertions"][0]["text"], &report["assertions"][0]["text"]],
+        ["survives link", "max hops 99"]
+    );
+}
