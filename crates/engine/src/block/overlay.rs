@@ -170,12 +170,17 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         lanes: LaneMask,
     ) {
         overlay.statuses[node as usize].expanded |= lanes;
-        self.make_resident(overlay, (routes, scratch), node, lanes);
-        for adjacency in [&self.graph.incoming, &self.graph.outgoing] {
-            for edge in &adjacency.edges[adjacency.get_range(node)] {
-                self.make_resident(overlay, (routes, scratch), edge.node, lanes);
-            }
-        }
+        self.simd.vectorize(
+            #[inline(always)]
+            || {
+                self.make_resident(overlay, (routes, scratch), node, lanes);
+                for adjacency in [&self.graph.incoming, &self.graph.outgoing] {
+                    for edge in &adjacency.edges[adjacency.get_range(node)] {
+                        self.make_resident(overlay, (routes, scratch), edge.node, lanes);
+                    }
+                }
+            },
+        )
     }
 
     #[inline(always)]
