@@ -46,6 +46,8 @@ def check_exit_statuses(history: History, _oracle: Oracle) -> Iterator[str]:
             expected = 2
         elif operation.command == "identity" and operation.reply.get("kind") == "unauthenticated":
             continue  # `check_tokens` judges it.
+        elif operation.request.get("node") and operation.reply.get("is_version_confirmed") is False:
+            expected = 1
         elif operation.command == "audit" and "error" not in operation.reply:
             is_covered = operation.request.get("node") or operation.reply["is_complete"]
             expected = 0 if is_covered and operation.reply["converged"] else 1

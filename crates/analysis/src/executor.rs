@@ -101,7 +101,7 @@ impl Executor {
                 output.sweep = sweep.map(Box::new);
                 TaskOutput::DryRun(output)
             }
-            Task::Recheck => self.recheck_slice(state, model, slice, progress).map(|()| TaskOutput::Recheck)?,
+            Task::Recheck => self.recheck_slice(state, model, slice, progress).map(TaskOutput::Recheck)?,
             Task::Explain(query) => TaskOutput::Explain(explain_route(&model, query, progress)?),
             Task::Sweep { query, base, assertions } => {
                 let (destination_slice, failure_slice) = split_sweep_slice(&state.network, slice);
@@ -148,13 +148,13 @@ impl Executor {
         Ok(JobOutput(Box::new(output)))
     }
 
-    fn recheck_slice(&self, state: &NetworkState, model: Arc<Model>, slice: Slice, progress: &Progress) -> Result<()> {
+    fn recheck_slice(&self, state: &NetworkState, model: Arc<Model>, slice: Slice, progress: &Progress) -> Result<u64> {
         let cached = self.bases.list_simulations(&model);
         // `model` may have been derived from a cached one.
         let model = build_model(model.policy().clone(), model.network())?;
         let recomputed = Simulation::converge(model, &self.list_destinations(state, &[], slice)?, progress);
         check_cancellation(progress)?;
-        let Some(mismatch) = find_mismatch(&recomputed, &cached) else { return Ok(()) };
+        let Some(mismatch) = find_mismatch(&recomputed, &cached) else { return Ok(recomputed.totals().digest) };
         self.bases.clear();
         self.models.clear();
         self.policies.clear();

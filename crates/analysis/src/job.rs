@@ -82,7 +82,8 @@ pub(crate) enum TaskOutput {
     Explain(Explanation),
     Sweep(Box<SweepOutput>),
     FullDiff(DiffRows),
-    Recheck,
+    /// The digest of the slice's routes.
+    Recheck(u64),
 }
 
 /// The result of a whole job.
@@ -100,6 +101,11 @@ impl JobOutput {
         if let TaskOutput::DryRun(output) = &mut *self.0 {
             output.shift_clock(time.as_secs_f64());
         }
+    }
+
+    /// Returns the digest that a slice of [`Task::Recheck`] has computed. Those of all slices add up, with wrapping.
+    pub fn get_recheck_digest(&self) -> Option<u64> {
+        if let TaskOutput::Recheck(digest) = *self.0 { Some(digest) } else { None }
     }
 
     /// Adds the output of another slice. The order matters only for the rows of a full diff.

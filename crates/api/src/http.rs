@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 pub(crate) const NDJSON_TYPE: &str = "application/x-ndjson";
+pub(crate) const VERSION_CONFIRMED_HEADER: HeaderName = HeaderName::from_static("metaroute-version-confirmed");
 pub(crate) const STATE_ID_HEADER: HeaderName = HeaderName::from_static("metaroute-state-id");
 /// Holds the largest policy, even if JSON escapes double its size.
 pub(crate) const MAX_BODY_BYTES: usize = 160 << 20;

@@ -22,7 +22,7 @@ pub fn to_audit_report(result: Result<LocalReport, ReadError>, has_quorum: bool)
         Ok(local) => local,
         Err(ReadError::NotConverged { version }) => {
             let phase = PhaseReport { version, ..PhaseReport::default() };
-            return Ok(AuditReport { phase, has_quorum, ..AuditReport::default() });
+            return Ok(AuditReport { phase, has_quorum, is_version_confirmed: true, ..AuditReport::default() });
         }
         Err(error) => return Err(error.into()),
     };
@@ -32,6 +32,7 @@ pub fn to_audit_report(result: Result<LocalReport, ReadError>, has_quorum: bool)
         epoch: local.report.epoch,
         events: local.network.list_events_in_force().iter().map(ToString::to_string).collect(),
         has_quorum,
+        is_version_confirmed: !local.report.is_version_unconfirmed,
         workers: members.iter().copied().map(NodeId::worker).collect(),
         is_complete: outage.is_empty(),
         outage,
@@ -47,8 +48,11 @@ pub async fn format_routes(local: LocalReport, lookups: Vec<Lookup>) -> ApiResul
     let state_id = format!("{version}-{epoch}-{:016x}", Blob::encode(connectivity).id().get_hash() as u64);
     let task = tokio::task::spawn_blocking(move || {
         let mut csv = Vec::new();
-        write_routes_csv(local.report.list_routes(&local.network, &lookups), &mut csv)
-            .map(|()| RoutesResponse { csv: csv.into(), state_id })
+        write_routes_csv(local.report.list_routes(&local.network, &lookups), &mut csv).map(|()| RoutesResponse {
+            csv: csv.into(),
+            state_id,
+            is_version_confirmed: !local.report.is_version_unconfirmed,
+        })
     });
     task.await.map_err(ApiError::internal)?.map_err(ApiError::internal)
 }

@@ -113,6 +113,8 @@ pub struct Directive {
     pub deployed_version: u64,
     /// The named API tokens as of `confirmed`, for reads with `--node`: a `BTreeMap<String, Identity>` by hash.
     pub tokens: Option<BlobId>,
+    /// Set after a failed recheck. For each new value, the worker discards its routes and converges from empty tables.
+    pub rebuild_id: Option<u64>,
     /// Small blobs that are new in this directive. Optional: they save a round trip.
     pub blobs: Vec<Blob>,
     /// Gives the sources of the proposal. Optional: it saves their transfer.
@@ -154,6 +156,8 @@ pub struct WorkerStatus {
     pub is_recovering: bool,
     /// Whether this incarnation is admitted and its lease is current.
     pub has_quorum: bool,
+    /// Whether this process has caught up with a quorum, or with a worker that has.
+    pub is_version_confirmed: bool,
     /// The position of the stored manifest; `None` for an empty disk.
     pub stored: Option<LogPosition>,
     /// The highest version on disk, committed or proposed. A leader that runs on a restored backup does not reuse it.

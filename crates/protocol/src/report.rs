@@ -102,6 +102,8 @@ pub struct ComponentReport {
     pub connectivity: Connectivity,
     /// Whether the worker that received the read holds a lease.
     pub has_quorum: bool,
+    /// Whether a rollout may have skipped that worker.
+    pub is_version_unconfirmed: bool,
     /// The longest time on any member from the last disturbance to quiescence.
     pub convergence_time: Duration,
     pub audit: ShardAudit,

@@ -83,6 +83,8 @@ pub(crate) struct Cluster<L> {
     pub(crate) started_jobs: Vec<(WorkerId, JobRequest)>,
     /// The workers whose jobs take an hour.
     pub(crate) stalled_workers: BTreeSet<WorkerId>,
+    /// A fault that leaves consistent but wrong routes, like a repair that misses a change.
+    pub(crate) routing_ignores_events: bool,
     /// The probability of each of loss, duplication and reordering.
     pub(crate) fault_probability: f64,
     /// Every table that was ever reported as converged.
@@ -113,6 +115,7 @@ impl<L: ControlModel> Cluster<L> {
             long_jobs: Vec::new(),
             started_jobs: Vec::new(),
             stalled_workers: BTreeSet::new(),
+            routing_ignores_events: false,
             fault_probability: 0.0,
             convergences: BTreeMap::new(),
             table_message_count: 0,
@@ -310,7 +313,14 @@ impl<L: ControlModel> Cluster<L> {
             Output::Store { snapshot, clears_stopped_mark } => {
                 self.send_ordered((id, id), id, Delivery::Write(snapshot, clears_stopped_mark));
             }
-            Output::Routing(input) => self.send_ordered((id, id), id, Delivery::Routing(input)),
+            Output::Routing(mut input) => {
+                if let RoutingInput::Configure(tables) | RoutingInput::Rebuild(tables) = &mut input
+                    && self.routing_ignores_events
+                {
+                    tables.active.iter_mut().for_each(|active| active.network.event_batches.clear());
+                }
+                self.send_ordered((id, id), id, Delivery::Routing(input));
+            }
             Output::StartTask(task_id, task) => {
                 let input =
                     Input::TaskFinished(task_id, self.processes[&id].runner.run_task(&task, &Progress::default()));

@@ -55,7 +55,9 @@ impl Client {
         let read_body = async |response: reqwest::Response| {
             let header = response.headers().get(http::STATE_ID_HEADER).and_then(|value| value.to_str().ok());
             let state_id = header.ok_or_else(|| ApiError::internal("the response has no state ID"))?.to_owned();
-            Ok(RoutesResponse { csv: response.bytes().await?, state_id })
+            let is_version_confirmed =
+                response.headers().get(http::VERSION_CONFIRMED_HEADER).is_some_and(|value| value == "true");
+            Ok(RoutesResponse { csv: response.bytes().await?, state_id, is_version_confirmed })
         };
         self.runtime.block_on(self.session.send_request(Method::POST, "/v1/routes", encode_body(request)?, read_body))
     }

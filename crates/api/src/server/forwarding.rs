@@ -2,7 +2,7 @@
 
 use crate::{
     ApiError, ApiResult, ControlPlane,
-    http::{STATE_ID_HEADER, build_http_client},
+    http::{STATE_ID_HEADER, VERSION_CONFIRMED_HEADER, build_http_client},
 };
 use axum::{
     body::Body,
@@ -93,6 +93,7 @@ fn copy_headers(headers: &HeaderMap) -> HeaderMap {
         header::CONTENT_TYPE,
         header::WWW_AUTHENTICATE,
         STATE_ID_HEADER,
+        VERSION_CONFIRMED_HEADER,
     ];
     names.into_iter().filter_map(|name| headers.get(&name).map(|value| (name, value.clone()))).collect()
 }

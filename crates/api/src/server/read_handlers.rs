@@ -1,7 +1,7 @@
 //! The endpoints of every node.
 
 use super::body::{Input, QueryInput, create_csv_response};
-use crate::http::STATE_ID_HEADER;
+use crate::http::{STATE_ID_HEADER, VERSION_CONFIRMED_HEADER};
 use crate::{ApiError, ApiResult, AuditReport, AuditRequest, Identity, NetworkReader, RoutesRequest, Status};
 use axum::{
     Extension, Json,
@@ -27,10 +27,13 @@ pub(super) async fn audit_network(reader: Reader, query: QueryInput<AuditRequest
 /// The routes of every live router for some prefixes
 #[utoipa::path(post, path = "/v1/routes", request_body = RoutesRequest,
     responses((status = OK, body = String, content_type = "text/csv",
-        headers(("Metaroute-State-Id" = String, description = "VERSION-EPOCH-HASH; equal for reads of the same stable state")))))]
+        headers(("Metaroute-State-Id" = String, description = "VERSION-EPOCH-HASH; equal for reads of the same stable state"),
+            ("Metaroute-Version-Confirmed" = bool, description = "`is_version_confirmed`, as in an audit")))))]
 pub(super) async fn read_routes(reader: Reader, Input(request): Input<RoutesRequest>) -> ApiResult<Response> {
     let routes = reader.read_routes(request).await?;
-    Ok(([(STATE_ID_HEADER, routes.state_id)], create_csv_response(routes.csv.into())).into_response())
+    let headers =
+        [(STATE_ID_HEADER, routes.state_id), (VERSION_CONFIRMED_HEADER, routes.is_version_confirmed.to_string())];
+    Ok((headers, create_csv_response(routes.csv.into())).into_response())
 }
 
 /// The name and right of the request's token

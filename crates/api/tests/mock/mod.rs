@@ -161,7 +161,7 @@ impl NetworkReader for MockController {
     }
 
     async fn read_routes(&self, _: RoutesRequest) -> ApiResult<RoutesResponse> {
-        Ok(RoutesResponse { csv: "prefix\n".into(), state_id: "state-1".to_owned() })
+        Ok(RoutesResponse { csv: "prefix\n".into(), state_id: "state-1".to_owned(), is_version_confirmed: true })
     }
 }
 

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use itertools::Itertools;
 use metaroute_analysis::PhaseReport;
 use metaroute_protocol::{
     Configuration, Connectivity, ConvergenceCause, ConvergenceSample, Incarnation, Totals, WorkerId, merge_tables,
 };
 
 use super::Leader;
+use super::acknowledgments::collect_acknowledgments;
 
 /// The convergence of the running network, as the workers' statuses show it.
 #[derive(Clone, Default)]
@@ -69,6 +71,17 @@ impl Leader {
         match self.monitor.totals.clone().zip(self.published.state.get_active().cloned()) {
             Some((totals, active)) if self.has_all_worker_statuses() => self.record_quiescence(&totals, active),
             _ => _ = self.monitor.disturbance_time.get_or_insert(self.now),
+        }
+    }
+
+    /// Passes the digest of the running network to the recheck, while it is quiescent and has every router.
+    pub(super) fn observe_running_digest(&mut self) {
+        let is_running = |worker| self.state.workers.get(worker).is_some_and(|record| !record.is_stopped);
+        if let Some((active, intent)) = self.published.state.get_active().zip(self.published.intent.as_ref())
+            && intent.placement.owners.iter().dedup().all(is_running)
+            && let Ok(totals) = collect_acknowledgments(&self.list_workers(), active, |status| status.active.as_ref())
+        {
+            self.scheduler.get_recheck().record_running_digest(self.now, (active.version, active.epoch), totals.digest);
         }
     }
 

@@ -87,6 +87,7 @@ impl Leader {
             proposal: proposal.map(|proposal| proposal.configuration.clone()),
             deployed_version: self.state.deployed_version,
             tokens: Some(tokens.id()),
+            rebuild_id: self.scheduler.get_running_mismatch().map(|mismatch| mismatch.rebuild_time.as_nanos() as u64),
             ..Directive::default()
         };
         let get_blob = |id: BlobId| {

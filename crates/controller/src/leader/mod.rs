@@ -167,6 +167,7 @@ impl Leader {
         if self.now >= self.next_tick_time {
             self.next_tick_time = self.now + TICK_INTERVAL;
             self.send_progress();
+            self.observe_running_digest();
         }
         std::mem::take(&mut self.outputs)
     }
@@ -279,6 +280,7 @@ impl Leader {
             intent: self.intent.as_ref(),
             published: self.published.state.get_active(),
             workers: &self.list_workers(),
+            mismatch: self.scheduler.get_running_mismatch().map(|mismatch| &*mismatch.message),
             can_propose: !self.is_proposing,
         });
         self.rollouts = rollouts;

@@ -60,6 +60,8 @@ impl Leader {
             committed_version: self.state.get_committed_version(),
             policy_name: self.state.policy_name.clone(),
             has_quorum: true,
+            is_version_confirmed: true,
+            mismatch: self.scheduler.get_running_mismatch().map(|mismatch| mismatch.message.clone()),
             converged: is_quiescent && outage.is_empty(),
             is_quiescent,
             outage,

@@ -234,3 +234,30 @@ fn truncated_file_is_named_and_replaces_nothing() {
     cluster.run_lifecycle("up", &[]).assert_status(0);
     cluster.wait_for_routes("rasmark", 1);
 }
+
+#[test]
+fn skipped_worker_with_no_quorum_says_that_its_version_is_not_confirmed() {
+    let cluster = TestCluster::start();
+    // The controllers go first, so that they cannot mark the worker's directory, as on separate machines.
+    let nodes = cluster.list_nodes();
+    nodes.chunks(3).for_each(kill_nodes);
+    let moved_directory = cluster.directory.path().join("elsewhere");
+    fs::rename(cluster.directory.path().join("nodes/worker-3"), &moved_directory).unwrap();
+    let processes = cluster.start_nodes(&[&CONTROLLERS, &WORKERS[..2]].concat());
+    cluster.run_json(0, &[&"cluster", &"mark-stopped", &"worker-3"]);
+    cluster.run_json(0, &[&"rollout", &get_policy("delay-first")]);
+    drop(processes);
+
+    let _worker = start_node("worker-3", cluster.directory.path(), &moved_directory);
+    let prefixes = cluster.write_file("prefixes.txt", "10.0.0.0/24");
+    let reads: [Arguments; 3] = [&[&"audit"], &[&"status"], &[&"routes", &"--prefixes", &prefixes]];
+    let run_read = |read: Arguments| cluster.run_command(&[read, &[&"--node=worker-3", &"--json"]].concat());
+    for read in reads {
+        assert_eq!(run_read(read).assert_status(1).parse_json()["is_version_confirmed"], false);
+    }
+    let _processes = cluster.start_nodes(&[&CONTROLLERS, &WORKERS[..2]].concat());
+    cluster.wait_for_routes("delay-first", 2);
+    for read in reads {
+        assert_eq!(run_read(read).assert_status(0).parse_json()["is_version_confirmed"], true);
+    }
+}

@@ -26,6 +26,8 @@ pub struct AuditReport {
     pub events: Vec<String>,
     /// Whether the answering node is in contact with a quorum of controllers.
     pub has_quorum: bool,
+    /// False if the answering worker has heard from no quorum since it started, so a rollout may have skipped it.
+    pub is_version_confirmed: bool,
     /// The workers whose routers are counted.
     #[schema(value_type = Vec<String>)]
     pub workers: Vec<NodeId>,
@@ -54,6 +56,8 @@ pub struct RoutesResponse {
     pub csv: bytes::Bytes,
     /// `VERSION-EPOCH-HASH`. Responses with equal IDs were read from the same stable state.
     pub state_id: String,
+    /// As in [`AuditReport`].
+    pub is_version_confirmed: bool,
 }
 
 /// The candidates of one router for one destination.

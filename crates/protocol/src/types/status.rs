@@ -23,6 +23,10 @@ pub struct Status {
     pub policy_name: String,
     /// Whether the answering node is in contact with a quorum of controllers.
     pub has_quorum: bool,
+    /// False if the answering worker has heard from no quorum since it started, so a rollout may have skipped it.
+    pub is_version_confirmed: bool,
+    /// Why the running network may have wrong routes, until a run from empty tables agrees with it.
+    pub mismatch: Option<String>,
     /// Whether the running network is quiescent, and has every router and link that the intended network has up.
     pub converged: bool,
     /// Whether the workers that host routes have finished exchanging them.

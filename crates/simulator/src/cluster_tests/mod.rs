@@ -5,6 +5,7 @@ mod long_jobs;
 mod mixed_versions;
 mod random_faults;
 mod reads;
+mod rechecks;
 mod scheduling;
 mod transfers;
 mod verdicts;

@@ -17,7 +17,8 @@ fn an_old_disk_without_a_quorum_resumes_the_newest_manifest_of_its_peers() {
     assert_eq!(cluster.read_component(1, Query::Audit), Err(ReadError::Recovering));
     cluster.run_seconds(4);
     cluster.assert_converged();
-    assert!(!cluster.read_component(1, Query::Audit).unwrap().has_quorum);
+    let report = cluster.read_component(1, Query::Audit).unwrap();
+    assert!(!report.has_quorum && !report.is_version_unconfirmed, "its peers have heard from a quorum");
 }
 
 #[test]

@@ -69,6 +69,9 @@ pub struct Worker {
     /// The last tables sent to routing, and the number of `Configure` inputs sent.
     tables: TableSet,
     configure_count: u64,
+    /// The last [`Directive::rebuild_id`] received, and the last one passed to routing.
+    requested_rebuild_id: Option<u64>,
+    applied_rebuild_id: Option<u64>,
     routing_status: RoutingStatus,
     status: WorkerStatus,
     outputs: VecDeque<Output>,
@@ -95,6 +98,8 @@ impl Worker {
             read_count: 0,
             tables: TableSet::default(),
             configure_count: 0,
+            requested_rebuild_id: None,
+            applied_rebuild_id: None,
             routing_status: RoutingStatus::default(),
             status,
             outputs: VecDeque::new(),
@@ -256,6 +261,7 @@ impl Worker {
             self.replica.handle_manifest(self.now, manifest);
         }
         self.replica.set_proposal(directive.proposal);
+        self.requested_rebuild_id = directive.rebuild_id.or(self.requested_rebuild_id);
         self.replica.must_store_confirmed = directive.must_store_confirmed;
         let desired = &mut self.replica.desired;
         if directive.confirmed >= desired.confirmed {
@@ -302,11 +308,14 @@ impl Worker {
         let stored = Some(&self.replica.stored).filter(|_| self.is_serving());
         let active = stored.and_then(DurableState::get_active);
         let prepared = stored.and_then(|stored| stored.proposal.as_ref());
-        if (active, prepared) != (self.tables.active.as_ref(), self.tables.prepared.as_ref()) {
+        let must_rebuild = self.applied_rebuild_id != self.requested_rebuild_id;
+        self.applied_rebuild_id = self.requested_rebuild_id;
+        if must_rebuild || (active, prepared) != (self.tables.active.as_ref(), self.tables.prepared.as_ref()) {
             let blobs = self.replica.blobs.select_blobs(self.replica.stored.list_blobs());
             self.tables = TableSet { active: active.cloned(), prepared: prepared.cloned(), blobs };
             self.configure_count += 1;
-            self.outputs.push_back(Output::Routing(RoutingInput::Configure(Box::new(self.tables.clone()))));
+            let create_input = if must_rebuild { RoutingInput::Rebuild } else { RoutingInput::Configure };
+            self.outputs.push_back(Output::Routing(create_input(Box::new(self.tables.clone()))));
         }
     }
 
@@ -332,6 +341,7 @@ impl Worker {
         let status = WorkerStatus {
             is_recovering: !self.is_serving(),
             has_quorum: self.has_quorum(),
+            is_version_confirmed: self.peers.is_version_confirmed,
             stored: self.replica.stored.get_position(),
             stored_version: self.replica.get_stored_version(),
             confirmed: self.replica.desired.confirmed,

@@ -17,6 +17,7 @@ struct Peer {
     /// Whether the peer's placement requires the session.
     is_requested: bool,
     stored: Option<LogPosition>,
+    is_version_confirmed: bool,
     sponsor_depth: Option<u32>,
     /// When `sponsor_depth` expires, which is before the peer can time the session out.
     sponsor_deadline: Duration,
@@ -34,6 +35,8 @@ pub(super) struct Peers {
     peers: BTreeMap<WorkerId, Peer>,
     /// What heartbeats offer.
     pub(super) sponsor_depth: Option<u32>,
+    /// Whether this process has caught up with a quorum, or with a worker that has.
+    pub(super) is_version_confirmed: bool,
     /// The list of API tokens that heartbeats name.
     pub(super) api_tokens: Option<(LogPosition, BlobId)>,
     /// The number of state changes passed to routing.
@@ -50,6 +53,7 @@ impl Peers {
             manifest: None,
             peers: BTreeMap::new(),
             sponsor_depth: None,
+            is_version_confirmed: false,
             api_tokens: None,
             change_count: 0,
             outputs: VecDeque::new(),
@@ -69,6 +73,11 @@ impl Peers {
 
     pub(super) fn get_address(&self, id: WorkerId) -> String {
         self.peers[&id].address.to_string()
+    }
+
+    /// Whether a peer whose version is confirmed has no manifest newer than that at `position`.
+    pub(super) fn has_confirmation(&self, position: Option<LogPosition>) -> bool {
+        self.peers.values().any(|peer| peer.is_version_confirmed && peer.stored <= position)
     }
 
     /// Sets the stored manifest and the address of each neighbor, and announces both.
@@ -151,7 +160,7 @@ impl Peers {
         let (sponsor_timeout, peer) = (self.failure_timeout / 2, self.get_peer(id));
         if let Payload::Heartbeat(heartbeat) = &envelope.payload {
             (peer.is_requested, peer.stored) = (heartbeat.address.is_some(), heartbeat.stored);
-            peer.sponsor_depth = heartbeat.sponsor_depth;
+            (peer.sponsor_depth, peer.is_version_confirmed) = (heartbeat.sponsor_depth, heartbeat.is_version_confirmed);
         }
         if disposition == Disposition::Deliver {
             peer.sponsor_deadline = peer.session.progress_time() + sponsor_timeout;
@@ -190,6 +199,7 @@ impl Peers {
                 address,
                 api_tokens: self.api_tokens,
                 stored,
+                is_version_confirmed: self.is_version_confirmed,
                 sponsor_depth: self.sponsor_depth,
                 manifest,
             }),
@@ -219,6 +229,7 @@ impl Peers {
                     is_neighbor: false,
                     is_requested: false,
                     stored: None,
+                    is_version_confirmed: false,
                     sponsor_depth: None,
                     sponsor_deadline: now,
                     state,

@@ -15,6 +15,7 @@ pub(super) struct PendingRead {
     id: ReadId,
     deadline: Duration,
     has_quorum: bool,
+    is_version_confirmed: bool,
 }
 
 impl Worker {
@@ -24,6 +25,7 @@ impl Worker {
             id,
             deadline: self.now.saturating_add(request.timeout),
             has_quorum: self.has_quorum() || !self.is_serving(),
+            is_version_confirmed: self.peers.is_version_confirmed || !self.is_serving(),
         };
         if self.reads.len() >= MAX_READ_COUNT {
             return self.send_read_result(read, Err(ReadError::Busy));
@@ -63,6 +65,9 @@ impl Worker {
         if let Ok(local) = &mut result {
             // A read that started before the admission may have missed what the quorum had committed.
             local.report.has_quorum = read.has_quorum && self.has_quorum();
+            // A controller checks the version itself.
+            local.report.is_version_unconfirmed =
+                read.controller.is_none() && !(read.is_version_confirmed && self.peers.is_version_confirmed);
         }
         self.outputs.push_back(match read.controller {
             None => Output::LocalRead(read.id, result),

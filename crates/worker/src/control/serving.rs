@@ -22,6 +22,9 @@ impl Worker {
 
     /// Starts or stops hosting routes if the conditions have changed.
     pub(super) fn update_serving(&mut self) {
+        let position = self.replica.stored.get_position();
+        self.peers.is_version_confirmed |= self.peers.has_confirmation(position)
+            || self.admission.as_ref().is_some_and(|admission| position >= admission.required_position);
         let previous = self.sponsor_depth;
         self.sponsor_depth = self.select_sponsor_depth();
         self.peers.sponsor_depth = self.sponsor_depth.filter(|_| self.can_sponsor());

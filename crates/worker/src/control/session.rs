@@ -54,6 +54,7 @@ pub(super) struct Heartbeat {
     /// The sender's address, if its placement makes the two workers neighbors. The receiver may not know that yet.
     pub(super) address: Option<String>,
     pub(super) stored: Option<LogPosition>,
+    pub(super) is_version_confirmed: bool,
     /// The sender's list of API tokens, and the log position at which it was current.
     pub(super) api_tokens: Option<(LogPosition, BlobId)>,
     /// The sender's sponsor depth, if the receiver may host routes on its authority.

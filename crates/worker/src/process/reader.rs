@@ -47,7 +47,11 @@ impl Reader {
         let mut node = NodeStatus::new(&self.config, self.id, node_state);
         (node.pid, node.version, node.error) = (Some(local.pid), local.active.map(|table| table.version), local.error);
         let mut nodes = BTreeMap::from([(self.id.number, node)]);
-        let mut status = Status { has_quorum: local.has_quorum, ..Status::default() };
+        let mut status = Status {
+            has_quorum: local.has_quorum,
+            is_version_confirmed: local.is_version_confirmed,
+            ..Status::default()
+        };
         if let Some(component) = &component {
             let (totals, outage) = (&component.report.audit.totals, component.describe_outage());
             (status.routed_count, status.prohibited_count) = (Some(totals.routed_count), Some(totals.prohibited_count));
@@ -109,7 +113,9 @@ impl NetworkReader for Reader {
         let result = self.read_component(Query::Audit, request.timeout.to_duration()).await;
         let has_quorum =
             result.as_ref().map_or_else(|_| self.status.borrow().has_quorum, |local| local.report.has_quorum);
-        to_audit_report(result, has_quorum)
+        let mut report = to_audit_report(result, has_quorum)?;
+        report.is_version_confirmed &= self.status.borrow().is_version_confirmed;
+        Ok(report)
     }
 
     async fn read_routes(&self, request: RoutesRequest) -> ApiResult<RoutesResponse> {

@@ -201,3 +201,6 @@ fn read_state(
     }
     report
 }
+
+#[cfg(test)]
+mod tests;

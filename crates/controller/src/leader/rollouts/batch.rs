@@ -51,6 +51,8 @@ impl RolloutQueue {
         };
         let (batch, result) = if is_committed {
             (&reserved[..], plan_deployment(context, &reserved))
+        } else if let Some(message) = context.mismatch {
+            (verified, Err(WaitReason { message: message.to_owned(), workers: Vec::new() }.into()))
         } else if reserved.is_empty() || !verified.iter().take(reserved.len()).all(is_reserved) {
             (verified, self.plan_reservation(context, verified))
         } else if verified.len() >= reserved.len() {

@@ -34,6 +34,8 @@ pub(super) struct Context<'a> {
     /// The committed configuration that workers were last given.
     pub(super) published: Option<&'a Configuration>,
     pub(super) workers: &'a [WorkerView<'a>],
+    /// Why the running network may have wrong routes, from which no version may be derived.
+    pub(super) mismatch: Option<&'a str>,
     /// False while a command is outstanding.
     pub(super) can_propose: bool,
 }

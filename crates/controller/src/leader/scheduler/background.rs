@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_analysis::{DryRunLayout, Overrides, Slice, Task};
+use metaroute_analysis::{DryRunLayout, JobOutput, Overrides, Slice, Task};
 use metaroute_network::EventScript;
-use metaroute_protocol::{HeldJobs, JobError, JobId, JobPriority, WorkerId};
+use metaroute_protocol::{Bytes, HeldJobs, JobError, JobId, JobPriority, WorkerId};
 
+use super::recheck::{Recheck, StateKey};
 use crate::leader::{Intent, JobPlan, Output};
 
 /// Changes that follow each other within this time share one round of jobs.
@@ -46,6 +47,7 @@ pub(super) struct BackgroundJobs {
     workers: BTreeMap<WorkerId, WorkerProgress>,
     /// The result of each worker's last recheck, if it failed.
     pub(super) mismatches: BTreeMap<WorkerId, String>,
+    pub(super) recheck: Recheck,
 }
 
 impl BackgroundJobs {
@@ -72,12 +74,16 @@ impl BackgroundJobs {
         self.workers.retain(|worker, _| intent.placement.members.contains_key(worker));
         let Some(round) = self.update_round(now, intent) else { return };
         let members = round.warm_up.intent.placement.members.keys().take(round.warm_up.slices.len());
-        for &worker in members.filter(|worker| responsive.binary_search(worker).is_ok()) {
+        self.recheck.select_state(round.get_key(), round.recheck.slices.len());
+        for (index, &worker) in members.enumerate().filter(|(_, worker)| responsive.binary_search(worker).is_ok()) {
             let start_round =
                 |is_rechecked| WorkerProgress { round: round.clone(), step: Step::WarmSlice, job: None, is_rechecked };
             let progress = self.workers.entry(worker).or_insert_with(|| start_round(false));
             if progress.step == Step::Done && !Arc::ptr_eq(&progress.round, &round) {
                 *progress = start_round(progress.round.warm_up.intent.version == round.warm_up.intent.version);
+            }
+            if progress.step == Step::Done && self.recheck.needs_slice(now, index) {
+                (progress.step, progress.is_rechecked) = (Step::Recheck, false);
             }
             while progress.job.is_none() && progress.step != Step::Done {
                 let Some((plan, slice)) = progress.select_job(worker) else {
@@ -122,18 +128,31 @@ impl BackgroundJobs {
     }
 
     /// Records the end of job `id`, and returns true, if it is a background job.
-    pub(super) fn handle_result(&mut self, worker: WorkerId, id: JobId, error: Option<&JobError>) -> bool {
+    pub(super) fn handle_result(
+        &mut self,
+        now: Duration,
+        worker: WorkerId,
+        id: JobId,
+        result: &Result<Bytes, JobError>,
+    ) -> bool {
         let has_job = |progress: &&mut WorkerProgress| progress.job == Some(id);
         let Some(progress) = self.workers.get_mut(&worker).filter(has_job) else { return false };
-        let version = progress.round.warm_up.intent.version;
-        match (progress.step, error) {
+        if *result == Err(JobError::Busy) {
             // The job is repeated as lost.
-            (_, Some(JobError::Busy)) => return true,
-            (Step::Recheck, Some(error)) => {
-                self.mismatches.insert(worker, format!("the recheck of version {version} failed: {error}"));
+            return true;
+        }
+        if let (Step::Recheck, Some((_, slice))) = (progress.step, progress.select_job(worker)) {
+            let key @ (version, _) = progress.round.get_key();
+            self.mismatches.remove(&worker);
+            if let Err(error) = result {
+                let message = format!("the recheck of version {version} failed: {error}");
+                if let JobError::Mismatch(_) = error {
+                    self.recheck.report_mismatch(now, &message);
+                }
+                self.mismatches.insert(worker, message);
             }
-            (Step::Recheck, None) => _ = self.mismatches.remove(&worker),
-            _ => {}
+            let read_digest = |bytes: &Bytes| postcard::from_bytes::<JobOutput>(bytes).ok()?.get_recheck_digest();
+            self.recheck.record_slice(now, key, slice.index as usize, result.as_ref().ok().and_then(read_digest));
         }
         progress.finish_step();
         true
@@ -141,6 +160,10 @@ impl BackgroundJobs {
 }
 
 impl Round {
+    fn get_key(&self) -> StateKey {
+        (self.recheck.intent.version, self.recheck.intent.epoch)
+    }
+
     fn is_for(&self, intent: &Intent) -> bool {
         let own = &self.warm_up.intent;
         (own.version, own.epoch, &own.reference, &own.assertions)

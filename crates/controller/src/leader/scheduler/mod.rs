@@ -4,6 +4,7 @@ mod activity;
 mod affinity;
 mod background;
 mod loads;
+mod recheck;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -170,7 +171,7 @@ impl Scheduler {
         id: JobId,
         result: Result<Bytes, JobError>,
     ) -> Option<(Owner, ApiResult<JobOutput>)> {
-        if self.background.handle_result(worker, id, result.as_ref().err()) {
+        if self.background.handle_result(now, worker, id, &result) {
             return None;
         }
         let output = match result {
@@ -210,6 +211,15 @@ impl Scheduler {
         outputs: &mut Vec<Output>,
     ) {
         self.background.start_jobs(now, intent, responsive, &mut self.next_number, outputs);
+    }
+
+    pub(super) fn get_recheck(&mut self) -> &mut recheck::Recheck {
+        &mut self.background.recheck
+    }
+
+    /// Returns the evidence that the running network may have wrong routes.
+    pub(super) fn get_running_mismatch(&self) -> Option<&recheck::Mismatch> {
+        self.background.recheck.mismatch.as_ref()
     }
 
     /// Returns why the last recheck of `worker` failed, if it did.

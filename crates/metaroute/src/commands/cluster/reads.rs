@@ -2,7 +2,7 @@
 
 use super::{
     connection::ReadArguments,
-    status::{NO_QUORUM_NOTE, render_outage},
+    status::{NO_QUORUM_NOTE, UNCONFIRMED_VERSION, render_outage},
     text::summarize_list,
 };
 use crate::output::{ExitStatus, Output};
@@ -43,6 +43,8 @@ fn find_audit_failure(report: &AuditReport, allows_partial: bool) -> Option<&'st
         Some("the network did not converge before the timeout")
     } else if report.phase.violation_count > 0 {
         Some("the tables have violations")
+    } else if !report.is_version_confirmed {
+        Some(UNCONFIRMED_VERSION)
     } else if !report.is_complete {
         // Assertions are about the whole network, so they do not count against a part of it.
         (!allows_partial).then_some("part of the network is missing (--partial judges only the rest)")
@@ -88,23 +90,31 @@ pub(crate) struct RoutesArguments {
 #[derive(serde::Serialize)]
 struct RoutesReport {
     routes: Vec<RouteRow>,
+    is_version_confirmed: bool,
 }
 
 impl RoutesArguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         let lookups = parse_lookups(&self.prefixes.display().to_string(), &read_text(&self.prefixes)?)?;
+        let is_version_confirmed;
         if output.is_json {
             let mut csv = Vec::new();
-            self.write_routes(&lookups, &mut csv)?;
-            output.print_report(&RoutesReport { routes: parse_routes_csv(&csv)? }, String::new)?;
+            is_version_confirmed = self.write_routes(&lookups, &mut csv)?;
+            output
+                .print_report(&RoutesReport { routes: parse_routes_csv(&csv)?, is_version_confirmed }, String::new)?;
         } else {
-            self.write_routes(&lookups, std::io::stdout().lock())?;
+            is_version_confirmed = self.write_routes(&lookups, std::io::stdout().lock())?;
+        }
+        if !is_version_confirmed {
+            eprintln!("The version is not confirmed: {UNCONFIRMED_VERSION}.");
+            return Ok(ExitStatus::NegativeVerdict);
         }
         Ok(ExitStatus::Success)
     }
 
-    /// Reads many routes in several requests, and fails if the network changes between them.
-    fn write_routes(&self, lookups: &[Lookup], mut output: impl Write) -> anyhow::Result<()> {
+    /// Reads many routes in several requests, and fails if the network changes between them. Returns whether their version
+    /// is confirmed.
+    fn write_routes(&self, lookups: &[Lookup], mut output: impl Write) -> anyhow::Result<bool> {
         // Each client is dropped before its result is written, which clears its spinner.
         let connect = || self.source.connect("Reading routes");
         let read_batch = |batch: &[Lookup]| {
@@ -131,6 +141,6 @@ impl RoutesArguments {
             rows.skip_until(b'\n')?;
             output.write_all(rows)?;
         }
-        Ok(())
+        Ok(first.is_version_confirmed)
     }
 }

@@ -14,6 +14,9 @@ const MAX_LISTED_NODE_COUNT: usize = 40;
 pub(super) const NO_QUORUM_NOTE: &str =
     "The answering node reaches no quorum of controllers, so a newer version may exist.\n";
 
+pub(super) const UNCONFIRMED_VERSION: &str =
+    "the worker has heard from no quorum since it started, so a rollout may have skipped it";
+
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
@@ -26,7 +29,7 @@ impl Arguments {
         output.print_report(&status, || {
             [render_summary(&status), render_nodes(&status), render_rollouts(&status.rollouts)].join("\n")
         })?;
-        Ok(ExitStatus::Success)
+        Ok(if status.is_version_confirmed { ExitStatus::Success } else { ExitStatus::NegativeVerdict })
     }
 }
 
@@ -53,6 +56,10 @@ pub(super) fn render_summary(status: &Status) -> String {
     if !status.has_quorum {
         text += NO_QUORUM_NOTE;
     }
+    if !status.is_version_confirmed {
+        text += &format!("The version is not confirmed: {UNCONFIRMED_VERSION}.\n");
+    }
+    text.extend(status.mismatch.iter().map(|mismatch| format!("Error: {mismatch}.\n")));
     if !status.events.is_empty() {
         text += &format!("Events in force: {}\n", summarize_list(&status.events));
     }

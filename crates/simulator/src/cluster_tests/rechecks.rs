@@ -1,0 +1,57 @@
+//! The comparison of the running network with a run from empty tables.
+
+use metaroute_controller::leader::{Request, Response};
+use metaroute_network::Event;
+use metaroute_protocol::{Verdict, VerdictState};
+
+use crate::controllers::Cluster;
+use crate::fixtures::{create_network, load_policy};
+
+impl Cluster {
+    fn find_mismatch(&mut self) -> Option<String> {
+        let Response::Status(status) = self.wait_for_read(Request::GetStatus) else { panic!("expected a status") };
+        status.mismatch
+    }
+
+    fn roll_out_policy(&mut self) -> Verdict {
+        self.start_rollout(&load_policy("delay-first"), None, 10.0);
+        self.wait_for_clients();
+        self.leader.history.verdicts.pop().unwrap().1
+    }
+}
+
+/// Crashes a router, and returns the first mismatch that the leader reports.
+fn inject_crash(routing_ignores_events: bool) -> (Cluster, Option<String>) {
+    let network = create_network(80, 60);
+    let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &network, 4);
+    cluster.run_seconds(3);
+    cluster.routing_ignores_events = routing_ignores_events;
+    cluster.start_injection(false, vec![Event::RouterCrash { router: network.get_router_name(0).to_owned() }]);
+    let mismatch = (0..70).find_map(|_| {
+        cluster.run_seconds(1);
+        cluster.find_mismatch()
+    });
+    (cluster, mismatch)
+}
+
+#[test]
+fn correct_routes_cause_no_rebuild() {
+    assert_eq!(inject_crash(false).1, None);
+}
+
+#[test]
+fn wrong_routes_hold_rollouts_until_a_rebuild_corrects_them() {
+    let (mut cluster, mismatch) = inject_crash(true);
+    let mismatch = mismatch.unwrap();
+    assert!(mismatch.contains("but a run from empty tables has"), "{mismatch}");
+    let reason = cluster.roll_out_policy().reason.unwrap();
+    assert!(reason.contains(&mismatch), "{reason}");
+
+    cluster.routing_ignores_events = false;
+    cluster.run_seconds(60);
+    assert_eq!(cluster.find_mismatch(), None);
+    // The oracle also checks past views, which the fault has made wrong.
+    cluster.convergences.clear();
+    cluster.check_convergence();
+    assert_eq!(cluster.roll_out_policy().state, VerdictState::Deployed);
+}
