@@ -8,7 +8,7 @@ use ipnet::IpNet;
 use itertools::{EitherOrBoth, Itertools};
 
 use crate::ir::Shared;
-use crate::{PrefixListId, Value};
+use crate::{PrefixListId, Value, poll_cancellation};
 
 /// The prefixes within `prefix` whose length is in `min_length..=max_length`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -169,8 +169,15 @@ impl PrefixList {
         let entries = self.entries.authorizations.iter().zip(self.ranges()).filter(|(entry, _)| entry.asn != 0);
         let ranges =
             entries.map(|(&Authorization { asn, max_length }, &range)| (asn, PrefixRange { max_length, ..range }));
-        let groups = ranges.into_group_map().into_iter().sorted_unstable_by_key(|&(asn, _)| asn);
-        groups.map(|(asn, ranges)| (asn, Self::new(format!("rpki_as{asn}"), ranges))).collect()
+        let groups = ranges
+            .inspect(|_| poll_cancellation())
+            .into_group_map()
+            .into_iter()
+            .sorted_unstable_by_key(|&(asn, _)| asn);
+        groups
+            .inspect(|_| poll_cancellation())
+            .map(|(asn, ranges)| (asn, Self::new(format!("rpki_as{asn}"), ranges)))
+            .collect()
     }
 
     /// The ranges of the entries that only one of the lists has. Both give the same answers for any other prefix.

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::{IpAdd, IpNet};
 use itertools::Itertools;
-use metaroute_policy::{PrefixIndex, PrefixList, PrefixListId, PrefixRange};
+use metaroute_policy::{PrefixIndex, PrefixList, PrefixListId, PrefixRange, poll_cancellation};
 
 /// The prefix of a witness when any will do: a documentation block.
 pub(crate) const DEFAULT_PREFIX: IpNet = IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 0)), 24);
@@ -28,8 +28,17 @@ pub(crate) fn list_prefix_classes(
     let mut classes = BTreeMap::from([(index.find_lists(&DEFAULT_PREFIX), DEFAULT_PREFIX)]);
     for first_address in [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
         let is_in_family = |range: &&PrefixRange| range.prefix.addr().is_ipv4() == first_address.is_ipv4();
-        let ranges =
-            lists.iter().flat_map(PrefixList::ranges).filter(is_in_family).sorted_unstable().dedup().collect_vec();
+        let compare_ranges = |left: &&PrefixRange, right: &&PrefixRange| {
+            poll_cancellation();
+            left.cmp(right)
+        };
+        let ranges = lists
+            .iter()
+            .flat_map(PrefixList::ranges)
+            .filter(is_in_family)
+            .sorted_by(compare_ranges)
+            .dedup()
+            .collect_vec();
         let lengths: BTreeSet<u8> =
             ranges.iter().flat_map(|range| [range.min_length, range.max_length + 1]).chain([0]).collect();
         for length in lengths {
@@ -47,7 +56,7 @@ pub(crate) fn list_prefix_classes(
 }
 
 /// The address after `block`, or its last one if there is none.
-fn get_next_address(block: IpNet) -> IpAddr {
+pub(crate) fn get_next_address(block: IpNet) -> IpAddr {
     match block.broadcast() {
         IpAddr::V4(last) => last.saturating_add(1).into(),
         IpAddr::V6(last) => last.saturating_add(1).into(),

@@ -8,6 +8,7 @@
 
 mod formula;
 mod precondition;
+mod prefix_sample;
 mod refinement;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ use crate::violation::Property;
 use crate::{Finding, Invariant, Violation};
 use formula::{Formula, Formulas, Node, NodeTable};
 use precondition::Preconditions;
+use prefix_sample::build_prefix_choices;
 use refinement::{Projection, Valuation};
 
 /// The number of refinements that follow one disjunct of each list. Each later one follows twice as many as the last.
@@ -39,6 +41,8 @@ const MAX_RELATED_THRESHOLD_COUNT: usize = 256;
 pub(crate) enum DataMode {
     /// It may have either result. No list is read, so whatever is proved holds for any content of the lists.
     Unconstrained,
+    /// As `Exact`, but only a few prefixes are tried, so nothing is proved.
+    Sampled,
     /// It has the result that the violation's prefix gives.
     Exact,
 }
@@ -84,7 +88,11 @@ impl<'a> Abstraction<'a> {
         }
         let finding = match finding {
             Finding::Fails(candidate) if mode == DataMode::Exact => {
-                self.solve_formula(goal, property, mode, Some(Violation { assumed_data: None, ..candidate }))
+                let guess = Violation { assumed_data: None, ..candidate };
+                match self.solve_formula(goal, property, DataMode::Sampled, Some(guess.clone())) {
+                    Finding::Fails(candidate) => Finding::Fails(candidate),
+                    _ => self.solve_formula(goal, property, mode, Some(guess)),
+                }
             }
             finding => finding,
         };
@@ -105,9 +113,10 @@ impl<'a> Abstraction<'a> {
         mode: DataMode,
         guess: Option<Violation>,
     ) -> Finding {
-        let (layout, formulas) = (self.layout, &mut self.preconditions.formulas);
-        let mut latest = guess.map(|candidate| Valuation::new(layout.program, candidate));
+        let program = self.layout.program;
+        let mut latest = guess.map(|candidate| Valuation::new(program, candidate));
         for refinement_count in 0..MAX_REFINEMENT_COUNT {
+            let formulas = &mut self.preconditions.formulas;
             // A solution that needs no other value of an untracked atom is the more likely to satisfy `goal`.
             let mut preferred_goal = Formula::FALSE;
             if let Some(mut valuation) = latest {
@@ -133,41 +142,58 @@ impl<'a> Abstraction<'a> {
             if necessary_goal == Formula::FALSE {
                 return Finding::Holds;
             }
-            let goals = [preferred_goal, necessary_goal];
-            let has_probes = |atom: &&Condition| mode == DataMode::Exact || !matches!(atom, Condition::Authorizes(..));
-            let layout = layout.with_condition_probes(list_atoms(formulas, goals).into_iter().filter(has_probes));
-            let mut encoder = Encoder::new(&layout, self.scope.clone(), self.budget.create_circuit());
-            let mut bits = NodeTable::new();
-            let [preferred, necessary] = goals.map(|goal| encode_formula(&mut encoder, formulas, goal, &mut bits));
-            if mode == DataMode::Exact {
-                encoder.refine_abstraction();
-            }
-            for (source, &bound) in &self.preferred_bounds {
-                let exceeds = match *source {
-                    Source::Route(id) => Condition::RouteCompare(id, Comparison::Greater, Operand::Constant(bound)),
-                    Source::Operand(operand) => {
-                        Condition::Compare(operand, Comparison::Greater, Operand::Constant(bound))
-                    }
-                };
-                let exceeds = encoder.encode_test_of_route(&exceeds);
-                encoder.preferences.push(exceeds);
-            }
-            self.budget.charge_construction(&encoder.circuit);
-            if self.budget.solve_simply(&mut encoder, preferred) != Some(true) {
-                match self.budget.solve_simply(&mut encoder, necessary) {
-                    Some(true) => {}
-                    Some(false) => return Finding::Holds,
-                    None => break,
+            match self.solve_projections([preferred_goal, necessary_goal], mode) {
+                Finding::Fails(mut candidate) => {
+                    candidate.fill_attributes(program, property == Property::EstablishesInvariant);
+                    latest = Some(Valuation::new(program, candidate));
                 }
+                finding => return finding,
             }
-            let Some(mut candidate) = encoder.decode_solution() else { break };
-            candidate.fill_attributes(layout.program, property == Property::EstablishesInvariant);
-            if mode == DataMode::Unconstrained {
-                encoder.assume_data(&mut candidate);
-            }
-            latest = Some(Valuation::new(self.layout.program, candidate));
         }
         Finding::Unknown
+    }
+
+    /// Returns `Fails` with a solution of the first of `goals` that has one, or `Holds` if the last has none.
+    fn solve_projections(&mut self, mut goals: [Formula; 2], mode: DataMode) -> Finding {
+        let (formulas, mut prefix_choices) = (&mut self.preconditions.formulas, Vec::new());
+        if mode == DataMode::Sampled {
+            let atoms: Vec<_> = list_atoms(formulas, goals).into_iter().cloned().collect();
+            prefix_choices = build_prefix_choices(formulas, self.layout.program, &atoms);
+            let has_prefix = formulas.any(prefix_choices.iter().map(|&(_, choice)| choice));
+            goals = goals.map(|goal| formulas.all([goal, has_prefix]));
+        }
+        let mut atoms = list_atoms(formulas, prefix_choices.iter().map(|&(_, choice)| choice).chain(goals));
+        // Only an exact lookup in a VRP table needs a probe for each AS.
+        atoms.retain(|atom| mode == DataMode::Exact || !matches!(atom, Condition::Authorizes(..)));
+        let layout = self.layout.with_condition_probes(atoms);
+        let (mut encoder, mut bits) =
+            (Encoder::new(&layout, self.scope.clone(), self.budget.create_circuit()), NodeTable::new());
+        let mut encode = |formula| encode_formula(&mut encoder, formulas, formula, &mut bits);
+        let [preferred, necessary] = goals.map(&mut encode);
+        let prefix_bits: Vec<_> = prefix_choices.into_iter().map(|(prefix, choice)| (prefix, encode(choice))).collect();
+        if mode == DataMode::Exact {
+            encoder.refine_abstraction();
+        }
+        for (source, &bound) in &self.preferred_bounds {
+            let exceeds =
+                encoder.encode_test_of_route(&source.build_comparison(Comparison::Greater, Operand::Constant(bound)));
+            encoder.preferences.push(exceeds);
+        }
+        self.budget.charge_construction(&encoder.circuit);
+        if self.budget.solve_simply(&mut encoder, preferred) != Some(true) {
+            match self.budget.solve_simply(&mut encoder, necessary) {
+                Some(true) => {}
+                Some(false) => return Finding::Holds,
+                None => return Finding::Unknown,
+            }
+        }
+        let Some(mut candidate) = encoder.decode_solution() else { return Finding::Unknown };
+        if mode == DataMode::Unconstrained {
+            encoder.assume_data(&mut candidate);
+        } else if let Some(&(prefix, _)) = prefix_bits.iter().find(|&&(_, bit)| encoder.circuit.read_bit(bit)) {
+            candidate.prefix = prefix;
+        }
+        Finding::Fails(candidate)
     }
 }
 
@@ -184,8 +210,8 @@ fn find_equality(node: &Node) -> Option<(Source, Value)> {
     }
 }
 
-fn list_atoms<'f>(formulas: &'f Formulas, roots: [Formula; 2]) -> Vec<&'f Condition> {
-    let (mut pending, mut visited, mut atoms) = (roots.to_vec(), foldhash::HashSet::default(), Vec::new());
+fn list_atoms<'f>(formulas: &'f Formulas, roots: impl IntoIterator<Item = Formula>) -> Vec<&'f Condition> {
+    let (mut pending, mut visited, mut atoms) = (Vec::from_iter(roots), foldhash::HashSet::default(), Vec::new());
     while let Some(formula) = pending.pop() {
         match formulas.get_node(formula) {
             _ if !visited.insert(formula.get_node_index()) => {}

@@ -2,7 +2,7 @@
 
 use itertools::{Itertools, iproduct};
 use metaroute_policy::{Policy, Sources, compile};
-use metaroute_prover::{check, is_accepted};
+use metaroute_prover::{Finding, check, is_accepted, prove};
 
 const DECLARATIONS: &str = "
     attribute link.relation: enum(customer, peer, provider, internal)  attribute link.delay: 0..500_000
@@ -74,8 +74,12 @@ fn compile_bgp(preference: &str, [path, med, metric, denial]: [&str; 4], rule_co
             deny link.relation != internal and not rpki_valid(\"vrps.csv\", route.origin_as)
             {denial} }}"
     );
-    let rows = (1..=rule_count * 10).map(|asn| format!("AS{},2001:{asn:x}::/32,48\n", asn * 7919)).join("");
-    let mut sources = Sources::from_text("test.mr", repeat_rules(&text, rule_count));
+    compile_with_vrps(repeat_rules(&text, rule_count), rule_count * 10)
+}
+
+fn compile_with_vrps(text: String, vrp_count: usize) -> Policy {
+    let rows = (1..=vrp_count).map(|asn| format!("AS{},2001:{asn:x}::/32,48\n", asn * 7919)).join("");
+    let mut sources = Sources::from_text("test.mr", text);
     sources.files.insert("vrps.csv".to_owned(), format!("ASN,IP Prefix,Max Length\n{rows}"));
     compile(&sources).unwrap()
 }
@@ -97,4 +101,19 @@ fn one_unguarded_reset_is_found_at_every_size() {
         let report = check(&compile_bgp(PREFERENCES[0], [path, &med, metric, denial], rule_count));
         assert_eq!(report.culprit.unwrap().text, "set 99");
     }
+}
+
+#[test]
+fn witness_has_a_valid_origin_among_many_vrps() {
+    let text = format!(
+        "{DECLARATIONS} let cost = distance(max = 999_999) {{ originate 0 extend add link.delay }}
+        policy p = filter(lex(cost, origin_as)) {{ deny not rpki_valid(\"vrps.csv\", route.origin_as) }}"
+    );
+    let policy = compile_with_vrps(text, 60_000);
+    let Finding::Fails(violation) = prove(&policy).strictly_monotonic else { panic!("the policy has no witness") };
+    assert!(
+        policy.program.prefix_lists[0]
+            .list_origins(&violation.prefix)
+            .any(|asn| violation.weights[0].0[1].has_member(asn.into()))
+    );
 }
