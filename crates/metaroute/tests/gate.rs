@@ -176,6 +176,13 @@ fn every_new_leak_is_refused_unless_a_standing_exception_selects_it() {
 }
 
 #[test]
+fn filling_in_one_relation_does_not_hide_the_removal_of_another() {
+    let [base, changed] =
+        ["west,north,", "west,south,"].map(|ends| create_version().replace_text(&format!("{ends}internal"), ends));
+    assert_findings([&base, &changed], "", &[], &["leak"]);
+}
+
+#[test]
 fn override_for_the_default_route_alone_accepts_no_other_loss() {
     let base = create_version().add_destinations("0.0.0.0/0,east");
     for (item, expected) in [("0.0.0.0/0 exact", &[][..]), ("0.0.0.0/0", &["loss"])] {

@@ -10,7 +10,7 @@ use crate::route_counter::RouteCounter;
 use crate::slice::list_origin_routers;
 use itertools::Itertools;
 use metaroute_engine::Selection;
-use metaroute_network::{ArcId, DestinationId, Network, RouterId};
+use metaroute_network::{ArcId, DestinationId, RouterId};
 
 /// Finds removed routers, and removed values from which leaks are found.
 pub(crate) fn judge_inventory(pair: &SimulationPair, exemptions: &Exemptions) -> Vec<StateFinding> {
@@ -32,7 +32,7 @@ pub(crate) fn judge_inventory(pair: &SimulationPair, exemptions: &Exemptions) ->
         finding.extent.add_routers(routers.iter().map(|&router| (base, router)));
         findings.push(finding);
     }
-    let links = removes_link_relations(base, network).then_some("links without a `relation`");
+    let links = removes_link_relations(pair).then_some("links without a `relation`");
     if let Some(rows) = links.or_else(|| removes_origin_classes(pair).then_some("originations without a `class`")) {
         let is_allowed = exemptions.to_sender_exemptions().allows_all(FindingKind::Leak);
         findings.push(StateFinding::new(
@@ -44,12 +44,12 @@ pub(crate) fn judge_inventory(pair: &SimulationPair, exemptions: &Exemptions) ->
     findings
 }
 
-/// Returns whether `base` has a `relation` on some link, and `changed` lacks it on more links than `base` does.
-fn removes_link_relations(base: &Network, changed: &Network) -> bool {
-    let count_missing = |network: &Network| {
-        (0..network.arc_count() as ArcId).filter(|&arc| network.get_link_attribute(arc, "relation").is_none()).count()
-    };
-    count_missing(base) < count_missing(changed).min(base.arc_count())
+/// Returns whether a link loses its `relation`, or a new link lacks one in a network that has some.
+fn removes_link_relations(pair: &SimulationPair) -> bool {
+    let has_relation = |side: usize, arc| pair.networks[side].get_link_attribute(arc, "relation").is_some();
+    let [mut old_arcs, mut arcs] = pair.networks.map(|network| 0..network.arc_count() as ArcId);
+    old_arcs.any(|arc| has_relation(OLD, arc))
+        && arcs.any(|arc| !has_relation(NEW, arc) && pair.match_link(NEW, arc).is_none_or(|old| has_relation(OLD, old)))
 }
 
 /// Returns whether an origination that was learned from a peer or provider stays, and no longer has a `class`.
