@@ -1,57 +1,59 @@
-//! Times the comparison of each edit with its base, on one thread, summed over the slices of 8 workers.
+//! Measures the CPU time of one of 8 workers for the verdict of each edit, on one thread and with a cached base.
 //!
 //! `cargo run --release -p metaroute-analysis --example benchmark_reports -- NETWORK ASSERTIONS BASE_POLICY EDIT...`
+//!
+//! An edit is a policy or a network directory. The edits after `--sweep` also compare every failure.
 
 use itertools::Itertools;
-use metaroute_analysis::{Assertions, Base, Progress, compare_simulations};
-use metaroute_engine::{Model, Simulation};
+use metaroute_analysis::*;
 use metaroute_network::Network;
-use metaroute_policy::{Sources, compile};
-use std::{error::Error, path::Path, sync::Arc, time::Instant};
+use metaroute_policy::Sources;
+use std::{error::Error, path::Path, sync::Arc};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const SLICE_COUNT: usize = 8;
+const SLICE: Slice = Slice { index: 3, count: 8 };
+
+fn read_cpu_milliseconds() -> Result<f64, Box<dyn Error>> {
+    std::thread::yield_now();
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat")?;
+    Ok(text.split(' ').next().unwrap_or_default().parse::<f64>()? / 1e6)
+}
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let [_, network, assertions, base, edits @ ..] = &std::env::args().collect_vec()[..] else {
+    let [_, network, assertions, base_path, edits @ ..] = &std::env::args().collect_vec()[..] else {
         return Err("expected NETWORK ASSERTIONS BASE_POLICY EDIT...".into());
     };
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
-    let (network, progress) = (Network::load(network)?, &Progress::default());
-    let assertions = Assertions::parse(assertions, &std::fs::read_to_string(assertions)?)?;
-    let load_model = |path: &str| -> Result<_, Box<dyn Error>> {
-        Ok(Arc::new(Model::new(Arc::new(compile(&Sources::load(Path::new(path))?)?), network.clone())?))
-    };
-    let by_origin = network.list_destinations().sorted_by_key(|&id| network.get_originations(id)).collect_vec();
-    let slices = by_origin.chunks(by_origin.len().div_ceil(SLICE_COUNT));
-    let slices = slices.map(|slice| slice.iter().copied().sorted().collect_vec()).collect_vec();
-
-    let model = load_model(base)?;
-    let simulations = slices.iter().map(|slice| Simulation::converge(model.clone(), slice, progress)).collect_vec();
-    let bases = simulations.iter().cloned().map(Base::new).collect_vec();
-    let time_comparison = |name: &str, bases: &[Base], changed: &[Simulation]| -> Result<(), Box<dyn Error>> {
-        let start = Instant::now();
-        let compare_slice =
-            |index| compare_simulations(bases.get(index), &changed[index], &assertions, &Default::default(), progress);
-        let mut output = compare_slice(0)?;
-        (1..changed.len()).try_for_each(|index| compare_slice(index).map(|other| output.merge(other)))?;
-        let diff = output.finish(&assertions, &network).diff.unwrap_or_default();
-        let milliseconds = start.elapsed().as_secs_f64() * 1000.0;
-        let paths: u64 =
-            diff.latency.iter().flat_map(|latency| &latency.distribution).map(|bucket| bucket.path_count).sum();
-        println!("{milliseconds:>8.1} ms {:>10} next hops {paths:>10} delays  {name}", diff.changed_count);
-        Ok(())
-    };
-    time_comparison("no base", &[], &simulations)?;
-    time_comparison("no change, first use of the base", &bases, &simulations)?;
-    time_comparison("no change", &bases, &simulations)?;
-    for edit in edits {
-        let model = load_model(edit)?;
-        let changed =
-            simulations.iter().zip(&slices).map(|(base, slice)| base.apply_model(model.clone(), slice, progress));
-        time_comparison(edit, &bases, &changed.collect_vec())?;
+    let (network, base, executor) =
+        (Network::load(network)?, Arc::new(Sources::load(Path::new(base_path))?), Executor::new());
+    let (assertions, mut sweep) = (Assertions::parse(assertions, &std::fs::read_to_string(assertions)?)?, None);
+    for (path, epoch) in [base_path, base_path].into_iter().chain(edits).map(Path::new).zip(1..) {
+        if path.as_os_str() == "--sweep" {
+            sweep = Some(SweepQuery::default());
+            continue;
+        }
+        let (state, policy) = match path.is_dir() {
+            true => (NetworkState { epoch, network: Network::load(path)? }, base.clone()),
+            false => (NetworkState { epoch: 0, network: network.clone() }, Arc::new(Sources::load(path)?)),
+        };
+        let (events, overrides) = Default::default();
+        let (base, assertions, sweep) = (Some(base.clone()), assertions.clone(), sweep.clone());
+        let job = Job { policy, task: Task::DryRun { version: 2, base, events, assertions, overrides, sweep } };
+        let start = read_cpu_milliseconds()?;
+        let output =
+            postcard::to_stdvec(&executor.run_slice_against(&state, &network, &job, SLICE, &Progress::default())?)?;
+        let middle = read_cpu_milliseconds()?;
+        let report = postcard::from_bytes::<JobOutput>(&output)?.finish(&job, &state.network)?;
+        let (worker, leader, kib) = (middle - start, read_cpu_milliseconds()? - middle, output.len() >> 10);
+        let JobReport::DryRun(report) = report else { return Err("expected a dry run".into()) };
+        let (changed_count, kinds) =
+            (report.comparisons[0].changed_count, report.findings.iter().map(|finding| finding.kind).dedup().join(","));
+        println!(
+            "{worker:>8.1} ms, finish {leader:>6.1} ms {kib:>5} KiB {changed_count:>9} next hops  {} {kinds}",
+            path.display()
+        );
     }
     Ok(())
 }
