@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use metaroute_network::{Event, Network};
 use metaroute_policy::Sources;
 use metaroute_protocol::*;
@@ -120,6 +120,7 @@ impl VirtualCluster {
             totals.violation_count,
             totals.digest,
         );
+        ensure!(totals.violation_count == 0, "the audit has failed: {:?}", totals.violations);
         Ok(())
     }
 }
