@@ -74,7 +74,8 @@ impl OpenBlock {
     }
 
     /// Makes the next step offer or withdraw every route to each peer that `is_unsynchronized`. Such a peer does the same.
-    /// Until then its earlier advertisements stay in use, so those that it repeats change nothing.
+    /// Until then its earlier advertisements stay in use, so those that it repeats change nothing. Any two shards may be
+    /// in that state, so every router inspects the path that it selects.
     pub(super) fn resynchronize_peers(
         &mut self,
         context: &Context,

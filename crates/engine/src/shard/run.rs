@@ -125,7 +125,7 @@ impl ShardRun {
         }
         let mut open = OpenBlock::new(context, &self.plan.pool, index, base.map(|base| &base.routes));
         base.inspect(|base| open.apply_seeds(context, &base.seeds));
-        if is_unsynchronized.contains(&true) {
+        if !self.peer_bases.is_empty() {
             // A block with no routes first hears from all peers that have some, so its first selections are mostly final.
             let is_awaited = |&peer: &usize| base.is_none() && self.peer_bases[peer].get_base(index).is_some();
             let awaited_peers = is_unsynchronized.iter().positions(|&flag| flag).filter(is_awaited).collect();

@@ -72,8 +72,9 @@ impl StalePaths {
             let hosted_hops = border.hops.walk_path(router, imports.get_path(import, lane)).filter(|hop| hop.is_hosted);
             let stale_node = hosted_hops.map(|hop| graph.get_node(hop.router)).find(|&node| {
                 is_external = false;
-                if block.get_resident_lanes(node) >> lane & 1 == 0 {
+                if (block.get_resident_lanes(node) & block.get_resident_lanes(sender)) >> lane & 1 == 0 {
                     block.restore_node(model, graph, node, lanes);
+                    block.restore_node(model, graph, sender, lanes);
                 }
                 !ranks_before(&model.layout, block.get_routes(model, node), block.get_routes(model, sender), lane)
             });

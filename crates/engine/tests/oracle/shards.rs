@@ -105,6 +105,20 @@ fn the_loss_and_the_return_of_a_shard_cost_a_fraction_of_a_run_from_empty_tables
     assert!(driver.byte_count < full_byte_count / 3, "{} of {full_byte_count} bytes", driver.byte_count);
 }
 
+/// Paths leave and reenter each shard, and most routers on them have no weights while a block is repaired.
+#[test]
+fn interleaved_shards_match_the_oracle_after_the_loss_of_each() {
+    let rng = &mut create_rng(0);
+    let (mut driver, _) = converge_regions(rng);
+    driver.owners = driver.owners.iter().map(|_| [0, 0, 0, 0, 0, 1, 1, 1, 2, 3][rng.random_range(0..10)]).collect();
+    for lost in [2, 3] {
+        driver.cuts.clear();
+        driver.converge_shards(rng);
+        driver.cuts.extend((0..12).map(|peer| [lost, peer]));
+        driver.assert_convergence(rng);
+    }
+}
+
 #[test]
 fn the_closed_groups_of_an_abandoned_run_are_not_converged_again() {
     let rng = &mut create_rng(0);
