@@ -36,11 +36,11 @@ pub(crate) struct FileVersions<'a, const N: usize> {
 
 /// Lists every file of `policies`, the root first.
 pub(crate) fn align_files<const N: usize>(policies: [&Sources; N]) -> impl Iterator<Item = FileVersions<'_, N>> {
-    let texts = policies.map(|policy| policy.files.get(&policy.root).map(String::as_str));
+    let texts = policies.map(|policy| policy.files.get(&policy.root).map(|text| text.as_str()));
     let names = policies.into_iter().map(|policy| policy.files.keys().filter(move |name| **name != policy.root));
     let others = names.kmerge().dedup().map(move |name| FileVersions {
         name: Some(name.as_str()),
-        texts: policies.map(|policy| policy.files.get(name).filter(|_| *name != policy.root).map(String::as_str)),
+        texts: policies.map(|policy| policy.files.get(name).filter(|_| *name != policy.root).map(|text| text.as_str())),
     });
     std::iter::once(FileVersions { name: None, texts }).chain(others)
 }

@@ -9,7 +9,7 @@ fn merge_texts(texts: [&str; 3]) -> Result<String, String> {
     let (merge, swapped) = (merge_sources(&base, &local, &deployed), merge_sources(&base, &deployed, &local));
     assert_eq!(merge.conflicts.is_empty(), swapped.conflicts.is_empty(), "{texts:?}");
     if merge.conflicts.is_empty() {
-        Ok(merge.result.files["a.mr"].clone())
+        Ok(merge.result.files["a.mr"].to_string())
     } else {
         Err(merge.conflicts.iter().join("\n"))
     }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use crate::limits::{MAX_EXPORT_BYTES, MAX_FILE_COUNT, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
 use crate::registry::{DataFile, bgpq4, is_json};
 use crate::syntax::lexer::{Lexer, TokenKind};
-use crate::{Diagnostic, Sources, Span};
+use crate::{Diagnostic, SourceText, Sources, Span};
 
 /// The root file of a policy could not be read.
 #[derive(Debug, thiserror::Error)]
@@ -55,7 +55,11 @@ pub fn read_source_file(path: &Path) -> io::Result<String> {
 
 /// The hash and the diff of a policy must not depend on the line ends of a checkout.
 fn normalize_line_ends(text: String) -> String {
-    if text.contains('\r') { text.replace("\r\n", "\n").replace('\r', "\n") } else { text }
+    if has_carriage_return(&text) { text.replace("\r\n", "\n").replace('\r', "\n") } else { text }
+}
+
+fn has_carriage_return(text: &str) -> bool {
+    memchr::memchr(b'\r', text.as_bytes()).is_some()
 }
 
 impl Sources {
@@ -86,9 +90,9 @@ impl Sources {
                         pending.extend(find_dependencies(&name, &text));
                     }
                     byte_count += text.len();
-                    sources.files.insert(name, text)
+                    sources.files.insert(name, text.into());
                 }
-                Err(cause) => sources.read_errors.insert(name, cause),
+                Err(cause) => _ = sources.read_errors.insert(name, cause),
             };
         }
         Ok(sources)
@@ -96,10 +100,8 @@ impl Sources {
 
     /// Gives the files of a request the form in which [`read_source_file`] returns them.
     pub fn normalize_files(mut self) -> Self {
-        for text in self.files.values_mut() {
-            *text = normalize_line_ends(
-                text.strip_prefix('\u{feff}').map(str::to_owned).unwrap_or_else(|| std::mem::take(text)),
-            );
+        for text in self.files.values_mut().filter(|text| text.starts_with('\u{feff}') || has_carriage_return(text)) {
+            *text = normalize_line_ends(text.strip_prefix('\u{feff}').unwrap_or(text).to_owned()).into();
         }
         self
     }
@@ -136,7 +138,7 @@ impl Sources {
     }
 
     fn count_bytes(&self) -> usize {
-        self.files.values().map(String::len).sum()
+        self.files.values().map(|text| text.len()).sum()
     }
 }
 
@@ -144,7 +146,7 @@ impl Sources {
 pub(crate) struct FileTable<'a> {
     pub sources: &'a Sources,
     /// The key and text of each file, sorted by key.
-    files: Vec<(&'a String, &'a String)>,
+    files: Vec<(&'a String, &'a SourceText)>,
 }
 
 impl<'a> FileTable<'a> {

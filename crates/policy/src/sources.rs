@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
-use crate::sanitize_text;
+use crate::{SourceText, sanitize_text};
 
 /// A self-contained policy: what clients send and the cluster stores. Compiling it reads no file.
 #[derive(Clone, Debug, Default, Eq, Serialize, Deserialize, ToSchema)]
@@ -17,7 +17,8 @@ pub struct Sources {
     /// The key in `files` of the file with the `policy` declaration.
     pub root: String,
     /// The text of each file, by its `/`-separated relative path.
-    pub files: BTreeMap<String, String>,
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub files: BTreeMap<String, SourceText>,
     /// The local directory that the paths are relative to. Used only to display them.
     #[serde(skip)]
     pub(crate) directory: PathBuf,
@@ -67,6 +68,11 @@ impl Span {
 impl Sources {
     /// Sources held in memory.
     pub fn new(root: impl Into<String>, files: BTreeMap<String, String>) -> Self {
+        Self::from_texts(root, files.into_iter().map(|(name, text)| (name, text.into())).collect())
+    }
+
+    /// Sources that share their texts with other versions.
+    pub fn from_texts(root: impl Into<String>, files: BTreeMap<String, SourceText>) -> Self {
         Self { root: root.into(), files, ..Self::default() }
     }
 
@@ -78,8 +84,8 @@ impl Sources {
 
     /// The SHA-256, in hex, of the root's text and of the other files' paths and texts.
     pub fn compute_hash(&self) -> String {
-        let root = self.files.get(&self.root).into_iter();
-        let others = self.files.iter().filter(|(name, _)| **name != self.root).flat_map(|(name, text)| [name, text]);
+        let root = self.files.get(&self.root).map(|text| &**text).into_iter();
+        let others = self.files.iter().filter(|(name, _)| **name != self.root).flat_map(|(name, text)| [name, &**text]);
         let mut hasher = Sha256::new();
         for field in root.chain(others) {
             hasher.update((field.len() as u64).to_le_bytes());

@@ -93,9 +93,9 @@ impl SourcesPatch {
                 continue;
             };
             let bytes = patch.apply(get_bytes(&old, &name)).with_context(|| format!("invalid patch of `{name}`"))?;
-            files.insert(name, String::from_utf8(bytes)?);
+            files.insert(name, String::from_utf8(bytes)?.into());
         }
-        Ok(Sources::new(self.root, files).into())
+        Ok(Sources::from_texts(self.root, files).into())
     }
 }
 

@@ -54,7 +54,7 @@ impl Cluster {
     pub(crate) fn start_rollout(&mut self, policy: &Policy, network: Option<&Network>, timeout_seconds: f64) {
         let (request_id, mut sources) = (self.create_request_id(), policy.sources.clone());
         // Distinct sources identify the request that a version came from.
-        *sources.files.get_mut(&sources.root).unwrap() += &format!("\n# {request_id}\n");
+        **sources.files.get_mut(&sources.root).unwrap() += &format!("\n# {request_id}\n");
         let timeout = timeout_seconds.try_into().unwrap();
         let request = RolloutRequest {
             policy: Some(sources),

@@ -183,7 +183,7 @@ impl EditSequence {
             if self.has_unused_attribute { format!("attribute link.unused: optional 0..1{source}") } else { source };
         let mut sources = Sources::from_text("test.mr", source);
         let vrps = format!("ASN,IP Prefix,Max Length\nAS1,192.0.2.0/24,24\n{}", self.vrps.concat());
-        sources.files.insert("vrps.csv".to_owned(), vrps);
+        sources.files.insert("vrps.csv".to_owned(), vrps.into());
         self.log.extend(sources.files.values().map(ToString::to_string));
         self.policy = Arc::new(compile(&sources).unwrap_or_else(|diagnostics| panic!("{diagnostics}")));
     }

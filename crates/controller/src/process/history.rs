@@ -49,7 +49,7 @@ impl Controller {
         {
             check_cancellation()?;
             let record = history.complete_record(decode_json(&bytes)?)?;
-            byte_count += bytes.len().max(record.source.files.values().map(String::len).sum());
+            byte_count += bytes.len().max(record.source.files.values().map(|text| text.len()).sum());
             versions.push(record);
         }
         Ok(History { versions })

@@ -241,7 +241,7 @@ mod tests {
             if indexes[0] == indexes[1] {
                 prop_assert_eq!(merge.conflicts[0].local.as_ref().unwrap().line, Some(indexes[0] + 1));
             } else {
-                prop_assert_eq!((merge.conflicts, &merge.result.files["large.mr"]), (Vec::new(), &expected));
+                prop_assert_eq!((merge.conflicts, &*merge.result.files["large.mr"]), (Vec::new(), &expected));
             }
         }
     }

@@ -38,7 +38,7 @@ impl Policy {
         let directory = if last_name < "~" { "~canary".to_owned() } else { format!("{last_name}~") };
         files.extend(other.sources.files.iter().map(|(name, text)| (format!("{directory}/{name}"), text.clone())));
         // Equal sources stand for equal policies.
-        files.insert(format!("{directory}~"), routers.join("\n"));
+        files.insert(format!("{directory}~"), routers.join("\n").into());
 
         let mut intern_attribute = |attribute| {
             intern_item(&mut program.attributes, attribute, |left, right| {

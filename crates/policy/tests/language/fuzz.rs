@@ -114,7 +114,7 @@ proptest! {
         let text = sources.files.values_mut().nth(file_index).unwrap();
         let mut tokens = split_tokens(text);
         mutations.into_iter().for_each(|mutation| mutate_tokens(&mut tokens, mutation));
-        *text = tokens.concat();
+        *text = tokens.concat().into();
         exercise_compiler(&sources, sources.files[&sources.root].contains("\npolicy "), &seeds);
     }
 

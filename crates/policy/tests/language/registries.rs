@@ -109,7 +109,7 @@ fn stray_quote_is_refused_unless_the_policy_is_stored() {
         let mut sources = load_validator("a.csv", &text);
         assert_error(&sources, "line 2: a ");
         // The API stores a text as it was submitted.
-        sources.files.insert("a.csv".to_owned(), text);
+        sources.files.insert("a.csv".to_owned(), text.into());
         assert!(compile_submission(&sources).unwrap_err().to_string().contains("quote"));
         let stored = compile(&sources).unwrap().program;
         assert_eq!(originate_route(&stored, "10.1.1.0/24", 64500).unwrap(), "invalid");

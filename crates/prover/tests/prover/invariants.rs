@@ -65,6 +65,6 @@ fn origin_validation_does_not_hide_the_invariant() {
         + "attribute router.asn: 1..4_294_967_295
            let origin_as = origin_preference(max = 4_294_967_295) { originate router.asn extend keep }";
     let mut sources = Sources::from_text("test.mr", source);
-    sources.files.insert("vrps.csv".to_owned(), format!("ASN,IP Prefix,Max Length\n{rows}"));
+    sources.files.insert("vrps.csv".to_owned(), format!("ASN,IP Prefix,Max Length\n{rows}").into());
     assert!(is_accepted(&compile(&sources).unwrap()));
 }

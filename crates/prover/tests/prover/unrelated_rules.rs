@@ -80,7 +80,7 @@ fn compile_bgp(preference: &str, [path, med, metric, denial]: [&str; 4], rule_co
 fn compile_with_vrps(text: String, vrp_count: usize) -> Policy {
     let rows = (1..=vrp_count).map(|asn| format!("AS{},2001:{asn:x}::/32,48\n", asn * 7919)).join("");
     let mut sources = Sources::from_text("test.mr", text);
-    sources.files.insert("vrps.csv".to_owned(), format!("ASN,IP Prefix,Max Length\n{rows}"));
+    sources.files.insert("vrps.csv".to_owned(), format!("ASN,IP Prefix,Max Length\n{rows}").into());
     compile(&sources).unwrap()
 }
 

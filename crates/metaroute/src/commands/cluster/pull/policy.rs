@@ -48,7 +48,7 @@ impl Plan {
             if path.exists() {
                 local.files.insert(
                     name.clone(),
-                    read_source_file(&path).with_context(|| format!("cannot read {}", path.display()))?,
+                    read_source_file(&path).with_context(|| format!("cannot read {}", path.display()))?.into(),
                 );
             }
             names_by_path.entry(path).or_insert_with(Vec::new).push(name);
@@ -62,7 +62,7 @@ impl Plan {
         for (path, names) in names_by_path {
             let text = names.iter().find_map(|name| merge.result.files.get(*name));
             if text != local.files.get(names[0]) {
-                self.files.insert(path, text.cloned());
+                self.files.insert(path, text.map(ToString::to_string));
             }
         }
         Ok(())

@@ -1,0 +1,86 @@
+//! The one cache of the compiler and the prover. All threads of a process share it.
+//!
+//! An entry is the result of a pure function, and its key is a fingerprint of that function's whole input. So no entry
+//! is ever stale, and an eviction costs only time.
+
+use std::any::{Any, TypeId};
+use std::hash::Hash;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use quick_cache::sync::{Cache, GuardResult};
+use quick_cache::{OptionsBuilder, Weighter};
+
+use crate::ir::Shared;
+use crate::poll_cancellation;
+
+/// Holds the data and a few versions of a policy of the largest size. Entries share memory, so less is in use.
+const CAPACITY_BYTES: u64 = 384 << 20;
+/// The memory of an entry besides its value.
+const ENTRY_BYTES: u64 = 128;
+const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+type Entry = (Arc<dyn Any + Send + Sync>, usize);
+
+#[derive(Clone)]
+struct ByteWeighter;
+
+impl Weighter<u128, Entry> for ByteWeighter {
+    fn weight(&self, _: &u128, &(_, byte_count): &Entry) -> u64 {
+        ENTRY_BYTES + byte_count as u64
+    }
+}
+
+static CACHE: LazyLock<Cache<u128, Entry, ByteWeighter, foldhash::fast::RandomState>> = LazyLock::new(|| {
+    // An entry must fit in one shard. Half of the capacity is for new entries, such as the versions of a burst.
+    let mut options = OptionsBuilder::new();
+    options.shards(1).hot_allocation(0.5).estimated_items_capacity(4096).weight_capacity(CAPACITY_BYTES);
+    Cache::with_options(
+        options.build().expect("the options are complete"),
+        ByteWeighter,
+        Default::default(),
+        Default::default(),
+    )
+});
+
+/// The result of exactly one memoized function.
+pub trait Memoized: Any + Send + Sync {
+    /// An estimate of the memory that the value keeps allocated.
+    fn count_bytes(&self) -> usize;
+}
+
+fn compute_key<T: Memoized>(input: &impl Hash) -> u128 {
+    Shared::new((TypeId::of::<T>(), input)).fingerprint()
+}
+
+/// Returns the result of `compute`, which must depend only on `input`. Concurrent callers wait for one computation.
+pub fn get_or_compute<T: Memoized>(input: &impl Hash, compute: impl FnOnce() -> T) -> Arc<T> {
+    get_or_try_compute(input, || Some(compute())).expect("the computation has a result")
+}
+
+/// As [`get_or_compute`], for a computation that can fail. A failure is not stored.
+pub fn get_or_try_compute<T: Memoized>(input: &impl Hash, compute: impl FnOnce() -> Option<T>) -> Option<Arc<T>> {
+    let key = compute_key::<T>(input);
+    loop {
+        match CACHE.get_value_or_guard(&key, Some(CANCELLATION_POLL_INTERVAL)) {
+            GuardResult::Value((value, _)) => return Some(value.downcast().expect("the key includes the type")),
+            GuardResult::Guard(guard) => {
+                let value = Arc::new(compute()?);
+                // This fails only if the cache was cleared meanwhile.
+                guard.insert((value.clone(), value.count_bytes())).ok();
+                return Some(value);
+            }
+            GuardResult::Timeout => poll_cancellation(),
+        }
+    }
+}
+
+/// Whether [`get_or_compute`] would return at once.
+pub fn is_cached<T: Memoized>(input: &impl Hash) -> bool {
+    CACHE.contains_key(&compute_key::<T>(input))
+}
+
+/// Evicts every entry, so that a test or a benchmark can start cold.
+pub fn clear_cache() {
+    CACHE.retain(|_, _| false);
+}
