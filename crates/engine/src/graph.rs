@@ -59,11 +59,6 @@ impl Graph {
         Self::build_full(model, vec![order_by_topology(model.network())])
     }
 
-    /// Builds the graph that hosts every router, with the schedule of `other`, which has the same routers.
-    pub(crate) fn with_schedule(model: &Model, other: &Self) -> Self {
-        Self::build_full(model, other.groups.iter().map(|group| other.routers[group.clone()].to_vec()).collect())
-    }
-
     /// Builds the graph that hosts some routers, with the schedule of `full_graph`. It lacks the arcs that `is_cut`.
     pub(crate) fn new_partial(
         model: &Model,
@@ -79,7 +74,8 @@ impl Graph {
         Self::build(model, full_graph.groups.iter().map(filter_group).collect(), &is_hosted, is_cut)
     }
 
-    fn build_full(model: &Model, router_groups: Vec<Vec<RouterId>>) -> Self {
+    /// Builds the graph that hosts every router, with the schedule `router_groups`.
+    pub(crate) fn build_full(model: &Model, router_groups: Vec<Vec<RouterId>>) -> Self {
         Self::build(model, router_groups, |_| true, |_| false)
     }
 

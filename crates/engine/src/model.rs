@@ -15,7 +15,7 @@ pub struct Model {
     pub(crate) bound: BoundPolicy,
     pub(crate) functions: Functions,
     pub(crate) layout: Layout,
-    pub(crate) extensions: Extensions,
+    pub(crate) extensions: Arc<Extensions>,
     pub(crate) full_graph: OnceLock<Arc<Graph>>,
 }
 
@@ -57,7 +57,7 @@ impl Model {
             base.zip(translation.as_ref()).and_then(|(base, translation)| Change::new(base, &bound, translation));
         let functions = Functions::new(&bound, change.as_ref());
         let layout = Layout::new(bound.translator.list_registers(), &bound.network, &functions);
-        let extensions = Extensions::new(&functions, &layout);
+        let extensions = Extensions::build(&functions, &layout, change.as_ref());
         Ok(Self { bound, functions, layout, extensions, full_graph: OnceLock::new() })
     }
 
@@ -101,7 +101,10 @@ impl BoundPolicy {
                 ..*base
             });
         }
-        let (program, bindings) = (&policy.program, Arc::new(network.bind(&policy.program)?));
+        let (program, same_network) =
+            (&policy.program, base.filter(|base| base.network.shares_attributes_with(&network)));
+        let bindings =
+            Arc::new(network.rebind(program, same_network.map(|base| (&base.policy.program, &*base.bindings)))?);
         let translator =
             Arc::new(Translator::with_base(program, bindings.symbols(), base.map(|base| &*base.translator)));
         let has_normal_symbols = program.symbols.iter().all(|symbol| normalize_unicode(symbol) == *symbol);

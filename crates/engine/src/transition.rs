@@ -33,10 +33,7 @@ impl Simulation {
         let has_same_policy =
             Arc::ptr_eq(old_model.policy(), model.policy()) || old_model.policy().sources == model.policy().sources;
         let is_rollout = !has_same_policy || !translation.is_identity();
-        let graph = match translation.is_identity() && old_model.layout.registers == model.layout.registers {
-            true => Arc::new(Graph::with_schedule(&model, &self.graph)),
-            false => model.full_graph().clone(),
-        };
+        let graph = self.derive_graph(&model, &translation);
         let find_old_class = |destination| self.get_class(translation.find_old_destination(destination)?);
         let classes = Classes::derive(&model, &graph, destinations, old_model, self.classes(), find_old_class);
         let representatives = classes.iter().map(|destinations| destinations[0]).collect_vec();
@@ -72,6 +69,19 @@ impl Simulation {
         };
         let results = results.into_par_iter().enumerate().map(count_changes).collect();
         Self::from_results(model.clone(), graph, classes, results)
+    }
+
+    /// Returns the graph of `model`. It keeps the schedule unless the registers or many routers differ.
+    fn derive_graph(&self, model: &Model, translation: &Translation) -> Arc<Graph> {
+        let old = self.model();
+        if Arc::ptr_eq(&old.extensions, &model.extensions) && old.network().shares_state_with(model.network()) {
+            return self.graph.clone();
+        }
+        let old_groups = self.graph.groups.iter().map(|group| &self.graph.routers[group.clone()]);
+        match translation.translate_groups(old_groups).filter(|_| old.layout.registers == model.layout.registers) {
+            Some(groups) => Arc::new(Graph::build_full(model, groups)),
+            None => model.full_graph().clone(),
+        }
     }
 }
 

@@ -7,6 +7,9 @@ use itertools::Itertools;
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
 use std::{ops::Range, sync::Arc};
 
+/// A schedule is learned again if more than one router in this many is new.
+const MAX_ADDED_FRACTION: usize = 16;
+
 /// Matches routers by name, destinations by prefix, and arcs by their ends and their order among parallel links.
 pub(crate) struct Translation<'a> {
     old: &'a Network,
@@ -50,6 +53,27 @@ impl<'a> Translation<'a> {
         let (old, new) = (self.old.prefixes(), self.new.prefixes());
         let is_same = std::ptr::eq(old, new) || old.get(destination as usize) == Some(&new[destination as usize]);
         if is_same { Some(destination) } else { self.old.find_destination(&new[destination as usize]) }
+    }
+
+    /// Returns the groups of an old schedule in the new network. A new router joins the group of a neighbor.
+    pub(crate) fn translate_groups<'g>(
+        &self,
+        old_groups: impl Iterator<Item = &'g [RouterId]>,
+    ) -> Option<Vec<Vec<RouterId>>> {
+        let translate_group =
+            |group: &[RouterId]| group.iter().filter_map(|&router| self.find_new_router(router)).collect_vec();
+        let (mut groups, mut indexes) =
+            (old_groups.map(translate_group).collect_vec(), vec![None; self.new.router_count()]);
+        for (index, group) in groups.iter().enumerate() {
+            group.iter().for_each(|&router| indexes[router as usize] = Some(index));
+        }
+        let added = indexes.iter().positions(Option::is_none).map(|router| router as RouterId).collect_vec();
+        for &router in &added {
+            let index =
+                self.new.get_incoming_arcs(router).iter().find_map(|&arc| indexes[self.new.get_sender(arc) as usize]);
+            groups.get_mut(index.unwrap_or(0))?.push(router);
+        }
+        (added.len() <= indexes.len().div_ceil(MAX_ADDED_FRACTION)).then_some(groups)
     }
 
     /// Returns `table` in `format`, which is that of the new network. A route over a removed link becomes prohibited.

@@ -5,13 +5,13 @@ use crate::declaration::parse_value;
 use crate::interner::Interner;
 use crate::{ArcId, Network, NetworkError, ProfileId, RouterId, normalize_unicode};
 use metaroute_policy::{ABSENT, Attribute, AttributeId, Diagnostic, Domain, Program, Scope, Value};
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::Arc};
 
 /// The result of [`Network::bind`]. Every value fits its declaration.
 #[derive(Clone, Debug)]
 pub struct Bindings {
     /// For each attribute, its value at each arc, router or origin profile.
-    values: Vec<Vec<Value>>,
+    values: Vec<Arc<[Value]>>,
     symbols: Vec<String>,
     profile_count: usize,
     warnings: Vec<Diagnostic>,
@@ -61,25 +61,40 @@ impl Bindings {
 impl Network {
     /// Converts the attributes that `program` declares, and refuses a value outside its declaration.
     pub fn bind(&self, program: &Program) -> Result<Bindings, NetworkError> {
+        self.rebind(program, None)
+    }
+
+    /// As [`Self::bind`], but shares the columns that `base` declares in the same way. Those bindings must be from a network
+    /// that [`Self::shares_attributes_with`] this one.
+    pub fn rebind(&self, program: &Program, base: Option<(&Program, &Bindings)>) -> Result<Bindings, NetworkError> {
         let program_symbols = program.symbols.iter().map(|symbol| normalize_unicode(symbol)).zip(0..).collect();
         let mut binder = Binder { program, program_symbols, symbols: Interner::default(), warnings: Vec::new() };
         for symbol in &program.symbols {
             binder.symbols.intern(symbol.as_bytes());
         }
-        let mut values = vec![Vec::new(); program.attributes.len()];
-        let list_attributes = |scope| program.attributes.iter().enumerate().filter(move |pair| pair.1.scope == scope);
+        let find_column = |attribute: &Attribute| {
+            let (old, bindings) = base?;
+            let id = old.attributes.iter().position(|other| has_same_values((old, other), (program, attribute)))?;
+            // A column that is missing needs its warning.
+            Some(bindings.values[id].clone()).filter(|column| column.iter().any(|&value| value != ABSENT))
+        };
+        let shared: Vec<_> = program.attributes.iter().map(find_column).collect();
+        let mut values: Vec<_> = shared.iter().cloned().map(Option::unwrap_or_default).collect();
+        let unshared = program.attributes.iter().enumerate().filter(|&(id, _)| shared[id].is_none());
+        let list_attributes = |scope| unshared.clone().filter(move |pair| pair.1.scope == scope);
         for (id, attribute) in list_attributes(Scope::Router) {
-            values[id] = binder.bind_column(attribute, &self.routers.attributes, &self.routers.profiles)?;
+            values[id] = binder.bind_column(attribute, &self.routers.attributes, &self.routers.profiles)?.into();
         }
         for (id, attribute) in list_attributes(Scope::Link) {
-            values[id] = binder.bind_column(attribute, &self.arcs.attributes, &self.arcs.profiles)?;
+            values[id] = binder.bind_column(attribute, &self.arcs.attributes, &self.arcs.profiles)?.into();
         }
         let (profiles, profile_count) = (self.list_origin_profiles(), self.origins.attributes.profile_count());
         for (id, attribute) in list_attributes(Scope::Origin) {
             let column = binder.bind_column(attribute, &self.origins.attributes, &profiles)?;
             let placeholder = column.first().copied().unwrap_or_else(|| binder.create_placeholder(&attribute.domain));
-            values[id] = vec![placeholder; profile_count];
-            profiles.iter().zip(column).for_each(|(&profile, value)| values[id][profile as usize] = value);
+            let mut by_profile = vec![placeholder; profile_count];
+            profiles.iter().zip(column).for_each(|(&profile, value)| by_profile[profile as usize] = value);
+            values[id] = by_profile.into();
         }
         let symbols = (0..binder.symbols.len() as u32).map(|id| binder.symbols.get_text(id).to_owned()).collect();
         Ok(Bindings { values, symbols, profile_count, warnings: binder.warnings })
@@ -98,6 +113,18 @@ impl Network {
         }
         (0..).zip(is_profile_used).filter_map(|(profile, is_used)| is_used.then_some(profile)).collect()
     }
+}
+
+/// Whether two declarations give each cell the same value. That of a symbol depends on the whole program.
+fn has_same_values((old_program, old): (&Program, &Attribute), (program, new): (&Program, &Attribute)) -> bool {
+    (old.scope, &old.name, &old.domain, old.is_optional) == (new.scope, &new.name, &new.domain, new.is_optional)
+        && match &new.domain {
+            Domain::Integer { .. } => true,
+            Domain::Enum(values) => {
+                values.iter().all(|&value| old_program.symbols[value as usize] == program.symbols[value as usize])
+            }
+            Domain::Symbol { .. } => false,
+        }
 }
 
 struct Binder<'a> {

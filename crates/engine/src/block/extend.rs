@@ -94,7 +94,7 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
         scratch: &'a mut [Word],
     ) -> Offer<'a> {
         let is_additive = extension == Extensions::ADDITIVE;
-        let mut steps = if is_additive { &[] } else { self.model.extensions.steps[extension as usize].as_slice() };
+        let mut steps = if is_additive { &[] } else { &self.model.extensions.steps[extension as usize][..] };
         let lanes = self.create_interpreter(source).run_leading_filters(&mut steps, lanes);
         let (words, operand_masks, lanes): (&[Word], &[Word], _) = match steps {
             [] => (source, &FULL_OPERAND_MASKS, lanes),

@@ -2,24 +2,29 @@
 //! `KeyMasks`).
 
 use super::functions::Functions;
-use super::lower::{Lowering, Target};
+use super::lower::{Lowering, RuleIds, Target};
 use super::{Layout, PrefixTests, RuleLists, Step};
-use crate::IndexSet;
+use crate::model::Change;
+use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_network::ArcId;
-use metaroute_policy::ir::{Shared, Statement};
+use metaroute_policy::ir::{Fingerprint, Shared, compute_fingerprint};
 use metaroute_policy::poll_cancellation;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
+use std::sync::Arc;
 
 /// Masking operands slows every arc, so it is used only if the statements of at least one arc in this many need it.
 const MIN_MASKED_FRACTION: usize = 4;
+const MASKING_SAMPLE_SIZE: usize = 1024;
+/// A model is lowered from the start if more than one arc in this many has changed.
+const MAX_REPLACED_FRACTION: usize = 4;
 
 /// Identifies the steps of an arc.
 pub(crate) type ExtensionId = u32;
 
 pub(crate) struct Extensions {
     /// The steps of each [`ExtensionId`], and whether its arcs have an insertion.
-    pub(crate) steps: Vec<Vec<Step>>,
+    pub(crate) steps: Vec<Arc<[Step]>>,
     pub(crate) has_insertion: Vec<bool>,
     pub(crate) rule_lists: RuleLists,
     pub(crate) prefix_tests: PrefixTests,
@@ -34,6 +39,21 @@ pub(crate) struct Extensions {
     pub(crate) operand_bounds: Vec<u64>,
     /// Whether every operand is an addend, and no step masks one.
     pub(crate) only_adds: bool,
+    /// By the steps of each part, and whether there is an insertion.
+    ids_by_content: HashMap<Fingerprint, ExtensionId>,
+    rule_ids: RuleIds,
+    choices: PartChoices,
+    /// The number of arcs that have been lowered again since the first model, whose earlier steps are still stored.
+    replaced_count: usize,
+}
+
+/// How the parts are lowered. It affects only the speed of the kernel.
+#[derive(Clone)]
+struct PartChoices {
+    /// By part: whether a statement may use an operand that some of its branches mask.
+    may_mask: Vec<bool>,
+    /// The one part whose statements may become insertions.
+    inserting_part: Option<usize>,
 }
 
 /// Sets `bit` of the first payload word, and adds `cost` to the first key word where it was clear. Without it, a router
@@ -45,13 +65,71 @@ pub(crate) struct Insertion {
 }
 
 /// A lowered statement.
-#[derive(Clone, Copy)]
 struct Fragment {
-    /// An index into the distinct lists of steps.
-    steps: usize,
+    /// `None` if there are none.
+    steps: Option<Shared<Vec<Step>>>,
     operand: Option<u64>,
     insertion: Option<Insertion>,
     masks_operand: bool,
+}
+
+/// Lowers each statement when the first arc needs it.
+struct Fragments<'a> {
+    functions: &'a Functions,
+    lowering: Lowering<'a>,
+    choices: PartChoices,
+    /// By part and statement, an index into `lowered`.
+    indexes: Vec<Vec<Option<u32>>>,
+    lowered: Vec<Fragment>,
+}
+
+impl Fragments<'_> {
+    /// The `deny` rules change no register, so any serves as their target.
+    fn get_register(&self, part: usize) -> usize {
+        part % (self.functions.parts.len() - 1)
+    }
+
+    #[inline]
+    fn load_fragment(&mut self, part: usize, arc: usize) -> usize {
+        let id = self.functions.parts[part].ids[arc] as usize;
+        let index = self.indexes[part][id].unwrap_or_else(|| {
+            let fragment = self.lower_fragment(part, id, true);
+            self.lowered.push(fragment);
+            *self.indexes[part][id].insert(self.lowered.len() as u32 - 1)
+        });
+        index as usize
+    }
+
+    fn lower_fragment(&mut self, part: usize, id: usize, has_operand: bool) -> Fragment {
+        poll_cancellation();
+        let (register, statement) = (self.get_register(part), &self.functions.parts[part].statements[id]);
+        let insertion = self.lowering.find_insertion(register, statement);
+        if insertion.is_some() && *self.choices.inserting_part.get_or_insert(part) == part {
+            return Fragment { steps: None, operand: None, insertion, masks_operand: false };
+        }
+        let operand = self.lowering.find_operand(register, statement).filter(|_| has_operand);
+        let steps = self.lowering.lower_statement(statement, Target { register, operand });
+        let masks_operand = std::mem::take(&mut self.lowering.has_masked_operand);
+        if masks_operand && !self.choices.may_mask[part] {
+            return self.lower_fragment(part, id, false);
+        }
+        Fragment { steps: (!steps.is_empty()).then(|| Shared::new(steps)), operand, insertion: None, masks_operand }
+    }
+
+    /// Decides from a sample of the arcs which parts may mask operands.
+    fn choose_masking(&mut self, arc_count: usize) {
+        // An odd step visits both directions of links.
+        let sample = (0..arc_count).step_by((arc_count / MASKING_SAMPLE_SIZE) | 1);
+        for part in 0..self.indexes.len() {
+            let indexes = sample.clone().map(|arc| self.load_fragment(part, arc)).collect_vec();
+            if indexes.iter().filter(|&&index| self.lowered[index].masks_operand).count() * MIN_MASKED_FRACTION
+                <= indexes.len()
+            {
+                self.choices.may_mask[part] = false;
+                self.indexes[part].fill(None);
+            }
+        }
+    }
 }
 
 impl Extensions {
@@ -60,71 +138,104 @@ impl Extensions {
     /// Prohibits every route.
     pub(crate) const CLOSED: ExtensionId = 1;
 
-    pub(crate) fn new(functions: &Functions, layout: &Layout) -> Self {
-        let (arc_count, key_word_count, mut lowering) =
-            (functions.parts[0].ids.len(), layout.key_word_count, Lowering::new(layout));
-        let mut step_lists = IndexSet::from_iter([Vec::new(), vec![Step::PROHIBIT]]);
-        let mut arc_steps = vec![SmallVec::<[usize; 2]>::new(); arc_count];
-        let mut operands = vec![0; arc_count * key_word_count];
-        let (mut insertions, mut inserting_part) = (vec![Insertion::default(); arc_count], None);
-        let mut only_adds = layout.key_masks.iter().all(|masks| masks.raised == 0);
-        // The `deny` rules run first. They change no register, so any serves as their target.
-        let register_count = layout.registers.len();
-        for (part, register) in [(register_count, 0)].into_iter().chain((0..register_count).enumerate()) {
-            let (statements, indexes) = (&functions.parts[part].statements, &functions.parts[part].ids);
-            let mut lower = |statement: &Shared<Statement>, has_operand: bool| {
-                poll_cancellation();
-                let insertion = lowering.find_insertion(register, statement);
-                if insertion.is_some() && *inserting_part.get_or_insert(part) == part {
-                    return Fragment { steps: 0, operand: None, insertion, masks_operand: false };
-                }
-                let operand = lowering.find_operand(register, statement).filter(|_| has_operand);
-                let steps = step_lists.insert_full(lowering.lower_statement(statement, Target { register, operand })).0;
-                Fragment {
-                    steps,
-                    operand,
-                    insertion: None,
-                    masks_operand: std::mem::take(&mut lowering.has_masked_operand),
-                }
+    /// With a `change` that keeps the layout, lowers only the arcs whose statements differ.
+    pub(crate) fn build(functions: &Functions, layout: &Layout, change: Option<&Change>) -> Arc<Self> {
+        let arc_count = functions.parts[0].ids.len();
+        if let Some(Change { old, translation, .. }) = change.filter(|change| change.old.layout == *layout) {
+            let parts = functions.list_changed_parts(&old.functions, translation);
+            let find_kept_arc = |arc| {
+                let is_same = |&old_arc: &ArcId| {
+                    parts.iter().all(|(_, old, new)| old.get_statement(old_arc) == new.get_statement(arc))
+                };
+                translation.find_old_arc(arc).filter(is_same)
             };
-            let mut fragments = statements.iter().map(|statement| lower(statement, true)).collect_vec();
-            if indexes.iter().filter(|&&index| fragments[index as usize].masks_operand).count() * MIN_MASKED_FRACTION
-                > arc_count
-            {
-                only_adds = false;
-            } else {
-                let masked = fragments.iter_mut().zip(statements).filter(|(fragment, _)| fragment.masks_operand);
-                masked.for_each(|(fragment, statement)| *fragment = lower(statement, false));
-            }
-            for (arc, &index) in indexes.iter().enumerate() {
-                let Fragment { steps, operand, insertion, .. } = fragments[index as usize];
-                insertions[arc] = insertion.unwrap_or(insertions[arc]);
-                arc_steps[arc].extend((steps != 0).then_some(steps));
-                operands[arc * key_word_count + layout.fields[register].word] |= operand.unwrap_or(0);
+            let kept_arcs = (0..arc_count as ArcId).map(find_kept_arc).collect_vec();
+            let changed_count = kept_arcs.iter().filter(|arc| arc.is_none()).count();
+            let replaced_count = old.extensions.replaced_count + changed_count;
+            if changed_count == 0 && translation.is_identity() {
+                return old.extensions.clone();
+            } else if changed_count <= arc_count / MAX_REPLACED_FRACTION && replaced_count <= arc_count {
+                return Arc::new(Self {
+                    replaced_count,
+                    ..Self::new(functions, layout, Some((&old.extensions, &kept_arcs)))
+                });
             }
         }
+        Arc::new(Self::new(functions, layout, None))
+    }
 
-        let mut extensions = IndexSet::from_iter([(SmallVec::new(), false), (smallvec![Self::CLOSED as usize], false)]);
-        let intern_extension =
-            |(indexes, insertion): (SmallVec<_>, &Insertion)| match indexes.contains(&(Self::CLOSED as usize)) {
-                true => Self::CLOSED,
-                false => extensions.insert_full((indexes, insertion.bit != 0)).0 as ExtensionId,
-            };
-        let ids = arc_steps.into_iter().zip(&insertions).map(intern_extension).collect();
-        let join_steps = |indexes: &[usize]| indexes.iter().flat_map(|&index| &step_lists[index]).cloned().collect();
+    /// `base` has the old extensions, and for each arc the old one with the same statements.
+    fn new(functions: &Functions, layout: &Layout, base: Option<(&Self, &[Option<ArcId>])>) -> Self {
+        let (arc_count, key_word_count, part_count) =
+            (functions.parts[0].ids.len(), layout.key_word_count, functions.parts.len());
+        let rules = base.map(|(old, _)| (old.prefix_tests.clone(), old.rule_lists.clone(), old.rule_ids.clone()));
+        let mut fragments = Fragments {
+            functions,
+            lowering: Lowering::new(layout, rules.unwrap_or_default()),
+            choices: PartChoices { may_mask: vec![true; part_count], inserting_part: None },
+            indexes: functions.parts.iter().map(|part| vec![None; part.statements.len()]).collect(),
+            lowered: Vec::new(),
+        };
+        let (mut steps, mut has_insertion, mut ids_by_content) = match base {
+            Some((old, _)) => {
+                fragments.choices = old.choices.clone();
+                (old.steps.clone(), old.has_insertion.clone(), old.ids_by_content.clone())
+            }
+            None => {
+                fragments.choose_masking(arc_count);
+                (vec![[].into(), [Step::PROHIBIT].into()], vec![false; 2], HashMap::default())
+            }
+        };
+        let (mut operands, mut insertions) =
+            (vec![0; arc_count * key_word_count], vec![Insertion::default(); arc_count]);
+        let prohibition = Shared::new(vec![Step::PROHIBIT]);
+        let lower_arc = |(arc, (operands, insertion)): (usize, (&mut [u64], &mut Insertion))| {
+            if let Some((old, old_arc)) = base.and_then(|(old, kept_arcs)| Some((old, kept_arcs[arc]?))) {
+                operands.copy_from_slice(old.get_operands(old_arc));
+                *insertion = old.get_insertion(old_arc);
+                return old.get_extension(old_arc);
+            }
+            // The `deny` rules run first.
+            let parts = [part_count - 1].into_iter().chain(0..part_count - 1);
+            let indexes: SmallVec<[_; 8]> = parts.map(|part| (part, fragments.load_fragment(part, arc))).collect();
+            let mut lists = SmallVec::<[_; 8]>::new();
+            for (part, index) in indexes {
+                let fragment = &fragments.lowered[index];
+                lists.extend(&fragment.steps);
+                *insertion = fragment.insertion.unwrap_or(*insertion);
+                operands[layout.fields[fragments.get_register(part)].word] |= fragment.operand.unwrap_or(0);
+            }
+            if lists.contains(&&prohibition) {
+                return Self::CLOSED;
+            } else if lists.is_empty() && insertion.bit == 0 {
+                return Self::ADDITIVE;
+            }
+            *ids_by_content.entry(compute_fingerprint(&(&lists, insertion.bit != 0))).or_insert_with(|| {
+                poll_cancellation();
+                steps.push(lists.iter().flat_map(|list| list.iter()).cloned().collect());
+                has_insertion.push(insertion.bit != 0);
+                steps.len() as ExtensionId - 1
+            })
+        };
+        let ids = operands.chunks_mut(key_word_count).zip(&mut insertions).enumerate().map(lower_arc).collect();
         let combine_operands =
             |word| operands.iter().skip(word).step_by(key_word_count).fold(0, |bound, operand| bound | operand);
+        let Fragments { lowering: Lowering { prefix_tests, rule_lists, ids: rule_ids, .. }, choices, .. } = fragments;
         Self {
-            steps: extensions.iter().map(|(indexes, _)| join_steps(indexes)).collect(),
-            has_insertion: extensions.iter().map(|&(_, has_insertion)| has_insertion).collect(),
-            rule_lists: lowering.rule_lists,
-            prefix_tests: lowering.prefix_tests,
             operand_bounds: (0..key_word_count).map(combine_operands).collect(),
+            only_adds: layout.key_masks.iter().all(|masks| masks.raised == 0) && !choices.may_mask.contains(&true),
+            replaced_count: 0,
+            steps,
+            has_insertion,
+            rule_lists,
+            prefix_tests,
             ids,
             operands,
             insertions,
             key_word_count,
-            only_adds,
+            ids_by_content,
+            rule_ids,
+            choices,
         }
     }
 

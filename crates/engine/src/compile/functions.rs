@@ -3,7 +3,8 @@
 use super::usage::Usage;
 use crate::IndexSet;
 use crate::model::{BoundPolicy, Change};
-use itertools::Itertools;
+use crate::translation::Translation;
+use itertools::{Itertools, izip};
 use metaroute_network::ArcId;
 use metaroute_policy::ir::{ConditionSpecializer, OriginRange, Part, Shared, Specializer, Statement};
 use rayon::prelude::*;
@@ -48,6 +49,17 @@ impl Functions {
             parts: (0..=register_count).into_par_iter().map(build_part).collect(),
             origin_ranges: (0..register_count).into_par_iter().map(build_range).collect(),
         }
+    }
+
+    /// Returns the index and the old and new table of each part in which the statement of some arc may differ.
+    pub(crate) fn list_changed_parts<'a>(
+        &'a self,
+        old: &'a Self,
+        translation: &Translation,
+    ) -> Vec<(usize, &'a Arc<PartTable>, &'a Arc<PartTable>)> {
+        izip!(0.., &old.parts, &self.parts)
+            .filter(|(_, old, new)| !translation.is_identity() || !Arc::ptr_eq(old, new))
+            .collect()
     }
 }
 

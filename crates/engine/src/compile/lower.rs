@@ -6,7 +6,7 @@ use super::{Bits, Insertion, Layout, PrefixTests, SetTable, Stage, Step, Test};
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_policy::ComponentId;
-use metaroute_policy::ir::{Predicate, RuleList, Shared, Statement, Update};
+use metaroute_policy::ir::{Fingerprint, Predicate, RuleList, Shared, Statement, Update, compute_fingerprint};
 
 /// A statement with more rules than this runs them from [`RuleLists`].
 const MAX_INLINE_RULE_COUNT: usize = 4;
@@ -26,22 +26,27 @@ pub(super) struct Lowering<'a> {
     /// Set by each statement that may mask its operand.
     pub(super) has_masked_operand: bool,
     constant_sets: SetTable,
-    test_ids: HashMap<Shared<Predicate>, TestId>,
-    list_ids: HashMap<(RuleList, Target), RuleListId>,
-    action_ids: HashMap<(Shared<Statement>, Target), u32>,
+    pub(super) ids: RuleIds,
+}
+
+/// The item of [`RuleLists`] for each predicate, list and statement that has been lowered. It keeps none of them in memory.
+#[derive(Clone, Default)]
+pub(super) struct RuleIds {
+    tests: HashMap<Fingerprint, TestId>,
+    lists: HashMap<Fingerprint, RuleListId>,
+    actions: HashMap<Fingerprint, u32>,
 }
 
 impl<'a> Lowering<'a> {
-    pub(super) fn new(layout: &'a Layout) -> Self {
+    /// Continues from the results of an earlier lowering for `layout`.
+    pub(super) fn new(layout: &'a Layout, (prefix_tests, rule_lists, ids): (PrefixTests, RuleLists, RuleIds)) -> Self {
         Self {
             layout,
-            prefix_tests: PrefixTests::default(),
-            rule_lists: RuleLists::default(),
+            prefix_tests,
+            rule_lists,
             has_masked_operand: false,
             constant_sets: layout.constant_sets.clone(),
-            test_ids: HashMap::default(),
-            list_ids: HashMap::default(),
-            action_ids: HashMap::default(),
+            ids,
         }
     }
 
@@ -146,28 +151,28 @@ impl<'a> Lowering<'a> {
     }
 
     fn lower_list(&mut self, list: &RuleList, target: Target) -> RuleListId {
-        let key = (list.clone(), target);
-        if let Some(&id) = self.list_ids.get(&key) {
+        let key = compute_fingerprint(&(list, target));
+        if let Some(&id) = self.ids.lists.get(&key) {
             return id;
         }
         let rules =
             list.iter().map(|rule| (self.lower_test(&rule.predicate), self.lower_action(&rule.statement, target)));
         let rules = rules.collect_vec();
-        *self.list_ids.entry(key).or_insert(self.rule_lists.insert_list(&rules))
+        *self.ids.lists.entry(key).or_insert(self.rule_lists.insert_list(&rules))
     }
 
     fn lower_test(&mut self, predicate: &Shared<Predicate>) -> TestId {
         let insert_test =
             || self.rule_lists.insert_test(self.layout.lower_predicate(predicate, &mut self.prefix_tests));
-        *self.test_ids.entry(predicate.clone()).or_insert_with(insert_test)
+        *self.ids.tests.entry(predicate.fingerprint()).or_insert_with(insert_test)
     }
 
     fn lower_action(&mut self, statement: &Shared<Statement>, target: Target) -> u32 {
-        let key = (statement.clone(), target);
-        if let Some(&id) = self.action_ids.get(&key) {
+        let key = compute_fingerprint(&(statement, target));
+        if let Some(&id) = self.ids.actions.get(&key) {
             return id;
         }
         let steps = self.lower_statement(statement, target);
-        *self.action_ids.entry(key).or_insert(self.rule_lists.insert_action(steps))
+        *self.ids.actions.entry(key).or_insert(self.rule_lists.insert_action(steps))
     }
 }

@@ -1,9 +1,10 @@
 //! Long lists of rules, of which a block runs only those that its prefixes and routes can match.
 
 use super::{Step, Test, TestKind};
-use crate::IndexSet;
 use itertools::Itertools;
 use metaroute_policy::PrefixListId;
+use smallvec::SmallVec;
+use std::sync::Arc;
 
 pub(crate) type RuleListId = u32;
 pub(super) type TestId = u32;
@@ -11,13 +12,14 @@ pub(super) type TestId = u32;
 /// The number of rules, or of smaller runs of rules, behind one entry that skips them.
 const SKIP_FAN_OUT: usize = 8;
 
-#[derive(Default)]
+/// A derived model appends to a clone, which shares the items.
+#[derive(Clone, Default)]
 pub(crate) struct RuleLists {
-    lists: Vec<List>,
-    tests: IndexSet<Test>,
-    actions: Vec<Vec<Step>>,
+    lists: Vec<Arc<List>>,
+    tests: Vec<Arc<Test>>,
+    actions: Vec<Arc<[Step]>>,
     /// For each prefix list, the entries that match only its prefixes, each with its rule list.
-    dependents: Vec<Vec<(RuleListId, u32)>>,
+    dependents: Vec<SmallVec<[(RuleListId, u32); 2]>>,
 }
 
 struct List {
@@ -40,18 +42,19 @@ pub(crate) struct ActiveRules(Vec<Vec<u32>>);
 
 impl RuleLists {
     pub(super) fn insert_test(&mut self, test: Test) -> TestId {
-        self.tests.insert_full(test).0 as TestId
+        self.tests.push(test.into());
+        self.tests.len() as TestId - 1
     }
 
     pub(super) fn insert_action(&mut self, steps: Vec<Step>) -> u32 {
-        self.actions.push(steps);
+        self.actions.push(steps.into());
         self.actions.len() as u32 - 1
     }
 
     /// Each rule is a test and an action.
     pub(super) fn insert_list(&mut self, rules: &[(TestId, u32)]) -> RuleListId {
         let (id, mut entries, mut unconditional) = (self.lists.len() as RuleListId, Vec::new(), Vec::new());
-        let rules = rules.iter().filter(|&&(test, _)| self.tests[test as usize] != Test::NEVER);
+        let rules = rules.iter().filter(|&&(test, _)| *self.tests[test as usize] != Test::NEVER);
         let rules = rules.map(|&(test, action)| (test, action, self.find_required_member(test))).collect_vec();
         for run in rules.chunk_by(|left, right| left.2.is_some() && right.2.is_some()) {
             self.append_entries(&mut entries, run);
@@ -59,13 +62,13 @@ impl RuleLists {
         for (index, &(test, _)) in (0..).zip(&entries) {
             match self.find_required_list(test) {
                 Some(prefix_list) => {
-                    self.dependents.resize(self.dependents.len().max(prefix_list + 1), Vec::new());
+                    self.dependents.resize(self.dependents.len().max(prefix_list + 1), SmallVec::new());
                     self.dependents[prefix_list].push((id, index));
                 }
                 None => unconditional.push(index),
             }
         }
-        self.lists.push(List { entries, unconditional });
+        self.lists.push(Arc::new(List { entries, unconditional }));
         id
     }
 
@@ -122,7 +125,7 @@ impl RuleLists {
     pub(crate) fn get_entry(&self, list: RuleListId, index: u32) -> (&Test, EntryAction<&[Step]>) {
         let (test, action) = self.lists[list as usize].entries[index as usize];
         let action = match action {
-            EntryAction::Run(action) => EntryAction::Run(self.actions[action as usize].as_slice()),
+            EntryAction::Run(action) => EntryAction::Run(&*self.actions[action as usize]),
             EntryAction::SkipTo(index) => EntryAction::SkipTo(index),
         };
         (&self.tests[test as usize], action)

@@ -11,7 +11,6 @@ use metaroute_network::{ArcId, RouterId};
 use metaroute_policy::ir::{ConditionSpecializer, Predicate, PredicateId};
 use metaroute_policy::{Action, Component, ComponentKind, Operand, Operation, Preference};
 use smallvec::SmallVec;
-use std::sync::Arc;
 
 type PredicateIds = SmallVec<[PredicateId; 4]>;
 
@@ -38,8 +37,7 @@ pub(super) fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) ->
         ids: HashMap::default(),
         counts_hops: components.map(|(old, new)| is_hop_count(old) && is_hop_count(new)).collect(),
     };
-    let parts = old.functions.parts.iter().zip(&new.functions.parts).enumerate();
-    let parts = parts.filter(|(_, (old, new))| !translation.is_identity() || !Arc::ptr_eq(old, new)).collect_vec();
+    let parts = new.functions.list_changed_parts(&old.functions, translation);
     let is_usable =
         |model: &Model, arc: ArcId| model.network().is_arc_up(arc) && model.get_extension(arc) != Extensions::CLOSED;
     let mut changes = Vec::new();
@@ -50,8 +48,8 @@ pub(super) fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) ->
             let is_usable = is_usable(new, arc);
             let (mut is_unconditional, mut ids) = (old_arc.is_some() != is_usable, PredicateIds::new());
             if let Some(old_arc) = old_arc.filter(|_| is_usable) {
-                for &(part, _) in
-                    parts.iter().filter(|(_, (old, new))| old.get_statement(old_arc) != new.get_statement(arc))
+                for &(part, ..) in
+                    parts.iter().filter(|(_, old, new)| old.get_statement(old_arc) != new.get_statement(arc))
                 {
                     is_unconditional |= !change.has_same_inputs(part, [old_arc, arc]);
                     let (guard, read) = (&change.programs.parts[part], new.bound.read_arc(arc));

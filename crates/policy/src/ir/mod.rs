@@ -23,7 +23,7 @@ use crate::AbsentRank;
 pub use difference::{Guard, ProgramDifference};
 pub use origination::OriginRange;
 pub use predicate::{OriginAs, Predicate};
-pub use shared::Shared;
+pub use shared::{Fingerprint, Shared, compute_fingerprint};
 pub use specialize::{ConditionSpecializer, Part, PredicateId, Specializer, StatementId};
 pub use translate::Translator;
 pub use tuple_set::TupleSet;

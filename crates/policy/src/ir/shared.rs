@@ -7,10 +7,10 @@ use std::sync::{Arc, LazyLock};
 use foldhash::{SharedSeed, quality::FoldHasher};
 
 /// A 128-bit hash. It has random keys, so it is valid only within one process.
-pub(crate) type Fingerprint = u128;
+pub type Fingerprint = u128;
 
 #[inline]
-pub(super) fn compute_fingerprint(value: &impl Hash) -> Fingerprint {
+pub fn compute_fingerprint(value: &impl Hash) -> Fingerprint {
     static SEEDS: LazyLock<[(u64, SharedSeed); 2]> = LazyLock::new(|| {
         let random = RandomState::new();
         [0, 2].map(|index| (random.hash_one(index), SharedSeed::from_u64(random.hash_one(index + 1))))
@@ -40,7 +40,7 @@ impl<T> Shared<T> {
     }
 
     #[inline]
-    pub(crate) fn fingerprint(&self) -> Fingerprint {
+    pub fn fingerprint(&self) -> Fingerprint {
         self.0.0
     }
 }
