@@ -10,6 +10,7 @@ import subprocess
 import threading
 import tomllib
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO
 
@@ -17,6 +18,21 @@ from faults.history import Json
 from faults.namespaces import Namespaces
 
 CONTROLLERS = ["controller-1", "controller-2", "controller-3"]
+
+
+@dataclass
+class FaultState:
+    """The faults in force."""
+
+    workers: set[str]
+    # The nodes that are killed, paused or powered off.
+    down_nodes: set[str]
+    cut_pairs: set[tuple[str, str]]
+    is_cut_one_way: bool = False
+    # The workers that the leader can prove to be stopped, or that an operator has marked so.
+    stopped_workers: set[str] = field(default_factory=set)
+    full_disk_nodes: set[str] = field(default_factory=set)
+    throttled_nodes: set[str] = field(default_factory=set)
 
 
 def find_free_port() -> int:
@@ -36,6 +52,7 @@ class Cluster:
         self.paused_nodes: set[str] = set()
         self.throttled_nodes: set[str] = set()
         self.full_disk_nodes: set[str] = set()
+        self.marked_workers: set[str] = set()
         self.cut_pairs: set[tuple[str, str]] = set()
         self.is_cut_one_way = False
         # The first node that logs this text is paused at once.
@@ -47,6 +64,19 @@ class Cluster:
 
     def list_nodes(self) -> list[str]:
         return CONTROLLERS + self.workers
+
+    def get_fault_state(self) -> FaultState:
+        ended_nodes = set(self.list_nodes()) - set(self.processes)
+        killed_workers = {worker for worker in ended_nodes & set(self.workers) if not self.is_powered_off(worker)}
+        return FaultState(
+            set(self.workers),
+            ended_nodes | self.paused_nodes,
+            self.cut_pairs,
+            self.is_cut_one_way,
+            killed_workers | self.marked_workers,
+            self.full_disk_nodes,
+            self.throttled_nodes,
+        )
 
     def build_command(self, host: str, *arguments: object) -> list[str]:
         prefix = self._namespaces.get_command_prefix(host) if self._namespaces else []
@@ -168,6 +198,7 @@ class Cluster:
         if self._namespaces:
             self._namespaces.restore_packets()
         self.cut_pairs.clear()
+        self.marked_workers.clear()
         self.is_cut_one_way = False
         for node in sorted(self.paused_nodes):
             self.resume_node(node)

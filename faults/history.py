@@ -42,6 +42,8 @@ class Interval:
     faulty_nodes: list[str] = field(default_factory=list)
     # Workers that no quorum of controllers can reach, even through peers, or prove to be stopped.
     isolated_workers: list[str] = field(default_factory=list)
+    # Workers that run although they are marked as stopped, so that rollouts skip them.
+    skipped_workers: list[str] = field(default_factory=list)
     full_disk_workers: list[str] = field(default_factory=list)
     is_one_way: bool = False
     # Whether some two nodes are cut from each other, but connected through others.
@@ -78,6 +80,14 @@ class History:
             if converged_at is not None and converged_at <= operation.start and operation.end <= interval.end:
                 return interval
         return None
+
+
+def read_history_file(path: Path) -> tuple[History, float]:
+    """Returns the history that a `Recorder` wrote to `path`, and the Unix time of its start."""
+    header, *records = map(json.loads, path.read_text().splitlines())
+    operations = [Operation(**record["operation"]) for record in records if "operation" in record]
+    intervals = [Interval(**record["interval"]) for record in records if "interval" in record]
+    return History(sorted(operations, key=lambda operation: operation.start), intervals), header["start_unix_time"]
 
 
 class Recorder:

@@ -154,6 +154,23 @@ class Injector:
         self._cluster.cut_connections([node], peers)
         self._hold_fault(f"partial-partition {node} from {peers}")
 
+    def restart_in_isolation(self) -> None:
+        """A worker that rollouts have skipped starts again, and reaches no other node."""
+        self._cluster.power_off_nodes(worker := self._generator.choice(self._cluster.workers))
+        self._monitor.begin_interval(f"isolated-restart: kill {worker}")
+        self._monitor.end_interval()
+        self._run_admin_command("mark-stopped", worker)
+        self._cluster.marked_workers.add(worker)
+        self._monitor.begin_interval(f"isolated-restart: mark-stopped {worker}")
+        self._monitor.sleep(DETECTION_SECONDS)
+        self._monitor.end_interval()
+        self._cluster.cut_connections([worker], [node for node in self._cluster.list_nodes() if node != worker])
+        self._cluster.start_node(worker)
+        self._monitor.begin_interval(f"isolated-restart: start {worker}", expects_convergence=False)
+        audit = self._monitor.client.run_command("audit", {"node": worker})[0]
+        if not audit.reply.get("converged") or audit.reply["is_version_confirmed"]:
+            raise RunAbortedError(f"{audit}: expected a converged state of an unconfirmed version, got {audit.reply}")
+
     def _split_nodes(self, name: str, is_one_way: bool) -> None:
         nodes = self._cluster.list_nodes()
         side = sorted(self._generator.sample(nodes, self._generator.randint(1, len(nodes) - 1)))
@@ -179,6 +196,7 @@ PARTITIONS: dict[str, Callable[[Injector], None]] = {
     "partition": Injector.partition_fully,
     "one-way-partition": Injector.partition_one_way,
     "partial-partition": Injector.partition_partially,
+    "isolated-restart": Injector.restart_in_isolation,
 }
 FAULTS: dict[str, Callable[[Injector], None]] = {
     "kill": Injector.kill_node,

@@ -122,6 +122,10 @@ def run_workload(job: Job, monitor: Monitor, result: JobResult) -> None:
     read_routes(client, None, timeout=90)
     editor.pull_newest()
     read_history(client, 100_000)
+    read_final_verdicts(client)
+
+
+def read_final_verdicts(client: Client) -> None:
     with ThreadPoolExecutor(4) as pool:
         requests = [{"request_id": request_id, "is_final": True} for request_id in list_request_ids(client)]
         list(pool.map(lambda request: client.run_command("verdict", request, request["request_id"]), requests))

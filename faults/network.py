@@ -59,7 +59,8 @@ class Network:
         prefixes = sorted({row["prefix"] for row in destinations})
         generator.shuffle(prefixes)
         self._withdrawn_prefixes = prefixes[:WITHDRAWN_PREFIX_COUNT]
-        self._announcements = [row for row in destinations if row["prefix"] in self._withdrawn_prefixes]
+        withdrawn_prefixes = set(self._withdrawn_prefixes)
+        self._announcements = [row for row in destinations if row["prefix"] in withdrawn_prefixes]
         self._marker_link, *self._failed_links = generator.sample(sorted(set(map(order_pair, self.links))), 6)
         self._crashed_router = generator.choice(self.links)[0]
         self.sample_prefixes = [prefixes[0], *prefixes[-2:]]

@@ -31,6 +31,7 @@ policy generated = lex(%s)
 """
 DEFAULT_VARIANTS = [POLICY_TEMPLATE % ranking for ranking in RANKINGS]
 UNSAFE_POLICY = POLICY_TEMPLATE % UNSAFE_RANKING
+HARMFUL_POLICY = "policy harmful = filter(distance(max = 255) { originate 0  extend add 1 }) { deny true }\n"
 VALUE_PATTERN = re.compile(r"^let marker_(\w+) = (\d+)\n", re.MULTILINE)
 
 

@@ -4,13 +4,13 @@ import random
 import tempfile
 from pathlib import Path
 
-from faults.client import TIMEOUTS_SECONDS, Client
+from faults.client import DEFAULT_TIMEOUT_SECONDS, TIMEOUTS_SECONDS, Client
 from faults.cluster import CONTROLLERS
 from faults.editor import pull_version
 from faults.expectations import list_commits
 from faults.history import CHANGE_COMMANDS, Json
 from faults.network import read_rows
-from faults.policies import UNSAFE_POLICY
+from faults.policies import HARMFUL_POLICY, UNSAFE_POLICY
 
 
 def verify_policy(client: Client, generator: random.Random) -> None:
@@ -20,6 +20,11 @@ def verify_policy(client: Client, generator: random.Random) -> None:
     client.submit_file(
         "verify", request, client.policies.format_policy(values) if is_safe else UNSAFE_POLICY, "--allow-loss"
     )
+
+
+def verify_harmful_policy(client: Client, _generator: random.Random) -> None:
+    (path := client.cluster.directory / "clients" / "harmful.mr").write_text(HARMFUL_POLICY)
+    client.run_command("verify", {}, path, recorded_command="harmful verify")
 
 
 def read_routes(client: Client, node: str | None, timeout: int) -> None:
@@ -105,5 +110,6 @@ def explain_route(client: Client, generator: random.Random) -> None:
         client.submit_file("explain", {**request, "variant": variant}, text, router, prefix, "--policy")
 
 
-def sweep_regions(client: Client, _generator: random.Random) -> None:
-    client.run_command("sweep", {}, "--failures=region")
+def sweep_regions(client: Client, generator: random.Random) -> None:
+    timeout = generator.choice([min(TIMEOUTS_SECONDS), *[DEFAULT_TIMEOUT_SECONDS] * 3])
+    client.run_command("sweep", {}, "--failures=region", timeout=timeout)

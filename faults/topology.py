@@ -2,9 +2,8 @@
 
 from collections.abc import Iterable
 
-from faults.cluster import CONTROLLERS, Cluster
+from faults.cluster import CONTROLLERS, FaultState
 from faults.history import Interval
-from faults.network import Network
 
 
 def find_components(nodes: set[str], edges: set[tuple[str, str]]) -> list[list[str]]:
@@ -26,31 +25,29 @@ def invert_placement(placement: dict[str, list[str]]) -> dict[str, str]:
 
 
 def create_interval(
-    description: str, start: float, cluster: Cluster, network: Network, placement: dict[str, list[str]]
+    description: str, start: float, faults: FaultState, links: list[tuple[str, str]], placement: dict[str, list[str]]
 ) -> Interval:
-    owners = invert_placement(placement)
-    sessions = {(owners[router], owners[neighbor]) for router, neighbor in network.links} - cluster.cut_pairs
-    running = set(cluster.processes) - cluster.paused_nodes
+    owners, workers, nodes = invert_placement(placement), faults.workers, faults.workers.union(CONTROLLERS)
+    sessions = {(owners[router], owners[neighbor]) for router, neighbor in links} - faults.cut_pairs
+    running = nodes - faults.down_nodes
     # A worker with a full disk stops serving at the next change, and the clients make changes continuously.
-    serving = running - cluster.full_disk_nodes
-    healthy = serving - cluster.throttled_nodes - {node for node, _ in cluster.cut_pairs}
-    connections = {(first, second) for first in running for second in running} - cluster.cut_pairs
+    serving = running - faults.full_disk_nodes
+    healthy = serving - faults.throttled_nodes - {node for node, _ in faults.cut_pairs}
+    connections = {(first, second) for first in running for second in running} - faults.cut_pairs
     sides = [set(side) for side in find_components(running, connections)]
     controlled = {node for side in sides if has_quorum(side) for node in side}
-    workers = set(cluster.workers)
     return Interval(
         description,
         start,
         placement,
         components=find_components(serving & workers, sessions),
-        cut_pairs=sorted(list(pair) for pair in cluster.cut_pairs if workers.issuperset(pair)),
-        faulty_nodes=sorted(set(cluster.list_nodes()) - healthy),
-        isolated_workers=sorted(
-            worker for worker in workers - controlled if worker in cluster.processes or cluster.is_powered_off(worker)
-        ),
-        full_disk_workers=sorted(workers & cluster.full_disk_nodes),
-        is_one_way=cluster.is_cut_one_way,
-        is_partial=any(side.issuperset(pair) for side in sides for pair in cluster.cut_pairs),
+        cut_pairs=sorted(list(pair) for pair in faults.cut_pairs if workers.issuperset(pair)),
+        faulty_nodes=sorted(nodes - healthy),
+        isolated_workers=sorted(workers - controlled - (faults.stopped_workers - running)),
+        skipped_workers=sorted(faults.stopped_workers & running),
+        full_disk_workers=sorted(workers & faults.full_disk_nodes),
+        is_one_way=faults.is_cut_one_way,
+        is_partial=any(side.issuperset(pair) for side in sides for pair in faults.cut_pairs),
         is_available=has_quorum(healthy) and bool(healthy & workers),
         has_quorum=bool(controlled),
     )

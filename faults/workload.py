@@ -43,6 +43,7 @@ def create_request_loops(client: Client, assertions: str) -> list[RequestLoop]:
         RequestLoop([writer.replay_write], 2),
         RequestLoop([writer.probe_token]),
         RequestLoop([partial(readers.verify_policy, client)]),
+        RequestLoop([partial(readers.verify_harmful_policy, client)], 6, idle_ratio=5),
         *[RequestLoop([partial(readers.read_running_network, client)])] * 2,
         *[RequestLoop([partial(readers.read_worker, client)])] * 2,
         RequestLoop([partial(readers.read_stored_data, client)]),

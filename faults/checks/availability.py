@@ -4,16 +4,16 @@ import math
 from collections.abc import Iterator
 
 from faults.checks.edits import is_conflict
+from faults.checks.rollouts import DEADLINE_MARGIN_SECONDS
 from faults.expectations import DETECTION_SECONDS, is_healthy
 from faults.history import History, Operation
-from faults.oracle import Oracle
 
 # A leader without a quorum renews leases for up to 2 s. A lease lasts 5 s from its arrival, which may take 1 s.
 LEASE_EXPIRY_SECONDS = 8
 REQUIRED_COMMANDS = ("verify", "rollout", "inject", "audit", "routes", "status", "history", "verdict", "pull")
 
 
-def check_quorum(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_quorum(history: History, _oracle: object) -> Iterator[str]:
     for operation in (operation for operation in history.operations if "error" not in operation.reply):
         node = operation.request.get("node")
         for interval in history.intervals:
@@ -26,19 +26,28 @@ def check_quorum(history: History, _oracle: Oracle) -> Iterator[str]:
                 yield f"{operation}: has_quorum is true, but the worker is isolated after {interval}"
 
 
-def check_availability(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_availability(history: History, _oracle: object) -> Iterator[str]:
     outages = [interval for interval in history.intervals if not interval.is_available]
     for verify in history.select_operations("verify"):
         overlaps_outage = any(outage.start <= verify.end and verify.start <= outage.end for outage in outages)
         has_verdict = verify.reply.get("phases") or verify.reply.get("state") == "rejected" or is_conflict(verify.reply)
         if not has_verdict and verify.end < math.inf and not overlaps_outage:
             yield f"{verify}: no verdict although a quorum and a worker were available: {verify.reply}"
+
+
+def check_timeouts(history: History, _oracle: object) -> Iterator[str]:
+    for read in history.select_operations("verify", "audit", "diff", "explain", "sweep"):
+        if read.start + read.request["timeout"] + DEADLINE_MARGIN_SECONDS < read.end < math.inf:
+            yield f"{read}: no reply within {DEADLINE_MARGIN_SECONDS} s of its timeout"
+
+
+def check_coverage(history: History, _oracle: object) -> Iterator[str]:
     for command in REQUIRED_COMMANDS:
         if not history.select_results(command):
             yield f"no {command} command returned a result"
 
 
-def check_exit_statuses(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_exit_statuses(history: History, _oracle: object) -> Iterator[str]:
     expected_statuses = {"passed": 0, "deployed": 0, "rejected": 1, "refused": 1, "committed": 3}
     for operation in history.operations:
         expected = 3 if "error" in operation.reply else expected_statuses.get(operation.reply.get("state", ""))
@@ -46,7 +55,7 @@ def check_exit_statuses(history: History, _oracle: Oracle) -> Iterator[str]:
             expected = 2
         elif operation.command == "identity" and operation.reply.get("kind") == "unauthenticated":
             continue  # `check_tokens` judges it.
-        elif operation.request.get("node") and operation.reply.get("is_version_confirmed") is False:
+        elif operation.reply.get("is_version_confirmed") is False:
             expected = 1
         elif operation.command == "audit" and "error" not in operation.reply:
             is_covered = operation.request.get("node") or operation.reply["is_complete"]

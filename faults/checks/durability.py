@@ -11,10 +11,9 @@ from faults.expectations import (
     list_version_records,
 )
 from faults.history import CHANGE_COMMANDS, History
-from faults.oracle import Oracle
 
 
-def check_durable_versions(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_durable_versions(history: History, _oracle: object) -> Iterator[str]:
     observations = [(rollout, rollout.reply["version"]) for rollout in list_commits(history)]
     reads = [
         (read, max((entry["version"] for entry in read.reply["versions"]), default=0))
@@ -29,7 +28,7 @@ def check_durable_versions(history: History, _oracle: Oracle) -> Iterator[str]:
             yield f"{read}: the newest version is {version} after version {confirmed} was confirmed"
 
 
-def check_complete_history(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_complete_history(history: History, _oracle: object) -> Iterator[str]:
     commits = list_commits(history)
     for read in history.select_results("history"):
         listed = {entry["version"] for entry in read.reply["versions"]}
@@ -39,7 +38,7 @@ def check_complete_history(history: History, _oracle: Oracle) -> Iterator[str]:
             yield f"{read}: the confirmed versions {missing} are missing"
 
 
-def check_durable_verdicts(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_durable_verdicts(history: History, _oracle: object) -> Iterator[str]:
     first_records: dict[int, object] = {}
     for operation, serial, verdict in list_version_records(history):
         version, record = (
@@ -50,7 +49,7 @@ def check_durable_verdicts(history: History, _oracle: Oracle) -> Iterator[str]:
             yield f"{operation}: version {version} is {record}, but another reply has {first_records[version]}"
 
 
-def check_stored_verdicts(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_stored_verdicts(history: History, _oracle: object) -> Iterator[str]:
     verdicts = history.select_results("verify", *CHANGE_COMMANDS)
     deployments = list_deployments(history)
     for read, verdict in itertools.product(history.select_operations("verdict"), verdicts):
@@ -66,7 +65,7 @@ def check_stored_verdicts(history: History, _oracle: Oracle) -> Iterator[str]:
             yield f"{read}: the stored verdict is {read.reply}, but {verdict} reported {verdict.reply}"
 
 
-def check_durable_events(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_durable_events(history: History, _oracle: object) -> Iterator[str]:
     statuses = [status for status in history.select_results("status") if not status.request.get("node")]
     verdicts = [verify for verify in history.select_results("verify") if verify.reply["phases"]]
     for read in statuses + verdicts:
@@ -74,7 +73,7 @@ def check_durable_events(history: History, _oracle: Oracle) -> Iterator[str]:
             yield f"{read}: event batch {read.reply['event_serial']} is in force, expected one of {expected}"
 
 
-def check_durable_assertions(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_durable_assertions(history: History, _oracle: object) -> Iterator[str]:
     writes, confirmed = history.select_operations("assertions set"), history.select_results("assertions set")
     verdicts = [verify for verify in history.select_results("verify") if verify.reply["phases"]]
     for read in history.select_results("assertions show") + verdicts:

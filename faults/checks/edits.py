@@ -5,7 +5,6 @@ from collections.abc import Iterator
 from faults.contents import Content, apply_change
 from faults.expectations import compute_contents, list_version_records, map_serials_to_first_attempts
 from faults.history import History, Json
-from faults.oracle import Oracle
 
 CONFLICT_REASON = "cannot be merged"
 
@@ -25,7 +24,7 @@ def find_required_refusal(request: Json, newest_version: int, contents: dict[int
     return "would undo" if request.get("is_unedited_copy") and changed != newest else None
 
 
-def check_merges(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_merges(history: History, _oracle: object) -> Iterator[str]:
     contents, attempts = compute_contents(history), map_serials_to_first_attempts(history)
     records = {verdict["version"]: (serial, verdict) for _, serial, verdict in list_version_records(history)}
     previous_version = 0
@@ -37,7 +36,7 @@ def check_merges(history: History, _oracle: Oracle) -> Iterator[str]:
         previous_version = version
 
 
-def check_contents(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_contents(history: History, _oracle: object) -> Iterator[str]:
     contents = compute_contents(history)
     for read in history.select_results("history", "pull"):
         for entry in read.reply.get("versions", [read.reply]):

@@ -24,7 +24,7 @@ from faults.oracle import Oracle
 DEADLINE_MARGIN_SECONDS = 10
 
 
-def check_acknowledgments(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_acknowledgments(history: History, _oracle: object) -> Iterator[str]:
     serials = map_versions_to_serials(history)
     attempts = map_serials_to_first_attempts(history)
     observations = list_deployments(history)
@@ -33,12 +33,12 @@ def check_acknowledgments(history: History, _oracle: Oracle) -> Iterator[str]:
     for reply, version in observations:
         start = attempts[serials[version]].start if version in serials else -math.inf
         for interval in history.intervals:
-            workers = interval.isolated_workers + interval.full_disk_workers
+            workers = sorted({*interval.isolated_workers, *interval.full_disk_workers} - {*interval.skipped_workers})
             if workers and interval.start <= start and reply.end <= interval.end:
                 yield f"{reply}: version {version} is committed, but {workers} cannot acknowledge it"
 
 
-def check_refusals(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_refusals(history: History, _oracle: object) -> Iterator[str]:
     """A refusal for an audit violation or a digest mismatch hides a wrong table from every other checker."""
     contents = compute_contents(history)
     attempts = history.select_operations("verify", *CHANGE_COMMANDS)
@@ -60,7 +60,7 @@ def check_refusals(history: History, _oracle: Oracle) -> Iterator[str]:
             yield f"{refusal}: refused before its deadline at {deadline:.2f} s"
 
 
-def check_rollout_deadlines(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_rollout_deadlines(history: History, _oracle: object) -> Iterator[str]:
     """Covers the rollouts with no fault of a controller since a leader last answered. A restart extends a timeout."""
     statuses = [status for status in history.select_results("status") if not status.request.get("node")]
     for rollout in history.select_operations(*CHANGE_COMMANDS):
@@ -70,7 +70,7 @@ def check_rollout_deadlines(history: History, _oracle: Oracle) -> Iterator[str]:
                 yield f"{rollout}: no verdict within {DEADLINE_MARGIN_SECONDS} s of its deadline"
 
 
-def check_atomic_rollouts(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_atomic_rollouts(history: History, _oracle: object) -> Iterator[str]:
     serials = map_versions_to_serials(history)
     versions: dict[int, int] = {}
     for version, serial in serials.items():
@@ -84,6 +84,13 @@ def check_atomic_rollouts(history: History, _oracle: Oracle) -> Iterator[str]:
         for state in list_running_states(operation):
             if operation.end < last_listing and state["version"] not in serials:
                 yield f"{operation}: routers forward by version {state['version']}, which was never committed"
+
+
+def check_gate(history: History, _oracle: object) -> Iterator[str]:
+    for verify in history.select_results("harmful verify"):
+        kinds = [finding["kind"] for finding in verify.reply["findings"] if not finding["is_allowed"]]
+        if verify.reply["state"] != "refused" or "loss" not in kinds:
+            yield f"{verify}: a policy that denies every route is {verify.reply['state']}, with the findings {kinds}"
 
 
 def check_verdicts(history: History, oracle: Oracle) -> Iterator[str]:

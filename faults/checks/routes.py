@@ -18,7 +18,7 @@ from faults.oracle import Oracle
 CONVERGENCE_LIMIT_SECONDS = 90
 
 
-def check_convergence_time(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_convergence_time(history: History, _oracle: object) -> Iterator[str]:
     for interval in history.intervals:
         converged_at = math.inf if interval.converged_at is None else interval.converged_at
         duration = min(converged_at, interval.end) - interval.start
@@ -38,7 +38,7 @@ def check_stable_routes(history: History, oracle: Oracle) -> Iterator[str]:
                 yield f"{operation}: {state} is not the stable state of {interval.components} after {interval}"
 
 
-def check_loops_and_stale_paths(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_loops_and_stale_paths(history: History, _oracle: object) -> Iterator[str]:
     for operation in history.operations:
         for state in list_running_states(operation):
             if state.get("violation_count") or state.get("path_errors"):
@@ -56,15 +56,29 @@ def check_completeness(history: History, oracle: Oracle) -> Iterator[str]:
                 yield f"{audit}: {audit.reply} is complete, but is no state of the intended network"
 
 
-def check_unmixed_versions(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_rechecks(history: History, _oracle: object) -> Iterator[str]:
+    """The cluster rebuilds tables that a recheck found wrong, which would hide them from the other checkers."""
+    for status in history.select_results("status"):
+        if status.reply.get("mismatch"):
+            yield f"{status}: a recheck found wrong routes: {status.reply['mismatch']}"
+
+
+def check_unmixed_versions(history: History, _oracle: object) -> Iterator[str]:
     for read in history.select_results("routes"):
         if len(read.reply["route_versions"]) != 1:
             yield f"{read}: one stable state has versions {read.reply['route_versions']}"
 
 
-def check_deployed_version(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_deployed_version(history: History, _oracle: object) -> Iterator[str]:
+    """Only a worker that rollouts skipped while it ran may have an older version, and it must not confirm that."""
     deployments = list_deployments(history)
+    skipped_workers = {worker for interval in history.intervals for worker in interval.skipped_workers}
     for read in history.select_results("audit", "routes", "inject"):
+        if read.reply.get("is_version_confirmed") is False:
+            if not read.request.get("node") or read.reply.get("has_quorum"):
+                yield f"{read}: the version is not confirmed despite a quorum"
+            if read.request.get("node") in skipped_workers:
+                continue
         deployed = max((version for reply, version in deployments if reply.end < read.start), default=0)
         for state in list_running_states(read):
             if state["version"] < deployed:

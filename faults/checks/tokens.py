@@ -5,10 +5,9 @@ from collections.abc import Iterator
 
 from faults.expectations import DETECTION_SECONDS
 from faults.history import History
-from faults.oracle import Oracle
 
 
-def check_tokens(history: History, _oracle: Oracle) -> Iterator[str]:
+def check_tokens(history: History, _oracle: object) -> Iterator[str]:
     """A controller must always be right. A worker has `DETECTION_SECONDS` to learn of a write, without faults."""
     created_at = {write.request["token"]: write.end for write in reversed(history.select_results("token create"))}
     revoked_at = {write.request["token"]: write.end for write in reversed(history.select_results("token revoke"))}

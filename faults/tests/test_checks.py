@@ -141,6 +141,31 @@ class CheckerTest(HistoryTest):
         self.side_audit.start, self.side_audit.end = 39, 40
         self.assert_violation(availability.check_quorum, "the worker is isolated")
 
+    def test_only_a_skipped_worker_has_an_old_unconfirmed_version(self) -> None:
+        self.side_audit.reply |= {"version": 1, "is_version_confirmed": False}
+        self.assert_violation(routes.check_deployed_version, "after version 2 was deployed")
+        self.partition.skipped_workers = ["worker-2"]
+        self.assert_no_violation(routes.check_deployed_version)
+        self.assert_violation(availability.check_exit_statuses, "exit status 0")
+        self.side_audit.reply["is_version_confirmed"] = True
+        self.assert_violation(routes.check_deployed_version, "after version 2 was deployed")
+
+    def test_unconfirmed_version_at_the_leader(self) -> None:
+        self.audit.reply["is_version_confirmed"] = False
+        self.assert_violation(routes.check_deployed_version, "despite a quorum")
+
+    def test_harmful_policy_passes(self) -> None:
+        self.add_operation("harmful verify", 8, {"state": "passed", "findings": []})
+        self.assert_violation(rollouts.check_gate, "is passed")
+
+    def test_recheck_mismatch(self) -> None:
+        self.status.reply["mismatch"] = "the digests differ"
+        self.assert_violation(routes.check_rechecks, "the digests differ")
+
+    def test_read_exceeds_its_timeout(self) -> None:
+        self.audit.end += 11
+        self.assert_violation(availability.check_timeouts, "of its timeout")
+
     def test_refusal_for_a_wrong_table(self) -> None:
         self.refusal.reply["reason"] = "the prepared tables have digest 1, but the dry run has 2"
         self.assert_violation(rollouts.check_refusals, "other than its timeout")
@@ -179,7 +204,7 @@ class CheckerTest(HistoryTest):
     def test_missing_verdict(self) -> None:
         self.verify.reply = {"error": "timeout"}
         self.assert_violation(availability.check_availability, "no verdict")
-        self.assert_violation(availability.check_availability, "no verify command")
+        self.assert_violation(availability.check_coverage, "no verify command")
 
     def test_wrong_exit_status(self) -> None:
         self.rollout.exit_status = 3

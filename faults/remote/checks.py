@@ -1,0 +1,99 @@
+"""The checkers for a history of generated edits, for which only a sample of the expected routes is known."""
+
+from collections.abc import Callable, Iterator
+
+from faults.checks import availability, durability, rollouts, routes
+from faults.expectations import is_same_state, list_commits, list_running_states, map_versions_to_serials
+from faults.history import History, Interval, Operation
+from faults.remote.load import is_refused_for_content
+from faults.remote.samples import get_state_key
+
+
+def find_convergence_time(history: History, interval: Interval, observers: list[str]) -> float | None:
+    """Returns when every observer that runs in `interval` began its last sequence of audits of its own component."""
+    times = [interval.start]
+    for component in interval.components:
+        for observer in set(observers).intersection(component):
+            correct_since = None
+            for audit in history.select_operations("audit"):
+                if audit.request["node"] == observer and interval.start <= audit.end <= interval.end:
+                    is_correct = list_running_states(audit) and sorted(audit.reply["workers"]) == component
+                    correct_since = (correct_since or audit.end) if is_correct else None
+            if correct_since is None:
+                return None
+            times.append(correct_since)
+    return max(times)
+
+
+def check_convergence(history: History, _oracle: object) -> Iterator[str]:
+    for interval in history.intervals:
+        if interval.expects_convergence and interval.converged_at is None:
+            yield f"{interval}: no correct audit before it ended at {interval.end:.2f} s"
+
+
+def check_digests(history: History, _oracle: object) -> Iterator[str]:
+    """Replies about one state agree with its simulation, if it was sampled, and otherwise with each other."""
+    states = {str(sample.request["key"]): (sample, sample.reply) for sample in history.select_results("simulate")}
+    if not states:
+        yield "no reply was compared with a simulation"
+    all_workers = sorted(worker for worker, routers in history.intervals[0].placement.items() if routers)
+    for operation in history.select_results("audit", "verify", "rollout"):
+        for state in operation.reply["phases"] if operation.command == "verify" else list_running_states(operation):
+            key = [state["version"], all_workers] if operation.command == "rollout" else get_state_key(operation)
+            source, expected = states.setdefault(str(key), (operation, state))
+            if not is_same_state(state, expected) or state["violation_count"]:
+                yield f"{operation}: {state} differs from {expected} of {source}"
+
+
+def check_contents(history: History, _oracle: object) -> Iterator[str]:
+    """A version differs from the oldest one that was pulled by exactly the edits that were committed in between."""
+
+    def get_records(operation: Operation) -> set[tuple[str, ...]]:
+        return set(map(tuple, operation.reply["records"]))
+
+    edits = {edit.request["serial"]: get_records(edit) for edit in history.select_results("edit")}
+    serials = map_versions_to_serials(history)
+    oldest, *contents = sorted(history.select_results("version content"), key=lambda read: read.request["version"])
+    for content in contents:
+        included = (edits[serial] for version, serial in serials.items() if version <= content.request["version"])
+        if differences := get_records(content) ^ get_records(oldest).union(*included):
+            yield f"{content}: the version differs from its edits in {sorted(differences)}"
+
+
+def check_verdicts(history: History, _oracle: object) -> Iterator[str]:
+    for change in history.select_results("verify", "rollout"):
+        reason = change.reply["reason"] or ""
+        is_justified = is_refused_for_content(change.reply) or reason.startswith("the timeout of")
+        if change.reply["state"] in ("refused", "rejected") and not is_justified:
+            yield f"{change}: {change.reply['state']}: {reason}"
+    bases = {commit.reply["version"]: commit.reply["base_version"] for commit in list_commits(history)}
+    for previous, version in zip(sorted(bases), sorted(bases)[1:], strict=False):
+        if bases[version] != previous:
+            yield f"version {version} was judged against version {bases[version]}, not {previous}"
+
+
+CHECKERS: dict[str, Callable[[History, None], Iterator[str]]] = {
+    "convergence": check_convergence,
+    "digests": check_digests,
+    "contents": check_contents,
+    "verdicts": check_verdicts,
+    "convergence time": routes.check_convergence_time,
+    "loops and stale paths": routes.check_loops_and_stale_paths,
+    "unmixed versions": routes.check_unmixed_versions,
+    "deployed version": routes.check_deployed_version,
+    "rechecks": routes.check_rechecks,
+    "acknowledgments": rollouts.check_acknowledgments,
+    "rollout deadlines": rollouts.check_rollout_deadlines,
+    "atomic rollouts": rollouts.check_atomic_rollouts,
+    "durable versions": durability.check_durable_versions,
+    "durable verdicts": durability.check_durable_verdicts,
+    "stored verdicts": durability.check_stored_verdicts,
+    "quorum": availability.check_quorum,
+    "availability": availability.check_availability,
+    "timeouts": availability.check_timeouts,
+    "exit statuses": availability.check_exit_statuses,
+}
+
+
+def find_violations(history: History) -> list[str]:
+    return [f"{name}: {violation}" for name, checker in CHECKERS.items() for violation in checker(history, None)]

@@ -1,0 +1,83 @@
+"""Bursts of changes, and readers that observe the running network meanwhile."""
+
+import itertools
+import random
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from faults.checks.edits import is_conflict
+from faults.client import Client
+from faults.history import Json, Operation
+from faults.job import read_final_verdicts, require_deployment
+from faults.readers import read_history, read_routes
+from faults.workload import RequestLoop
+
+BURST_SIZE = 20
+# Every fifth change is a rollout, and the others are verdicts.
+ROLLOUT_PERIOD = 5
+OVERRIDES = [f"--allow={finding}" for finding in ("loss", "diversion", "leak", "overload", "unknown-name")]
+
+
+@dataclass
+class Workload:
+    """Version 1 of the cluster is `policy` on `network`. Each of `edits` is a copy of its directory with one edit."""
+
+    policy: Path
+    network: Path
+    edits: list[Path]
+
+
+def is_refused_for_content(verdict: Json) -> bool:
+    """A generated edit is safe, but it may conflict, repeat another or violate an assertion."""
+    reason = verdict.get("reason") or ""
+    return is_conflict(verdict) or reason.startswith("assertion") or "have no edit" in reason
+
+
+def submit_change(client: Client, workload: Workload, serial: int) -> Operation:
+    request = {"serial": serial, "edit": workload.edits[serial].name}
+    arguments = [workload.edits[serial] / workload.policy.name, "--base-version=1", *OVERRIDES]
+    if serial % ROLLOUT_PERIOD:
+        return client.run_command("verify", request, *arguments)[0]
+    arguments += [f"--request-id=change-{request['edit']}", f"--message={serial}"]
+    return client.repeat_until_decided(lambda: client.run_command("rollout", request, *arguments)[0])
+
+
+def run_load(client: Client, workload: Workload, observers: list[str], duration: float, burst_interval: float) -> None:
+    """The audits of `observers` show when their components have converged."""
+
+    def create_loop(read: Callable[[], object], max_delay_seconds: float) -> RequestLoop:
+        def send_request(_generator: random.Random) -> None:
+            read()
+
+        return RequestLoop([send_request], max_delay_seconds)
+
+    # Readers start after one deployment, so the history has the commit of every version that they can see.
+    stop, serials = threading.Event(), iter(range(len(workload.edits)))
+    first_rollouts = (submit_change(client, workload, serial) for serial in serials if serial % ROLLOUT_PERIOD == 0)
+    require_deployment(next(rollout for rollout in first_rollouts if not is_refused_for_content(rollout.reply)))
+    loops = [
+        create_loop(partial(client.run_command, "status", {}, timeout=10), 2),
+        create_loop(partial(read_routes, client, None, 30), 20),
+        *(create_loop(partial(client.run_command, "audit", {"node": node}), 1) for node in observers),
+    ]
+    with ThreadPoolExecutor(len(loops) + len(workload.edits)) as pool:
+        readers = [pool.submit(loop.run_until_stopped, str(index), stop) for index, loop in enumerate(loops)]
+        try:
+            changes, deadline = [], time.monotonic() + duration
+            while (remaining_seconds := deadline - time.monotonic()) > 0:
+                burst = itertools.islice(serials, BURST_SIZE)
+                changes += [pool.submit(submit_change, client, workload, serial) for serial in burst]
+                time.sleep(min(burst_interval, remaining_seconds))
+            for change in changes:
+                change.result()
+        finally:
+            stop.set()
+    for reader in readers:
+        reader.result()
+    read_history(client, 1)
+    read_final_verdicts(client)
