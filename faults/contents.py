@@ -21,6 +21,17 @@ def merge_values(base: dict[str, int], local: dict[str, int], newest: dict[str, 
     return None if has_conflict else newest | edits
 
 
+def has_undone_edit(request: Json, newest: Content) -> bool:
+    """Returns whether `request` keeps a value that its directory deployed since the `pull`, and that was undone."""
+    return "pulled" in request and any(
+        request["base"][part].get(name) == value != request["pulled"][part].get(name)
+        for part, values in request["submitted"].items()
+        for name, value in values.items()
+        # The other values are serials, which only a rollback decreases.
+        if name != "variant" and newest[part].get(name, 0) < value
+    )
+
+
 def apply_change(request: Json, newest: Content) -> Content | None:
     """Returns `newest` after `request`, or None for a conflict. Without a `base`, submitted parts replace its own."""
     result = dict(newest)

@@ -113,7 +113,7 @@ class Editor:
         base = {part: self._base[part] for part in edit}
         submitted = {part: base[part] | values for part, values in edit.items()}
         write_content(self._client, self._directory, submitted)
-        request = {"base": base, "submitted": submitted}
+        request = {"pulled": self._pulls[-1]["content"], "base": base, "submitted": submitted}
         policy, network = self._directory / "policy.mr", self._directory / "network"
         arguments: list[object] = (
             [policy, "--network", network] if len(edit) == 2 else [policy if "policy" in edit else network]

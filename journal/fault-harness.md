@@ -79,3 +79,25 @@ blocking threads. It was not kept, because small log entries remove the cause. T
 |---|---|---|
 | without the trial | 1, 0, 2 | refused at 60 s, deployed in 33 s, refused at 60 s |
 | with it | 0, 0, 0 | deployed in 31, 40 and 48 s |
+
+## The revised promises
+
+A second reading of the documents found these promises without a check: unconfirmed versions, tokens and pending rollouts across a
+restore, the timeouts of reads, rechecks, and that the gate still refuses during a fault. Each has one now. The exemption
+for an old, unconfirmed version covers only a worker that the harness marked as stopped and started in isolation.
+
+The first run reported 11 violations, all of one new and intended refusal: files that keep an edit after its rollback. Accepting
+that reason everywhere would have weakened the check. The model now predicts the refusal, and requires it. The second run
+reported one, in which the policy had an undone edit and the inventory a conflict. Either reason is right, so the model lists all.
+
+## The target size on separate machines
+
+**The question.** One machine cannot answer these, because its processes share a page cache, memory and a network stack:
+
+- Does a confirmed version survive a real power loss on every machine? A killed process cannot show a missing `fsync`.
+- With 20,000 routers, a million prefixes and a 31 MB policy, do workers of one core and 4 GiB deploy the first version, and
+  reconverge within 30 s of each fault while they also run verdicts? Release 0.3.0 never finished that first dry run, for a
+  reason that loopback hid: the leader sent the policy to each worker again every few seconds.
+- Do 96 workers make a small change slower than 8?
+
+The smallest cluster that answers them has 3 controllers and 96 workers, of which about 200 routers each fit in 4 GiB.

@@ -2,26 +2,31 @@
 
 from collections.abc import Iterator
 
-from faults.contents import Content, apply_change
+from faults.contents import Content, apply_change, has_undone_edit
 from faults.expectations import compute_contents, list_version_records, map_serials_to_first_attempts
 from faults.history import History, Json
 
 CONFLICT_REASON = "cannot be merged"
+UNDONE_EDIT_REASON = "still has an edit"
 
 
 def is_conflict(verdict: Json) -> bool:
-    return CONFLICT_REASON in (verdict.get("reason") or "")
+    return any(text in (verdict.get("reason") or "") for text in (CONFLICT_REASON, UNDONE_EDIT_REASON))
 
 
-def find_required_refusal(request: Json, newest_version: int, contents: dict[int, Content]) -> str | None:
-    """Returns a part of the reason for which `request` must be refused, or None if it applies to `newest_version`."""
+def list_required_refusals(request: Json, newest_version: int, contents: dict[int, Content]) -> list[str]:
+    """Returns a part of each reason for which `request` must be refused at `newest_version`."""
     if request.get("expect_version", newest_version) != newest_version:
-        return "expect"
+        return ["expect"]
     if (newest := contents.get(newest_version)) is None:
-        return None
-    if (changed := apply_change(request, newest)) is None:
-        return CONFLICT_REASON
-    return "would undo" if request.get("is_unedited_copy") and changed != newest else None
+        return []
+    changed = apply_change(request, newest)
+    reasons = {
+        CONFLICT_REASON: changed is None,
+        UNDONE_EDIT_REASON: has_undone_edit(request, newest),
+        "would undo": request.get("is_unedited_copy") and changed != newest,
+    }
+    return [reason for reason, applies in reasons.items() if applies]
 
 
 def check_merges(history: History, _oracle: object) -> Iterator[str]:
@@ -31,8 +36,8 @@ def check_merges(history: History, _oracle: object) -> Iterator[str]:
     for version, (serial, verdict) in sorted(records.items()):
         if verdict["base_version"] < previous_version:
             yield f"version {version} was judged against version {verdict['base_version']}, not {previous_version}"
-        elif reason := find_required_refusal(attempts[serial].request, verdict["base_version"], contents):
-            yield f"{attempts[serial]}: committed as version {version}, expected a refusal with '{reason}'"
+        elif reasons := list_required_refusals(attempts[serial].request, verdict["base_version"], contents):
+            yield f"{attempts[serial]}: committed as version {version}, expected a refusal with {reasons[0]!r}"
         previous_version = version
 
 

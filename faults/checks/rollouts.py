@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator
 
-from faults.checks.edits import find_required_refusal
+from faults.checks.edits import list_required_refusals
 from faults.cluster import CONTROLLERS
 from faults.contents import apply_change, get_variants
 from faults.expectations import (
@@ -53,8 +53,8 @@ def check_refusals(history: History, _oracle: object) -> Iterator[str]:
             if "expect_version" in refusal.request:
                 # The refusal keeps the dry run against the expected version, if another version followed that.
                 newest_version = max(list_newest_versions(history, refusal))
-            expected = find_required_refusal(refusal.request, newest_version, contents)
-            if expected is None or expected not in refusal.reply["reason"]:
+            expected = list_required_refusals(refusal.request, newest_version, contents)
+            if not any(reason in refusal.reply["reason"] for reason in expected):
                 yield f"{refusal}: refused for a reason other than its timeout or a conflict: {refusal.reply['reason']}"
         elif refusal.end < deadline:
             yield f"{refusal}: refused before its deadline at {deadline:.2f} s"

@@ -48,6 +48,11 @@ class EditTest(HistoryTest):
         self.submitted["policy"]["variant"] = 2
         self.assert_violation(edits.check_merges, "cannot be merged")
 
+    def test_undone_edit_is_left_out(self) -> None:
+        base = {"policy": {"variant": 1, "5": 5}}
+        self.edit.request |= {"pulled": {"policy": {"variant": 1}}, "base": base, "submitted": base}
+        self.assert_violation(edits.check_merges, "still has an edit")
+
     def test_conflict_passes_a_dry_run(self) -> None:
         self.verify.request["base"] = self.edit.request["base"]
         self.edit.request["is_safe"] = True
