@@ -1,4 +1,5 @@
-//! Times each stage of the engine for edits of a policy: `benchmark_edits NETWORK POLICY EDITED_POLICY...`.
+//! Times each stage of the engine for edits: `benchmark_edits NETWORK POLICY EDIT...`. An edit is a policy file or a
+//! network directory.
 //!
 //! With `SLICE_COUNT=8` it runs the destinations of one worker in eight.
 
@@ -21,14 +22,25 @@ fn time_stage<T>(name: &str, run: impl FnOnce() -> T) -> T {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let mut paths = std::env::args_os().skip(1).map(PathBuf::from);
-    let network = Network::load(paths.next().ok_or("expected a network directory")?)?;
+    let base_network = Network::load(paths.next().ok_or("expected a network directory")?)?;
     let slice_count = std::env::var("SLICE_COUNT").map_or(Ok(1), |count| count.parse())?;
-    let destinations =
-        network.list_destinations().filter(|&destination| network.get_origin_set(destination) % slice_count == 0);
-    let (destinations, mut base) = (destinations.collect_vec(), None::<Simulation>);
+    let mut base = None::<Simulation>;
     for path in paths {
-        let (sources, progress) = (Sources::load(&path)?, Progress::default());
-        let policy = Arc::new(time_stage("compile", || compile(&sources))?);
+        let (policy, network) = match base.as_ref().filter(|_| path.is_dir()) {
+            Some(base) => (base.model().policy().clone(), time_stage("load   ", || Network::load(&path))?),
+            None => {
+                let sources = Sources::load(&path)?;
+                (Arc::new(time_stage("compile", || compile(&sources))?), base_network.clone())
+            }
+        };
+        let is_in_slice = |&destination: &_| {
+            network
+                .get_originations(destination)
+                .first()
+                .is_some_and(|first| network.get_origin_hash(first.router) % slice_count == 0)
+        };
+        let (destinations, progress) =
+            (network.list_destinations().filter(is_in_slice).collect_vec(), Progress::default());
         let model = Arc::new(time_stage("model", || match &base {
             Some(base) => base.model().derive(policy, network.clone()),
             None => Model::new(policy, network.clone()),
