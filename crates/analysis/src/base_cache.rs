@@ -88,10 +88,10 @@ impl BaseCache {
         overlapping.max_by_key(|(other, _)| get_rank(other)).map(|(_, base)| base)
     }
 
-    /// Returns the model of a cached base on `network`.
+    /// Returns the model of a cached base, if possible one on `network`.
     pub(crate) fn find_model(&self, network: &Network) -> Option<Arc<Model>> {
-        let mut models = self.bases.iter().map(|(_, base)| base.simulation.model().clone());
-        models.find(|model| model.network().shares_attributes_with(network))
+        let models = self.bases.iter().map(|(_, base)| base.simulation.model().clone());
+        models.max_by_key(|model| model.network().shares_attributes_with(network))
     }
 
     pub(crate) fn set_last_result(&self, simulation: Simulation) {

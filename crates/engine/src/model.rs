@@ -6,8 +6,8 @@ use crate::translation::Translation;
 use metaroute_network::{
     ArcContext, ArcId, Bindings, Network, NetworkError, OriginContext, Origination, normalize_unicode,
 };
-use metaroute_policy::ir::{ProgramDifference, Translator};
-use metaroute_policy::{Context, Operand, Policy, Value};
+use metaroute_policy::ir::{Member, ProgramDifference, Rank, Translator};
+use metaroute_policy::{Context, Fact, Operand, Policy, Value};
 use std::sync::{Arc, OnceLock};
 
 /// The packed weight layout and the extension of each arc. The policy must be strictly monotonic.
@@ -123,6 +123,22 @@ impl BoundPolicy {
     pub(crate) fn read_origination(&self, origination: Origination) -> impl Fn(Operand) -> Value {
         let (program, bindings) = (&self.policy.program, &*self.bindings);
         move |operand| OriginContext { program, bindings, origination, prefix: Default::default() }.get_value(operand)
+    }
+
+    /// Returns the rank and the set of each register for a prefix with `facts`, unless the origination is prohibited.
+    pub(crate) fn originate(
+        &self,
+        origination: Origination,
+        facts: &[Fact],
+    ) -> Option<Vec<(Option<Rank>, Vec<Member>)>> {
+        let originate_register = |register| {
+            let mut members = Vec::new();
+            Some((
+                self.translator.originate(register, &self.read_origination(origination), facts, &mut members)?,
+                members,
+            ))
+        };
+        (0..self.policy.program.components.len()).map(originate_register).collect()
     }
 
     /// Whether the originations and their attributes are known to be the same.

@@ -16,7 +16,7 @@ pub(crate) struct PartTable {
     pub(crate) statements: IndexSet<Shared<Statement>>,
     /// The index of the statement of each arc.
     pub(crate) ids: Vec<u32>,
-    pub(super) usage: Usage,
+    pub(crate) usage: Usage,
 }
 
 /// Models share the tables that a change leaves the same.

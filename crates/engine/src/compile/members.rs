@@ -38,7 +38,7 @@ impl Members {
         let is_observed = |member: &&Member| {
             tested.as_ref().is_none_or(|tested| [tested, &costed, &excluded].iter().any(|set| set.contains(member)))
         };
-        let assigned = usage.assignments.iter().flat_map(|(_, members)| members).chain(originated.members.keys());
+        let assigned = usage.assigned.iter().chain(originated.members.keys());
         let tracked =
             assigned.chain(usage.inserted.keys()).filter(is_observed).cloned().sorted_unstable().dedup().collect_vec();
         let assigned_ranks = usage.assignments.iter().filter_map(|(rank, _)| rank.as_ref()).chain(&originated.ranks);

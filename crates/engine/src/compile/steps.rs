@@ -174,33 +174,6 @@ impl Test {
             (_, true) => Vec::new(),
         }
     }
-
-    pub(crate) fn count_nodes(&self) -> usize {
-        1 + if let TestKind::Any(tests) = &self.kind { tests.iter().map(Self::count_nodes).sum() } else { 0 }
-    }
-
-    /// Calls `visit` with the index of each `PrefixIn`.
-    pub(crate) fn for_each_fact(&self, visit: &mut impl FnMut(usize)) {
-        match &self.kind {
-            TestKind::PrefixIn(index) => visit(*index),
-            TestKind::Any(tests) => tests.iter().for_each(|test| test.for_each_fact(visit)),
-            _ => {}
-        }
-    }
-
-    /// Returns the result for a prefix with exactly the sorted `facts`, unless it depends on the route.
-    pub(crate) fn decide(&self, facts: &[usize]) -> Option<bool> {
-        let passes = match &self.kind {
-            TestKind::Always => true,
-            TestKind::PrefixIn(index) => facts.binary_search(index).is_ok(),
-            TestKind::Any(tests) => {
-                let combine = |left, right| if left == Some(false) || right == Some(true) { right } else { left };
-                tests.iter().map(|test| test.decide(facts)).fold(Some(false), combine)?
-            }
-            _ => return None,
-        };
-        Some(passes != self.is_negated)
-    }
 }
 
 impl TestKind {

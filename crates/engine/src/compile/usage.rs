@@ -4,12 +4,13 @@ use foldhash::{HashMap, HashSet};
 use metaroute_policy::ir::{Member, OriginAs, Predicate, Rank, RuleList, Shared, Statement, Update};
 use metaroute_policy::{ComponentId, poll_cancellation};
 
-#[derive(Default, PartialEq)]
-pub(super) struct Usage {
+#[derive(Default)]
+pub(crate) struct Usage {
     /// The members that a predicate names. `None` stands for all members of a register.
     pub(super) tested: HashSet<(ComponentId, Option<Member>)>,
     /// The rank and the set of each assignment.
     pub(super) assignments: HashSet<(Option<Rank>, Vec<Member>)>,
+    pub(super) assigned: HashSet<Member>,
     /// The cost of each inserted member, and of each removed one.
     pub(super) inserted: HashMap<Member, u64>,
     pub(super) removed: HashMap<Member, u64>,
@@ -37,7 +38,21 @@ impl Usage {
             poll_cancellation();
             visitor.visit_statement(statement);
         }
-        visitor.usage
+        let assigned = visitor.usage.assignments.iter().flat_map(|(_, members)| members).cloned().collect();
+        Self { assigned, ..visitor.usage }
+    }
+
+    /// Whether a statement can add `member` to a set, or if not `is_member`, take it out of one.
+    pub(crate) fn can_set_membership(&self, member: &Member, is_member: bool) -> bool {
+        match is_member {
+            true => self.inserted.contains_key(member) || self.assigned.contains(member),
+            false => self.removed.contains_key(member) || !self.assignments.is_empty(),
+        }
+    }
+
+    /// Whether every statement leaves its register unchanged, unless it prohibits the route.
+    pub(crate) fn keeps_register(&self) -> bool {
+        !self.computes_ranks && self.bounds.is_empty() && self.assignments.is_empty()
     }
 
     fn add_update(&mut self, update: &Update) {

@@ -1,5 +1,6 @@
 //! Finds the changed arcs, and lowers what remains of the guards of the policy for each.
 
+use super::class_filter::{Filter, Properties};
 use super::{ArcChange, Budget, Guard, GuardId, UNCONDITIONAL};
 use crate::compile::{Extensions, PrefixTests, Test};
 use crate::model::Change;
@@ -12,28 +13,37 @@ use metaroute_policy::ir::{ConditionSpecializer, Predicate, PredicateId};
 use metaroute_policy::{Action, Component, ComponentKind, Operand, Operation, Preference};
 use smallvec::SmallVec;
 
+/// A larger guard only selects classes, because testing it on a route can cost more than the repair that it saves.
+const MAX_ROUTE_TEST_SIZE: usize = 128;
+
 type PredicateIds = SmallVec<[PredicateId; 4]>;
 
 struct GuardBuilder<'a> {
     model: &'a Model,
     specializer: ConditionSpecializer,
     prefix_tests: PrefixTests,
-    /// Each test, and whether it requires a route that the sender originates.
-    guards: IndexSet<(Test, bool)>,
+    properties: Properties,
+    /// Each test and filter, and whether it requires a route that the sender originates.
+    guards: IndexSet<(Test, Filter, bool)>,
     ids: HashMap<PredicateIds, GuardId>,
     /// By register: whether it is positive in every learned route of both models.
     counts_hops: Vec<bool>,
 }
 
 /// Returns `None` if the guards exceed `budget`.
-pub(super) fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) -> Option<(Vec<Guard>, PrefixTests)> {
+pub(super) fn compare_arcs(
+    change: &Change,
+    new: &Model,
+    budget: &mut Budget,
+) -> Option<(Vec<Guard>, PrefixTests, Properties)> {
     let Change { old, translation, .. } = *change;
     let components = old.policy().program.components.iter().zip(&new.policy().program.components);
     let mut builder = GuardBuilder {
         model: new,
         specializer: ConditionSpecializer::default(),
         prefix_tests: PrefixTests::default(),
-        guards: IndexSet::from_iter([(Test::ALWAYS, false)]),
+        properties: Properties::default(),
+        guards: IndexSet::from_iter([(Test::ALWAYS, Filter::ALWAYS, false)]),
         ids: HashMap::default(),
         counts_hops: components.map(|(old, new)| is_hop_count(old) && is_hop_count(new)).collect(),
     };
@@ -62,10 +72,10 @@ pub(super) fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) ->
             }
         }
     }
-    let create_guard = |(test, requires_origin)| Guard { test, requires_origin, changes: Vec::new() };
+    let create_guard = |(test, filter, requires_origin)| Guard { test, filter, requires_origin, changes: Vec::new() };
     let mut guards = builder.guards.into_iter().map(create_guard).collect_vec();
     changes.into_iter().for_each(|change| guards[change.guard as usize].changes.push(change));
-    Some((guards, builder.prefix_tests))
+    Some((guards, builder.prefix_tests, builder.properties))
 }
 
 impl GuardBuilder<'_> {
@@ -77,8 +87,13 @@ impl GuardBuilder<'_> {
         let (layout, predicate) =
             (&self.model.layout, Predicate::any(ids.iter().map(|&id| self.specializer.build_predicate(id))));
         budget.charge_nodes(predicate.count_nodes())?;
-        let test = layout.lower_predicate(&layout.weaken_predicate(&predicate, true), &mut self.prefix_tests);
-        let id = self.guards.insert_full((test, requires_zero_hops(&predicate, &self.counts_hops))).0 as GuardId;
+        let test = match predicate.count_nodes() <= MAX_ROUTE_TEST_SIZE {
+            true => layout.lower_predicate(&layout.weaken_predicate(&predicate, true), &mut self.prefix_tests),
+            false => Test::ALWAYS,
+        };
+        let filter = self.properties.build_filter(self.model, &predicate, true);
+        let id =
+            self.guards.insert_full((test, filter, requires_zero_hops(&predicate, &self.counts_hops))).0 as GuardId;
         Some(*self.ids.entry(ids).or_insert(id))
     }
 }

@@ -1,6 +1,7 @@
 //! The arcs and originations whose results differ between two models.
 
 mod arcs;
+mod class_filter;
 mod originations;
 
 use crate::compile::{Layout, PrefixInputs, PrefixTests, Test};
@@ -9,6 +10,7 @@ use crate::simd::LaneMask;
 use crate::table::FIRST_ARC_SLOT;
 use crate::translation::Translation;
 use crate::{ClassId, LANE_COUNT, Model, Table};
+use class_filter::{Filter, OpenGuards};
 use itertools::Itertools;
 use metaroute_network::{DestinationId, Network, RouterId};
 use metaroute_policy::{Signatures, poll_cancellation};
@@ -21,8 +23,6 @@ const UNCONDITIONAL: GuardId = 0;
 const MAX_CHANGED_FRACTION: usize = 8;
 /// About a millisecond, in which the guards of a small network are never refused.
 const MIN_BUDGET: usize = 100_000;
-/// A larger guard only selects prefixes, because testing it on a route can cost more than the repair that it saves.
-const MAX_ROUTE_TEST_SIZE: usize = 128;
 
 /// An arc of the new network whose extension may differ from the old one for the routes that pass its *guard*.
 pub(crate) struct ArcChange {
@@ -35,6 +35,7 @@ pub(crate) struct ArcChange {
 struct Guard {
     /// A test of the prefix and of the sender's route in the new layout.
     test: Test,
+    filter: Filter,
     /// Whether only a route passes that the sender originates.
     requires_origin: bool,
     changes: Vec<ArcChange>,
@@ -47,8 +48,8 @@ pub(crate) struct Difference<'a> {
     prefix_tests: PrefixTests,
     /// Those of the classes, for the prefix lists that the guards read.
     signatures: Signatures,
-    /// For each distinct signature, the guards that have a change and can pass.
-    open_guards: Vec<Vec<GuardId>>,
+    /// Those that have a change.
+    open_guards: OpenGuards,
     /// For each class, the routers whose origination has appeared, disappeared or changed.
     origins: Vec<SmallVec<[RouterId; 2]>>,
 }
@@ -75,16 +76,17 @@ impl<'a> Difference<'a> {
     ) -> Option<Self> {
         let change = Change::new(old, &new.bound, translation)?;
         let mut budget = Budget(MIN_BUDGET + new.network().arc_count() * destinations.len().div_ceil(LANE_COUNT));
-        let (mut guards, prefix_tests) = arcs::compare_arcs(&change, new, &mut budget)?;
+        let (guards, prefix_tests, properties) = arcs::compare_arcs(&change, new, &mut budget)?;
         let prefixes = destinations.iter().map(|&destination| new.network().get_prefix(destination)).collect_vec();
         let programs = &change.programs;
         let lists = programs.parts.iter().chain([&programs.originations]).flat_map(|guard| guard.list_prefix_lists());
         let signatures = Signatures::new(lists.unique(), &prefixes);
-        let open_guards = list_open_guards(&guards, &prefix_tests, &signatures, &mut budget)?;
-        guards
-            .iter_mut()
-            .filter(|guard| guard.test.count_nodes() > MAX_ROUTE_TEST_SIZE)
-            .for_each(|guard| guard.test = Test::ALWAYS);
+        let filters = guards
+            .iter()
+            .zip(0..)
+            .filter(|(guard, _)| !guard.changes.is_empty())
+            .map(|(guard, id)| (&guard.filter, id));
+        let open_guards = OpenGuards::new(new, (filters, &properties), (destinations, &signatures), &mut budget)?;
         let origins = originations::compare_originations(&change, destinations, &signatures);
         Some(Self { layout: &new.layout, guards, prefix_tests, signatures, open_guards, origins })
     }
@@ -122,7 +124,7 @@ impl<'a> Difference<'a> {
     }
 
     fn get_open_guards(&self, class: ClassId) -> &[GuardId] {
-        &self.open_guards[self.signatures.ids[class as usize] as usize]
+        self.open_guards.get_guards(class as usize)
     }
 
     pub(crate) fn get_guard(&self, change: &ArcChange) -> &Test {
@@ -140,29 +142,6 @@ impl<'a> Difference<'a> {
         let guards = self.guards.iter().zip(guard_lanes).filter(|&(_, lanes)| lanes != 0);
         (inputs, guards.flat_map(|(guard, lanes)| guard.changes.iter().map(move |change| (change, lanes))).collect())
     }
-}
-
-/// A guard is evaluated only for the empty signature, and for those with a fact that it reads.
-fn list_open_guards(
-    guards: &[Guard],
-    tests: &PrefixTests,
-    signatures: &Signatures,
-    budget: &mut Budget,
-) -> Option<Vec<Vec<GuardId>>> {
-    let (mut readers, mut open_by_default) = (vec![Vec::new(); tests.facts.len()], Vec::new());
-    let sizes = guards.iter().map(|guard| guard.test.count_nodes()).collect_vec();
-    for (id, guard) in (0..).zip(guards).filter(|(_, guard)| !guard.changes.is_empty()) {
-        guard.test.for_each_fact(&mut |index| readers[index].push(id));
-        open_by_default.extend((guard.test.decide(&[]) != Some(false)).then_some(id));
-    }
-    let list_guards = |signature: &metaroute_policy::Signature| {
-        let facts = signature.iter().filter_map(|fact| tests.facts.get_index_of(fact)).sorted_unstable().collect_vec();
-        let ids: Vec<GuardId> = facts.iter().flat_map(|&index| &readers[index]).copied().sorted().dedup().collect();
-        budget.charge_nodes(open_by_default.len() + ids.iter().map(|&id| sizes[id as usize]).sum::<usize>())?;
-        let open = ids.iter().filter(|&&id| guards[id as usize].test.decide(&facts) != Some(false));
-        Some(open_by_default.iter().filter(|id| ids.binary_search(id).is_err()).chain(open).copied().collect())
-    };
-    signatures.distinct.iter().map(list_guards).collect()
 }
 
 impl Model {

@@ -1,9 +1,9 @@
 //! Finds the originations that have appeared, disappeared or changed their weight.
 
-use crate::model::{BoundPolicy, Change};
+use crate::model::Change;
 use itertools::{EitherOrBoth, Itertools};
 use metaroute_network::{DestinationId, Network, Origination, RouterId};
-use metaroute_policy::{Fact, Signatures, poll_cancellation};
+use metaroute_policy::{Signatures, poll_cancellation};
 use smallvec::SmallVec;
 
 /// Returns the routers of such originations for each of `destinations`, whose `signatures` cover the lists of the guard.
@@ -49,25 +49,13 @@ pub(super) fn compare_originations(
     let signatures = Signatures::new(crate::IndexSet::from_iter(lists), &prefixes);
     for (index, (class, sides)) in candidates.into_iter().enumerate() {
         poll_cancellation();
-        origins[class].extend(has_other_weight(sides, signatures.get_signature(index)).then_some(sides[1].1.router));
+        let [old, new] =
+            sides.map(|(policy, origination)| policy.originate(origination, signatures.get_signature(index)));
+        origins[class].extend((old != new).then_some(sides[1].1.router));
     }
     origins
 }
 
 fn list_live_originations(network: &Network, destination: DestinationId) -> impl Iterator<Item = Origination> {
     network.get_originations(destination).iter().copied().filter(|entry| network.is_router_live(entry.router))
-}
-
-fn has_other_weight(sides: [(&BoundPolicy, Origination); 2], facts: &[Fact]) -> bool {
-    let [old, new] = sides.map(|(policy, origination)| {
-        let originate = |register| {
-            let mut members = Vec::new();
-            Some((
-                policy.translator.originate(register, &policy.read_origination(origination), facts, &mut members)?,
-                members,
-            ))
-        };
-        (0..policy.policy.program.components.len()).map(originate).collect::<Option<Vec<_>>>()
-    });
-    old != new
 }

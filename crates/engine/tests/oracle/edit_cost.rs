@@ -99,6 +99,26 @@ fn cost_and_digest_do_not_depend_on_how_a_policy_is_written() {
 }
 
 #[test]
+fn rule_for_one_origin_as_runs_only_the_classes_that_originate_it() {
+    let network = create_network();
+    let list_asns = |destination| {
+        network
+            .get_originations(destination)
+            .iter()
+            .map(|entry| network.get_router_attribute(entry.router, "asn").unwrap())
+    };
+    let (asn, base) = (
+        list_asns(7).next().unwrap(),
+        converge_simulation(&compile_files(&format_filter("deny false"), &[]), &network),
+    );
+    let expected = base.classes().iter().filter(|destinations| list_asns(destinations[0]).contains(&asn)).count();
+    assert!(expected < base.classes().len());
+    let (run_count, _) =
+        measure_edit(&base, &compile_files(&format_filter(&format!("deny route.origin_as has {asn}")), &[]));
+    assert_eq!(run_count, expected as u64);
+}
+
+#[test]
 fn edit_of_every_link_attempts_no_repair() {
     let base = converge_simulation(&compile_files(&format_filter("deny route.hops > 99"), &[]), &create_network());
     let (run_count, _) = measure_edit(&base, &compile_files(&format_filter("deny route.hops > 2"), &[]));
