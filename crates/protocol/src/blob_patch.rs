@@ -27,13 +27,18 @@ impl BlobPatch {
         let reference = PatchReference { old: old.id(), new: new.id(), patch: blob.id() };
         (2 * blob.id().length < new.id().length).then_some(Self { reference, blob })
     }
+
+    /// Returns the bytes of the new blob, without hashing them.
+    pub fn apply(&self, old: &Blob) -> Option<Bytes> {
+        Some(self.blob.decode::<BytePatch>().ok()?.apply(old.bytes())?.into())
+    }
 }
 
 impl BlobStore {
     /// Adds the result of the patch, if its inputs are stored. A wrong result has another identifier than `new`.
-    pub fn apply_patch(&mut self, PatchReference { old, patch, .. }: PatchReference) -> Option<BlobId> {
-        let bytes = self.decode::<BytePatch>(patch).ok()?.apply(self.get(old)?.bytes())?;
-        Some(self.insert(Bytes::from(bytes).into()))
+    pub fn apply_patch(&mut self, reference: PatchReference) -> Option<BlobId> {
+        let bytes = BlobPatch { reference, blob: self.get(reference.patch)? }.apply(&self.get(reference.old)?)?;
+        Some(self.insert(bytes.into()))
     }
 }
 

@@ -110,7 +110,8 @@ impl Cluster {
             }
             _ => request.policy = Some(policy),
         }
-        let submission = Box::new(Submission::prepare(marker, request.clone()).unwrap());
+        let submission =
+            Box::new(Submission::prepare(marker, request.clone(), self.leader.state.get_committed_policy()).unwrap());
         self.start_client(
             move || Request::Write(Write::RollOut(submission.clone())),
             move |cluster, response| {

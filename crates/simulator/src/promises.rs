@@ -63,8 +63,10 @@ impl Cluster {
             timeout,
             ..Default::default()
         };
-        let submission = Submission::prepare("admin".to_owned(), request).unwrap();
-        self.send_submission(Submission { inventory: network.map(Blob::encode), ..submission });
+        let mut submission =
+            Submission::prepare("admin".to_owned(), request, self.leader.state.get_committed_policy()).unwrap();
+        submission.inventory = network.map(Blob::encode);
+        self.send_submission(submission);
     }
 
     fn send_submission(&mut self, submission: Submission) {
@@ -193,7 +195,7 @@ impl Cluster {
         self.list_running().into_iter().for_each(|id| self.start_worker(id));
         self.elect_leader();
         for (submission, first) in std::mem::take(&mut self.leader.history.verdicts) {
-            let sources = Blob::encode(submission.request.policy.as_ref().unwrap()).id();
+            let sources = submission.get_policy_id().unwrap();
             self.send_submission(submission);
             self.wait_for_clients();
             let History { committed, verdicts, .. } = &self.leader.history;

@@ -2,14 +2,19 @@
 //! small edit adds one or two chunks however large its file is.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use fastcdc::v2020::FastCDC;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Blob, BlobId, Bytes, encode_value};
+use quick_cache::sync::Cache;
 
 use super::HistoryReader;
 
 const AVERAGE_CHUNK_BYTES: u32 = 32 << 10;
+
+/// The edits of a burst have a few bases in common.
+static RECENT_CONTENTS: LazyLock<Cache<BlobId, Blob>> = LazyLock::new(|| Cache::new(2));
 
 /// The archive key of a blob, whose value is the list of its chunks' IDs in postcard.
 fn format_content_key(id: BlobId) -> String {
@@ -25,6 +30,10 @@ impl HistoryReader<'_> {
         if let Some(blob) = self.state.blobs.get(id) {
             return Ok(blob);
         }
+        RECENT_CONTENTS.get_or_insert_with(&id, || self.read_chunks(id))
+    }
+
+    fn read_chunks(&self, id: BlobId) -> ApiResult<Blob> {
         let create_error = || ApiError::internal(format!("the archive has no intact copy of blob {id:?}"));
         let read_record = |key: String| self.read_bytes(&key)?.ok_or_else(create_error);
         let chunk_ids: Vec<BlobId> =

@@ -1,5 +1,7 @@
 //! A client's side of a rollout: its submission, and the wait for its verdict.
 
+use std::sync::Arc;
+
 use metaroute_api::{ApiError, ApiResult, check_policy};
 use metaroute_merge::{InventoryDiff, SourceDiff};
 use metaroute_policy::Sources;
@@ -8,7 +10,10 @@ use metaroute_protocol::{Blob, BlobId, RolloutRequest, Verdict, VerdictState};
 use super::writes::Step;
 use super::{Leader, Response};
 use crate::history::StoredVersion;
-use crate::state::{Change, Rollout, decode_json, encode_json, format_dry_run_key, format_rollout_key};
+use crate::resolution::QueuedPolicy;
+use crate::state::{
+    Change, Rollout, decode_json, encode_json, format_bad_input_key, format_dry_run_key, format_rollout_key,
+};
 
 /// The most rollouts in progress.
 const MAX_ROLLOUT_COUNT: usize = 64;
@@ -17,10 +22,11 @@ const MAX_ROLLOUT_COUNT: usize = 64;
 #[derive(Clone, Debug)]
 pub struct Submission {
     pub author: String,
-    /// Its `network` is `None`.
+    /// Its `policy` and `network` are `None`.
     pub request: RolloutRequest,
-    /// The result of checking `request.policy`.
-    pub check: Option<Verdict>,
+    policy: Option<Arc<QueuedPolicy>>,
+    /// The result of checking `policy`, unless that is left until after the merge.
+    check: Option<Verdict>,
     /// The parsed `network`.
     pub inventory: Option<Blob>,
     /// Identifies the policy, `rollback_version`, `rollback_inventory` and `network`.
@@ -28,19 +34,30 @@ pub struct Submission {
 }
 
 impl Submission {
-    /// Checks the policy and parses the inventory, which may take seconds.
-    pub fn prepare(author: String, mut request: RolloutRequest) -> ApiResult<Self> {
+    /// Checks the policy and parses the inventory, which may take seconds. `committed` is any committed policy.
+    pub fn prepare(author: String, mut request: RolloutRequest, committed: Option<Blob>) -> ApiResult<Self> {
         let policy_hash = request.policy.as_ref().map(Sources::compute_hash);
         let content = (policy_hash, request.rollback_version, &request.network);
         // A request without `rollback_inventory` keeps the hash that database formats 1 and 2 stored.
         let content_id =
             if request.rollback_inventory { Blob::encode(&(content, true)) } else { Blob::encode(&content) }.id();
-        let (policy, check) = request.policy.as_ref().map(check_policy).transpose()?.unzip();
+        // A merge may change the policy, and one proof is enough.
+        let needs_early_check = request.network.is_some()
+            || (request.base.base_version.is_none() && request.base.policy_checkout.is_none());
+        let (policy, check) =
+            request.policy.as_ref().filter(|_| needs_early_check).map(check_policy).transpose()?.unzip();
         let network = request.network.take().map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
         if let Some((network, policy)) = network.as_ref().zip(policy) {
             network.bind(&policy.program).map_err(ApiError::bad_input)?;
         }
-        Ok(Self { author, request, check, inventory: network.as_ref().map(Blob::encode), content_id })
+        let policy = request.policy.take().map(|policy| QueuedPolicy::new(&Arc::new(policy).into(), committed));
+        let (policy, inventory) = (policy.transpose()?.map(Arc::new), network.as_ref().map(Blob::encode));
+        Ok(Self { author, request, policy, check, inventory, content_id })
+    }
+
+    /// Identifies the submitted `Sources`.
+    pub fn get_policy_id(&self) -> Option<BlobId> {
+        self.policy.as_ref().map(|policy| policy.id())
     }
 }
 
@@ -55,11 +72,14 @@ impl Leader {
                 ..decode_json::<StoredVersion>(record)?.verdict
             })));
         }
-        if let Some(verdict) = self.read_record(&format_rollout_key(request_id))? {
+        let read_record = |key: String| self.options.environment.read_record(&key).map_err(ApiError::unavailable);
+        if let Some(verdict) = self.read_record::<Verdict>(&format_rollout_key(request_id))? {
+            if read_record(format_bad_input_key(request_id))?.is_some() {
+                return Err(ApiError::bad_input(verdict.reason.unwrap_or_default()));
+            }
             return Ok(Step::Respond(Response::Verdict(verdict)));
         }
-        let dry_run = self.options.environment.read_record(&format_dry_run_key(request_id));
-        if dry_run.map_err(ApiError::unavailable)?.is_some() {
+        if read_record(format_dry_run_key(request_id))?.is_some() {
             return Err(ApiError::bad_input(format!("request_id `{request_id}` belongs to a dry run; use a new one")));
         }
         if self.is_proposing {
@@ -72,13 +92,15 @@ impl Leader {
     }
 
     fn create_rollout(&self, submission: &Submission) -> ApiResult<Vec<Change>> {
-        let Submission { author, request, inventory, .. } = submission;
-        let (check, sources) = (self.find_check(submission)?, request.policy.as_ref().map(Blob::encode));
+        let Submission { author, request, policy, inventory, .. } = submission;
+        let (check, patch) = (self.find_check(submission)?, policy.as_ref().and_then(|policy| policy.patch.as_ref()));
         let rollout = Rollout {
             request_id: request.request_id.clone(),
             author: author.clone(),
             message: request.message.clone(),
-            sources: sources.as_ref().map(Blob::id),
+            sources: submission.get_policy_id(),
+            sources_patch: patch.map(|patch| patch.reference),
+            needs_check: policy.is_some() && submission.check.is_none(),
             policy_name: check.policy_name.clone(),
             properties: check.properties.clone(),
             inventory: inventory.as_ref().map(Blob::id),
@@ -96,15 +118,16 @@ impl Leader {
             _ if check.state == VerdictState::Rejected => check,
             Err(reason) => Verdict { reason: Some(reason), ..rollout.create_verdict() },
             Ok(()) => {
-                let blobs = inventory.iter().cloned().chain(sources).map(Change::InsertBlob);
+                let sources = patch.map(|patch| &patch.blob).or(policy.as_ref().map(|policy| &policy.blob));
+                let blobs = inventory.iter().chain(sources).cloned().map(Change::InsertBlob);
                 return Ok(blobs.chain([Change::SubmitRollout(rollout)]).collect());
             }
         };
-        let policies = self.intent.as_ref().zip(request.policy.as_ref());
+        let policies = self.intent.as_ref().zip(policy.as_ref().map(|policy| policy.load_sources()).transpose()?);
         let verdict = encode_json(&Verdict {
             request_id: Some(rollout.request_id.clone()),
             base_version: newest,
-            source_diff: policies.map(|(intent, policy)| SourceDiff::compute(&intent.policy, policy)),
+            source_diff: policies.map(|(intent, policy)| SourceDiff::compute(&intent.policy, &policy)),
             inventory_diff: (inventory.is_none() && !request.rollback_inventory).then(InventoryDiff::default),
             ..verdict
         });
@@ -112,14 +135,17 @@ impl Leader {
     }
 
     /// Checks the versions that the request names, and returns a verdict with the name and properties of its policy.
-    fn find_check(&self, Submission { request, check, inventory, .. }: &Submission) -> ApiResult<Verdict> {
+    fn find_check(&self, Submission { request, policy, check, inventory, .. }: &Submission) -> ApiResult<Verdict> {
         let (history, newest) = (self.get_history(), self.state.get_committed_version());
-        if newest == 0 && (request.policy.is_none() || inventory.is_none()) {
+        if newest == 0 && (policy.is_none() || inventory.is_none()) {
             return Err(ApiError::bad_input("the first rollout of a cluster needs both a policy and a network"));
         }
         request.base.base_version.map(|version| history.read_version(version)).transpose()?;
         match check {
             Some(check) => Ok(check.clone()),
+            None if policy.is_some() => {
+                Ok(Verdict { policy_name: self.state.policy_name.clone(), ..Verdict::default() })
+            }
             None => Ok(history.read_version(request.rollback_version.unwrap_or(newest))?.verdict),
         }
     }

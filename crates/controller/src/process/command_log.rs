@@ -29,6 +29,7 @@ pub(super) fn log_command(command: &Command) {
             | Change::ArchiveRecord { .. }
             | Change::ReserveVersions(_)
             | Change::InsertBlob(_)
+            | Change::PatchBlob { .. }
             | Change::RecordRequest(_)
             | Change::ReserveVersion
             | Change::SetPlacement(_) => {}

@@ -1,13 +1,17 @@
 //! Operations that run a job on the workers: explanations, sweeps and full diffs.
 
-use super::{Controller, service::expect_variant, snapshot::Snapshot};
+use super::{
+    Controller,
+    service::expect_variant,
+    snapshot::{ResolvedEdit, Snapshot},
+};
 use crate::leader::{Intent, JobPlan, Request, Response};
 use crate::resolution::Edit;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use metaroute_analysis::{DIFF_CSV_HEADER, DiffRows, JobOutput, JobReport, Task};
-use metaroute_api::{ApiError, ApiResult, Caller, CsvStream, Deadline, check_policy, run_computation};
+use metaroute_api::{ApiError, ApiResult, Caller, CsvStream, Deadline, run_computation};
 use metaroute_policy::Sources;
-use metaroute_protocol::{Base, Blob, Bytes, DiffRequest, Timeout};
+use metaroute_protocol::{Base, Bytes, DiffRequest, Timeout};
 use std::sync::Arc;
 
 /// The slices of a full diff that are computed ahead of the client.
@@ -69,13 +73,8 @@ impl Controller {
 
 /// Proves `policy`, and merges it into the version of `snapshot` if it has a base.
 fn resolve_policy(snapshot: &Snapshot, author: String, policy: Sources, base: Base) -> ApiResult<Arc<Sources>> {
-    let (mut verdict, mut policy) = (check_policy(&policy)?.1, Arc::new(policy));
-    if base != Base::default() {
-        let blob = Some(Blob::encode(&policy));
-        let edit = Edit { author, policy: blob, check: verdict, base, is_dry_run: true, ..Edit::default() };
-        let resolution = snapshot.resolve_edit(&edit)?;
-        (verdict, policy) = (resolution.verdict, resolution.policy);
-    }
+    let edit = Edit { author, policy: Some(Arc::new(policy).into()), base, is_dry_run: true, ..Edit::default() };
+    let ResolvedEdit { policy, verdict, .. } = snapshot.resolve_edit(edit)?;
     match verdict.reason {
         Some(reason) => Err(ApiError::bad_input(format!("the policy is {}:\n{reason}", verdict.state))),
         None => Ok(policy),

@@ -108,8 +108,8 @@ impl ControlPlane for Service {
     }
 
     async fn roll_out(&self, caller: Caller, request: RolloutRequest) -> ApiResult<Verdict> {
-        let author = caller.name.clone();
-        let write = Write::RollOut(run_computation(|| Submission::prepare(author, request)).await?.into());
+        let (author, committed) = (caller.name.clone(), self.0.get_state().get_committed_policy());
+        let write = Write::RollOut(run_computation(|| Submission::prepare(author, request, committed)).await?.into());
         expect_variant!(Response::Verdict, self.write_state(&caller, write).await?)
     }
 

@@ -3,9 +3,11 @@
 use super::Controller;
 use crate::history::HistoryReader;
 use crate::leader::{Intent, Request, Response};
-use crate::resolution::{Edit, Resolution};
+use crate::resolution::Edit;
 use crate::state::State;
 use metaroute_api::{ApiError, ApiResult, Caller};
+use metaroute_policy::Sources;
+use metaroute_protocol::{Blob, Verdict};
 use std::sync::Arc;
 
 /// The committed state at one instant. Later commits change nothing that it returns.
@@ -26,8 +28,19 @@ impl Controller {
 }
 
 impl Snapshot {
-    /// Merges `edit` into this snapshot's version. It blocks on the disk, and may take seconds.
-    pub(super) fn resolve_edit(&self, edit: &Edit) -> ApiResult<Resolution> {
-        edit.resolve_against(HistoryReader { environment: &self.controller, state: &self.state }, self.intent.version)
+    /// Merges `edit` into this snapshot's version and proves the result. It blocks on the disk, and may take seconds.
+    pub(super) fn resolve_edit(&self, edit: Edit) -> ApiResult<ResolvedEdit> {
+        let history = HistoryReader { environment: &self.controller, state: &self.state };
+        let merged = edit.merge_into(history, self.intent.version)?;
+        let verdict = merged.prove_policy(history, None)?;
+        Ok(ResolvedEdit { policy: merged.policy.load_value()?.clone(), inventory: merged.inventory, verdict })
     }
+}
+
+pub(super) struct ResolvedEdit {
+    pub(super) policy: Arc<Sources>,
+    /// `None` keeps the snapshot's.
+    pub(super) inventory: Option<Blob>,
+    /// `passed` if a job may start.
+    pub(super) verdict: Verdict,
 }

@@ -1,11 +1,11 @@
 //! `verify`: a dry run, and the log entry that archives its verdict.
 
-use super::Controller;
+use super::{Controller, snapshot::ResolvedEdit};
 use crate::leader::Intent;
-use crate::resolution::{Edit, Resolution};
+use crate::resolution::Edit;
 use crate::state::{Change, Command, compress_verdict};
 use metaroute_api::{ApiError, ApiResult, Caller, Validate, check_policy, run_computation};
-use metaroute_protocol::{Blob, Verdict, VerdictState, VerifyRequest, generate_request_id};
+use metaroute_protocol::{Verdict, VerdictState, VerifyRequest, generate_request_id};
 use std::sync::Arc;
 
 impl Controller {
@@ -27,11 +27,11 @@ impl Controller {
         let VerifyRequest { policy, network, events, assertions, base, overrides, sweep, .. } = request;
         let (snapshot, author) = (self.fetch_snapshot().await?, caller.name.clone());
         let plan_dry_run = move || {
-            let check = policy.as_ref().map(check_policy).transpose()?.map(|(_, check)| check).unwrap_or_default();
             let network = network.map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
-            let (policy, inventory) = (policy.as_ref().map(Blob::encode), network.as_ref().map(Blob::encode));
-            let edit = Edit { author, policy, check, inventory, base, is_dry_run: true, ..Edit::default() };
-            let Resolution { policy, inventory, verdict: check, .. } = snapshot.resolve_edit(&edit)?;
+            let (policy, inventory) =
+                (policy.map(|policy| Arc::new(policy).into()), network.map(|network| Arc::new(network).into()));
+            let edit = Edit { author, policy, inventory, base, is_dry_run: true, ..Edit::default() };
+            let ResolvedEdit { policy, inventory, verdict: check, .. } = snapshot.resolve_edit(edit)?;
             if check.state != VerdictState::Passed {
                 return Ok((check, None));
             }

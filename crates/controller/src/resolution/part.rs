@@ -11,7 +11,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::history::{EditRecord, HistoryReader, PartEdit, format_edit_key};
 
-pub(crate) trait Part: Serialize + DeserializeOwned {
+pub(crate) trait Part: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     const NAME: &str;
 
     /// Returns `None` if `version` exists but this part of it was not stored.

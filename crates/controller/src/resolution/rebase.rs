@@ -3,21 +3,20 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::mem::take;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use metaroute_api::{ApiResult, check_cancellation};
 use metaroute_merge::Conflict;
-use metaroute_protocol::Blob;
 
 use super::reversals::{Reversal, describe_reversals, describe_rolled_back_edits};
-use super::{Edit, Part};
+use super::{Content, Edit, Part};
 use crate::history::{HistoryReader, PartEdit, decode_blob};
 
 /// A policy or an inventory, ready for the gate.
-#[derive(Default)]
-pub(super) struct Rebased {
+pub(super) struct Rebased<P> {
     /// `None` keeps the newest.
-    pub(super) blob: Option<Blob>,
+    pub(super) content: Option<Content<P>>,
     pub(super) edit: PartEdit,
     pub(super) merge_base_version: Option<u64>,
     /// Whether the submission differs from its base, or from the newest version if it has none.
@@ -27,30 +26,40 @@ pub(super) struct Rebased {
     pub(super) warning: Option<String>,
 }
 
+impl<P> Default for Rebased<P> {
+    fn default() -> Self {
+        let (content, edit, merge_base_version, is_edited, reversals, refusal, warning) = Default::default();
+        Self { content, edit, merge_base_version, is_edited, reversals, refusal, warning }
+    }
+}
+
 impl Edit {
     pub(super) fn rebase_part<P: Part>(
         &self,
         history: HistoryReader,
         newest: u64,
-        submitted: Option<&Blob>,
-        deployed: Option<&Blob>,
-    ) -> ApiResult<Rebased> {
-        let mut rebased = Rebased { blob: submitted.cloned(), ..Rebased::default() };
-        let Some((submitted, deployed_blob)) = submitted.zip(deployed) else { return Ok(rebased) };
+        submitted: Option<&Content<P>>,
+        deployed: Option<&Content<P>>,
+    ) -> ApiResult<Rebased<P>> {
+        let mut rebased = Rebased { content: submitted.cloned(), ..Rebased::default() };
+        let Some((submitted, parent)) = submitted.zip(deployed) else { return Ok(rebased) };
         let checkout = P::select_checkout(&self.base);
-        rebased.edit.checkout = checkout.map(|checkout| (checkout.id.clone(), submitted.id()));
+        rebased.edit.checkout =
+            checkout.filter(|_| !self.is_dry_run).map(|checkout| (checkout.id.clone(), submitted.load_blob().id()));
         let base = match self.base.base_version.or(self.expected_version.filter(|_| checkout.is_none())) {
             Some(version) => Some((version, P::require_blob(history, version)?)),
             None => checkout.map(|checkout| P::read_checkout(history, newest, checkout)).transpose()?,
         };
         rebased.edit.pull_id = checkout.and_then(|checkout| checkout.pull_id.clone());
-        rebased.is_edited = submitted.id() != base.as_ref().map_or(deployed_blob, |(_, base)| base).id();
-        let (local, deployed): (P, P) = (decode_blob(submitted)?, decode_blob(deployed_blob)?);
+        let base = base.map(|(version, blob)| (version, Content::<P>::from(blob)));
+        let (local, deployed): (&P, &P) = (submitted.load_value()?, parent.load_value()?);
+        rebased.content = Some(submitted.clone());
 
-        let Some((base_version, base)) = base.as_ref().filter(|(_, base)| base.id() != deployed_blob.id()) else {
-            let comparison = P::compare_versions(&deployed, &local);
+        let needs_merge = !base.as_ref().map_or(Ok(true), |(_, base)| base.is_equal(parent))?;
+        let Some((base_version, base)) = base.as_ref().filter(|_| needs_merge) else {
+            let comparison = P::compare_versions(deployed, local);
             rebased.edit.changes = comparison.to_change_set();
-            rebased.is_edited &= !comparison.is_empty() || P::has_edits(&deployed, &local);
+            rebased.is_edited = !comparison.is_empty() || P::has_edits(deployed, local);
             rebased.reversals = self.find_reversals::<P>(history, newest, comparison, base.is_some())?;
             match (&base, self.rollback_version, self.is_dry_run) {
                 (None, None, true) => rebased.warning = describe_reversals::<P>(&rebased.reversals, newest),
@@ -59,21 +68,22 @@ impl Edit {
             }
             return Ok(rebased);
         };
-        let base: P = decode_blob(base)?;
-        let merge = P::merge_edits(&base, &local, &deployed);
-        rebased.is_edited &= P::has_edits(&base, &local);
+        let base: &P = base.load_value()?;
+        let merge = P::merge_edits(base, local, deployed);
+        rebased.is_edited = P::has_edits(base, local);
         rebased.merge_base_version = Some(*base_version);
-        rebased.blob = merge.result.as_ref().ok().map(Blob::encode).or(rebased.blob);
-        rebased.refusal = match &merge.result {
+        let result = merge.result.map(Arc::new);
+        rebased.content = result.as_ref().ok().cloned().map(Content::from).or(rebased.content);
+        rebased.refusal = match result.as_deref() {
             _ if !merge.conflicts.is_empty() => {
-                Some(describe_conflicts(history, [*base_version, newest], [&base, &local], &merge.conflicts)?)
+                Some(describe_conflicts(history, [*base_version, newest], [base, local], &merge.conflicts)?)
             }
             Err(error) => Some(format!(
                 "merged into {}, the {} is invalid; `pull` writes the merged files\n{error}",
                 history.read_version(newest)?.describe_version(),
                 P::NAME
             )),
-            Ok(merged) if self.expected_version.is_some() && rebased.is_edited && P::has_edits(&local, merged) => {
+            Ok(merged) if self.expected_version.is_some() && rebased.is_edited && P::has_edits(local, merged) => {
                 Some(format!(
                     "the {} is an edit of version {base_version}, not of the expected version {newest}. Run \
                      `pull --out DIR` first, or omit `--expect-version` to merge the edit.",
@@ -81,12 +91,12 @@ impl Edit {
                 ))
             }
             Ok(merged) => {
-                let comparison = P::compare_versions(&deployed, merged);
-                let own_changes = P::compare_versions(&base, &local).to_change_set();
+                let comparison = P::compare_versions(deployed, merged);
+                let own_changes = P::compare_versions(base, local).to_change_set();
                 rebased.edit.changes = comparison.to_change_set();
                 rebased.edit.merged_changes = rebased.edit.changes.subtract_changes(&own_changes);
                 rebased.reversals = self.find_reversals::<P>(history, newest, comparison, true)?;
-                self.check_checkout(history, *base_version..=newest, [&local, &deployed, merged])?
+                self.check_checkout(history, *base_version..=newest, [local, deployed, merged])?
             }
         };
         Ok(rebased)

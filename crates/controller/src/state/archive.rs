@@ -14,6 +14,11 @@ pub const RESTORED_TOKENS_KEY: &str = "restored-tokens";
 /// Named tokens, by the hash of the secret.
 pub type Tokens = BTreeMap<String, Identity>;
 
+/// The archive key of an empty record, which says that the rollout was refused because its policy does not compile.
+pub fn format_bad_input_key(request_id: &str) -> String {
+    format!("bad-input/{request_id}")
+}
+
 /// The archive key of a committed version, whose value is a `StoredVersion` in JSON.
 pub fn format_version_key(version: u64) -> String {
     format!("version/{version:020}")

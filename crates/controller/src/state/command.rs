@@ -1,6 +1,8 @@
 //! The entries of the log, and how each changes the state.
 
-use metaroute_protocol::{Blob, BlobId, Bytes, Configuration, Identity, LogPosition, Manifest, WorkerId};
+use metaroute_protocol::{
+    Blob, BlobId, Bytes, Configuration, Identity, LogPosition, Manifest, PatchReference, WorkerId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Rollout, State, format_dry_run_key, format_injection_key, format_rollout_key, format_version_key};
@@ -82,6 +84,11 @@ pub enum Change {
     SkipVersions {
         last_version: u64,
     },
+    /// As `InsertBlob`, for a blob that differs little from one that the state has.
+    PatchBlob {
+        reference: PatchReference,
+        patch: Blob,
+    },
 }
 
 /// A rollout of a batch, and the policy that its version number will name.
@@ -112,10 +119,7 @@ impl State {
         if let Some(manifest) = self.manifest.as_mut().filter(|manifest| manifest.configuration.epoch != self.epoch) {
             (manifest.position, manifest.configuration.epoch) = (position, self.epoch);
         }
-        let rollout_blobs = self
-            .rollouts
-            .iter()
-            .flat_map(|rollout| rollout.inventory.into_iter().chain(rollout.sources).chain(rollout.resolved_sources));
+        let rollout_blobs = self.rollouts.iter().flat_map(Rollout::list_blobs);
         let manifest_blobs = self.manifest.iter().flat_map(|manifest| manifest.configuration.list_blobs());
         self.blobs.retain_blobs(rollout_blobs.chain(manifest_blobs));
         records
@@ -136,6 +140,10 @@ impl State {
     fn apply_change(&mut self, position: LogPosition, change: Change) -> Option<(String, Bytes)> {
         match change {
             Change::InsertBlob(blob) => _ = self.blobs.insert(blob),
+            Change::PatchBlob { reference, patch } => {
+                self.blobs.insert(patch);
+                self.blobs.apply_patch(reference);
+            }
             Change::SubmitRollout(rollout) => self.rollouts.push(rollout),
             Change::ReserveVersions(reservations) => self.reserve_versions(reservations),
             Change::ArchiveRecord { key, value } => return Some((key, value)),

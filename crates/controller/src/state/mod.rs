@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use archive::*;
 pub use command::{Change, Command, Fingerprint, Reservation};
-use metaroute_protocol::{BlobStore, Configuration, Identity, LogPosition, Manifest, WorkerId};
+use metaroute_protocol::{Blob, BlobStore, Configuration, Identity, LogPosition, Manifest, WorkerId};
 pub use rollout::Rollout;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,11 @@ impl State {
     /// Returns the committed configuration.
     pub fn get_active(&self) -> Option<&Configuration> {
         self.manifest.as_ref().map(|manifest| &manifest.configuration)
+    }
+
+    /// Returns the `Sources` of the committed configuration.
+    pub fn get_committed_policy(&self) -> Option<Blob> {
+        self.blobs.get(self.get_active()?.sources)
     }
 
     /// Returns the newest committed version, or 0.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use metaroute_protocol::{Base, BlobId, Bytes, Overrides};
+use metaroute_protocol::{Base, BlobId, Bytes, Overrides, PatchReference};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 
@@ -17,6 +17,10 @@ pub struct Rollout {
     pub message: String,
     /// The submitted `Sources`, before any merge.
     pub sources: Option<BlobId>,
+    /// If set, the state has this patch of a committed policy instead of `sources`.
+    pub sources_patch: Option<PatchReference>,
+    /// Whether `sources` is yet to be proved. `policy_name` is then that of the committed policy.
+    pub needs_check: bool,
     pub policy_name: String,
     pub properties: BTreeMap<String, String>,
     /// The submitted `Network`, before any merge.
@@ -37,6 +41,12 @@ pub struct Rollout {
 }
 
 impl Rollout {
+    /// Lists the blobs that the state keeps for this rollout, if it has them.
+    pub(super) fn list_blobs(&self) -> impl Iterator<Item = BlobId> {
+        let patch = self.sources_patch.into_iter().flat_map(|reference| [reference.old, reference.patch]);
+        patch.chain(self.inventory).chain(self.sources).chain(self.resolved_sources)
+    }
+
     /// Returns the `Sources` that `version` names. Formats 1 and 2 had no merges.
     pub fn get_reserved_sources(&self) -> Option<BlobId> {
         self.version.and(self.resolved_sources.or(self.sources))

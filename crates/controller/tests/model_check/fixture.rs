@@ -76,7 +76,7 @@ fn create_edit(number: u32, loses_routes: bool) -> Submission {
         timeout: if number == 1 { ROLLOUT_TIMEOUT.as_secs_f64().try_into().unwrap() } else { Timeout::default() },
         ..RolloutRequest::default()
     };
-    Submission::prepare(request.request_id.clone(), request).unwrap()
+    Submission::prepare(request.request_id.clone(), request, None).unwrap()
 }
 
 fn create_submission(number: u32, expect_version: Option<u64>) -> Submission {
@@ -94,7 +94,7 @@ fn create_submission(number: u32, expect_version: Option<u64>) -> Submission {
         timeout: ROLLOUT_TIMEOUT.as_secs_f64().try_into().unwrap(),
         ..RolloutRequest::default()
     };
-    Submission::prepare("author".to_owned(), request).unwrap()
+    Submission::prepare("author".to_owned(), request, None).unwrap()
 }
 
 pub(crate) fn create_config() -> ClusterConfig {

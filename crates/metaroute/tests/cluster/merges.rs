@@ -82,7 +82,7 @@ fn edits_of_one_version_merge_and_none_is_undone() {
     let conflict = bob.roll_out_edit(1, "add 1", "add 3");
     assert_contains(conflict["reason"].as_str().unwrap(), "conflicts with version 6 by ada:\n  yours:  p.mr:1: ");
     assert_eq!(bob.run_json(1, &[&"verify", &bob.policy])["reason"], conflict["reason"]);
-    assert_contains(cluster.run_command(&[&"diff", &bob.policy]).assert_status(2).stderr, "conflicts with version 7");
+    assert_contains(cluster.run_command(&[&"diff", &bob.policy]).assert_status(2).stderr, "conflicts with version 6");
     let events = cluster.write_file("events.txt", "rollout bob-checkout/p.mr");
     assert_contains(bob.run_json(1, &[&"inject", &events]), "conflicts with version 6");
     bob.run_json(1, &[&"pull", &"--out", &bob.directory]);

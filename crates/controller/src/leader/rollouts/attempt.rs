@@ -6,27 +6,29 @@ use std::time::Duration;
 use metaroute_analysis::JobOutput;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::EventScript;
+use metaroute_policy::Sources;
 use metaroute_protocol::{Configuration, Verdict, VerdictState};
 
+use super::resolve_task::{Merge, ResolveOutput};
 use super::{Action, Context, Proposal, ResolveTask, Resolved};
 use crate::leader::acknowledgments::WaitReason;
 use crate::leader::{Intent, JobPlan};
-use crate::resolution::Resolution;
-use crate::state::{Change, Rollout, State, encode_json};
+use crate::resolution::{QueuedPolicy, Resolution};
+use crate::state::{Change, Rollout, State, encode_json, format_bad_input_key};
 
 /// What a rollout is merged into and compared with.
 #[derive(Clone, Debug)]
 pub(super) enum Parent {
     Version(u64),
     /// The result of an earlier rollout of the chain.
-    Queued(Arc<Resolution>),
+    Queued(Arc<QueuedPolicy>),
 }
 
 impl PartialEq for Parent {
     fn eq(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Version(left), Self::Version(right)) => left == right,
-            (Self::Queued(left), Self::Queued(right)) => left.policy_blob.id() == right.policy_blob.id(),
+            (Self::Queued(left), Self::Queued(right)) => left.id() == right.id(),
             _ => false,
         }
     }
@@ -35,9 +37,20 @@ impl PartialEq for Parent {
 /// What this leader has done for a rollout. None of it is replicated.
 #[derive(Clone, Default)]
 pub(super) struct Attempt {
-    deadline: Duration,
+    pub(super) start_time: Duration,
+    pub(super) deadline: Duration,
+    /// When the rollout first was in the verified start of the chain.
+    pub(super) verification_time: Option<Duration>,
     /// Set when the merge starts.
     pub(super) parent: Option<Parent>,
+    /// The merged policy. The next rollout of the chain is merged into it while it is being proved.
+    pub(super) policy: Option<Arc<QueuedPolicy>>,
+    /// Keeps `policy` decoded while this rollout or the next may need it.
+    pub(super) sources: Option<Arc<Sources>>,
+    /// False if the merge was refused or changes the inventory.
+    pub(super) can_be_parent: bool,
+    /// Set between the end of the merge and the start of the proof.
+    unproved_merge: Option<Merge>,
     pub(super) resolution: Option<Arc<Resolution>>,
     pub(super) plan: Option<JobPlan>,
     pub(super) verdict: Option<ApiResult<Verdict>>,
@@ -49,8 +62,8 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub(super) fn new(deadline: Duration) -> Self {
-        Self { deadline, ..Self::default() }
+    pub(super) fn new(start_time: Duration, deadline: Duration) -> Self {
+        Self { start_time, deadline, ..Self::default() }
     }
 
     pub(super) fn is_resolving(&self) -> bool {
@@ -74,17 +87,47 @@ impl Attempt {
         actions: &mut Vec<Action>,
     ) {
         actions.push(Action::CancelDryRun { request_id: rollout.request_id.clone() });
-        actions.push(Action::Resolve(ResolveTask::new(rollout, context.state.clone(), parent.clone()).into()));
-        *self = Self { parent: Some(parent), is_repeated: self.plan.is_some(), ..Self::new(self.deadline) };
+        let is_repeated = self.plan.is_some();
+        *self = Self { parent: Some(parent), is_repeated, ..Self::new(self.start_time, self.deadline) };
+        actions.extend(self.create_task(context, rollout, None));
     }
 
-    pub(super) fn finish_resolution(&mut self, Resolved { parent, result, .. }: Resolved) {
-        if self.is_resolving() && self.parent == Some(parent) {
-            self.resolution = result.clone().ok();
-            let verdict = result.map(|resolution| resolution.verdict.clone());
-            self.verdict =
-                Some(verdict).filter(|verdict| !matches!(verdict, Ok(Verdict { state: VerdictState::Passed, .. })));
+    pub(super) fn start_proof(&mut self, context: &Context, rollout: &Rollout) -> Option<Action> {
+        let merge = self.unproved_merge.take()?;
+        self.create_task(context, rollout, Some(merge))
+    }
+
+    fn create_task(&self, context: &Context, rollout: &Rollout, merge: Option<Merge>) -> Option<Action> {
+        let (request_id, state) = (rollout.request_id.clone(), context.state.clone());
+        Some(Action::Resolve(ResolveTask { request_id, parent: self.parent.clone()?, state, merge }.into()))
+    }
+
+    pub(super) fn handle_resolution(&mut self, Resolved { parent, result, .. }: Resolved) {
+        match result {
+            _ if !self.is_resolving() || self.parent != Some(parent) => {}
+            Ok(ResolveOutput::Merged(merge)) if self.policy.is_none() => {
+                self.can_be_parent = merge.edit.refusal.is_none() && merge.edit.inventory.is_none();
+                self.sources = merge.edit.policy.load_value().ok().cloned();
+                (self.policy, self.unproved_merge) = (Some(merge.policy.clone()), Some(merge));
+            }
+            Ok(ResolveOutput::Proved(policy, resolution))
+                if self.policy.as_ref().is_some_and(|own| Arc::ptr_eq(own, &policy)) =>
+            {
+                self.verdict =
+                    (resolution.verdict.state != VerdictState::Passed).then(|| Ok(resolution.verdict.clone()));
+                self.resolution = Some(resolution);
+            }
+            Ok(_) => {}
+            Err(error) => self.verdict = Some(Err(error)),
         }
+    }
+
+    /// Ends a rollout whose submitted policy does not compile, which holds for any parent.
+    pub(super) fn plan_bad_input(&self, context: &Context, rollout: &Rollout) -> Option<[Change; 2]> {
+        let reason = self.resolution.as_ref().filter(|resolution| resolution.is_bad_input)?.verdict.reason.clone()?;
+        let record =
+            Change::ArchiveRecord { key: format_bad_input_key(&rollout.request_id), value: Default::default() };
+        Some([self.plan_refusal(rollout, context.state.get_active(), reason), record])
     }
 
     /// Starts the dry run of a merge that has passed, unless there is one for the current events and assertions.
@@ -123,17 +166,25 @@ impl Attempt {
     }
 
     fn plan_dry_run(&self, context: &Context, rollout: &Rollout, resolution: &Resolution) -> ApiResult<JobPlan> {
-        let mut intent = match resolution.inventory.clone() {
+        let intent: Arc<Intent> = match resolution.inventory.clone() {
             Some(inventory) => {
                 Intent::replace_inventory(context.intent.map(AsRef::as_ref), context.state, inventory)?.into()
             }
             None => context.intent.cloned().ok_or_else(|| ApiError::internal("the first rollout has no inventory"))?,
         };
+        let mut base = intent.clone();
         if let Some(Parent::Queued(parent)) = &self.parent {
-            Arc::make_mut(&mut intent).policy = parent.policy.clone();
+            Arc::make_mut(&mut base).policy = parent.load_sources()?;
         }
-        let assertions = intent.parse_assertions(None)?;
-        Ok(intent.plan_dry_run(resolution.policy.clone(), EventScript::default(), assertions, &rollout.overrides, None))
+        let (policy, assertions) = (self.get_policy().load_sources()?, intent.parse_assertions(None)?);
+        let mut plan = base.plan_dry_run(policy, EventScript::default(), assertions, &rollout.overrides, None);
+        // The job is encoded, so the plan need not keep the parent's files.
+        plan.intent = intent;
+        Ok(plan)
+    }
+
+    pub(super) fn get_policy(&self) -> &QueuedPolicy {
+        self.policy.as_ref().expect("a proved rollout has a merged policy")
     }
 
     pub(super) fn plan_timeout(&self, context: &Context, rollout: &Rollout) -> Option<Change> {
@@ -148,7 +199,7 @@ impl Attempt {
         match self.parent.as_ref()? {
             Parent::Version(version) => Some(*version),
             Parent::Queued(parent) => {
-                let newest = newest.filter(|newest| newest.sources == parent.policy_blob.id())?;
+                let newest = newest.filter(|newest| newest.sources == parent.id())?;
                 let has_inventory = |plan: &JobPlan| plan.intent.reference.inventory == newest.network.inventory;
                 self.plan.as_ref().is_none_or(has_inventory).then_some(newest.version)
             }

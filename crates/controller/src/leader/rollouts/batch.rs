@@ -1,10 +1,13 @@
 //! The steps that the rollouts of a batch take together: reserve version numbers, prepare, commit, activate.
 
+use std::collections::BTreeSet;
+
 use metaroute_analysis::PhaseReport;
-use metaroute_api::ApiError;
+use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Blob, BlobPatch, Configuration, Verdict, VerdictState};
 
 use super::attempt::{Attempt, Parent};
+use super::chain::Chain;
 use super::{Context, Proposal, RolloutQueue};
 use crate::consensus::NO_WITNESSES;
 use crate::history::StoredVersion;
@@ -41,18 +44,20 @@ impl Attempt {
 }
 
 impl RolloutQueue {
-    /// Returns the changes of the next step, if it needs an entry. `verified` is the verified start of the chain.
-    pub(super) fn advance_batch(&mut self, context: &Context, verified: &[&Rollout]) -> Vec<Change> {
+    /// Returns the changes of the next step, if it needs an entry.
+    pub(super) fn advance_batch(&mut self, context: &Context, chain: &Chain) -> Vec<Change> {
+        let verified = &chain.verified[..];
         let reserved: Vec<_> = context.state.rollouts.iter().filter(|rollout| rollout.version.is_some()).collect();
         let is_committed = reserved.iter().any(|rollout| rollout.record.is_some());
         // A number names one policy, so a batch that has lost a member needs new numbers.
-        let is_reserved = |rollout: &&Rollout| {
-            rollout.get_reserved_sources() == Some(self.get_attempt(rollout).get_results().0.policy_blob.id())
-        };
+        let is_reserved =
+            |rollout: &&Rollout| rollout.get_reserved_sources() == Some(self.get_attempt(rollout).get_policy().id());
         let (batch, result) = if is_committed {
             (&reserved[..], plan_deployment(context, &reserved))
         } else if let Some(message) = context.mismatch {
             (verified, Err(WaitReason { message: message.to_owned(), workers: Vec::new() }.into()))
+        } else if reserved.is_empty() && chain.is_growing && self.can_delay_batch(context, verified) {
+            return Vec::new();
         } else if reserved.is_empty() || !verified.iter().take(reserved.len()).all(is_reserved) {
             (verified, self.plan_reservation(context, verified))
         } else if verified.len() >= reserved.len() {
@@ -80,20 +85,31 @@ impl RolloutQueue {
         Vec::new()
     }
 
+    /// A prepare competes with the dry runs behind it, and another prepare would follow them. So a batch waits while the
+    /// chain grows at the pace of its first rollout, for at most a quarter of any member's timeout.
+    fn can_delay_batch(&self, context: &Context, verified: &[&Rollout]) -> bool {
+        let mut attempts = verified.iter().map(|rollout| self.get_attempt(rollout));
+        let duration = attempts.clone().next().and_then(|first| Some(first.verification_time? - first.start_time));
+        let growth_time = attempts.clone().filter_map(|attempt| attempt.verification_time).max();
+        growth_time.zip(duration).is_some_and(|(time, duration)| context.now < time + 2 * duration)
+            && attempts.all(|attempt| {
+                !attempt.is_repeated && context.now < attempt.start_time + (attempt.deadline - attempt.start_time) / 4
+            })
+    }
+
     fn plan_reservation(&self, context: &Context, batch: &[&Rollout]) -> Result<Vec<Change>, Interruption> {
         let Some(last) = batch.last() else { return Ok(Vec::new()) };
         check_health(context.workers)?;
         let reservations = batch.iter().map(|rollout| {
-            let (resolution, _, verdict) = self.get_attempt(rollout).get_results();
+            let attempt = self.get_attempt(rollout);
             Reservation {
                 request_id: rollout.request_id.clone(),
-                sources: resolution.policy_blob.id(),
-                policy_name: verdict.policy_name.clone(),
+                sources: attempt.get_policy().id(),
+                policy_name: attempt.get_results().2.policy_name.clone(),
             }
         });
         // Events must fit the prepared policy from now on.
-        let sources = &self.get_attempt(last).get_results().0.policy_blob;
-        let insertion = (!context.state.blobs.contains(sources.id())).then(|| Change::InsertBlob(sources.clone()));
+        let insertion = self.get_attempt(last).get_policy().plan_insertion(context.state)?;
         Ok(insertion.into_iter().chain([Change::ReserveVersions(reservations.collect())]).collect())
     }
 
@@ -101,7 +117,7 @@ impl RolloutQueue {
     fn plan_commit(&mut self, context: &Context, batch: &[&Rollout]) -> Result<Vec<Change>, Interruption> {
         let last = batch[batch.len() - 1];
         if self.find_proposal(last).is_none() {
-            self.get_attempt_mut(last).proposal = Some(create_proposal(context, last, self.get_attempt(last)));
+            self.get_attempt_mut(last).proposal = Some(create_proposal(context, last, self.get_attempt(last))?);
         }
         let proposal = self.find_proposal(last).expect("the proposal was just created");
         let phase = check_prepared_tables(context, proposal, self.get_attempt(last))?;
@@ -114,9 +130,11 @@ impl RolloutQueue {
         let (mut changes, mut base_version) =
             (Vec::from_iter(new_blobs.map(Change::InsertBlob)), context.state.get_committed_version());
         let mut others = Vec::from_iter(context.state.rollouts.iter().filter(|rollout| rollout.version.is_none()));
+        // Each policy of a batch has the new chunks of those before it.
+        let mut archived_keys = BTreeSet::new();
         for (rollout, version) in batch.iter().filter_map(|rollout| Some((rollout, rollout.version?))) {
             let (resolution, _, verdict) = self.get_attempt(rollout).get_results();
-            let sources = resolution.policy_blob.id();
+            let sources = self.get_attempt(rollout).get_policy().id();
             let mut verdict =
                 Verdict { state: VerdictState::Committed, base_version, version: Some(version), ..verdict.clone() };
             verdict.report.phases =
@@ -132,6 +150,7 @@ impl RolloutQueue {
                 verdict,
             });
             let records = resolution.list_records(version, base_version, proposal.configuration.network.inventory);
+            let records = records.filter(|(key, _)| archived_keys.insert(key.clone()));
             changes.extend(records.map(|(key, value)| Change::ArchiveRecord { key, value }));
             let configuration = Configuration { version, sources, ..proposal.configuration.clone() };
             changes.push(Change::CommitVersion { configuration: configuration.clone(), record });
@@ -149,25 +168,24 @@ impl RolloutQueue {
     fn plan_deferred_refusal(&self, context: &Context, rollout: &Rollout, committed: &Configuration) -> Option<Change> {
         let attempt = self.get_attempt(rollout);
         let Some(Parent::Queued(parent)) = &attempt.parent else { return None };
-        let is_current = attempt.has_current_dry_run(context.state) && parent.policy_blob.id() == committed.sources;
+        let is_current = attempt.has_current_dry_run(context.state) && parent.id() == committed.sources;
         let reason = attempt.get_failure().filter(|_| is_current)?;
         Some(attempt.plan_refusal(rollout, Some(committed), reason.to_owned()))
     }
 }
 
-fn create_proposal(context: &Context, rollout: &Rollout, attempt: &Attempt) -> Proposal {
-    let (resolution, intent, _) = attempt.get_results();
+fn create_proposal(context: &Context, rollout: &Rollout, attempt: &Attempt) -> ApiResult<Proposal> {
+    let ((resolution, intent, _), sources) = (attempt.get_results(), attempt.get_policy().load_blob(context.state)?);
     let mut blobs = intent.blobs.select_blobs(intent.reference.list_blobs());
     let configuration = Configuration {
         version: rollout.version.expect("a batch has version numbers"),
-        sources: blobs.insert(resolution.policy_blob.clone()),
+        sources: blobs.insert(sources.clone()),
         epoch: intent.epoch + u64::from(resolution.inventory.is_some()),
         network: intent.reference.clone(),
         placement: blobs.insert(Blob::encode(&intent.placement)),
     };
-    let active_sources = context.state.get_active().and_then(|active| context.state.blobs.get(active.sources));
-    let patch = active_sources.and_then(|active| BlobPatch::compute(&active, &resolution.policy_blob));
-    Proposal { configuration, blobs, patch, reservation_position: context.position, start_time: context.now }
+    let patch = context.state.get_committed_policy().and_then(|active| BlobPatch::compute(&active, &sources));
+    Ok(Proposal { configuration, blobs, patch, reservation_position: context.position, start_time: context.now })
 }
 
 /// Returns the report of the prepared tables, once they are acknowledged and agree with the dry run of `attempt`.

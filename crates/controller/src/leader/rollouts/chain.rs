@@ -7,8 +7,18 @@ use super::{Action, Context, RolloutQueue};
 use crate::leader::acknowledgments::WaitReason;
 use crate::state::{Change, Rollout};
 
-/// A rollout starts its merge only while fewer than this many before it wait for theirs.
-const MAX_RESOLVING_COUNT: usize = 2;
+/// A rollout starts its merge only while fewer than this many before it wait for their merge or proof.
+const MAX_RESOLVING_COUNT: usize = 4;
+/// Nor does it start while the decoded policies before it exceed this size. A compilation takes several times as much.
+const MAX_RESOLVING_BYTES: u64 = 48 << 20;
+const MAX_UNVERIFIED_BYTES: u64 = 128 << 20;
+
+pub(super) struct Chain<'a> {
+    /// The verified start.
+    pub(super) verified: Vec<&'a Rollout>,
+    /// Whether the rollout after those is being verified against the last of them.
+    pub(super) is_growing: bool,
+}
 
 impl Rollout {
     /// Whether the outcome depends on the parent's policy alone, and not on its number or on the history.
@@ -32,15 +42,12 @@ impl Attempt {
     /// Whether the work done so far holds for `parent`.
     fn has_parent(&self, context: &Context, parent: &Parent) -> bool {
         let Some(Parent::Queued(queued)) = &self.parent else { return self.parent.as_ref() == Some(parent) };
-        let is_reserved = |rollout: &Rollout| {
-            rollout.record.is_none() && rollout.get_reserved_sources() == Some(queued.policy_blob.id())
-        };
+        let is_reserved =
+            |rollout: &Rollout| rollout.record.is_none() && rollout.get_reserved_sources() == Some(queued.id());
         match (parent, self.get_failure().is_some(), self.plan.is_some()) {
             // A failed merge is repeated once its parent is committed, so that the message can name versions.
             (Parent::Version(_), true, false) => false,
-            (Parent::Version(_), ..) => {
-                context.state.get_active().is_some_and(|active| active.sources == queued.policy_blob.id())
-            }
+            (Parent::Version(_), ..) => context.state.get_active().is_some_and(|active| active.sources == queued.id()),
             // The commit of the batch refuses this rollout.
             (_, true, true) if context.state.rollouts.iter().any(is_reserved) => true,
             _ => self.parent.as_ref() == Some(parent),
@@ -49,19 +56,24 @@ impl Attempt {
 }
 
 impl RolloutQueue {
-    /// Returns the verified start of the chain, and the changes that refuse rollouts.
+    /// Returns the chain, and the changes that refuse rollouts.
     pub(super) fn verify_chain<'a>(
         &mut self,
         context: &Context<'a>,
         actions: &mut Vec<Action>,
-    ) -> (Vec<&'a Rollout>, Vec<Change>) {
+    ) -> (Chain<'a>, Vec<Change>) {
         let newest = context.state.get_committed_version();
         let (mut verified, mut refusals, mut checkout_ids) = (Vec::new(), Vec::new(), BTreeSet::new());
         // The parent of the next rollout. It is `None` behind one whose result is unknown or changes the inventory.
         let mut tip = Some(Parent::Version(newest));
-        let (mut chain_length, mut resolving_count) = (0, 0);
+        let (mut chain_length, mut is_growing) = (0, false);
+        let (mut resolving_count, mut resolving_bytes, mut unverified_bytes) = (0, 0, 0);
         for rollout in context.state.rollouts.iter().filter(|rollout| rollout.record.is_none()) {
             let attempt = self.get_attempt_mut(rollout);
+            if let Some(changes) = attempt.plan_bad_input(context, rollout) {
+                refusals.extend(changes);
+                continue;
+            }
             if let Err(reason) = rollout.check_preconditions(context) {
                 refusals.push(attempt.plan_refusal(rollout, context.state.get_active(), reason));
                 continue;
@@ -78,7 +90,10 @@ impl RolloutQueue {
                 !rollout.is_plain_edit() && (attempt.parent.is_none() || attempt.get_failure().is_some());
             let mut parent = chain_parent.clone().or(needs_early_verdict.then_some(Parent::Version(newest)));
             if let Some(new_parent) = parent.clone().filter(|parent| !attempt.has_parent(context, parent)) {
-                if resolving_count < MAX_RESOLVING_COUNT {
+                if resolving_count < MAX_RESOLVING_COUNT
+                    && resolving_bytes <= MAX_RESOLVING_BYTES
+                    && unverified_bytes <= MAX_UNVERIFIED_BYTES
+                {
                     attempt.start_resolution(context, rollout, new_parent, actions);
                 } else {
                     parent = None;
@@ -87,29 +102,36 @@ impl RolloutQueue {
             if parent.is_some() || (attempt.plan.is_none() && attempt.parent == Some(Parent::Version(newest))) {
                 attempt.update_dry_run(context, rollout, actions);
             }
+            actions.extend(attempt.start_proof(context, rollout));
+            let policy_bytes = rollout.sources.map_or(0, |id| id.length);
             resolving_count += usize::from(attempt.is_resolving());
+            resolving_bytes += if attempt.is_resolving() { policy_bytes } else { 0 };
+            unverified_bytes += if attempt.parent.is_some() && attempt.verdict.is_none() { policy_bytes } else { 0 };
             attempt.wait_reason = describe_wait(context, attempt);
 
             if let Some(reason) = attempt.get_failure().filter(|_| parent.is_some()) {
                 // The chain continues without it. Behind a queued parent, the refusal waits for that parent's commit.
+                let reason = reason.to_owned();
+                attempt.sources = None;
                 refusals.extend(
                     (parent == Some(Parent::Version(newest)))
-                        .then(|| attempt.plan_refusal(rollout, context.state.get_active(), reason.to_owned())),
+                        .then(|| attempt.plan_refusal(rollout, context.state.get_active(), reason)),
                 );
                 continue;
             }
             let is_in_chain = parent.is_some() && chain_parent.is_some();
-            if is_in_chain && attempt.verdict.is_some() && verified.len() == chain_length {
-                verified.push(rollout);
+            if is_in_chain && verified.len() == chain_length {
+                is_growing = attempt.verdict.is_none();
+                if !is_growing {
+                    attempt.verification_time.get_or_insert(context.now);
+                    verified.push(rollout);
+                }
             }
-            tip = attempt
-                .resolution
-                .clone()
-                .filter(|resolution| is_in_chain && resolution.inventory.is_none())
-                .map(Parent::Queued);
+            tip = attempt.policy.clone().filter(|_| is_in_chain && attempt.can_be_parent).map(Parent::Queued);
             chain_length += 1;
         }
-        (verified, refusals)
+        verified.iter().rev().skip(1).for_each(|rollout| self.get_attempt_mut(rollout).sources = None);
+        (Chain { verified, is_growing }, refusals)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The queue of rollouts, and their steps: merge, verify, prepare, commit, activate.
 //!
 //! Edits that have a base form a *chain*: each is merged into, and verified against, the result of the one before it.
+//! Only the merges are serial; proofs and dry runs overlap.
 //! The verified start of the chain is a *batch*. Workers prepare only its last version, and one entry commits all of it.
 //!
 //! Each step is derived from the replicated state and the workers' statuses, so a new leader resumes by doing the same.
@@ -78,14 +79,14 @@ impl RolloutQueue {
         for rollout in &context.state.rollouts {
             let age = context.options.rollout_ages.get(&rollout.request_id).copied().unwrap_or_default();
             let deadline = context.now + rollout.timeout.saturating_sub(age);
-            self.attempts.entry(rollout.request_id.clone()).or_insert_with(|| Attempt::new(deadline));
+            self.attempts.entry(rollout.request_id.clone()).or_insert_with(|| Attempt::new(context.now, deadline));
         }
-        let (verified, mut changes) = self.verify_chain(context, &mut actions);
+        let (chain, mut changes) = self.verify_chain(context, &mut actions);
         if !context.can_propose {
             return actions;
         }
         if changes.is_empty() {
-            changes = self.advance_batch(context, &verified);
+            changes = self.advance_batch(context, &chain);
         }
         if changes.is_empty() {
             let uncommitted = context.state.rollouts.iter().filter(|rollout| rollout.record.is_none());
@@ -97,7 +98,7 @@ impl RolloutQueue {
 
     pub(super) fn handle_resolution(&mut self, resolved: Resolved) {
         if let Some(attempt) = self.attempts.get_mut(&resolved.request_id) {
-            attempt.finish_resolution(resolved);
+            attempt.handle_resolution(resolved);
         }
     }
 

@@ -1,0 +1,140 @@
+//! The second step of a resolution: the proof of the merged policy, and what a commit needs. It can run for several
+//! queued edits at once.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use metaroute_api::{ApiResult, ErrorKind, check_policy, describe_incompatibility};
+use metaroute_merge::SourceDiff;
+use metaroute_policy::Sources;
+use metaroute_protocol::{Blob, BlobId, Bytes, Verdict, VerdictState};
+
+use super::{Content, Edit, QueuedPolicy};
+use crate::history::{EditRecord, HistoryReader, format_edit_key, format_inventory_key};
+use crate::state::encode_json;
+
+/// An edit, applied to its parent but not yet proved.
+#[derive(Clone, Debug)]
+pub(crate) struct MergedEdit {
+    pub(super) edit: Edit,
+    pub(crate) policy: Content<Sources>,
+    pub(super) old_policy: Arc<Sources>,
+    /// Whether `policy` differs from what was submitted or restored.
+    pub(super) is_merged: bool,
+    /// `None` keeps the newest.
+    pub(crate) inventory: Option<Blob>,
+    pub(crate) refusal: Option<String>,
+    /// The fields that describe the change.
+    pub(super) summary: Verdict,
+    pub(super) record: EditRecord,
+}
+
+/// What a rollout needs besides its policy.
+#[derive(Debug)]
+pub(crate) struct Resolution {
+    pub(crate) source_hash: String,
+    /// `None` keeps the newest.
+    pub(crate) inventory: Option<Blob>,
+    /// `passed` if the dry run may start.
+    pub(crate) verdict: Verdict,
+    /// Whether the submitted policy does not compile.
+    pub(crate) is_bad_input: bool,
+    /// What a commit must archive besides the record of the version.
+    records: BTreeMap<String, Bytes>,
+    edit: EditRecord,
+}
+
+impl Resolution {
+    /// Lists the archive records for a commit as `version`, which runs on `inventory`.
+    pub(crate) fn list_records(
+        &self,
+        version: u64,
+        previous_version: u64,
+        inventory: BlobId,
+    ) -> impl Iterator<Item = (String, Bytes)> {
+        let edit = (format_edit_key(version), encode_json(&EditRecord { previous_version, ..self.edit.clone() }));
+        self.records.clone().into_iter().chain([edit, (format_inventory_key(version), encode_json(&inventory))])
+    }
+}
+
+impl MergedEdit {
+    /// Returns the verdict before the dry run. It fails with `BadInput` if the submitted policy does not compile.
+    pub(crate) fn prove_policy(&self, history: HistoryReader, queued: Option<&QueuedPolicy>) -> ApiResult<Verdict> {
+        let policy = self.policy.load_value()?;
+        let Verdict { state, reason, policy_name, properties, culprit, witness, .. } =
+            self.check_result(history, queued)?;
+        let source_diff = Some(SourceDiff::compute(&self.old_policy, policy));
+        let mut verdict =
+            Verdict { state, reason, policy_name, properties, culprit, witness, source_diff, ..self.summary.clone() };
+        if verdict.base_version > 0 && state == VerdictState::Passed {
+            // Once both policies are proved, the comparison compiles neither again.
+            self.edit.queued_policy.as_ref().map(|parent| parent.check_policy());
+            verdict.incompatibility = describe_incompatibility(policy, &self.old_policy)?;
+            verdict.is_compatible = verdict.incompatibility.is_none();
+        }
+        Ok(verdict)
+    }
+
+    /// As [`Self::prove_policy`] for a rollout, whose merged policy is `queued`.
+    pub(crate) fn prove_rollout(&self, history: HistoryReader, queued: &QueuedPolicy) -> ApiResult<Resolution> {
+        let (verdict, is_bad_input) = match self.prove_policy(history, Some(queued)) {
+            Err(error) if error.kind == ErrorKind::BadInput => {
+                (Verdict { reason: Some(error.message), ..self.summary.clone() }, true)
+            }
+            result => (result?, false),
+        };
+        let (mut records, mut source_hash) = (BTreeMap::new(), String::new());
+        if verdict.state == VerdictState::Passed {
+            source_hash = self.policy.load_value()?.compute_hash();
+            let checked_out = [
+                self.record.policy.checkout.as_ref().and(self.edit.policy.as_ref()).map(Content::load_blob),
+                self.record.inventory.checkout.as_ref().and(self.edit.inventory.as_ref()).map(Content::load_blob),
+            ];
+            for blob in
+                [Some(self.policy.load_blob()), self.inventory.as_ref()].into_iter().chain(checked_out).flatten()
+            {
+                history.add_content(blob, &mut records)?;
+            }
+            // Database formats 1 and 2 have these only in the state, which the commit replaces.
+            if let Some(active) = history.state.get_active() {
+                for id in [active.sources, active.network.inventory] {
+                    history.add_content(&history.read_content(id)?, &mut records)?;
+                }
+                records.insert(format_inventory_key(active.version), encode_json(&active.network.inventory));
+            }
+        }
+        let (inventory, edit) = (self.inventory.clone(), self.record.clone());
+        Ok(Resolution { source_hash, inventory, verdict, is_bad_input, records, edit })
+    }
+
+    /// Proves the merged policy. Only after a failure is the submitted one checked too, since its errors come first.
+    fn check_result(&self, history: HistoryReader, queued: Option<&QueuedPolicy>) -> ApiResult<Verdict> {
+        let (policy, newest) = (self.policy.load_value()?, self.summary.base_version);
+        let check_merged = || queued.map_or_else(|| Ok(check_policy(policy)?.1), QueuedPolicy::check_policy);
+        let merged = match (self.is_merged && self.refusal.is_none()).then(check_merged) {
+            Some(Ok(verdict)) if verdict.state == VerdictState::Passed => return Ok(verdict),
+            merged => merged,
+        };
+        let submitted = match (&self.edit.check, &self.edit.policy) {
+            (Some(check), _) => check.clone(),
+            (None, Some(submitted)) if self.is_merged => check_policy(submitted.load_value()?)?.1,
+            (None, Some(_)) => check_merged()?,
+            (None, None) => {
+                let stored = history.read_version(self.edit.rollback_version.unwrap_or(newest))?.verdict;
+                Verdict { state: VerdictState::Passed, reason: None, ..stored }
+            }
+        };
+        let reason = match (self.refusal.clone(), merged) {
+            _ if submitted.state != VerdictState::Passed => return Ok(submitted),
+            (None, None) => return Ok(submitted),
+            (Some(reason), _) => reason,
+            (None, Some(Err(error))) if error.kind == ErrorKind::BadInput => format!(
+                "merged into {}, the policy does not compile; `pull` writes the merged files\n{}",
+                history.read_version(newest)?.describe_version(),
+                error.message
+            ),
+            (None, Some(result)) => return result,
+        };
+        Ok(Verdict { state: VerdictState::Refused, reason: Some(reason), ..submitted })
+    }
+}

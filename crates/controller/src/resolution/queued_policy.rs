@@ -1,0 +1,73 @@
+//! The policy of a rollout in progress.
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use metaroute_api::{ApiError, ApiResult, check_policy};
+use metaroute_policy::Sources;
+use metaroute_protocol::{Blob, BlobId, BlobPatch, Bytes, Verdict};
+
+use super::Content;
+use crate::history::decode_blob;
+use crate::state::{Change, State};
+
+/// A policy as its difference from a committed one, so that a queue of edits takes little more memory than one policy.
+#[derive(Debug)]
+pub(crate) struct QueuedPolicy {
+    /// The blob that `patch` applies to, or else the policy itself.
+    pub(crate) blob: Blob,
+    pub(crate) patch: Option<BlobPatch>,
+    /// Set while anything else holds the decoded policy.
+    sources: Weak<Sources>,
+    check: OnceLock<ApiResult<Verdict>>,
+}
+
+impl QueuedPolicy {
+    pub(crate) fn new(policy: &Content<Sources>, committed: Option<Blob>) -> ApiResult<Self> {
+        let patch = committed.as_ref().and_then(|committed| BlobPatch::compute(committed, policy.load_blob()));
+        let blob = committed.filter(|_| patch.is_some()).unwrap_or_else(|| policy.load_blob().clone());
+        Ok(Self { sources: Arc::downgrade(policy.load_value()?), ..Self::from_patch(blob, patch) })
+    }
+
+    pub(crate) fn from_patch(blob: Blob, patch: Option<BlobPatch>) -> Self {
+        Self { blob, patch, sources: Weak::new(), check: OnceLock::new() }
+    }
+
+    pub(crate) fn id(&self) -> BlobId {
+        self.patch.as_ref().map_or(self.blob.id(), |patch| patch.reference.new)
+    }
+
+    pub(crate) fn load_sources(&self) -> ApiResult<Arc<Sources>> {
+        match (self.sources.upgrade(), &self.patch) {
+            (Some(sources), _) => Ok(sources),
+            (None, Some(patch)) => postcard::from_bytes(&self.apply_patch(patch)?).map_err(ApiError::internal),
+            (None, None) => decode_blob::<Sources>(&self.blob).map(Arc::new),
+        }
+    }
+
+    pub(crate) fn load_blob(&self, state: &State) -> ApiResult<Blob> {
+        match (state.blobs.get(self.id()), &self.patch) {
+            (None, Some(patch)) => Ok(self.apply_patch(patch)?.into()),
+            (stored, _) => Ok(stored.unwrap_or_else(|| self.blob.clone())),
+        }
+    }
+
+    /// Returns the change that adds the policy to the blobs of `state`, unless they have it.
+    pub(crate) fn plan_insertion(&self, state: &State) -> ApiResult<Option<Change>> {
+        Ok(match self.patch.clone().filter(|patch| state.blobs.contains(patch.reference.old)) {
+            _ if state.blobs.contains(self.id()) => None,
+            Some(BlobPatch { reference, blob }) => Some(Change::PatchBlob { reference, patch: blob }),
+            None => Some(Change::InsertBlob(self.load_blob(state)?)),
+        })
+    }
+
+    /// Compiles and proves the policy once. A concurrent call waits for that.
+    pub(super) fn check_policy(&self) -> ApiResult<Verdict> {
+        self.check.get_or_init(|| Ok(check_policy(&*self.load_sources()?)?.1)).clone()
+    }
+
+    fn apply_patch(&self, patch: &BlobPatch) -> ApiResult<Bytes> {
+        patch
+            .apply(&self.blob)
+            .ok_or_else(|| ApiError::internal(format!("the patch of policy {:?} is invalid", self.id())))
+    }
+}
