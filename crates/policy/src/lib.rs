@@ -46,6 +46,8 @@ pub mod limits;
 mod load;
 pub mod memo;
 mod mixed;
+mod parallel;
+mod parsed_files;
 mod prefix_list;
 mod program;
 mod registry;

@@ -4,10 +4,17 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use indexmap::IndexMap;
+use rayon::prelude::*;
 
 use crate::limits::{MAX_EXPORT_BYTES, MAX_FILE_COUNT, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
-use crate::registry::{DataFile, bgpq4, is_json};
-use crate::syntax::lexer::{Lexer, TokenKind};
+use crate::memo::{Memoized, get_or_compute};
+use crate::parallel::run_in_pool;
+use crate::parsed_files::get_bgpq4_list;
+use crate::registry::{has_extension, is_json, normalize_vrps};
+use crate::syntax::lexer::{Lexer, TokenKind, find_line_end};
 use crate::{Diagnostic, SourceText, Sources, Span};
 
 /// The root file of a policy could not be read.
@@ -29,28 +36,62 @@ pub(crate) enum FileKind {
 /// The conditions whose first argument is the path of a [`FileKind::Vrps`].
 pub(crate) const RPKI_CONDITIONS: [&str; 3] = ["rpki_valid", "rpki_invalid", "rpki_not_found"];
 
+/// The key and the use of some files.
+type Dependencies = BTreeSet<(String, FileKind)>;
+
 impl FileKind {
-    /// The text to store for the file `name`. A `.json` or `.csv` file of another format must not become a source.
-    fn prepare_text(self, name: &str, text: String) -> Result<String, String> {
+    fn list_extensions(self) -> &'static [&'static str] {
         match self {
-            Self::Vrps => Ok(DataFile::parse_vrps(name, &text)?.render()),
-            Self::PrefixList if is_json(name) => bgpq4::parse_prefix_list(&text).map(|_| text),
+            Self::Module => &[".mr"],
+            Self::PrefixList => &[".txt", ".json"],
+            Self::Vrps => &[".csv", ".json"],
+        }
+    }
+
+    fn allows_path(self, path: &str) -> bool {
+        self.list_extensions().iter().any(|extension| has_extension(path, extension))
+    }
+
+    /// The text to store for the file `name`. A `.json` or `.csv` file of another format must not become a source.
+    fn prepare_text(self, name: &str, text: SourceText) -> Result<SourceText, String> {
+        match self {
+            Self::Vrps => Result::clone(&get_or_compute(&(&text, is_json(name)), || {
+                Ok(CanonicalVrps(normalize_vrps(name, &text)?.into()))
+            }))
+            .map(|canonical| canonical.0),
+            Self::PrefixList if is_json(name) => {
+                Result::as_ref(&get_bgpq4_list(&text)).map(|_| text).map_err(String::clone)
+            }
             _ => Ok(text),
         }
     }
 }
 
+#[derive(Clone)]
+struct CanonicalVrps(SourceText);
+
+impl Memoized for Result<CanonicalVrps, String> {
+    fn count_bytes(&self) -> usize {
+        self.as_ref().map_or(0, |canonical| canonical.0.len())
+    }
+}
+
 /// Reads a source file within its size limit, without its byte-order mark.
 pub fn read_source_file(path: &Path) -> io::Result<String> {
-    let mut bytes = Vec::new();
     let is_export = path
         .extension()
         .is_some_and(|extension| extension.eq_ignore_ascii_case("csv") || extension.eq_ignore_ascii_case("json"));
     let limit = if is_export { MAX_EXPORT_BYTES } else { MAX_SOURCE_BYTES };
-    if File::open(path)?.take(limit as u64 + 1).read_to_end(&mut bytes)? > limit {
+    let file = File::open(path)?;
+    let mut bytes = Vec::with_capacity(limit.min(file.metadata()?.len() as usize) + 1);
+    if file.take(limit as u64 + 1).read_to_end(&mut bytes)? > limit {
         return Err(io::Error::other(format!("the file exceeds the limit of {} MiB", limit >> 20)));
     }
-    Ok(normalize_line_ends(encoding_rs::UTF_8.decode(&bytes).0.into_owned()))
+    let decode = |bytes: &[u8]| encoding_rs::UTF_8.decode(bytes).0.into_owned();
+    Ok(normalize_line_ends(match encoding_rs::Encoding::for_bom(&bytes) {
+        None => String::from_utf8(bytes).unwrap_or_else(|error| decode(error.as_bytes())),
+        Some(_) => decode(&bytes),
+    }))
 }
 
 /// The hash and the diff of a policy must not depend on the line ends of a checkout.
@@ -70,32 +111,48 @@ impl Sources {
     }
 
     /// As [`Sources::load`], but through `read_file`. An editor supplies unsaved text this way.
-    pub fn load_with(path: &Path, read_file: impl Fn(&Path) -> io::Result<String>) -> Result<Self, LoadError> {
+    pub fn load_with(path: &Path, read_file: impl Fn(&Path) -> io::Result<String> + Sync) -> Result<Self, LoadError> {
         let text = read_file(path).map_err(|cause| LoadError { path: path.to_owned(), cause })?;
         let root = path.file_name().unwrap_or_default().to_string_lossy();
-        let mut pending = find_dependencies(&root, &text);
+        let pending = find_dependencies(&root, &text);
         let mut sources = Self { directory: path.parent().unwrap_or(path).to_owned(), ..Self::from_text(root, text) };
-        let mut byte_count = sources.count_bytes();
-        while let Some((name, kind)) = pending.pop_first()
-            && byte_count <= MAX_SOURCE_BYTES
-            && sources.count_files() <= MAX_FILE_COUNT
-        {
-            if sources.files.contains_key(&name) {
-                continue;
-            }
-            let text = read_file(&sources.directory.join(&name)).map_err(|cause| cause.to_string());
-            match text.and_then(|text| kind.prepare_text(&name, text)) {
-                Ok(text) => {
-                    if kind == FileKind::Module {
-                        pending.extend(find_dependencies(&name, &text));
-                    }
-                    byte_count += text.len();
-                    sources.files.insert(name, text.into());
-                }
-                Err(cause) => _ = sources.read_errors.insert(name, cause),
-            };
+        if !pending.is_empty() {
+            run_in_pool(true, || sources.load_dependencies(pending, &read_file));
         }
         Ok(sources)
+    }
+
+    /// Reads the files of each level of imports in parallel, until a size limit is exceeded.
+    fn load_dependencies(
+        &mut self,
+        mut pending: Dependencies,
+        read_file: &(impl Fn(&Path) -> io::Result<String> + Sync),
+    ) {
+        let (byte_count, mut data_files) = (AtomicUsize::new(self.count_bytes()), Dependencies::new());
+        while !pending.is_empty() || !data_files.is_empty() {
+            // Data files name no others, so all of them form the last level.
+            data_files.extend(pending.extract_if(.., |(_, kind)| *kind != FileKind::Module));
+            let level = std::mem::take(if pending.is_empty() { &mut data_files } else { &mut pending });
+            let level = level.into_iter().filter(|(name, _)| !self.files.contains_key(name));
+            let level: Vec<_> = level.take((MAX_FILE_COUNT + 1).saturating_sub(self.count_files())).collect();
+            let load_file = |(name, kind): (String, FileKind)| {
+                (byte_count.load(Ordering::Relaxed) <= MAX_SOURCE_BYTES).then_some(())?;
+                let text = read_file(&self.directory.join(&name)).map_err(|cause| cause.to_string());
+                let text = text.and_then(|text| kind.prepare_text(&name, text.into()));
+                let content = text.as_ref().map_or("", SourceText::as_str);
+                byte_count.fetch_add(content.len(), Ordering::Relaxed);
+                Some((find_dependencies(&name, if kind == FileKind::Module { content } else { "" }), name, text))
+            };
+            for (dependencies, name, text) in
+                level.into_par_iter().with_max_len(8).filter_map(load_file).collect::<Vec<_>>()
+            {
+                pending.extend(dependencies);
+                match text {
+                    Ok(text) => _ = self.files.entry(name).or_insert(text),
+                    Err(cause) => _ = self.read_errors.insert(name, cause),
+                }
+            }
+        }
     }
 
     /// Gives the files of a request the form in which [`read_source_file`] returns them.
@@ -142,26 +199,30 @@ impl Sources {
     }
 }
 
-/// The files of [`Sources`] in an array, because a map finds a file by its index only in linear time.
+/// The files of [`Sources`] by index and by key, because a `BTreeMap` finds a file by its index only in linear time.
 pub(crate) struct FileTable<'a> {
     pub sources: &'a Sources,
     /// The key and text of each file, sorted by key.
-    files: Vec<(&'a String, &'a SourceText)>,
+    files: IndexMap<&'a str, &'a SourceText, foldhash::fast::RandomState>,
 }
 
 impl<'a> FileTable<'a> {
     pub(crate) fn new(sources: &'a Sources) -> Self {
-        Self { sources, files: sources.files.iter().collect() }
+        Self { sources, files: sources.files.iter().map(|(name, text)| (name.as_str(), text)).collect() }
     }
 
     pub(crate) fn get_text(&self, span: Span) -> &'a str {
-        &self.files[span.file as usize].1[span.range()]
+        &self.files[span.file as usize][span.range()]
     }
 
     /// The index and text of the file with the key `name`.
-    pub(crate) fn find_file(&self, name: &str) -> Option<(u32, &'a str)> {
-        let index = self.files.binary_search_by_key(&name, |(key, _)| key).ok()?;
-        Some((index as u32, self.files[index].1))
+    pub(crate) fn find_file(&self, name: &str) -> Option<(u32, &'a SourceText)> {
+        self.files.get_full(name).map(|(index, _, &text)| (index as u32, text))
+    }
+
+    /// The index, key and text of each file.
+    pub(crate) fn list_files(&self) -> impl Iterator<Item = (u32, &'a str, &'a SourceText)> {
+        (0..).zip(&self.files).map(|(index, (&name, &text))| (index, name, text))
     }
 
     /// The index and text of the file that `path`, written at `span`, refers to.
@@ -170,8 +231,8 @@ impl<'a> FileTable<'a> {
         span: Span,
         path: &str,
         kind: FileKind,
-    ) -> Result<(u32, &'a str), Box<Diagnostic>> {
-        let name = resolve_path(self.files[span.file as usize].0, path, kind)
+    ) -> Result<(u32, &'a SourceText), Box<Diagnostic>> {
+        let name = resolve_path(self.files.keys()[span.file as usize], path, kind)
             .map_err(|message| Diagnostic::error(span, message))?;
         self.find_file(&name).ok_or_else(|| {
             let cause =
@@ -188,22 +249,16 @@ impl<'a> FileTable<'a> {
 /// The extension is required because sources are uploaded and quoted in errors: without it, a policy under
 /// review could make a CI job disclose a credentials file.
 fn resolve_path(referrer: &str, path: &str, kind: FileKind) -> Result<String, String> {
-    let extensions: &[&str] = match kind {
-        FileKind::Module => &[".mr"],
-        FileKind::PrefixList => &[".txt", ".json"],
-        FileKind::Vrps => &[".csv", ".json"],
-    };
-    let has_extension = |extension: &&str| path.to_ascii_lowercase().ends_with(extension);
-    if kind == FileKind::PrefixList && has_extension(&".csv") {
+    if kind == FileKind::PrefixList && has_extension(path, ".csv") {
         return Err(format!(
             "`prefixes` reads no CSV; for an RPKI export, write `rpki_invalid(\"{path}\", ORIGIN_AS)`"
         ));
     }
-    if path.starts_with('/') || path.contains(['\\', ':']) || !extensions.iter().any(has_extension) {
-        let extensions = extensions.join("` or `");
+    if path.starts_with('/') || path.contains(['\\', ':']) || !kind.allows_path(path) {
+        let extensions = kind.list_extensions().join("` or `");
         return Err(format!("the path `{path}` must be relative, use `/` as its separator and end in `{extensions}`"));
     }
-    let mut segments: Vec<&str> = referrer.split('/').collect();
+    let mut segments: smallvec::SmallVec<[&str; 8]> = referrer.split('/').collect();
     segments.pop();
     for segment in path.split('/') {
         match segment {
@@ -216,26 +271,40 @@ fn resolve_path(referrer: &str, path: &str, kind: FileKind) -> Result<String, St
 }
 
 /// The keys named by `import`, `prefixes` and [`RPKI_CONDITIONS`]. Works on tokens, so syntax errors do not hide any.
-fn find_dependencies(name: &str, text: &str) -> BTreeSet<(String, FileKind)> {
-    let (mut lexer, mut previous, mut dependencies) = (Lexer::new(text, 0), ["", ""], BTreeSet::new());
-    loop {
-        let token = lexer.read_token();
-        let kind = match (token.kind, previous) {
-            (TokenKind::End, _) => return dependencies,
-            _ if dependencies.len() > MAX_FILE_COUNT => return dependencies,
-            (TokenKind::String, [_, word]) if word.eq_ignore_ascii_case("import") => Some(FileKind::Module),
-            (TokenKind::String, [word, "("]) if word.eq_ignore_ascii_case("prefixes") => Some(FileKind::PrefixList),
-            (TokenKind::String, [word, "("]) if RPKI_CONDITIONS.iter().any(|name| word.eq_ignore_ascii_case(name)) => {
-                Some(FileKind::Vrps)
-            }
-            _ => None,
-        };
-        let token_text = &text[token.span.range()];
-        if let Some(kind) = kind
-            && let Ok(key) = resolve_path(name, token_text.trim_matches('"'), kind)
+/// Only the text before a string that looks like a path is split into tokens.
+fn find_dependencies(name: &str, text: &str) -> Dependencies {
+    let (mut offset, mut previous_end, mut dependencies) = (0, 0, Dependencies::new());
+    while let Some(distance) = memchr::memchr2(b'"', b'#', &text.as_bytes()[offset..])
+        && dependencies.len() <= MAX_FILE_COUNT
+    {
+        let (start, rest) = (offset + distance, &text[offset + distance..]);
+        if rest.starts_with('#') {
+            offset = start + find_line_end(rest);
+            continue;
+        }
+        let token = Lexer::new(rest, 0).read_token();
+        let path = rest[token.span.range()].trim_matches('"');
+        if token.kind == TokenKind::String
+            && [FileKind::Module, FileKind::PrefixList, FileKind::Vrps].iter().any(|kind| kind.allows_path(path))
+            && let Some(kind) = find_path_kind(&text[previous_end..start])
+            && let Ok(key) = resolve_path(name, path, kind)
         {
             dependencies.insert((key, kind));
         }
-        previous = [previous[1], token_text];
+        offset = start + token.span.end as usize;
+        previous_end = offset;
+    }
+    dependencies
+}
+
+/// The kind of file that a string names if it follows `text`.
+fn find_path_kind(text: &str) -> Option<FileKind> {
+    let mut lexer = Lexer::new(text, 0);
+    let tokens = std::iter::repeat_with(|| lexer.read_token()).take_while(|token| token.kind != TokenKind::End);
+    match tokens.fold(["", ""], |previous, token| [previous[1], &text[token.span.range()]]) {
+        [_, word] if word.eq_ignore_ascii_case("import") => Some(FileKind::Module),
+        [word, "("] if word.eq_ignore_ascii_case("prefixes") => Some(FileKind::PrefixList),
+        [word, "("] if RPKI_CONDITIONS.iter().any(|name| word.eq_ignore_ascii_case(name)) => Some(FileKind::Vrps),
+        _ => None,
     }
 }

@@ -2,6 +2,8 @@
 
 use std::ops::RangeInclusive;
 
+use smallvec::SmallVec;
+
 use super::{Checker, Term};
 use crate::Diagnostic;
 use crate::syntax::ast::{Call, ExprKind};
@@ -14,7 +16,7 @@ impl<'a> Checker<'a> {
         call: &'a Call,
         parameters: &[&str],
         required_count: usize,
-    ) -> Option<Vec<Option<Term<'a>>>> {
+    ) -> Option<SmallVec<[Option<Term<'a>>; 4]>> {
         let callee = &call.callee.text;
         let build_error = |span, message: String| {
             Diagnostic::error(span, message)
@@ -23,7 +25,7 @@ impl<'a> Checker<'a> {
         if let Some(excess) = call.positional.get(parameters.len()) {
             return self.report_in(term, build_error(excess.span, format!("too many arguments for `{callee}`")));
         }
-        let mut arguments: Vec<_> =
+        let mut arguments: SmallVec<[_; 4]> =
             call.positional.iter().map(|argument| Some(term.with_expression(argument))).collect();
         arguments.resize(parameters.len(), None);
         for (name, argument) in &call.named {

@@ -1,6 +1,7 @@
 //! Collects the definitions, attributes and policy of all files into one namespace.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use itertools::Itertools;
 
@@ -17,12 +18,15 @@ pub(super) fn is_builtin(name: &str) -> bool {
 
 impl<'a> Checker<'a> {
     /// Declares everything in `modules`, and returns the root's policy.
-    pub(super) fn declare_modules(&mut self, modules: &'a [Module]) -> Option<&'a Definition> {
+    pub(super) fn declare_modules(&mut self, modules: &'a [Arc<Module>]) -> Option<&'a Definition> {
         for (path, span) in &modules[0].imports {
-            if let Ok((file, _)) = self.files.find_dependency(*span, path, FileKind::Module) {
+            if self.references.is_some()
+                && let Ok((file, _)) = self.files.find_dependency(*span, path, FileKind::Module)
+            {
                 self.record_file_reference(*span, file);
             }
         }
+        self.definitions.reserve(modules.iter().map(|module| module.definitions.len()).sum());
         // Imported files come first, so that a conflict is reported in the file that imports.
         for definition in modules.iter().rev().flat_map(|module| &module.definitions) {
             self.declare_definition(definition);
@@ -140,11 +144,7 @@ impl<'a> Checker<'a> {
         };
         let value_type = value_type.clone()?;
         if !is_router_name {
-            self.references.insert(Reference {
-                span: term.span(),
-                target: value_type.span,
-                declaration: value_type.span,
-            });
+            self.add_reference(Reference { span: term.span(), target: value_type.span, declaration: value_type.span });
         }
         Some((build_operand(value_type.attribute?), value_type))
     }

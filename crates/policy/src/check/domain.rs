@@ -47,9 +47,9 @@ impl ValueType {
 
 impl<'a> Checker<'a> {
     pub(super) fn intern_symbol(&mut self, text: &str) -> Value {
-        *self.symbol_values.entry(text.to_owned()).or_insert_with(|| {
+        self.symbol_values.get(text).copied().unwrap_or_else(|| {
             self.program.symbols.push(text.to_owned());
-            self.program.symbols.len() as Value - 1
+            *self.symbol_values.entry(text.to_owned()).or_insert(self.program.symbols.len() as Value - 1)
         })
     }
 

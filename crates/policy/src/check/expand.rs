@@ -1,9 +1,11 @@
 //! Expansion of definitions and parameters, within the limits on depth and size.
 
+use smallvec::SmallVec;
+
 use super::Checker;
 use crate::limits::{MAX_EXPANDED_SIZE, MAX_NESTING_DEPTH};
 use crate::syntax::ast::{Call, Definition, Expr, ExprKind};
-use crate::{Diagnostic, Reference, Span};
+use crate::{Diagnostic, Reference, Span, poll_cancellation};
 
 /// An index into [`Checker::frames`].
 pub(super) type FrameId = usize;
@@ -12,7 +14,8 @@ pub(super) type FrameId = usize;
 pub(super) struct Frame<'a> {
     pub call_span: Span,
     definition: &'a Definition,
-    arguments: Vec<Term<'a>>,
+    /// An index into [`Checker::arguments`].
+    first_argument: usize,
 }
 
 /// An expression, and the frame that binds the parameters in it.
@@ -61,20 +64,24 @@ impl<'a> Checker<'a> {
         term: Term<'a>,
         is_literal: impl Fn(&Self, &str) -> bool,
     ) -> Option<Term<'a>> {
-        self.expand_with_aliases(term, is_literal).map(|(term, _)| term)
+        match term.kind() {
+            ExprKind::Name(_) | ExprKind::Call(_) => self.expand_with_aliases(term, is_literal).map(|(term, _)| term),
+            _ => self.charge_size(1, term.span()).map(|()| term),
+        }
     }
 
     pub(super) fn expand_with_aliases(
         &mut self,
         mut term: Term<'a>,
         is_literal: impl Fn(&Self, &str) -> bool,
-    ) -> Option<(Term<'a>, Vec<Alias<'a>>)> {
-        let mut aliases = Vec::new();
+    ) -> Option<(Term<'a>, SmallVec<[Alias<'a>; 2]>)> {
+        let mut aliases = SmallVec::new();
         for _ in 0..MAX_NESTING_DEPTH {
             self.charge_size(1, term.span())?;
             term = match term.kind() {
                 ExprKind::Name(name) => {
-                    match (self.find_argument(term.frame, name, term.span()), self.definitions.get(name.as_str())) {
+                    let argument = self.find_argument(term.frame, name, term.span());
+                    match (argument, argument.map_or_else(|| self.definitions.get(name.as_str()), |_| None)) {
                         (Some(argument), _) => argument,
                         (None, Some(&definition)) if !is_literal(self, name) => {
                             aliases.push((definition, term.span()));
@@ -108,30 +115,39 @@ impl<'a> Checker<'a> {
         self.record_reference(call.callee.span, definition);
         self.charge_size(definition.parameters.len(), term.span())?;
         self.reject_block(term, call)?;
-        let parameters: Vec<_> = definition.parameters.iter().map(|parameter| parameter.text.as_str()).collect();
-        let arguments =
-            self.match_arguments(term, call, &parameters, parameters.len())?.into_iter().flatten().collect();
-        self.frames.push(Frame { call_span: term.span(), definition, arguments });
+        let parameters: SmallVec<[_; 8]> =
+            definition.parameters.iter().map(|parameter| parameter.text.as_str()).collect();
+        let arguments = self.match_arguments(term, call, &parameters, parameters.len())?;
+        self.frames.push(Frame { call_span: term.span(), definition, first_argument: self.arguments.len() });
+        self.arguments.extend(arguments.iter().flatten());
         Some(Term { expression: &definition.body, frame: Some(self.frames.len() - 1) })
     }
 
     /// The argument for the parameter `name`, which is used at `span`.
     pub(super) fn find_argument(&mut self, frame: Option<FrameId>, name: &str, span: Span) -> Option<Term<'a>> {
-        let Frame { definition, arguments, .. } = &self.frames[frame?];
-        let (parameter, argument) =
-            definition.parameters.iter().zip(arguments).find(|(parameter, _)| parameter.text == name)?;
-        self.references.insert(Reference { span, target: parameter.span, declaration: parameter.span });
-        Some(*argument)
+        let Frame { definition, first_argument, .. } = self.frames[frame?];
+        let (parameter, &argument) = definition
+            .parameters
+            .iter()
+            .zip(&self.arguments[first_argument..])
+            .find(|(parameter, _)| parameter.text == name)?;
+        self.add_reference(Reference { span, target: parameter.span, declaration: parameter.span });
+        Some(argument)
+    }
+
+    pub(super) fn add_reference(&mut self, reference: Reference) {
+        self.references.iter_mut().for_each(|references| _ = references.insert(reference));
     }
 
     pub(super) fn record_reference(&mut self, span: Span, definition: &Definition) {
         let target = definition.name.span;
-        self.references.insert(Reference { span, target, declaration: target.join(definition.body.span) });
+        self.unused_definitions.remove(&target);
+        self.add_reference(Reference { span, target, declaration: target.join(definition.body.span) });
     }
 
     pub(super) fn record_file_reference(&mut self, span: Span, file: u32) {
         let target = Span { file, start: 0, end: 0 };
-        self.references.insert(Reference { span, target, declaration: target });
+        self.add_reference(Reference { span, target, declaration: target });
     }
 
     /// Runs `check` with the depth increased by `level_count`. Every recursive cycle of the checker passes through here.
@@ -141,6 +157,7 @@ impl<'a> Checker<'a> {
         span: Span,
         check: impl FnOnce(&mut Self) -> Option<T>,
     ) -> Option<T> {
+        poll_cancellation();
         if self.depth + level_count > MAX_NESTING_DEPTH {
             return self.abort_at_max_depth(span);
         }
@@ -151,14 +168,20 @@ impl<'a> Checker<'a> {
     }
 
     /// Counts `size` expressions toward [`MAX_EXPANDED_SIZE`]. Fails once checking has stopped.
+    #[inline]
     pub(super) fn charge_size(&mut self, size: usize, span: Span) -> Option<()> {
         self.expanded_size += size;
         if self.expanded_size > MAX_EXPANDED_SIZE && !self.is_aborted {
-            self.is_aborted = true;
-            let message = format!("the policy expands to more than {MAX_EXPANDED_SIZE} expressions");
-            self.diagnostics.push(Diagnostic::error(span, message).with_label("the limit was reached here"));
+            self.abort_at_max_size(span);
         }
         (!self.is_aborted && !self.diagnostics.is_full()).then_some(())
+    }
+
+    #[cold]
+    fn abort_at_max_size(&mut self, span: Span) {
+        self.is_aborted = true;
+        let message = format!("the policy expands to more than {MAX_EXPANDED_SIZE} expressions");
+        self.diagnostics.push(Diagnostic::error(span, message).with_label("the limit was reached here"));
     }
 
     fn abort_at_max_depth<T>(&mut self, span: Span) -> Option<T> {

@@ -25,21 +25,26 @@ mod value;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
+use crate::compile::Compilation;
 use crate::diagnostic::DiagnosticSink;
 use crate::load::FileTable;
 use crate::syntax::SyntaxSize;
 use crate::syntax::ast::{Definition, ExprKind, Module};
-use crate::{Algebra, Analysis, Diagnostic, Operand, Policy, Program, Reference, Scope, Span, Value};
+use crate::{Algebra, Analysis, Diagnostic, Operand, Policy, Program, Reference, Scope, Sources, Span, Value};
 use allow_list::AllowLists;
 use base::Signature;
 use domain::ValueType;
 use expand::{Frame, Term};
 use outline::Binding;
 use prefix::PrefixLists;
+
+/// An estimate of the memory of a program, for each unit of its expanded size.
+const BYTES_PER_EXPRESSION: usize = 24;
 
 /// When an expression is evaluated, which determines what it may read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,7 +65,7 @@ struct Checker<'a> {
     program: Program,
     symbol_values: HashMap<String, Value>,
     /// `None` for an attribute whose declaration has an error.
-    attribute_types: BTreeMap<(Scope, &'a str), Option<Rc<ValueType>>>,
+    attribute_types: HashMap<(Scope, &'a str), Option<Rc<ValueType>>>,
     /// The `(attribute, symbol)` pairs already in [`crate::Attribute::quoted_symbols`].
     quoted_symbols: HashSet<(usize, Value)>,
     prefix_lists: PrefixLists,
@@ -69,13 +74,18 @@ struct Checker<'a> {
     vrp_lists: HashMap<u32, crate::PrefixListId>,
     /// The optional attributes that the enclosing branches guarantee to have a value.
     present_operands: HashSet<Operand>,
-    definitions: BTreeMap<&'a str, &'a Definition>,
+    definitions: HashMap<&'a str, &'a Definition>,
     frames: Vec<Frame<'a>>,
+    /// The arguments of all frames.
+    arguments: Vec<Term<'a>>,
     /// One for each component, in order.
     signatures: Vec<Signature>,
     /// The `let`s that are part of the algebra.
     bindings: BTreeMap<&'a str, Binding>,
-    references: HashSet<Reference>,
+    /// `None` unless the caller needs them.
+    references: Option<HashSet<Reference>>,
+    /// The names of the root's definitions that nothing has referred to.
+    unused_definitions: HashSet<Span>,
     phase: Phase,
     depth: usize,
     expanded_size: usize,
@@ -87,14 +97,17 @@ struct Checker<'a> {
     is_outside_policy: bool,
 }
 
-/// Checks a policy. `modules[0]` is the root file.
+/// Checks a policy, and leaves its sources empty. `modules[0]` is the root file.
 pub(crate) fn check_modules(
     files: &FileTable,
-    modules: &[Module],
+    modules: &[Arc<Module>],
     syntax_size: SyntaxSize,
     diagnostics: DiagnosticSink,
-) -> Analysis {
+    records_references: bool,
+) -> Compilation {
     let mut checker = Checker::new(files, syntax_size, diagnostics, modules.iter().any(|module| module.is_incomplete));
+    checker.references = records_references.then(HashSet::default);
+    checker.unused_definitions = modules[0].definitions.iter().map(|definition| definition.name.span).collect();
     let declaration = checker.declare_modules(modules);
     let policy = declaration.and_then(|declaration| checker.check_policy(declaration));
     let mut warnings = checker.report_allow_lists();
@@ -105,7 +118,10 @@ pub(crate) fn check_modules(
     }
     let errors = checker.diagnostics.into_sorted();
     let policy = policy.filter(|_| errors.is_empty()).map(|policy| Policy { warnings, ..policy });
-    Analysis { policy, errors, submission_errors, references: checker.references.into_iter().collect() }
+    let references = checker.references.into_iter().flatten().collect();
+    let vrp_count: usize = checker.vrp_lists.values().map(|&id| checker.program.prefix_lists[id].ranges().len()).sum();
+    let byte_count = (checker.expanded_size + vrp_count) * BYTES_PER_EXPRESSION;
+    Compilation { analysis: Analysis { policy, errors, submission_errors, references }, byte_count }
 }
 
 impl<'a> Checker<'a> {
@@ -122,17 +138,19 @@ impl<'a> Checker<'a> {
             submission_errors: DiagnosticSink::default(),
             program: Program::default(),
             symbol_values: HashMap::default(),
-            attribute_types: BTreeMap::new(),
+            attribute_types: HashMap::default(),
             quoted_symbols: HashSet::default(),
             prefix_lists: PrefixLists::default(),
             allow_lists: AllowLists::default(),
             vrp_lists: HashMap::default(),
             present_operands: HashSet::default(),
-            definitions: BTreeMap::new(),
+            definitions: HashMap::default(),
             frames: Vec::new(),
+            arguments: Vec::new(),
             signatures: Vec::new(),
             bindings: BTreeMap::new(),
-            references: HashSet::default(),
+            references: None,
+            unused_definitions: HashSet::default(),
             phase: Phase::Extend,
             depth: 0,
             expanded_size: 0,
@@ -147,7 +165,7 @@ impl<'a> Checker<'a> {
         let algebra = self.check_algebra(declaration)?;
         let (components, denials) = algebra.flatten();
         let program = Program { components, denials, ..self.program.clone() };
-        let sources = self.files.sources.clone();
+        let sources = Sources::default();
         Some(Policy { name, program, algebra, body_span: declaration.body.span, warnings: Vec::new(), sources })
     }
 
@@ -164,10 +182,10 @@ impl<'a> Checker<'a> {
     /// Returns a warning for each `let` of `root` that the policy does not use, and type-checks those that
     /// are algebras or conditions. The meaning of the others depends on where they are used.
     fn check_unused_definitions(&mut self, root: &'a Module) -> Vec<Diagnostic> {
-        let used: HashSet<Span> = self.references.iter().map(|reference| reference.target).collect();
+        let unused = std::mem::take(&mut self.unused_definitions);
         let mut warnings = DiagnosticSink::default();
         self.is_outside_policy = true;
-        for definition in root.definitions.iter().filter(|definition| !used.contains(&definition.name.span)) {
+        for definition in root.definitions.iter().filter(|definition| unused.contains(&definition.name.span)) {
             let name = &definition.name;
             warnings.push(Diagnostic::warning(name.span, format!("the policy does not use `{}`", name.text)));
             match &definition.body.kind {
@@ -232,8 +250,15 @@ impl<'a> Checker<'a> {
         items: impl IntoIterator<Item = I>,
         mut check_item: impl FnMut(&mut Self, I) -> Option<T>,
     ) -> Option<Vec<T>> {
-        let results: Vec<_> = items.into_iter().map(|item| check_item(self, item)).collect();
-        results.into_iter().collect()
+        let items = items.into_iter();
+        let (mut results, mut has_error) = (Vec::with_capacity(items.size_hint().0), false);
+        for item in items {
+            match check_item(self, item) {
+                Some(result) => results.push(result),
+                None => has_error = true,
+            }
+        }
+        (!has_error).then_some(results)
     }
 }
 
@@ -244,7 +269,7 @@ fn suggest_name<'a>(name: &str, candidates: impl Iterator<Item = &'a str>) -> Op
     let similar =
         candidates.filter(|candidate| name.len() <= 32 && candidate.len().abs_diff(name.len()) <= max_distance);
     let (distance, best) =
-        similar.take(1000).map(|candidate| (strsim::osa_distance(name, candidate), candidate)).min()?;
+        similar.k_smallest(1000).map(|candidate| (strsim::osa_distance(name, candidate), candidate)).min()?;
     (distance <= max_distance && (1..name.len()).contains(&distance)).then(|| format!("did you mean `{best}`?"))
 }
 

@@ -1,28 +1,29 @@
 //! Prefix lists: literals, files and their concatenations.
 
+use std::sync::Arc;
+
 use foldhash::HashMap;
+use itertools::Itertools;
+use smallvec::SmallVec;
 
 use super::allow_list::BareItem;
 use super::expand::FrameId;
 use super::{Checker, Term};
 use crate::load::FileKind;
-use crate::registry::{Entries, bgpq4, is_json};
-use crate::syntax::Parser;
-use crate::syntax::ast::{ExprKind, MatchType, PrefixEntry};
-use crate::{Diagnostic, PrefixList, PrefixListId, Span};
+use crate::memo::{Memoized, get_or_compute};
+use crate::parsed_files::{Export, ParsedExport, SyntaxFile, get_bgpq4_list};
+use crate::registry::is_json;
+use crate::syntax::ast::{ExprKind, MatchType};
+use crate::syntax::{PrefixEntries, abbreviate_entries};
+use crate::{Diagnostic, PrefixList, PrefixListId, SourceText, Span};
 
-/// Caches that make each file be parsed once, and each list be built once, however many rules use them.
+/// Caches that make each file and each list count once toward the limits, however many rules use them.
 #[derive(Default)]
 pub(super) struct PrefixLists {
-    entries_by_file: HashMap<u32, PrefixFile>,
+    entries_by_file: HashMap<u32, Arc<PrefixEntries>>,
     by_term: HashMap<(Span, Option<FrameId>), (PrefixListId, Option<BareItem>)>,
-    ids_by_parts: HashMap<Vec<(Origin, Option<MatchType>)>, PrefixListId>,
+    ids_by_parts: HashMap<Parts<(Origin, Option<MatchType>)>, PrefixListId>,
     ids_by_content: HashMap<PrefixList, PrefixListId>,
-}
-
-struct PrefixFile {
-    entries: Vec<PrefixEntry>,
-    has_bare_block: bool,
 }
 
 /// Where the entries of a part of a list are written.
@@ -33,22 +34,33 @@ enum Origin {
 }
 
 /// A file, or consecutive prefixes of a literal list.
-struct Part<'a> {
+struct Part {
     origin: Origin,
-    /// Empty for a file.
-    literal_entries: &'a [PrefixEntry],
+    entries: Arc<PrefixEntries>,
     match_type: Option<MatchType>,
     /// Applies if there is no `match_type`.
     bare_item: Option<BareItem>,
 }
 
-impl PrefixLists {
-    fn get_entries<'a>(&'a self, part: &Part<'a>) -> &'a [PrefixEntry] {
-        match part.origin {
-            Origin::Literal(_) => part.literal_entries,
-            Origin::File(file) => &self.entries_by_file[&file].entries,
-        }
+type Parts<T = Part> = SmallVec<[T; 1]>;
+
+/// The union of several lists.
+struct Concatenation(PrefixList);
+
+impl Memoized for Concatenation {
+    fn count_bytes(&self) -> usize {
+        PrefixEntries::FIXED_BYTES + size_of_val(self.0.ranges())
     }
+}
+
+fn concatenate_parts(parts: &[Part]) -> PrefixList {
+    if let [part] = parts {
+        return part.entries.get_list(part.match_type).clone();
+    }
+    let lists = parts.iter().map(|part| part.entries.get_list(part.match_type)).collect_vec();
+    let name = abbreviate_entries(parts.iter().flat_map(|part| part.entries.iter()));
+    let ranges = lists.iter().flat_map(|list| list.ranges()).copied();
+    get_or_compute(&(&name, &lists), || Concatenation(PrefixList::new(name.clone(), ranges.collect()))).0.clone()
 }
 
 impl<'a> Checker<'a> {
@@ -59,7 +71,7 @@ impl<'a> Checker<'a> {
         let (id, bare_item) = match self.prefix_lists.by_term.get(&key) {
             Some(&cached) => cached,
             None => {
-                let mut parts = Vec::new();
+                let mut parts = Parts::new();
                 self.collect_parts(term, None, &mut parts)?;
                 let bare_item =
                     parts.iter().filter(|part| part.match_type.is_none()).filter_map(|part| part.bare_item).min();
@@ -76,25 +88,21 @@ impl<'a> Checker<'a> {
     }
 
     /// Appends the parts of the expanded `term`. Of several match types around a part, the innermost applies.
-    fn collect_parts(
-        &mut self,
-        term: Term<'a>,
-        match_type: Option<MatchType>,
-        parts: &mut Vec<Part<'a>>,
-    ) -> Option<()> {
+    fn collect_parts(&mut self, term: Term<'a>, match_type: Option<MatchType>, parts: &mut Parts) -> Option<()> {
         let span = term.span();
         let (items, match_type) = match term.kind() {
             ExprKind::List(items) => (items.as_slice(), match_type),
             ExprKind::Qualified(list, own_type) => (std::slice::from_ref(&**list), Some(*own_type)),
             ExprKind::Prefixes(entries) => {
-                let bare_item = has_bare_block(entries).then_some(BareItem::Literal(span));
-                parts.push(Part { origin: Origin::Literal(span), literal_entries: entries, match_type, bare_item });
+                let bare_item = entries.has_bare_block.then_some(BareItem::Literal(span));
+                parts.push(Part { origin: Origin::Literal(span), entries: entries.clone(), match_type, bare_item });
                 return Some(());
             }
             ExprKind::PrefixFile(path) => {
                 let file = self.parse_prefix_file(term, path)?;
-                let bare_item = self.prefix_lists.entries_by_file[&file].has_bare_block.then_some(BareItem::File(span));
-                parts.push(Part { origin: Origin::File(file), literal_entries: &[], match_type, bare_item });
+                let entries = self.prefix_lists.entries_by_file[&file].clone();
+                let bare_item = entries.has_bare_block.then_some(BareItem::File(span));
+                parts.push(Part { origin: Origin::File(file), entries, match_type, bare_item });
                 return Some(());
             }
             _ => return self.report_mismatch(term, "a prefix or a prefix list", &["prefixes"]),
@@ -107,7 +115,7 @@ impl<'a> Checker<'a> {
     }
 
     /// The index and text of the file `path`, which `term` names.
-    pub(super) fn open_file(&mut self, term: Term<'a>, path: &str, kind: FileKind) -> Option<(u32, &'a str)> {
+    pub(super) fn open_file(&mut self, term: Term<'a>, path: &str, kind: FileKind) -> Option<(u32, &'a SourceText)> {
         let result = self.files.find_dependency(term.span(), path, kind);
         let (file, text) = result.map_or_else(|diagnostic| self.report_in(term, *diagnostic), Some)?;
         self.record_file_reference(term.span(), file);
@@ -115,19 +123,19 @@ impl<'a> Checker<'a> {
     }
 
     /// Counts the entries of an exported file toward the limit. An error is fatal, so that no rule parses it again.
-    pub(super) fn accept_entries<T>(
+    pub(super) fn accept_export<T: Clone>(
         &mut self,
         term: Term<'a>,
         path: &str,
-        result: Result<Entries<T>, String>,
-    ) -> Option<Vec<T>> {
+        result: &ParsedExport<T>,
+    ) -> Option<T> {
         let describe_error = |cause| Diagnostic::error(term.span(), format!("cannot read `{path}`: {cause}"));
-        let Entries { items, defect } =
-            result.map_err(|cause| self.diagnostics.push_fatal(describe_error(cause))).ok()?;
+        let Export { content, entry_count, defect } =
+            result.as_ref().map_err(|cause| self.diagnostics.push_fatal(describe_error(cause))).ok()?;
         if let Some(defect) = defect {
             self.submission_errors.push(describe_error(defect));
         }
-        self.syntax_size.count_prefixes(items.len(), term.span(), &mut self.diagnostics).map(|()| items)
+        self.syntax_size.count_prefixes(*entry_count, term.span(), &mut self.diagnostics).map(|()| content.clone())
     }
 
     /// Adds the file that `term` names to the cache, and returns its index.
@@ -143,35 +151,24 @@ impl<'a> Checker<'a> {
                 .report_in(term, diagnostic.with_help("if the list is meant to be empty, add a `#` comment to it"));
         }
         let entries = if is_json(path) {
-            let ranges = self.accept_entries(term, path, bgpq4::parse_prefix_list(text))?;
-            ranges.into_iter().map(|range| PrefixEntry { range, is_bare: false }).collect()
+            self.accept_export(term, path, &get_bgpq4_list(text))?
         } else {
-            Parser::new(text, file, &mut self.syntax_size, &mut self.diagnostics).parse_prefix_file()
+            SyntaxFile { text, index: file, size: &mut self.syntax_size, diagnostics: &mut self.diagnostics }
+                .parse_prefixes()
         };
-        self.prefix_lists
-            .entries_by_file
-            .insert(file, PrefixFile { has_bare_block: has_bare_block(&entries), entries });
+        self.prefix_lists.entries_by_file.insert(file, entries);
         Some(file)
     }
 
-    fn intern_list(&mut self, parts: &[Part<'a>], name: Option<&str>, span: Span) -> Option<PrefixListId> {
-        let key: Vec<_> = parts.iter().map(|part| (part.origin, part.match_type)).collect();
+    fn intern_list(&mut self, parts: &[Part], name: Option<&str>, span: Span) -> Option<PrefixListId> {
+        let key: Parts<_> = parts.iter().map(|part| (part.origin, part.match_type)).collect();
         if let Some(&id) = self.prefix_lists.ids_by_parts.get(&key) {
             return Some(id);
         }
-        let entry_count = parts.iter().map(|part| self.prefix_lists.get_entries(part).len()).sum();
-        self.charge_size(entry_count, span)?;
-        let mut ranges = Vec::with_capacity(entry_count);
-        for part in parts {
-            ranges.extend(self.prefix_lists.get_entries(part).iter().map(|entry| entry.to_range(part.match_type)));
-        }
-        let name = match (name, ranges.as_slice()) {
-            (Some(name), _) => name.to_owned(),
-            (None, []) => "[]".to_owned(),
-            (None, [only]) => format!("[{}]", only.prefix),
-            (None, [first, ..]) => format!("[{}, ...]", first.prefix),
-        };
-        let id = self.add_prefix_list(PrefixList::new(name, ranges));
+        self.charge_size(parts.iter().map(|part| part.entries.len()).sum(), span)?;
+        let mut list = concatenate_parts(parts);
+        list.name = name.map_or(list.name, Arc::from);
+        let id = self.add_prefix_list(list);
         self.prefix_lists.ids_by_parts.insert(key, id);
         Some(id)
     }
@@ -183,9 +180,4 @@ impl<'a> Checker<'a> {
             self.program.prefix_lists.len() - 1
         })
     }
-}
-
-/// Whether a match type would change the meaning of `entries`.
-fn has_bare_block(entries: &[PrefixEntry]) -> bool {
-    entries.iter().any(|entry| entry.is_bare && entry.range.min_length < entry.range.max_length)
 }

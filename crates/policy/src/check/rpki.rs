@@ -3,9 +3,9 @@
 use super::condition::Subject;
 use super::{Checker, Term};
 use crate::load::FileKind;
-use crate::registry::rpki::parse_vrps;
+use crate::parsed_files::get_vrp_table;
 use crate::syntax::ast::{Call, Expr, ExprKind};
-use crate::{ComponentId, ComponentKind, Condition, Diagnostic, Domain, PrefixList, PrefixListId, Source};
+use crate::{ComponentId, ComponentKind, Condition, Diagnostic, Domain, PrefixListId, Source};
 
 impl<'a> Checker<'a> {
     /// Checks a call of one of [`crate::load::RPKI_CONDITIONS`].
@@ -52,8 +52,8 @@ impl<'a> Checker<'a> {
         if let Some(&table) = self.vrp_lists.get(&file) {
             return Some(table);
         }
-        let vrps = self.accept_entries(term, path, parse_vrps(path, text))?.into_iter().map(|vrp| (vrp.asn, vrp.range));
-        let table = self.add_prefix_list(PrefixList::from_vrps("rpki_covered".to_owned(), vrps));
+        let table = self.accept_export(term, path, &get_vrp_table(path, text))?;
+        let table = self.add_prefix_list(table);
         self.vrp_lists.insert(file, table);
         Some(table)
     }

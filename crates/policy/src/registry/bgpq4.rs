@@ -16,6 +16,7 @@ const EMPTY_LIST_MESSAGE: &str = "the list has no prefix, as when bgpq4 does not
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case", deny_unknown_fields)]
 struct Entry {
+    #[serde(deserialize_with = "super::deserialize_prefix")]
     prefix: IpNet,
     exact: bool,
     greater_equal: Option<u8>,

@@ -1,12 +1,18 @@
 //! An exported file as a set of records, and its canonical text.
 
 use std::collections::BTreeSet;
-use std::fmt;
+use std::fmt::{self, Write};
 
+use ipnet::IpNet;
 use itertools::Itertools;
+use rayon::prelude::*;
 
 use super::{bgpq4, is_json, rpki};
 use crate::PrefixRange;
+use crate::parallel::run_in_pool;
+
+/// The number of rows that one thread renders at a time.
+const ROWS_PER_CHUNK: usize = 8192;
 
 /// An RPKI export or a bgpq4 prefix list.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,33 +46,90 @@ impl DataFile {
         Ok(Self { format: DataFormat::Bgpq4 { list_name }, records: records.collect() })
     }
 
-    pub(crate) fn parse_vrps(path: &str, text: &str) -> Result<Self, String> {
+    fn parse_vrps(path: &str, text: &str) -> Result<Self, String> {
         let vrps = rpki::parse_vrps(path, text)?.refuse_defect()?;
-        let records = vrps.into_iter().map(|vrp| DataRecord { asn: Some(vrp.asn), range: vrp.range }).collect();
-        Ok(Self { format: if is_json(path) { DataFormat::VrpJson } else { DataFormat::VrpCsv }, records })
+        Ok(Self { format: DataFormat::from_vrp_path(path), records: vrps.into_iter().map_into().collect() })
     }
 
     /// Returns one line for each record, sorted and without other fields. Expiry times change in every RPKI export,
     /// and would give an unchanged policy a new hash and a diff of every line.
     pub fn render(&self) -> String {
-        let separator = if self.format == DataFormat::VrpCsv { "\n" } else { ",\n" };
-        let rows = self.records.iter().format_with(separator, |record, write| {
-            let (asn, PrefixRange { prefix, min_length: min, max_length: max }) =
-                (record.asn.unwrap_or(0), record.range);
-            match self.format {
-                DataFormat::VrpCsv => write(&format_args!("AS{asn},{prefix},{max}")),
-                DataFormat::VrpJson => write(&format_args!(r#"{{"asn":{asn},"prefix":"{prefix}","maxLength":{max}}}"#)),
-                _ if max == prefix.prefix_len() => write(&format_args!(r#"{{"prefix":"{prefix}","exact":true}}"#)),
-                _ => write(&format_args!(
-                    r#"{{"prefix":"{prefix}","exact":false,"greater-equal":{min},"less-equal":{max}}}"#
-                )),
-            }
-        });
-        match &self.format {
-            DataFormat::VrpCsv => format!("ASN,IP Prefix,Max Length\n{rows}\n"),
-            DataFormat::VrpJson => format!("{{\"roas\":[\n{rows}\n]}}\n"),
-            DataFormat::Bgpq4 { list_name } => format!("{{{}:[\n{rows}\n]}}\n", serde_json::json!(list_name)),
+        self.format.render_file(&[self.format.render_rows(self.records.iter().copied())])
+    }
+}
+
+/// The [`DataFile::render`] of the RPKI export `path`.
+pub(crate) fn normalize_vrps(path: &str, text: &str) -> Result<String, String> {
+    let (vrps, format) = (rpki::parse_vrps(path, text)?.refuse_defect()?, DataFormat::from_vrp_path(path));
+    let chunks = vrps.par_chunks(ROWS_PER_CHUNK).map(|chunk| format.render_rows(chunk.iter().copied().map_into()));
+    Ok(format.render_file(&run_in_pool(vrps.len() > ROWS_PER_CHUNK, || chunks.collect::<Vec<_>>())))
+}
+
+impl DataFormat {
+    fn from_vrp_path(path: &str) -> Self {
+        if is_json(path) { Self::VrpJson } else { Self::VrpCsv }
+    }
+
+    fn get_separator(&self) -> &'static str {
+        if *self == Self::VrpCsv { "\n" } else { ",\n" }
+    }
+
+    /// Each row ends in the separator. `write!` would take most of the time of loading an export.
+    fn render_rows(&self, records: impl Iterator<Item = DataRecord>) -> String {
+        let (mut rows, mut prefix_text, [mut asn_text, mut min_text, mut max_text]) =
+            (String::new(), String::new(), [itoa::Buffer::new(); 3]);
+        for DataRecord { asn, range } in records {
+            format_prefix(range.prefix, &mut prefix_text);
+            let (asn, prefix, max) =
+                (asn_text.format(asn.unwrap_or(0)), prefix_text.as_str(), max_text.format(range.max_length));
+            let pieces: &[&str] = match self {
+                Self::VrpCsv => &["AS", asn, ",", prefix, ",", max],
+                Self::VrpJson => &[r#"{"asn":"#, asn, r#","prefix":""#, prefix, r#"","maxLength":"#, max, "}"],
+                _ if range.max_length == range.prefix.prefix_len() => &[r#"{"prefix":""#, prefix, r#"","exact":true}"#],
+                _ => &[
+                    r#"{"prefix":""#,
+                    prefix,
+                    r#"","exact":false,"greater-equal":"#,
+                    min_text.format(range.min_length),
+                    r#","less-equal":"#,
+                    max,
+                    "}",
+                ],
+            };
+            rows.extend(pieces.iter().copied().chain([self.get_separator()]));
         }
+        rows
+    }
+
+    /// `chunks` are results of [`Self::render_rows`].
+    fn render_file(&self, chunks: &[String]) -> String {
+        let (mut text, footer) = match self {
+            Self::VrpCsv => ("ASN,IP Prefix,Max Length\n".to_owned(), "\n"),
+            Self::VrpJson => ("{\"roas\":[\n".to_owned(), "\n]}\n"),
+            Self::Bgpq4 { list_name } => (format!("{{{}:[\n", serde_json::json!(list_name)), "\n]}\n"),
+        };
+        let (header_length, body_length) = (text.len(), chunks.iter().map(String::len).sum::<usize>());
+        text.reserve_exact(body_length + footer.len());
+        text.extend(chunks.iter().map(String::as_str));
+        text.truncate(header_length + body_length.saturating_sub(self.get_separator().len()));
+        text + footer
+    }
+}
+
+/// Replaces `text` with the `Display` form of `prefix`.
+fn format_prefix(prefix: IpNet, text: &mut String) {
+    text.clear();
+    let IpNet::V4(prefix) = prefix else { return write!(text, "{prefix}").expect("a string accepts any text") };
+    for (octet, separator) in prefix.addr().octets().into_iter().zip(['.', '.', '.', '/']) {
+        text.push_str(itoa::Buffer::new().format(octet));
+        text.push(separator);
+    }
+    text.push_str(itoa::Buffer::new().format(prefix.prefix_len()));
+}
+
+impl From<rpki::Vrp> for DataRecord {
+    fn from(vrp: rpki::Vrp) -> Self {
+        Self { asn: Some(vrp.asn), range: vrp.range }
     }
 }
 

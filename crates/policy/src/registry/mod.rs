@@ -7,10 +7,14 @@ pub(crate) mod bgpq4;
 mod data_file;
 pub(crate) mod rpki;
 
+use compact_str::CompactString;
 use ipnet::IpNet;
+use serde::de::{Deserialize, Deserializer, Error};
 
 use crate::PrefixRange;
+use crate::syntax::parse_prefix_text;
 
+pub(crate) use data_file::normalize_vrps;
 pub use data_file::{DataFile, DataFormat, DataRecord};
 
 /// The content of an exported file.
@@ -27,7 +31,17 @@ impl<T> Entries<T> {
 }
 
 pub(crate) fn is_json(path: &str) -> bool {
-    path.to_ascii_lowercase().ends_with(".json")
+    has_extension(path, ".json")
+}
+
+/// Whether `path` ends in `extension`, in any letter case.
+pub(crate) fn has_extension(path: &str, extension: &str) -> bool {
+    path.as_bytes()[path.len().saturating_sub(extension.len())..].eq_ignore_ascii_case(extension.as_bytes())
+}
+
+/// Several times faster than the implementation of [`IpNet`].
+fn deserialize_prefix<'de, D: Deserializer<'de>>(deserializer: D) -> Result<IpNet, D::Error> {
+    parse_prefix_text(&CompactString::deserialize(deserializer)?).ok_or_else(|| D::Error::custom("invalid prefix"))
 }
 
 fn build_range(prefix: IpNet, min_length: u8, max_length: u8) -> Result<PrefixRange, String> {
@@ -40,7 +54,7 @@ fn build_range(prefix: IpNet, min_length: u8, max_length: u8) -> Result<PrefixRa
     }
 }
 
-fn parse_json<'a, T: serde::Deserialize<'a>>(text: &'a str, format_name: &str) -> Result<T, String> {
+fn parse_json<'a, T: Deserialize<'a>>(text: &'a str, format_name: &str) -> Result<T, String> {
     serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|error| match error.is_eof() {
         true => "the JSON is empty or truncated".to_owned(),
         false => {

@@ -2,10 +2,14 @@
 
 use ipnet::IpNet;
 use metaroute_csv::{CsvFile, CsvProblem, Row, RowProblem, normalize_file};
+use rayon::prelude::*;
 use serde::Deserialize;
 
 use super::{Entries, build_range, is_json, parse_json};
-use crate::PrefixRange;
+use crate::parallel::{MIN_PARALLEL_BYTES, run_in_pool};
+use crate::prefix_list::split_prefix;
+use crate::syntax::parse_prefix_text;
+use crate::{PrefixRange, poll_cancellation};
 
 /// The first names are those of Routinator and rpki-client, and the second ones those of FORT.
 const CSV_COLUMNS: [&str; 3] = ["ASN", "IP Prefix or Prefix", "Max Length or Max prefix length"];
@@ -26,6 +30,7 @@ struct Export {
 #[serde(rename_all = "camelCase")]
 struct Roa {
     asn: Asn,
+    #[serde(deserialize_with = "super::deserialize_prefix")]
     prefix: IpNet,
     max_length: u8,
 }
@@ -39,12 +44,20 @@ enum Asn {
 
 /// The payloads of the file `path`, sorted and distinct.
 pub(crate) fn parse_vrps(path: &str, text: &str) -> Result<Entries<Vrp>, String> {
+    run_in_pool(text.len() >= MIN_PARALLEL_BYTES, || parse_export(path, text))
+}
+
+fn parse_export(path: &str, text: &str) -> Result<Entries<Vrp>, String> {
     let mut vrps =
         if is_json(path) { Entries { items: parse_json_export(text)?, defect: None } } else { parse_csv_export(text)? };
     if vrps.items.is_empty() {
         return Err(vrps.defect.unwrap_or_else(|| "the file has no ROA, as after a failed export".to_owned()));
     }
-    vrps.items.sort_unstable();
+    // The derived order, with faster comparisons.
+    vrps.items.par_sort_by_key(|Vrp { asn, range }| {
+        let (family, address) = split_prefix(&range.prefix);
+        (u64::from(*asn) << 1 | family as u64, address, range.min_length, range.max_length)
+    });
     vrps.items.dedup();
     Ok(vrps)
 }
@@ -97,14 +110,18 @@ fn parse_csv_export(text: &str) -> Result<Entries<Vrp>, String> {
 }
 
 fn read_rows(file: CsvFile<RowMessage>) -> Result<Vec<Vrp>, String> {
-    let mut vrps = Vec::new();
-    file.for_each_row(|row| parse_row(row).map(|vrp| vrps.push(vrp)).map_err(RowMessage))?;
-    Ok(vrps)
+    let chunks = file.parse_chunks(|chunk| {
+        poll_cancellation();
+        let mut vrps = Vec::new();
+        file.for_each_row_in(chunk, |row| parse_row(row).map(|vrp| vrps.push(vrp)).map_err(RowMessage))?;
+        Ok(vrps)
+    });
+    Ok(chunks?.concat())
 }
 
 fn parse_row(row: &Row) -> Result<Vrp, String> {
     let asn = parse_asn(row.get_required(0)).ok_or("expected an ASN such as AS64500")?;
-    let prefix = row.get_required(1).parse().map_err(|_| "expected a prefix such as 192.0.2.0/24")?;
+    let prefix = parse_prefix_text(row.get_required(1)).ok_or("expected a prefix such as 192.0.2.0/24")?;
     // Data frames write an integer column as `24.0`.
     let max_length = row.get_required(2);
     let max_length = max_length.strip_suffix(".0").unwrap_or(max_length);

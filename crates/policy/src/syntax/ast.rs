@@ -3,8 +3,11 @@
 //! Algebras, actions, conditions, values and domains share one expression grammar, so a `let` or a
 //! parameter can stand for any of them. The checker tells them apart by where they are used.
 
+use std::sync::Arc;
+
 use compact_str::CompactString;
 
+use super::PrefixEntries;
 use crate::{Comparison, PrefixRange, Span};
 
 /// An identifier in lower case.
@@ -58,7 +61,7 @@ pub enum ExprKind {
     Field(Box<(Name, Name)>),
     Range(Box<Expr>, Box<Expr>),
     /// One prefix, or several that are consecutive items of a list.
-    Prefixes(Vec<PrefixEntry>),
+    Prefixes(Arc<PrefixEntries>),
     /// `LIST exact` or `LIST orlonger`.
     Qualified(Box<Expr>, MatchType),
     /// `prefixes("path")`.

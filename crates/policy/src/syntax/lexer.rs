@@ -50,6 +50,11 @@ impl<'a> Lexer<'a> {
         Self { has_comments: true, ..Self::new(text, 0) }
     }
 
+    /// Continues after a token that ends at `offset`.
+    pub(super) fn skip_to(&mut self, offset: u32) {
+        (self.offset, self.last_end) = (offset as usize, offset);
+    }
+
     /// The next token. At the end of the text, it is [`TokenKind::End`] on every call.
     #[inline(always)]
     pub(crate) fn read_token(&mut self) -> Token {
@@ -61,7 +66,7 @@ impl<'a> Lexer<'a> {
                     let span = Span { file: self.file, start: self.last_end, end: self.last_end };
                     return Token { kind: TokenKind::End, span };
                 }
-                Some('#') if !self.has_comments => scan_while(rest, |character| !is_line_break(character)),
+                Some('#') if !self.has_comments => find_line_end(rest),
                 Some(first) if first.is_whitespace() || first == '\u{feff}' => first.len_utf8(),
                 Some(first) => {
                     let (kind, length) = scan_token(rest, first);
@@ -76,13 +81,22 @@ impl<'a> Lexer<'a> {
     }
 }
 
+/// The length in bytes of the first line of `text`.
+pub(crate) fn find_line_end(text: &str) -> usize {
+    memchr::memchr2(b'\n', b'\r', text.as_bytes()).unwrap_or(text.len())
+}
+
 fn is_line_break(character: char) -> bool {
     matches!(character, '\n' | '\r')
 }
 
 /// The length in bytes of the longest prefix of `text` whose characters satisfy `predicate`.
 fn scan_while(text: &str, predicate: impl Fn(char) -> bool) -> usize {
-    text.len() - text.trim_start_matches(predicate).len()
+    let ascii_length = text.bytes().take_while(|&byte| byte.is_ascii() && predicate(byte.into())).count();
+    match text.as_bytes().get(ascii_length) {
+        Some(0x80..) => text.len() - text[ascii_length..].trim_start_matches(predicate).len(),
+        _ => ascii_length,
+    }
 }
 
 fn scan_token(text: &str, first: char) -> (TokenKind, usize) {
@@ -102,7 +116,7 @@ fn scan_token(text: &str, first: char) -> (TokenKind, usize) {
             (TokenKind::UnterminatedString, length)
         }
     } else if first == '#' {
-        (TokenKind::Comment, scan_while(text, |character| !is_line_break(character)))
+        (TokenKind::Comment, find_line_end(text))
     } else if TWO_CHARACTER_OPERATORS.iter().any(|operator| text.starts_with(operator)) {
         (TokenKind::Punctuation, 2)
     } else {

@@ -1,12 +1,29 @@
 //! Integers, strings and prefixes, and the grammar of a prefix-list file.
 
+use std::sync::Arc;
+
 use ipnet::{IpNet, Ipv4Net};
 
-use super::Parser;
 use super::ast::{MatchType, PrefixEntry};
 use super::lexer::TokenKind;
+use super::{Parser, PrefixEntries, SyntaxSize, parse_text};
 use crate::limits::MAX_INTEGER;
+use crate::memo::{Memoized, get_or_try_compute};
 use crate::{Diagnostic, PrefixRange, Span};
+
+/// Consecutive prefixes of a list.
+struct PrefixRun {
+    entries: Arc<PrefixEntries>,
+    /// The bytes from the start of its first token to the end of its last.
+    length: u32,
+    size: SyntaxSize,
+}
+
+impl Memoized for PrefixRun {
+    fn count_bytes(&self) -> usize {
+        PrefixEntries::FIXED_BYTES + self.size.count_bytes()
+    }
+}
 
 impl Parser<'_> {
     pub(super) fn parse_integer(&mut self) -> Option<u64> {
@@ -15,7 +32,7 @@ impl Parser<'_> {
             return self.report_unexpected("an integer");
         }
         let text = self.consume_token();
-        let digits = text.replace('_', "");
+        let digits = if text.contains('_') { &text.replace('_', "") } else { text };
         let diagnostic = match digits.parse() {
             Ok(value) if value <= MAX_INTEGER => return Some(value),
             _ if digits.bytes().all(|byte| byte.is_ascii_digit()) => {
@@ -47,13 +64,38 @@ impl Parser<'_> {
     }
 
     /// Parses a prefix and, in a list, the prefixes that directly follow it.
-    pub(super) fn parse_prefix_entries(&mut self) -> Option<Vec<PrefixEntry>> {
-        let is_list_item = self.item_start == Some(self.peek_token(0).span);
+    pub(super) fn parse_prefix_entries(&mut self) -> Option<Arc<PrefixEntries>> {
+        if self.item_start != Some(self.peek_token(0).span) {
+            return Some(PrefixEntries::new(vec![self.parse_prefix_entry()?]).into());
+        }
+        self.reuse_prefix_run().or_else(|| self.parse_prefix_run())
+    }
+
+    fn parse_prefix_run(&mut self) -> Option<Arc<PrefixEntries>> {
         let mut entries = vec![self.parse_prefix_entry()?];
-        while is_list_item && self.peek_token(1).kind == TokenKind::Prefix && self.consume_if(",") {
+        while self.peek_token(1).kind == TokenKind::Prefix && self.consume_if(",") {
             entries.push(self.parse_prefix_entry()?);
         }
-        Some(entries)
+        Some(PrefixEntries::new(entries).into())
+    }
+
+    /// [`Self::parse_prefix_run`], memoized by the text up to the next `]`. Returns `None`, and consumes nothing, if the
+    /// run has an error or may continue after that text.
+    fn reuse_prefix_run(&mut self) -> Option<Arc<PrefixEntries>> {
+        let start = Some(self.peek_token(0).span.start as usize).filter(|&start| start >= self.searched_end)?;
+        let length = memchr::memchr(b']', &self.text.as_bytes()[start..]);
+        self.searched_end = length.map_or(self.text.len(), |length| start + length + 1);
+        let text = &self.text[start..self.searched_end];
+        let run = get_or_try_compute(&text, || {
+            let (result, size) = parse_text(text, 0, |mut parser| {
+                let entries = parser.parse_prefix_run()?;
+                let is_complete = parser.is_at("]") || parser.peek_token(1).kind != TokenKind::End;
+                is_complete.then(|| (entries, parser.close_span(Span::default()).end))
+            })?;
+            result.map(|(entries, length)| PrefixRun { entries, length, size })
+        })?;
+        self.size.try_add(&run.size).then(|| self.skip_to(start as u32 + run.length))?;
+        Some(run.entries.clone())
     }
 
     /// Parses `PREFIX exact`, `PREFIX orlonger` or `PREFIX [ge LENGTH] [le LENGTH]`.
@@ -89,11 +131,11 @@ impl Parser<'_> {
     fn parse_prefix(&mut self) -> Option<IpNet> {
         let span = self.peek_token(0).span;
         let text = self.consume_token();
-        let diagnostic = match parse_ipv4_prefix(text).map_or_else(|| text.parse(), Ok) {
-            Ok(prefix) if prefix == prefix.trunc() => return Some(prefix),
-            Ok(prefix) => Diagnostic::error(span, format!("the prefix `{text}` has host bits set"))
+        let diagnostic = match parse_prefix_text(text) {
+            Some(prefix) if prefix == prefix.trunc() => return Some(prefix),
+            Some(prefix) => Diagnostic::error(span, format!("the prefix `{text}` has host bits set"))
                 .with_help(format!("the block that contains it is `{}`", prefix.trunc())),
-            Err(_) => Diagnostic::error(span, format!("invalid prefix `{text}`"))
+            None => Diagnostic::error(span, format!("invalid prefix `{text}`"))
                 .with_label("expected CIDR form, such as `10.0.0.0/8` or `2001:db8::/32`"),
         };
         self.report_error(diagnostic)
@@ -119,6 +161,11 @@ impl Parser<'_> {
         }
         ranges
     }
+}
+
+/// Parses a prefix in CIDR form, which may have host bits set.
+pub(crate) fn parse_prefix_text(text: &str) -> Option<IpNet> {
+    parse_ipv4_prefix(text).or_else(|| text.parse().ok())
 }
 
 /// Parses a valid `A.B.C.D/LENGTH` in one pass. Such prefixes are most of a large policy's text, and the parser of

@@ -4,11 +4,12 @@
 
 use compact_str::CompactString;
 
+use super::PrefixEntries;
 use super::ast::{Expr, ExprKind, Name};
 use super::lexer::{Lexer, Token, TokenKind};
 use crate::diagnostic::DiagnosticSink;
 use crate::limits::{MAX_EXPANDED_SIZE, MAX_NESTING_DEPTH, MAX_PREFIX_COUNT, MAX_TOKEN_BYTES};
-use crate::{Diagnostic, Span};
+use crate::{Diagnostic, Span, poll_cancellation};
 
 /// Every other keyword is recognized by its position, so that it can also be a name or an enum value.
 const RESERVED_WORDS: [&str; 10] = ["if", "then", "else", "match", "and", "or", "not", "has", "originate", "extend"];
@@ -23,6 +24,20 @@ pub(crate) struct SyntaxSize {
 }
 
 impl SyntaxSize {
+    /// An estimate of the memory of what has been parsed.
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.node_count * size_of::<Expr>() + self.prefix_count * PrefixEntries::ENTRY_BYTES
+    }
+
+    /// Adds `other`, unless the sum exceeds a limit. Returns whether it did.
+    pub(crate) fn try_add(&mut self, other: &Self) -> bool {
+        let sum = Self {
+            node_count: self.node_count + other.node_count,
+            prefix_count: self.prefix_count + other.prefix_count,
+        };
+        (sum.node_count <= MAX_EXPANDED_SIZE && sum.prefix_count <= MAX_PREFIX_COUNT).then(|| *self = sum).is_some()
+    }
+
     pub(crate) fn count_prefixes(&mut self, count: usize, span: Span, diagnostics: &mut DiagnosticSink) -> Option<()> {
         self.prefix_count += count;
         check_limit(self.prefix_count, MAX_PREFIX_COUNT, "prefixes", span, diagnostics)
@@ -31,6 +46,7 @@ impl SyntaxSize {
 
 #[inline]
 fn check_limit(count: usize, limit: usize, unit: &str, span: Span, diagnostics: &mut DiagnosticSink) -> Option<()> {
+    poll_cancellation();
     if count > limit {
         let diagnostic = Diagnostic::error(span, format!("the policy has more than {limit} {unit}"));
         diagnostics.push_fatal(diagnostic.with_label("the limit was reached here"));
@@ -39,7 +55,7 @@ fn check_limit(count: usize, limit: usize, unit: &str, span: Span, diagnostics: 
 }
 
 pub(crate) struct Parser<'a> {
-    text: &'a str,
+    pub(super) text: &'a str,
     lexer: Lexer<'a>,
     /// A ring buffer of the next tokens, which starts at `index` modulo its length.
     lookahead: [Token; LOOKAHEAD_COUNT],
@@ -49,7 +65,9 @@ pub(crate) struct Parser<'a> {
     depth: usize,
     /// The span of the first token of the latest list item.
     pub(super) item_start: Option<Span>,
-    size: &'a mut SyntaxSize,
+    /// The end of the text that was last looked up as a run of prefixes. No text is looked up twice.
+    pub(super) searched_end: usize,
+    pub(super) size: &'a mut SyntaxSize,
     diagnostics: &'a mut DiagnosticSink,
 }
 
@@ -58,7 +76,18 @@ impl<'a> Parser<'a> {
         let mut lexer = Lexer::new(text, file);
         let lookahead: [Token; LOOKAHEAD_COUNT] = std::array::from_fn(|_| lexer.read_token());
         let last_span = lookahead[0].span;
-        Self { text, lexer, lookahead, index: 0, last_span, depth: 0, item_start: None, size, diagnostics }
+        Self {
+            text,
+            lexer,
+            lookahead,
+            index: 0,
+            last_span,
+            depth: 0,
+            item_start: None,
+            searched_end: 0,
+            size,
+            diagnostics,
+        }
     }
 
     pub(super) fn peek_token(&self, offset: usize) -> Token {
@@ -70,6 +99,7 @@ impl<'a> Parser<'a> {
         &self.text[self.peek_token(offset).span.range()]
     }
 
+    #[inline]
     pub(super) fn is_at(&self, text: &str) -> bool {
         self.text.as_bytes()[self.peek_token(0).span.range()].eq_ignore_ascii_case(text.as_bytes())
     }
@@ -106,6 +136,14 @@ impl<'a> Parser<'a> {
         text
     }
 
+    /// Consumes the tokens before `offset`, which must be the end of one.
+    pub(super) fn skip_to(&mut self, offset: u32) {
+        self.last_span = Span { end: offset, ..self.peek_token(0).span };
+        self.lexer.skip_to(offset);
+        (self.lookahead, self.index) = (std::array::from_fn(|_| self.lexer.read_token()), 0);
+    }
+
+    #[inline]
     pub(super) fn consume_if(&mut self, text: &str) -> bool {
         let is_match = self.is_at(text);
         if is_match {
@@ -123,7 +161,9 @@ impl<'a> Parser<'a> {
             return self.report_unexpected(expected);
         }
         self.count_node()?;
-        Some(Name { span: self.peek_token(0).span, text: CompactString::from_str_to_lowercase(self.consume_token()) })
+        let (span, text) = (self.peek_token(0).span, self.consume_token());
+        let is_lowercase = text.bytes().all(|byte| byte.is_ascii() && !byte.is_ascii_uppercase());
+        Some(Name { span, text: if is_lowercase { text.into() } else { CompactString::from_str_to_lowercase(text) } })
     }
 
     /// The span from `start` to the last consumed token.
