@@ -2,7 +2,7 @@
 
 use crate::{ApiError, ApiResult, Verdict, VerdictState};
 use metaroute_policy::{DiagnosticReport, Policy, Sources, compile, compile_submission};
-use metaroute_prover::{CheckReport, check};
+use metaroute_prover::{CheckReport, check, check_root};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -36,10 +36,7 @@ pub fn check_stored_policy(sources: &Sources) -> ApiResult<(Policy, Verdict)> {
 }
 
 fn prove_policy(policy: Policy) -> ApiResult<(Policy, Verdict)> {
-    let report = check(&policy);
-    if report.accepted {
-        crate::compatibility::cache_signature(&policy)?;
-    }
+    let report = check_root(&policy);
     let properties = report.properties.list_verdicts().map(|(name, value)| (name.replace(' ', "_"), value.to_string()));
     let diagnostics: Vec<_> = report.diagnostics.into_iter().map(|diagnostic| diagnostic.rendered).collect();
     let verdict = Verdict {

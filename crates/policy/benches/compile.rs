@@ -30,6 +30,7 @@ fn build_sources(rule_count: u32) -> Sources {
 
 fn measure_median<T>(run: impl Fn() -> T) -> Duration {
     let durations = (0..5).map(|_| {
+        metaroute_policy::memo::clear_cache();
         let start = Instant::now();
         black_box(run());
         start.elapsed()

@@ -1,5 +1,7 @@
 //! Constructors of conditions and branches that fold constants and flatten nested operators.
 
+use std::sync::Arc;
+
 use itertools::Itertools;
 
 use crate::{Action, Condition, Operand, Value};
@@ -9,8 +11,8 @@ impl Condition {
     pub fn negate(self) -> Self {
         match self {
             Self::Constant(value) => Self::Constant(!value),
-            Self::Not(operand) => *operand,
-            _ => Self::Not(Box::new(self)),
+            Self::Not(operand) => Arc::unwrap_or_clone(operand),
+            _ => Self::Not(self.into()),
         }
     }
 
@@ -38,15 +40,15 @@ impl Condition {
             match operand {
                 Self::Constant(value) if value == is_conjunction => {}
                 Self::Constant(_) => return operand,
-                Self::All(nested) if is_conjunction => flattened.extend(nested),
-                Self::Any(nested) if !is_conjunction => flattened.extend(nested),
+                Self::All(nested) if is_conjunction => flattened.extend_from_slice(&nested),
+                Self::Any(nested) if !is_conjunction => flattened.extend_from_slice(&nested),
                 _ => flattened.push(operand),
             }
         }
         match flattened.len() {
             0 | 1 => flattened.pop().unwrap_or(Self::Constant(is_conjunction)),
-            _ if is_conjunction => Self::All(flattened),
-            _ => Self::Any(flattened),
+            _ if is_conjunction => Self::All(flattened.into()),
+            _ => Self::Any(flattened.into()),
         }
     }
 }
@@ -73,10 +75,10 @@ impl Action {
         match otherwise {
             _ if branches.is_empty() => otherwise,
             Self::If { branches: later_branches, otherwise } => {
-                branches.extend(later_branches);
-                Self::If { branches, otherwise }
+                branches.extend_from_slice(&later_branches);
+                Self::If { branches: branches.into(), otherwise }
             }
-            _ => Self::If { branches, otherwise: Box::new(otherwise) },
+            _ => Self::If { branches: branches.into(), otherwise: otherwise.into() },
         }
     }
 

@@ -145,7 +145,7 @@ impl Program {
             Action::Steps(steps) => {
                 let (mut last, mut last_improving) = (component.span, None);
                 let mut total_change = 0;
-                for step in steps {
+                for step in steps.iter() {
                     let (span, change) = self.run_action(step, component, value, route, context)?;
                     (last, last_improving) = (span, (change < 0).then_some(span).or(last_improving));
                     total_change += change;

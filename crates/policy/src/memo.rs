@@ -11,7 +11,7 @@ use std::time::Duration;
 use quick_cache::sync::{Cache, GuardResult};
 use quick_cache::{OptionsBuilder, Weighter};
 
-use crate::ir::Shared;
+use crate::ir::compute_fingerprint;
 use crate::poll_cancellation;
 
 /// Holds the data and a few versions of a policy of the largest size. Entries share memory, so less is in use.
@@ -50,7 +50,7 @@ pub trait Memoized: Any + Send + Sync {
 }
 
 fn compute_key<T: Memoized>(input: &impl Hash) -> u128 {
-    Shared::new((TypeId::of::<T>(), input)).fingerprint()
+    compute_fingerprint(&(TypeId::of::<T>(), input))
 }
 
 /// Returns the result of `compute`, which must depend only on `input`. Concurrent callers wait for one computation.

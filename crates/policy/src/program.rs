@@ -1,5 +1,7 @@
 //! The flat form of a policy, which every runtime executes.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{PrefixList, Span};
@@ -139,23 +141,23 @@ pub enum Operand {
     Origin(AttributeId),
 }
 
-/// How a component's weight is computed.
+/// How a component's weight is computed. A clone shares its sub-actions and conditions.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
     /// The action of the first branch whose condition holds, or `otherwise`. There is at least one branch, no
     /// condition is a constant, and `otherwise` is not an `If`.
     If {
-        branches: Vec<(Condition, Action)>,
-        otherwise: Box<Action>,
+        branches: Arc<[(Condition, Action)]>,
+        otherwise: Arc<Action>,
     },
     /// `arms` has distinct values, which may include [`ABSENT`]. Without `default` they are exhaustive.
     Match {
         operand: Operand,
-        arms: Vec<(Value, Action)>,
-        default: Option<Box<Action>>,
+        arms: Arc<[(Value, Action)]>,
+        default: Option<Arc<Action>>,
     },
     /// Two or more actions, each on the result of the one before.
-    Steps(Vec<Action>),
+    Steps(Arc<[Action]>),
     Apply(Operation, Span),
 }
 
@@ -198,9 +200,9 @@ pub enum Operation {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Condition {
     Constant(bool),
-    Not(Box<Condition>),
-    All(Vec<Condition>),
-    Any(Vec<Condition>),
+    Not(Arc<Condition>),
+    All(Arc<[Condition]>),
+    Any(Arc<[Condition]>),
     Compare(Operand, Comparison, Operand),
     /// The values are sorted and distinct.
     In(Operand, Vec<Value>),

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
-use crate::ir::Shared;
+use crate::ir::compute_fingerprint;
 
 /// A copy-on-write string. It is cloned in constant time, hashed once, and serialized as a plain string.
 #[derive(Clone, Default)]
@@ -33,7 +33,7 @@ impl SourceText {
 
     /// Identifies the text within this process, and is several times faster than [`Self::sha256`].
     pub fn fingerprint(&self) -> u128 {
-        *self.0.fingerprint.get_or_init(|| Shared::new(self.as_bytes()).fingerprint())
+        *self.0.fingerprint.get_or_init(|| compute_fingerprint(&self.as_bytes()))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Times compilation, the verdict and the whole check: `cargo bench -p metaroute-prover [-- /PATH/POLICY.mr...]`.
+//! Times each stage, cold and after an edit: `cargo bench -p metaroute-prover [-- /PATH/POLICY.mr...]`.
 //! Without a path, it times the examples and generated policies.
 
 use std::fs;
@@ -8,13 +8,16 @@ use std::time::{Duration, Instant};
 
 use ipnet::Ipv4Net;
 use itertools::Itertools;
+use metaroute_policy::memo::clear_cache;
 use metaroute_policy::{Sources, compile};
-use metaroute_prover::{check, is_accepted};
+use metaroute_prover::{check, check_root, compute_compatibility_key};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/policies");
+const COLUMNS: [&str; 7] =
+    ["cold load", "cold compile", "cold check", "comment compile", "comment proof", "edit compile", "edit proof"];
 const PREFIXES_PER_RULE: u32 = 100;
 
 /// Scattered prefixes of lengths 16 to 24. Some contain those of other rules.
@@ -64,33 +67,52 @@ fn build_large_policies(rule_count: u32) -> [(&'static str, Sources); 6] {
     bodies.map(|(name, body)| (name, Sources::from_text("large.mr", format!("{declarations} policy large = {body}"))))
 }
 
-fn print_timings(name: &str, sources: &Sources) {
-    let measure = |run: &dyn Fn() -> bool| -> Duration {
-        (0..9).map(|_| (Instant::now(), black_box(run())).0.elapsed()).sorted().nth(4).unwrap()
+/// What the leader computes for a verdict. Returns the times of the compiler and of the prover.
+fn time_verdict(sources: &Sources) -> [Duration; 2] {
+    let (policy, compile_time) = measure_time(|| compile(sources).unwrap());
+    [compile_time, measure_time(|| check_root(&policy).accepted.then(|| compute_compatibility_key(&policy))).1]
+}
+
+fn measure_time<T>(run: impl FnOnce() -> T) -> (T, Duration) {
+    let start = Instant::now();
+    (black_box(run()), start.elapsed())
+}
+
+/// The edit declares an attribute in the root file, so no proof and no compiled rule can be reused.
+fn print_timings(name: &str, load_sources: impl Fn() -> Sources) {
+    let time_stages = |_| {
+        clear_cache();
+        let (mut sources, load_time) = measure_time(&load_sources);
+        clear_cache();
+        let (policy, compile_time) = measure_time(|| compile(&sources).unwrap());
+        let check_time = measure_time(|| check(&policy)).1;
+        time_verdict(&sources);
+        let edit_times = ["\n# comment", "\nattribute link.unused: 0..1"].map(|line| {
+            sources.files.get_mut(&sources.root).unwrap().push_str(line);
+            time_verdict(&sources)
+        });
+        [&[load_time, compile_time, check_time], edit_times.as_flattened()].concat()
     };
-    let policy = compile(sources).unwrap();
-    let compile_time = measure(&|| compile(sources).is_ok());
-    let (verdict_time, check_time) = (measure(&|| is_accepted(&policy)), measure(&|| check(&policy).accepted));
-    let verdicts = check(&policy).properties.list_verdicts().iter().map(|(_, verdict)| verdict).join(" ");
-    println!("{name:32} {compile_time:>10.1?} {verdict_time:>10.1?} {check_time:>10.1?}  {verdicts}");
+    let runs = (0..5).map(time_stages).collect_vec();
+    let get_median = |column| runs.iter().map(|times: &Vec<Duration>| times[column]).sorted().nth(2).unwrap();
+    println!("{} {name}", (0..COLUMNS.len()).map(|column: usize| format!("{:>16.1?}", get_median(column))).join(""));
 }
 
 fn main() {
-    println!("{:32} {:>10} {:>10} {:>10}  properties", "policy", "compile", "verdict", "check");
+    println!("{}", COLUMNS.map(|column| format!("{column:>16}")).concat());
     let paths = std::env::args().filter(|argument| argument.ends_with(".mr")).collect_vec();
     if !paths.is_empty() {
-        return paths.iter().for_each(|path| print_timings(path, &Sources::load(path.as_ref()).unwrap()));
+        return paths.iter().for_each(|path| print_timings(path, || Sources::load(path.as_ref()).unwrap()));
     }
     for directory in ["accepted", "rejected"] {
         for path in fs::read_dir(format!("{EXAMPLES}/{directory}")).unwrap().map(|entry| entry.unwrap().path()).sorted()
         {
-            let sources = Sources::load(&path).unwrap();
-            print_timings(&sources.root, &sources);
+            print_timings(&path.file_name().unwrap().to_string_lossy(), || Sources::load(&path).unwrap());
         }
     }
     for rule_count in [10, 100, 1000] {
         for (name, sources) in build_large_policies(rule_count) {
-            print_timings(&format!("{rule_count} x {name}"), &sources);
+            print_timings(&format!("{rule_count} x {name}"), || sources.clone());
         }
     }
 }

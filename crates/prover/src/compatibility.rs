@@ -4,7 +4,9 @@
 //! Any mix of them is then one strictly monotonic policy, in which the version is an attribute of the router.
 
 use itertools::{EitherOrBoth, Itertools};
+use metaroute_policy::ir::compute_fingerprint;
 use metaroute_policy::limits::MAX_INTEGER;
+use metaroute_policy::memo::{Memoized, get_or_compute};
 use metaroute_policy::{
     AbsentRank, ComponentId, ComponentKind, Diagnostic, DiagnosticReport, Domain, MemberDomain, Operand, Policy,
     Preference, Value,
@@ -80,6 +82,15 @@ fn find_proof_gap(new: &Version, old: &Version) -> Option<&'static str> {
     (!is_proved).then_some("one version may yield a weight that the other's proof excludes")
 }
 
+/// Whether an invariant proves a policy.
+struct IsVerified(bool);
+
+impl Memoized for IsVerified {
+    fn count_bytes(&self) -> usize {
+        0
+    }
+}
+
 struct Version<'a> {
     policy: &'a Policy,
     layout: Layout<'a>,
@@ -111,7 +122,10 @@ impl<'a> Version<'a> {
             }
         }
         let layout = Layout::new(&program, algebra);
-        Verifier::new(&layout, algebra, DataMode::Exact).verify_invariant(&invariant).is_ok()
+        let rules = compute_fingerprint(&(&layout, &invariant.clauses));
+        let verify = |mode| IsVerified(Verifier::new(&layout, algebra, mode).verify_invariant(&invariant).is_ok());
+        get_or_compute(&(rules, None::<()>), || verify(DataMode::Unconstrained)).0
+            || get_or_compute(&(rules, Some(&program.prefix_lists)), || verify(DataMode::Exact)).0
     }
 
     fn format_key(&self, invariant: &Invariant) -> String {

@@ -1,5 +1,7 @@
 //! The properties of every sub-expression of a policy.
 
+use metaroute_policy::ir::compute_fingerprint;
+use metaroute_policy::memo::{Memoized, get_or_compute};
 use metaroute_policy::{Algebra, Policy};
 
 use crate::abstraction::DataMode;
@@ -11,6 +13,9 @@ use crate::invariant::{Failure, Verifier, infer_invariant};
 use crate::search::Search;
 use crate::summary::Effect;
 use crate::{Invariant, Properties, Verdict, Violation};
+
+/// An estimate of the memory of an invariant or a witness.
+const PROOF_BYTES: usize = 16 << 10;
 
 /// What is known about one property.
 #[derive(Clone, Debug)]
@@ -41,16 +46,51 @@ pub fn is_accepted(policy: &Policy) -> bool {
 
 /// Derives the properties of the policy and of each of its sub-expressions.
 pub fn prove(policy: &Policy) -> Proof {
-    let layout = Layout::new(&policy.program, &policy.algebra);
-    let (verdict, invariant) = decide_verdict(&layout, policy);
-    Proof { invariant, ..prove_algebra(&layout, &policy.algebra, Some(verdict), &mut Budget(WORK_LIMIT)) }
+    prove_to_depth(policy, usize::MAX)
 }
 
-/// Returns the findings for monotonicity and strict monotonicity, and the invariant if they need one.
-pub(crate) fn decide_verdict(layout: &Layout, policy: &Policy) -> ([Finding; 2], Option<Invariant>) {
-    if let Some(invariant) = prove_for_any_data(layout, &policy.algebra) {
-        return ([Finding::Holds, Finding::Holds], Some(invariant).filter(|invariant| !invariant.is_empty()));
+/// Omits the sub-expressions that are more than `max_depth` levels below the root.
+pub(crate) fn prove_to_depth(policy: &Policy, max_depth: usize) -> Proof {
+    let layout = Layout::new(&policy.program, &policy.algebra);
+    let (verdict, invariant) = decide_verdict(&layout, policy);
+    Proof { invariant, ..prove_algebra(&layout, &policy.algebra, Some(verdict), max_depth, &mut Budget(WORK_LIMIT)) }
+}
+
+/// The findings for monotonicity and strict monotonicity, and the invariant if they need one.
+type Decision = ([Finding; 2], Option<Invariant>);
+
+/// The result of [`prove_for_any_data`].
+struct AnyDataProof(Option<Invariant>);
+/// The result of [`decide_with_data`].
+struct ExactDecision(Decision);
+
+impl Memoized for AnyDataProof {
+    fn count_bytes(&self) -> usize {
+        PROOF_BYTES
     }
+}
+
+impl Memoized for ExactDecision {
+    fn count_bytes(&self) -> usize {
+        PROOF_BYTES
+    }
+}
+
+/// Proves nothing twice: not for the same policy, nor usually after an edit of its comments, names or lists.
+pub(crate) fn decide_verdict(layout: &Layout, policy: &Policy) -> Decision {
+    let (algebra, holds) = (&policy.algebra, [Finding::Holds, Finding::Holds]);
+    let effect = derive_effect(layout.program, algebra);
+    if effect == Effect::Worsens {
+        return (holds, None);
+    }
+    let rules = compute_fingerprint(&(layout, effect));
+    if let Some(invariant) = &get_or_compute(&rules, || AnyDataProof(prove_for_any_data(layout, algebra))).0 {
+        return (holds, (!invariant.is_empty()).then(|| invariant.clone()));
+    }
+    get_or_compute(&(rules, &policy.program.prefix_lists), || ExactDecision(decide_with_data(layout, policy))).0.clone()
+}
+
+fn decide_with_data(layout: &Layout, policy: &Policy) -> Decision {
     let (monotonic, violation) =
         match Search::new(layout, &policy.algebra, true).decide_monotonicity(&mut Budget(WORK_LIMIT)) {
             [monotonic, Finding::Fails(violation)] => (monotonic, violation),
@@ -75,9 +115,6 @@ pub(crate) fn decide_verdict(layout: &Layout, policy: &Policy) -> ([Finding; 2],
 /// Proves the policy strictly monotonic without reading any list, so that no edit of a list can change the result.
 /// Returns the invariant, which is empty if the proof holds for all weights.
 fn prove_for_any_data(layout: &Layout, algebra: &Algebra) -> Option<Invariant> {
-    if derive_effect(layout.program, algebra) == Effect::Worsens {
-        return Some(Invariant::default());
-    }
     let mut verifier = Verifier::new(layout, algebra, DataMode::Unconstrained);
     match verifier.verify_invariant(&Invariant::default()) {
         Ok(()) => Some(Invariant::default()),
@@ -89,13 +126,23 @@ fn prove_for_any_data(layout: &Layout, algebra: &Algebra) -> Option<Invariant> {
     }
 }
 
-fn prove_algebra(layout: &Layout, algebra: &Algebra, verdict: Option<[Finding; 2]>, budget: &mut Budget) -> Proof {
+fn prove_algebra(
+    layout: &Layout,
+    algebra: &Algebra,
+    verdict: Option<[Finding; 2]>,
+    max_depth: usize,
+    budget: &mut Budget,
+) -> Proof {
     let search = Search::new(layout, algebra, verdict.is_some());
     let [monotonic, strictly_monotonic] =
         verdict.unwrap_or_else(|| budget.spend_share(|share| search.decide_monotonicity(share)));
     let isotonic = budget.spend_share(|share| search.decide_isotonicity(share));
     drop(search);
-    let children = algebra.children.iter().map(|child| prove_algebra(layout, child, None, budget));
+    let children = algebra
+        .children
+        .iter()
+        .filter(|_| max_depth > 0)
+        .map(|child| prove_algebra(layout, child, None, max_depth - 1, budget));
     Proof { monotonic, strictly_monotonic, isotonic, invariant: None, children: children.collect() }
 }
 

@@ -7,6 +7,7 @@ use metaroute_policy::{Algebra, DiagnosticReport, Location, Policy};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::proof::prove_to_depth;
 use crate::{Proof, Rejection, prove};
 
 /// Whether a property holds.
@@ -102,7 +103,15 @@ pub struct CheckReport {
 
 /// Derives the properties of `policy`, and accepts it if it is strictly monotonic.
 pub fn check(policy: &Policy) -> CheckReport {
-    let proof = prove(policy);
+    build_report(policy, prove(policy))
+}
+
+/// As [`check`], but the derivation has no sub-expressions, whose properties can take much longer than the verdict.
+pub fn check_root(policy: &Policy) -> CheckReport {
+    build_report(policy, prove_to_depth(policy, 0))
+}
+
+fn build_report(policy: &Policy, proof: Proof) -> CheckReport {
     let rejection = Rejection::explain(policy, &proof);
     let error = rejection.as_ref().map(|rejection| &rejection.diagnostic);
     CheckReport {

@@ -5,12 +5,12 @@ use std::ops::Range;
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_policy::{
-    ABSENT, AbsentRank, Action, Component, ComponentId, ComponentKind, Condition, Domain, Operand, Operation,
-    Preference, Program, Value, poll_cancellation,
+    ABSENT, AbsentRank, Action, Comparison, Component, ComponentId, ComponentKind, Condition, Domain, Operand,
+    Operation, Preference, Program, Value, poll_cancellation,
 };
 
 /// How an extension that is not prohibited changes the rank. A later variant guarantees less.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Effect {
     Worsens,
     NeverImproves,
@@ -105,7 +105,20 @@ impl<'a> Summarizer<'a> {
         poll_cancellation();
         match action {
             Action::If { branches, otherwise } => {
-                branches.iter().fold(self.summarize_action(otherwise, guard), |summary, (condition, action)| {
+                let (mut branches, mut summary) = (&branches[..], self.summarize_action(otherwise, guard));
+                if let ([earlier @ .., (condition, action)], Action::Apply(Operation::Keep, _)) =
+                    (branches, &**otherwise)
+                    && self.is_cap(condition, action)
+                {
+                    let cap = Summary { is_isotonic: true, ..self.summarize_branch(condition, action, guard) };
+                    // After another step, the condition no longer tests the input of the action.
+                    (branches, summary) = if guard == Guard::Modified {
+                        (branches, summary)
+                    } else {
+                        (earlier, summary.combine(cap, Effect::max))
+                    };
+                }
+                branches.iter().fold(summary, |summary, (condition, action)| {
                     summary.combine(self.summarize_branch(condition, action, guard), Effect::max)
                 })
             }
@@ -118,6 +131,30 @@ impl<'a> Summarizer<'a> {
     pub(crate) fn summarize_branch(&self, condition: &Condition, action: &Action, guard: Guard) -> Summary {
         let summary = self.summarize_action(action, self.narrow_guard(guard, condition, true));
         Summary { is_isotonic: summary.is_isotonic && !reads_components(condition, &self.scope), ..summary }
+    }
+
+    /// Whether `if condition then action else keep` sets a constant exactly if the weight ranks better than that, on
+    /// some links. That is `limit` or `raise`, which a preference lacks.
+    fn is_cap(&self, condition: &Condition, action: &Action) -> bool {
+        use Comparison::{Greater, GreaterOrEqual, Less, LessOrEqual};
+        let (
+            &Action::Apply(Operation::Set(bound @ Operand::Constant(_)), _),
+            ComponentKind::Number { preference, .. },
+            None,
+        ) = (action, &self.component.kind, self.component.absent)
+        else {
+            return false;
+        };
+        let comparisons =
+            if *preference == Preference::Larger { [Greater, GreaterOrEqual] } else { [Less, LessOrEqual] };
+        let conjuncts =
+            if let Condition::All(operands) = condition { operands } else { std::slice::from_ref(condition) };
+        conjuncts.iter().all(|conjunct| {
+            !reads_components(conjunct, &self.scope)
+                || comparisons
+                    .iter()
+                    .any(|&comparison| *conjunct == Condition::RouteCompare(self.id, comparison, bound))
+        })
     }
 
     fn summarize_children(

@@ -93,7 +93,7 @@ impl<'a> Checker<'a> {
             )
         };
         let (arms, default) = self.check_table(term, arms, &value_type, self.is_optional(operand), check_arm)?;
-        Some(Action::Match { operand, arms, default: default.map(Box::new) })
+        Some(Action::Match { operand, arms: arms.into(), default: default.map(Into::into) })
     }
 
     fn check_steps(&mut self, term: Term<'a>, steps: &'a [Expr], signature: &Signature) -> Option<Action> {
@@ -101,7 +101,7 @@ impl<'a> Checker<'a> {
         let mut steps =
             self.check_each(steps, |checker, step| checker.check_action(term.with_expression(step), signature))?;
         Some(if steps.len() > 1 {
-            Action::Steps(steps)
+            Action::Steps(steps.into())
         } else {
             steps.pop().unwrap_or(Action::Apply(Operation::Keep, term.span()))
         })

@@ -35,7 +35,7 @@ fn list_operations(action: &Action, is_last_only: bool) -> Vec<&Operation> {
                 stack.extend(arms.iter().map(|(_, action)| action).chain(default.as_deref()))
             }
             Action::Steps(steps) if is_last_only => stack.extend(steps.last()),
-            Action::Steps(steps) => stack.extend(steps),
+            Action::Steps(steps) => stack.extend(steps.iter()),
             Action::Apply(operation, _) => operations.push(operation),
         }
     }

@@ -160,7 +160,7 @@ impl TermBuilder<'_> {
         match action {
             Action::If { branches, otherwise } => {
                 let mut rules = Vec::with_capacity(branches.len());
-                for (condition, action) in branches {
+                for (condition, action) in branches.iter() {
                     let action = self.build_action(action);
                     self.append_rule(&mut rules, condition, action);
                 }

@@ -1,5 +1,7 @@
 //! Renumbers the parts of one program for use in another.
 
+use std::sync::Arc;
+
 use crate::{
     ABSENT, Action, Attribute, AttributeId, Condition, Domain, MemberDomain, Operand, Operation, PrefixListId, Program,
     Span, Value,
@@ -70,21 +72,21 @@ impl Mapping<'_> {
     pub(super) fn map_action(&self, action: &mut Action, has_symbols: bool) {
         match action {
             Action::If { branches, otherwise } => {
-                for (condition, action) in branches {
+                for (condition, action) in Arc::make_mut(branches) {
                     self.map_condition(condition);
                     self.map_action(action, has_symbols);
                 }
-                self.map_action(otherwise, has_symbols);
+                self.map_action(Arc::make_mut(otherwise), has_symbols);
             }
             Action::Match { operand, arms, default } => {
-                for (value, action) in arms {
+                for (value, action) in Arc::make_mut(arms) {
                     self.map_value(value, self.has_symbols(*operand));
                     self.map_action(action, has_symbols);
                 }
-                default.iter_mut().for_each(|action| self.map_action(action, has_symbols));
+                default.iter_mut().for_each(|action| self.map_action(Arc::make_mut(action), has_symbols));
                 self.map_operand(operand, false);
             }
-            Action::Steps(steps) => steps.iter_mut().for_each(|step| self.map_action(step, has_symbols)),
+            Action::Steps(steps) => Arc::make_mut(steps).iter_mut().for_each(|step| self.map_action(step, has_symbols)),
             Action::Apply(operation, span) => {
                 *span = self.map_span(*span);
                 self.map_operation(operation, has_symbols);
@@ -118,9 +120,9 @@ impl Mapping<'_> {
     pub(super) fn map_condition(&self, condition: &mut Condition) {
         match condition {
             Condition::Constant(_) => {}
-            Condition::Not(condition) => self.map_condition(condition),
+            Condition::Not(condition) => self.map_condition(Arc::make_mut(condition)),
             Condition::All(conditions) | Condition::Any(conditions) => {
-                conditions.iter_mut().for_each(|condition| self.map_condition(condition))
+                Arc::make_mut(conditions).iter_mut().for_each(|condition| self.map_condition(condition))
             }
             Condition::Compare(left, _, right) => {
                 let is_symbol = self.has_symbols(*left) || self.has_symbols(*right);

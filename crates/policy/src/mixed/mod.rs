@@ -74,10 +74,7 @@ impl Policy {
             {
                 let mut branch = (runs_other.clone(), added_action.clone());
                 mapping.map_action(&mut branch.1, added.kind.has_symbols());
-                match action {
-                    Action::If { branches, .. } => branches.insert(0, branch),
-                    _ => *action = Action::If { branches: vec![branch], otherwise: Box::new(action.clone()) },
-                }
+                *action = Action::build_first_match([branch], action.clone());
             }
         }
         program.denials = mix_denials(&self.program.denials, &mapping, runs_other);
@@ -95,10 +92,10 @@ fn mix_denials(own: &[Denial], mapping: &Mapping, runs_other: Condition) -> Vec<
     let [own_conditions, added_conditions] =
         [own, &added].map(|denials| denials.iter().map(|denial| &denial.condition).collect::<HashSet<_>>());
     let restrict_denial = |denial: &Denial, guard: &Condition| Denial {
-        condition: Condition::All(vec![denial.condition.clone(), guard.clone()]),
+        condition: Condition::All([denial.condition.clone(), guard.clone()].into()),
         span: denial.span,
     };
-    let runs_own = Condition::Not(Box::new(runs_other.clone()));
+    let runs_own = Condition::Not(runs_other.clone().into());
     let own = own.iter().map(|denial| {
         if added_conditions.contains(&denial.condition) { denial.clone() } else { restrict_denial(denial, &runs_own) }
     });

@@ -7,7 +7,9 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 use itertools::Itertools;
-use metaroute_policy::{Action, Comparison, ComponentId, Condition, Operand, Operation, Program, poll_cancellation};
+use metaroute_policy::{
+    Action, Comparison, ComponentId, ComponentKind, Condition, Operand, Operation, Program, poll_cancellation,
+};
 use smallvec::SmallVec;
 
 use super::formula::{Cases, Formula, Formulas};
@@ -139,6 +141,10 @@ impl<'a> Preconditions<'a> {
                 let (id, summarizer, formulas) = (pass.id, &pass.summarizer, &mut self.formulas);
                 let component = &self.layout.program.components[id];
                 let mut site = OperationSite { formulas, summarizer, id, component, operation, guard, is_first };
+                // The formulas of a ranked component have a test for each of its values.
+                if !matches!(component.kind, ComponentKind::Ranked(_)) {
+                    return site.build_transfer(pass.fact);
+                }
                 return *pass
                     .transfers
                     .entry((operation, guard, is_first))
@@ -156,7 +162,7 @@ impl<'a> Preconditions<'a> {
             }
             Action::If { branches, otherwise } => {
                 let mut guard = guard;
-                for (condition, branch) in branches {
+                for (condition, branch) in branches.iter() {
                     let branch_guard = pass.summarizer.narrow_guard(guard, condition, true);
                     children.push(self.lower_action(pass, branch, branch_guard, is_first));
                     guard = pass.summarizer.narrow_guard(guard, condition, false);
