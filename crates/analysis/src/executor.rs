@@ -14,7 +14,7 @@ use crate::{Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, Slice, SweepQue
 use ipnet::IpNet;
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{DestinationId, Network};
-use metaroute_policy::{Policy, Sources, compile};
+use metaroute_policy::{Policy, Sources, Timings, compile, time_stage};
 use quick_cache::sync::Cache;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -83,7 +83,7 @@ impl Executor {
         if slice.index >= slice.count {
             return Err(AnalysisError::Internal(format!("{slice:?} is out of range")));
         }
-        let model = self.load_model(state, &job.policy)?;
+        let model = time_stage("worker: specialize for the links", || self.load_model(state, &job.policy))?;
         let output = match &job.task {
             Task::DryRun { version, base, events, assertions, overrides, sweep } => {
                 let destinations = self.list_destinations(state, &[], slice)?;
@@ -145,7 +145,7 @@ impl Executor {
                 )?)
             }
         };
-        Ok(JobOutput(Box::new(output)))
+        Ok(JobOutput(Box::new(output), Timings::default()))
     }
 
     fn recheck_slice(&self, state: &NetworkState, model: Arc<Model>, slice: Slice, progress: &Progress) -> Result<u64> {
@@ -208,7 +208,7 @@ impl Executor {
 
     fn load_policy(&self, sources: &Arc<Sources>) -> Result<Arc<Policy>> {
         get_or_compute(&self.policies, SourcesKey(sources.clone()), || {
-            compile(sources).map(Arc::new).map_err(AnalysisError::from_input)
+            time_stage("worker: compile", || compile(sources)).map(Arc::new).map_err(AnalysisError::from_input)
         })
     }
 

@@ -10,7 +10,7 @@ use crate::{
     SweepReport,
 };
 use metaroute_network::{EventScript, Network};
-use metaroute_policy::Sources;
+use metaroute_policy::{Sources, Timings};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 
@@ -74,7 +74,7 @@ impl Job {
 
 /// The result of some slices of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct JobOutput(pub(crate) Box<TaskOutput>);
+pub struct JobOutput(pub(crate) Box<TaskOutput>, pub(crate) Timings);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum TaskOutput {
@@ -96,6 +96,15 @@ pub enum JobReport {
 }
 
 impl JobOutput {
+    pub fn with_timings(self, timings: Timings) -> Self {
+        Self(self.0, timings)
+    }
+
+    /// The stages of the slice that was merged last.
+    pub fn timings(&self) -> &Timings {
+        &self.1
+    }
+
     /// States when this slice finished, on a clock that all slices share, so that the report has the true wall time.
     pub fn set_finish_time(&mut self, time: Duration) {
         if let TaskOutput::DryRun(output) = &mut *self.0 {
@@ -110,6 +119,7 @@ impl JobOutput {
 
     /// Adds the output of another slice. The order matters only for the rows of a full diff.
     pub fn merge(&mut self, other: Self) -> Result<()> {
+        self.1 = other.1;
         match (&mut *self.0, *other.0) {
             (TaskOutput::DryRun(output), TaskOutput::DryRun(other)) => output.merge(other),
             (TaskOutput::Sweep(output), TaskOutput::Sweep(other)) => output.merge(*other),

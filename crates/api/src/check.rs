@@ -1,7 +1,7 @@
 //! The first step of every verdict: compiling a policy and proving it safe.
 
 use crate::{ApiError, ApiResult, Verdict, VerdictState};
-use metaroute_policy::{DiagnosticReport, Policy, Sources, compile, compile_submission};
+use metaroute_policy::{DiagnosticReport, Policy, Sources, compile, compile_submission, time_stage};
 use metaroute_prover::{CheckReport, check, check_root};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -27,7 +27,9 @@ impl SourceReport {
 
 /// Returns the compiled policy and a verdict that is `passed` or `rejected`. A syntax or type error is `BadInput`.
 pub fn check_policy(sources: &Sources) -> ApiResult<(Policy, Verdict)> {
-    prove_policy(compile_submission(sources).map_err(|diagnostics| ApiError::bad_input(diagnostics.to_string()))?)
+    let policy = time_stage("leader: compile", || compile_submission(sources));
+    let policy = policy.map_err(|diagnostics| ApiError::bad_input(diagnostics.to_string()))?;
+    time_stage("leader: prove", || prove_policy(policy))
 }
 
 /// As [`check_policy`] for a stored version, to which the rules for new submissions do not apply.

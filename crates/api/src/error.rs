@@ -29,6 +29,8 @@ pub enum ErrorKind {
     Unauthenticated,
     /// HTTP 403: the token lacks the right.
     Forbidden,
+    /// HTTP 409: the base of `policy_patch` has been replaced. The client sends the whole policy.
+    StalePatch,
     /// HTTP 413: the body exceeds its limit.
     TooLarge,
     /// HTTP 429: a queue is full and nothing was done. The client retries.

@@ -7,6 +7,7 @@ mod computation;
 mod deadline;
 mod error;
 mod http;
+mod policy_patch;
 mod read_conversion;
 mod regions;
 mod server;

@@ -62,6 +62,9 @@ pub trait ControlPlane: NetworkReader {
     /// Returns this controller's own knowledge, with no I/O.
     fn get_leadership(&self) -> Leadership;
 
+    /// Returns the `Sources` of the newest version that this controller has applied.
+    fn get_policy_blob(&self) -> Option<metaroute_protocol::Blob>;
+
     /// Fails while this controller lacks an entry that another node has seen, and has no leader to get it from.
     fn check_log(&self) -> ApiResult<()> {
         Ok(())

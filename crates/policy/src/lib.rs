@@ -57,6 +57,7 @@ mod signature;
 mod source_text;
 mod sources;
 pub mod syntax;
+mod timings;
 mod weight;
 
 pub use algebra::{Algebra, AlgebraKind};
@@ -74,4 +75,5 @@ pub use sanitize::sanitize_text;
 pub use signature::{Fact, Signature, Signatures};
 pub use source_text::SourceText;
 pub use sources::{Location, Sources, Span};
+pub use timings::{StageTime, Timings, time_stage};
 pub use weight::{ComponentValue, Weight};

@@ -2,8 +2,11 @@
 //!
 //! Messages name blobs by hash, and a node fetches only those that it lacks.
 
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -23,6 +26,10 @@ pub struct BlobId {
 }
 
 impl BlobId {
+    pub fn compute(bytes: &[u8]) -> Self {
+        Self { hash: *Sha256::digest(bytes).first_chunk().expect("SHA-256 has 32 bytes"), length: bytes.len() as u64 }
+    }
+
     pub fn get_hash(self) -> u128 {
         u128::from_be_bytes(self.hash)
     }
@@ -35,17 +42,34 @@ impl fmt::Debug for BlobId {
 }
 
 /// A postcard-encoded value and its identifier. Cloning is cheap.
-#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Bytes", into = "Bytes")]
 pub struct Blob {
     id: BlobId,
     bytes: Bytes,
+    /// The result of [`Self::decode_shared`], which clones share.
+    value: Arc<OnceLock<Box<dyn Any + Send + Sync>>>,
 }
 
 impl Blob {
     /// Serializes and hashes `value`.
     pub fn encode(value: &impl Serialize) -> Self {
         encode_value(value).into()
+    }
+
+    /// As [`Self::encode`], and keeps `value` for [`Self::decode_shared`].
+    pub fn from_value(value: impl Serialize + Send + Sync + 'static) -> Self {
+        let Self { id, bytes, .. } = Self::encode(&value);
+        Self { id, bytes, value: Arc::new(OnceLock::from(Box::new(postcard::Result::Ok(value)) as Box<_>)) }
+    }
+
+    /// As [`Self::decode`], but keeps the value as long as the blob. It suits policies and networks, whose clones share
+    /// their parts.
+    pub fn decode_shared<T: SharedValue>(&self) -> Result<T, BlobError> {
+        match self.value.get_or_init(|| Box::new(postcard::from_bytes::<T>(&self.bytes))).downcast_ref() {
+            Some(postcard::Result::<T>::Ok(value)) => Ok(value.clone()),
+            _ => self.decode(),
+        }
     }
 
     pub fn id(&self) -> BlobId {
@@ -62,6 +86,25 @@ impl Blob {
     }
 }
 
+/// A type for [`Blob::decode_shared`].
+pub trait SharedValue: Clone + DeserializeOwned + Send + Sync + 'static {}
+
+impl<T: Clone + DeserializeOwned + Send + Sync + 'static> SharedValue for T {}
+
+impl PartialEq for Blob {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl Eq for Blob {}
+
+impl Hash for Blob {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.id.hash(hasher);
+    }
+}
+
 /// Serializes `value` with postcard.
 pub fn encode_value(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("protocol types contain only sequences of known length").into()
@@ -69,8 +112,7 @@ pub fn encode_value(value: &impl Serialize) -> Bytes {
 
 impl From<Bytes> for Blob {
     fn from(bytes: Bytes) -> Self {
-        let hash = *Sha256::digest(&bytes).first_chunk().expect("SHA-256 has 32 bytes");
-        Self { id: BlobId { hash, length: bytes.len() as u64 }, bytes }
+        Self { id: BlobId::compute(&bytes), bytes, value: Arc::default() }
     }
 }
 
@@ -123,13 +165,19 @@ impl ChunkRequest {
 
 /// A set of blobs in memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct BlobStore(BTreeMap<BlobId, Bytes>);
+#[serde(from = "BTreeMap<BlobId, Bytes>")]
+pub struct BlobStore(BTreeMap<BlobId, Blob>);
+
+impl From<BTreeMap<BlobId, Bytes>> for BlobStore {
+    fn from(blobs: BTreeMap<BlobId, Bytes>) -> Self {
+        blobs.into_iter().map(|(id, bytes)| Blob { id, bytes, value: Arc::default() }).collect()
+    }
+}
 
 impl BlobStore {
     /// Adds `blob` and returns its identifier.
     pub fn insert(&mut self, blob: Blob) -> BlobId {
-        self.0.entry(blob.id).or_insert(blob.bytes);
-        blob.id
+        self.0.entry(blob.id).or_insert(blob).id
     }
 
     pub fn contains(&self, id: BlobId) -> bool {
@@ -137,16 +185,21 @@ impl BlobStore {
     }
 
     pub fn get(&self, id: BlobId) -> Option<Blob> {
-        self.0.get(&id).map(|bytes| Blob { id, bytes: bytes.clone() })
+        self.0.get(&id).cloned()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Blob> {
-        self.0.iter().map(|(&id, bytes)| Blob { id, bytes: bytes.clone() })
+        self.0.values().cloned()
     }
 
     /// Deserializes the value of blob `id`.
     pub fn decode<T: DeserializeOwned>(&self, id: BlobId) -> Result<T, BlobError> {
         self.get(id).ok_or(BlobError::Missing(id))?.decode()
+    }
+
+    /// See [`Blob::decode_shared`].
+    pub fn decode_shared<T: SharedValue>(&self, id: BlobId) -> Result<T, BlobError> {
+        self.0.get(&id).ok_or(BlobError::Missing(id))?.decode_shared()
     }
 
     /// Returns the stored blobs among `ids`.
@@ -162,12 +215,12 @@ impl BlobStore {
 
     /// Answers `request`, if the blob is stored and the range is inside it.
     pub fn read_chunk(&self, request: ChunkRequest) -> Option<Chunk> {
-        request.read_chunk(self.0.get(&request.blob)?)
+        request.read_chunk(&self.0.get(&request.blob)?.bytes)
     }
 }
 
 impl FromIterator<Blob> for BlobStore {
     fn from_iter<I: IntoIterator<Item = Blob>>(blobs: I) -> Self {
-        Self(blobs.into_iter().map(|blob| (blob.id, blob.bytes)).collect())
+        Self(blobs.into_iter().map(|blob| (blob.id, blob)).collect())
     }
 }

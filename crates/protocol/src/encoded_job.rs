@@ -38,9 +38,9 @@ struct SourcesPatch {
 }
 
 impl EncodedJob {
-    /// Adds the blobs that the result names to `blobs`, except that of the `deployed` policy.
-    pub fn new(job: &Job, deployed: Option<&(BlobId, Arc<Sources>)>, blobs: &mut BlobStore) -> Self {
-        let mut job = job.clone();
+    /// Adds the blobs that the result names to `blobs`, except that of the `deployed` policy. Leaves the policies of
+    /// `job` empty.
+    pub fn new(job: &mut Job, deployed: Option<&(BlobId, Arc<Sources>)>, blobs: &mut BlobStore) -> Self {
         let encode_sources = |sources: Arc<Sources>| {
             let length: usize = sources.files.values().map(|text| text.len()).sum();
             let patch = deployed.map(|(id, deployed)| (*id, SourcesPatch::compute(deployed, &sources)));
@@ -50,7 +50,7 @@ impl EncodedJob {
                 .unwrap_or_else(|| (blobs.insert(Blob::encode(&sources)), SourcesPatch::compute(&sources, &sources)))
         };
         let (source_ids, patches) = job.sources_mut().map(std::mem::take).map(encode_sources).unzip();
-        let blob = Blob::encode(&Contents { job, patches });
+        let blob = Blob::encode(&Contents { job: job.clone(), patches });
         let contents = blobs.insert(blob.clone());
         Self { contents, inline_contents: (contents.length <= MAX_DIRECT_LENGTH).then_some(blob), source_ids }
     }
@@ -60,15 +60,10 @@ impl EncodedJob {
         self.source_ids.iter().copied().chain([self.contents])
     }
 
-    /// `load_sources` decodes one of `blobs`, or finds it in a cache.
-    pub fn decode(
-        &self,
-        blobs: &BlobStore,
-        load_sources: impl Fn(BlobId) -> anyhow::Result<Arc<Sources>>,
-    ) -> anyhow::Result<Job> {
+    pub fn decode(&self, blobs: &BlobStore) -> anyhow::Result<Job> {
         let Contents { mut job, patches } = blobs.decode(self.contents)?;
         for ((sources, &id), patch) in job.sources_mut().zip(&self.source_ids).zip(patches) {
-            *sources = patch.apply(load_sources(id)?)?;
+            *sources = patch.apply(blobs.decode_shared(id)?)?.into();
         }
         Ok(job)
     }
@@ -82,20 +77,15 @@ impl SourcesPatch {
         Self { root: new.root.clone(), files: removed.chain(changed).collect() }
     }
 
-    fn apply(self, old: Arc<Sources>) -> anyhow::Result<Arc<Sources>> {
-        if self.files.is_empty() && self.root == old.root {
-            return Ok(old);
-        }
-        let mut files = old.files.clone();
+    fn apply(self, mut sources: Sources) -> anyhow::Result<Sources> {
         for (name, patch) in self.files {
-            let Some(patch) = patch else {
-                files.remove(&name);
-                continue;
-            };
-            let bytes = patch.apply(get_bytes(&old, &name)).with_context(|| format!("invalid patch of `{name}`"))?;
-            files.insert(name, String::from_utf8(bytes)?.into());
+            let old = sources.files.remove(&name).unwrap_or_default();
+            if let Some(patch) = patch {
+                let bytes = patch.apply(old.as_bytes()).with_context(|| format!("invalid patch of `{name}`"))?;
+                sources.files.insert(name, String::from_utf8(bytes)?.into());
+            }
         }
-        Ok(Sources::from_texts(self.root, files).into())
+        Ok(Sources::from_texts(self.root, sources.files))
     }
 }
 
@@ -121,11 +111,11 @@ mod tests {
         for (text, is_small) in [(text.replace("rule_7\n", "other\n"), true), (text.to_uppercase(), false)] {
             let task = Task::FullDiff { base: base.clone(), filter: Default::default() };
             let (job, mut blobs) = (Job { policy: create_sources("new.mr", text), task }, BlobStore::default());
-            let encoded = EncodedJob::new(&job, Some(&(deployed.id(), base.clone())), &mut blobs);
+            let encoded = EncodedJob::new(&mut job.clone(), Some(&(deployed.id(), base.clone())), &mut blobs);
             assert!(encode_value(&encoded).len() < 500);
             assert_eq!(encode_value(&blobs).len() < 500, is_small);
             blobs.insert(deployed.clone());
-            assert_eq!(encoded.decode(&blobs, |id| Ok(blobs.decode(id)?)).unwrap(), job);
+            assert_eq!(encoded.decode(&blobs).unwrap(), job);
         }
     }
 }

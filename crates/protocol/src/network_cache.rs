@@ -24,7 +24,7 @@ impl NetworkCache {
         let inventory = NetworkReference { inventory: reference.inventory, event_batches: Vec::new() };
         let base = match entries.iter().position(|(cached, _)| *cached == inventory) {
             Some(index) => entries.remove(index),
-            None => (inventory, blobs.decode(reference.inventory)?),
+            None => (inventory, blobs.decode_shared(reference.inventory)?),
         };
         let is_prefix = |cached: &NetworkReference| {
             cached.inventory == reference.inventory && reference.event_batches.starts_with(&cached.event_batches)

@@ -3,16 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use metaroute_analysis::{AnalysisError, Executor, NetworkState, Slice};
+use metaroute_analysis::{AnalysisError, Executor, JobOutput, NetworkState, Slice};
 use metaroute_engine::Progress;
-use metaroute_policy::Sources;
+use metaroute_policy::{Timings, time_stage};
 use metaroute_protocol::{
-    Blob, BlobId, BlobStore, JobError, JobPriority, JobRequest, NetworkCache, NetworkReference, encode_value,
+    Blob, BlobStore, JobError, JobPriority, JobRequest, NetworkCache, NetworkReference, encode_value,
 };
-use quick_cache::sync::Cache;
-
-/// The deployed policy and its predecessor.
-const CACHED_SOURCES_COUNT: usize = 2;
 
 /// A computation, with every blob that it needs.
 #[derive(Debug)]
@@ -42,19 +38,19 @@ impl From<JobPriority> for Pool {
 /// Runs tasks on the current rayon pool. Several calls may run at once.
 pub struct TaskRunner {
     networks: Arc<NetworkCache>,
-    sources: Cache<BlobId, Arc<Sources>>,
     executor: Executor,
 }
 
 impl TaskRunner {
     /// Creates a runner that shares `networks` with routing.
     pub fn new(networks: Arc<NetworkCache>) -> Self {
-        Self { networks, sources: Cache::new(CACHED_SOURCES_COUNT), executor: Executor::new() }
+        Self { networks, executor: Executor::new() }
     }
 
     /// Blocks until `task` has finished or `progress` is cancelled.
     pub fn run_task(&self, task: &WorkerTask, progress: &Progress) -> Result<Bytes, JobError> {
-        self.compute_output(task, progress).map_err(|error| match error.downcast_ref() {
+        let (output, timings) = Timings::record(|| time_stage("worker: other", || self.compute_output(task, progress)));
+        output.map(|output| encode_value(&output.with_timings(timings))).map_err(|error| match error.downcast_ref() {
             Some(AnalysisError::Input(message)) => JobError::Input(message.clone()),
             Some(AnalysisError::Cancelled) => JobError::Busy,
             Some(error @ AnalysisError::Mismatch(_)) => JobError::Mismatch(error.to_string()),
@@ -62,15 +58,19 @@ impl TaskRunner {
         })
     }
 
-    fn compute_output(&self, WorkerTask { request, blobs }: &WorkerTask, progress: &Progress) -> anyhow::Result<Bytes> {
-        let job = request.job.decode(blobs, |id| Ok(self.sources.get_or_insert_with(&id, || blobs.decode(id))?))?;
+    fn compute_output(
+        &self,
+        WorkerTask { request, blobs }: &WorkerTask,
+        progress: &Progress,
+    ) -> anyhow::Result<JobOutput> {
+        let job = time_stage("worker: apply the patch", || request.job.decode(blobs))?;
         let slice = Slice { index: request.slice_index, count: request.slice_count };
         let state = self.load_state(&request.network, blobs)?;
         let base_network = match &request.base_network {
             Some(reference) => &self.networks.load_network(reference, blobs)?,
             None => &state.network,
         };
-        Ok(encode_value(&self.executor.run_slice_against(&state, base_network, &job, slice, progress)?))
+        Ok(self.executor.run_slice_against(&state, base_network, &job, slice, progress)?)
     }
 
     fn load_state(&self, reference: &NetworkReference, blobs: &BlobStore) -> anyhow::Result<NetworkState> {

@@ -14,7 +14,7 @@ use crate::{Assertions, Base, DryRunReport, Overrides, PhaseReport, Scenario, Sl
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation, Totals};
 use metaroute_network::{DestinationId, EventScript, Network};
-use metaroute_policy::Policy;
+use metaroute_policy::{Policy, time_stage};
 pub(crate) use output::DryRunOutput;
 use output::{PhaseOutput, StateOutput};
 use rayon::prelude::*;
@@ -76,12 +76,14 @@ impl DryRun<'_> {
             .map_err(AnalysisError::from_input)?;
         let mut run = SliceRun::new(self, slice, destinations);
         let load_base = |base| bases.load_base(base, network, slice, &run.destinations, self.progress);
-        let base = self.base.as_ref().map(load_base).transpose()?;
+        let base = time_stage("worker: converge the base", || self.base.as_ref().map(load_base)).transpose()?;
 
         let (start, previous) = (Instant::now(), base.as_ref().map(|base| &base.simulation));
-        let (simulation, totals) = derive_simulation(previous, self.model.clone(), &run.destinations, self.progress);
+        let (simulation, totals) = time_stage("worker: converge the change", || {
+            derive_simulation(previous, self.model.clone(), &run.destinations, self.progress)
+        });
         run.record_phase(totals, self.version, start, network)?;
-        run.compare_state(Some(0), base.as_ref(), &simulation, 0)?;
+        time_stage("worker: compare", || run.compare_state(Some(0), base.as_ref(), &simulation, 0))?;
         if let Some(base) = &base {
             let without_events = run.compare_without_events(base, &simulation, bases)?;
             let with_events = [base.simulation.model().clone(), self.model.clone()];

@@ -2,7 +2,7 @@
 
 use crate::{DryRunReport, Overrides};
 use metaroute_merge::{InventoryDiff, SourceDiff};
-use metaroute_policy::Location;
+use metaroute_policy::{Location, Timings};
 use metaroute_prover::Witness;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -63,6 +63,9 @@ pub struct Verdict {
     pub overrides: Overrides,
     /// The injected events in force.
     pub events: Vec<String>,
+    /// The stages of a dry run, if its request had `timings`. They are not stored.
+    #[serde(skip_serializing_if = "Timings::is_empty")]
+    pub timings: Timings,
     #[serde(flatten)]
     pub report: DryRunReport,
 }

@@ -4,10 +4,12 @@ mod discovery;
 mod response;
 mod session;
 
-use crate::{ApiError, ApiResult, Deadline, http};
+use crate::policy_patch::{compute_patch, needs_patch};
+use crate::{ApiError, ApiResult, Deadline, ErrorKind, http};
 use bytes::Bytes;
 use metaroute_analysis::{Explanation, SweepReport};
 use metaroute_network::EventScript;
+use metaroute_policy::Sources;
 use metaroute_protocol::types::*;
 use metaroute_transport::{ClusterConfig, NodeId};
 use reqwest::Method;
@@ -64,12 +66,20 @@ impl Client {
 
     /// Does a dry run.
     pub fn verify_policy(&self, request: &VerifyRequest) -> ApiResult<Verdict> {
-        self.post_json("/v1/verify", request)
+        self.post_policy("/v1/verify", &request.policy, |policy, policy_patch| VerifyRequest {
+            policy,
+            policy_patch,
+            ..request.clone()
+        })
     }
 
     /// Verifies and deploys a version.
     pub fn roll_out(&self, request: &RolloutRequest) -> ApiResult<Verdict> {
-        self.post_json("/v1/rollouts", request)
+        self.post_policy("/v1/rollouts", &request.policy, |policy, policy_patch| RolloutRequest {
+            policy,
+            policy_patch,
+            ..request.clone()
+        })
     }
 
     /// Returns the stored verdict of a dry run or rollout.
@@ -177,6 +187,23 @@ impl Client {
     pub fn confirm_token(&self, name: &str) -> ApiResult<()> {
         crate::validation::validate_token_name(name)?;
         self.send_write(Method::POST, &format!("/v1/tokens/{name}/confirm"), Bytes::new())
+    }
+
+    /// Sends a large `policy` as a patch, unless its base is replaced meanwhile.
+    fn post_policy<R: Serialize>(
+        &self,
+        path: &str,
+        policy: &Option<Sources>,
+        create_request: impl Fn(Option<Sources>, Option<PolicyPatch>) -> R,
+    ) -> ApiResult<Verdict> {
+        if let Some(policy) = policy.as_ref().filter(|policy| needs_patch(policy)) {
+            let patch = compute_patch(self.get_json("/v1/policy-chunks")?, policy);
+            match self.post_json(path, &create_request(None, Some(patch))) {
+                Err(ApiError { kind: ErrorKind::StalePatch, .. }) => {}
+                result => return result,
+            }
+        }
+        self.post_json(path, &create_request(policy.clone(), None))
     }
 
     /// Sends a write whose body has no request ID. Every retry has the same new one.

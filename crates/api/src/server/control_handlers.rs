@@ -2,9 +2,12 @@
 
 use super::body::{Input, Operation, QueryInput, create_csv_response};
 use super::request_context::WriteQuery;
+use crate::policy_patch::ChunkIndexes;
 use crate::regions::{RegionDetail, RegionQuery};
 use crate::validation::{authorize_overrides, is_undo};
-use crate::{ApiResult, Caller, ControlPlane, RegionGraph, SourceReport, run_computation, validation::Validate};
+use crate::{
+    ApiError, ApiResult, Caller, ControlPlane, RegionGraph, SourceReport, run_computation, validation::Validate,
+};
 use axum::{
     Extension, Json,
     body::Body,
@@ -33,14 +36,40 @@ pub(super) async fn check_source(Input(sources): Input<Sources>) -> ApiResult<Js
     run_computation(move || SourceReport::from_sources(&sources).map(Json)).await
 }
 
+/// The chunks of the newest policy, which a `policy_patch` may refer to
+#[utoipa::path(get, path = "/v1/policy-chunks", responses((status = OK, body = PolicyChunks)))]
+pub(super) async fn list_policy_chunks(
+    plane: Plane,
+    indexes: Extension<ChunkIndexes>,
+) -> ApiResult<Json<PolicyChunks>> {
+    run_computation(move || Ok(Json(indexes.load_index(None, plane.get_policy_blob())?.summary.clone()))).await
+}
+
+async fn expand_patch(
+    plane: &Plane,
+    indexes: ChunkIndexes,
+    patch: Option<PolicyPatch>,
+    policy: &mut Option<Sources>,
+) -> ApiResult<()> {
+    let Some(patch) = patch else { return Ok(()) };
+    if policy.is_some() {
+        return Err(ApiError::bad_input("the request has both `policy` and `policy_patch`"));
+    }
+    let newest = plane.get_policy_blob();
+    *policy = Some(run_computation(move || indexes.load_index(Some(&patch.base), newest)?.apply_patch(patch)).await?);
+    Ok(())
+}
+
 /// Check, converge, audit and diff a policy, and store the verdict
 #[utoipa::path(post, path = "/v1/verify", request_body = VerifyRequest, responses((status = OK, body = Verdict)))]
 pub(super) async fn verify_policy(
     plane: Plane,
     operation: Operation,
     Extension(identity): Extension<Identity>,
-    request: Input<VerifyRequest>,
+    indexes: Extension<ChunkIndexes>,
+    mut request: Input<VerifyRequest>,
 ) -> ApiResult<Response> {
+    expand_patch(&plane, indexes.0, request.0.policy_patch.take(), &mut request.0.policy).await?;
     authorize_overrides(&request.0.overrides, &identity, false)?;
     Ok(operation.respond_with(|caller| async move { plane.verify_policy(caller, request.0).await }).await)
 }
@@ -52,8 +81,10 @@ pub(super) async fn roll_out(
     plane: Plane,
     operation: Operation,
     Extension(identity): Extension<Identity>,
+    indexes: Extension<ChunkIndexes>,
     mut request: Input<RolloutRequest>,
 ) -> ApiResult<Response> {
+    expand_patch(&plane, indexes.0, request.0.policy_patch.take(), &mut request.0.policy).await?;
     authorize_overrides(&request.0.overrides, &identity, is_undo(&request.0))?;
     operation.override_request_id(&mut request.0.request_id);
     request.0.validate()?;

@@ -11,9 +11,9 @@ use super::{
     review_handlers as review,
     web_page::build_page_router,
 };
-use crate::{ApiError, ControlPlane, NetworkReader, ProgressUpdate, Right};
+use crate::{ApiError, ControlPlane, NetworkReader, ProgressUpdate, Right, policy_patch::ChunkIndexes};
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     http::{Method, StatusCode, Uri},
     middleware::{from_fn, from_fn_with_state, map_request_with_state},
     routing::get,
@@ -80,6 +80,7 @@ fn list_reader_routes<S>(reader: Arc<dyn NetworkReader>) -> OpenApiRouter<S> {
 fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
     let read_routes = OpenApiRouter::new()
         .routes(routes!(control::check_source))
+        .routes(routes!(control::list_policy_chunks))
         .routes(routes!(control::explain_route))
         .routes(routes!(control::pull_version))
         .routes(routes!(control::get_history))
@@ -111,6 +112,7 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
         .merge(restrict_routes(Right::Verify, verify_routes))
         .merge(restrict_routes(Right::Deploy, deploy_routes))
         .merge(restrict_routes(Right::Admin, admin_routes))
+        .layer(Extension(ChunkIndexes::default()))
 }
 
 /// Enforces `right` on every route of `router`, and documents the right and the error body.

@@ -167,6 +167,10 @@ impl NetworkReader for MockController {
 
 #[async_trait]
 impl ControlPlane for MockController {
+    fn get_policy_blob(&self) -> Option<metaroute_protocol::Blob> {
+        None
+    }
+
     fn get_leadership(&self) -> Leadership {
         self.lock_state().leadership
     }

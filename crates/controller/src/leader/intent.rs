@@ -39,7 +39,7 @@ pub struct Intent {
 /// Slices of a job, with everything that workers need to run them.
 #[derive(Clone, Debug)]
 pub struct JobPlan {
-    /// It must stay equal to `encoded_job`, which is what workers run.
+    /// The job of `encoded_job`, without its policies.
     pub(super) job: Job,
     pub encoded_job: EncodedJob,
     /// Every blob that the job needs.
@@ -53,7 +53,7 @@ impl Intent {
     /// Loads the committed intent, if a version is committed.
     pub(super) fn load(state: &State, networks: &NetworkCache) -> anyhow::Result<Option<Self>> {
         let Some(active) = state.get_active() else { return Ok(None) };
-        let policy: Arc<Sources> = state.blobs.decode(active.sources)?;
+        let policy = Arc::<Sources>::new(state.blobs.decode_shared(active.sources)?);
         Ok(Some(Self {
             network: networks.load_network(&active.network, &state.blobs)?,
             version: active.version,
@@ -72,7 +72,7 @@ impl Intent {
 
     /// Builds the intent after a replacement of the inventory. Events in force stay if they still apply.
     pub(crate) fn replace_inventory(current: Option<&Self>, state: &State, inventory: Blob) -> ApiResult<Self> {
-        let mut network: Network = inventory.decode().map_err(ApiError::internal)?;
+        let mut network: Network = inventory.decode_shared().map_err(ApiError::internal)?;
         let events = current.map(|current| current.network.list_events_in_force()).unwrap_or_default();
         let (kept, dropped): (Vec<_>, Vec<_>) = events.into_iter().partition(|event| network.apply(event).is_ok());
         let warning = dropped.first().map(|first| {
@@ -127,10 +127,10 @@ impl Intent {
 
     /// Plans `task` for `policy`, which the prover has accepted.
     pub fn plan_job(self: &Arc<Self>, policy: Arc<Sources>, task: Task) -> JobPlan {
-        let (job, mut blobs) = (Job { policy, task }, self.blobs.clone());
+        let (mut job, mut blobs) = (Job { policy, task }, self.blobs.clone());
         JobPlan {
             slices: job.plan_slices(&self.network, self.placement.members.len() as u32),
-            encoded_job: EncodedJob::new(&job, self.deployed_sources.as_ref(), &mut blobs),
+            encoded_job: EncodedJob::new(&mut job, self.deployed_sources.as_ref(), &mut blobs),
             blobs,
             job,
             intent: self.clone(),

@@ -3,11 +3,27 @@
 use super::Controller;
 use crate::leader::{Request, Response};
 use metaroute_api::Caller;
+use metaroute_policy::Timings;
 use metaroute_protocol::NodeState;
-use metaroute_transport::prometheus::{register_int_gauge, register_int_gauge_vec};
-use std::time::Duration;
+use metaroute_transport::prometheus::{
+    HistogramVec, register_histogram_vec, register_int_gauge, register_int_gauge_vec,
+};
+use std::{sync::LazyLock, time::Duration};
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(2);
+
+static STAGE_SECONDS: LazyLock<HistogramVec> = LazyLock::new(|| {
+    register_histogram_vec!(
+        "metaroute_controller_verdict_stage_seconds",
+        "Wall time of each stage of `verify`",
+        &["stage"]
+    )
+    .expect("the metric is registered once")
+});
+
+pub(super) fn record_timings(timings: &Timings) {
+    timings.0.iter().for_each(|time| STAGE_SECONDS.with_label_values(&[&time.stage]).observe(time.seconds));
+}
 
 pub(super) async fn update_metrics(controller: &Controller) -> anyhow::Result<()> {
     let is_leader = register_int_gauge!("metaroute_controller_is_leader", "1 while this controller leads a quorum")?;

@@ -94,6 +94,11 @@ impl ControlPlane for Service {
         self.0.consensus.get_leadership()
     }
 
+    fn get_policy_blob(&self) -> Option<metaroute_protocol::Blob> {
+        let state = self.0.get_state();
+        state.blobs.get(state.get_active()?.sources)
+    }
+
     fn check_log(&self) -> ApiResult<()> {
         self.0.consensus.check_log()
     }

@@ -1,37 +1,45 @@
 //! `verify`: a dry run, and the log entry that archives its verdict.
 
-use super::{Controller, snapshot::ResolvedEdit};
+use super::{Controller, metrics::record_timings, snapshot::ResolvedEdit};
 use crate::leader::Intent;
 use crate::resolution::Edit;
 use crate::state::{Change, Command, compress_verdict};
 use metaroute_api::{ApiError, ApiResult, Caller, Validate, check_policy, run_computation};
+use metaroute_policy::{Timings, time_stage};
 use metaroute_protocol::{Verdict, VerdictState, VerifyRequest, generate_request_id};
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 impl Controller {
     /// Returns the verdict of a dry run once it is durable.
     pub(super) async fn verify_policy(self: &Arc<Self>, caller: &Caller, request: VerifyRequest) -> ApiResult<Verdict> {
         request.validate()?;
-        let request_id = generate_request_id();
-        let verdict = Verdict { request_id: Some(request_id.clone()), ..self.compute_verdict(caller, request).await? };
+        let (request_id, has_timings) = (generate_request_id(), request.timings);
+        let mut verdict =
+            Verdict { request_id: Some(request_id.clone()), ..self.compute_verdict(caller, request).await? };
+        let (start, mut timings) = (Instant::now(), std::mem::take(&mut verdict.timings));
         // Not `run_computation`: `Busy` would discard a finished dry run.
         let compression = tokio::task::spawn_blocking(|| (compress_verdict(&verdict), verdict));
         let (record, verdict) = compression.await.map_err(ApiError::internal)?;
         // This bypasses the leader's single outstanding command, so concurrent verdicts share a disk write.
         let changes = vec![Change::ArchiveVerdict { request_id, verdict: record }];
         self.consensus.propose_command(self.consensus.get_leadership().term, &Command { revision: 0, changes }).await?;
-        self.confirm_durability().await.map(|()| verdict)
+        self.confirm_durability().await?;
+        timings.add_stages("leader: store the verdict", start, &Timings::default());
+        record_timings(&timings);
+        Ok(if has_timings { Verdict { timings, ..verdict } } else { verdict })
     }
 
     async fn compute_verdict(self: &Arc<Self>, caller: &Caller, request: VerifyRequest) -> ApiResult<Verdict> {
         let VerifyRequest { policy, network, events, assertions, base, overrides, sweep, .. } = request;
+        let (start, mut timings) = (Instant::now(), Timings::default());
         let (snapshot, author) = (self.fetch_snapshot().await?, caller.name.clone());
         let plan_dry_run = move || {
             let network = network.map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
             let (policy, inventory) =
                 (policy.map(|policy| Arc::new(policy).into()), network.map(|network| Arc::new(network).into()));
             let edit = Edit { author, policy, inventory, base, is_dry_run: true, ..Edit::default() };
-            let ResolvedEdit { policy, inventory, verdict: check, .. } = snapshot.resolve_edit(edit)?;
+            let ResolvedEdit { policy, inventory, verdict: check, .. } =
+                time_stage("leader: merge and diff", || snapshot.resolve_edit(edit))?;
             if check.state != VerdictState::Passed {
                 return Ok((check, None));
             }
@@ -53,9 +61,17 @@ impl Controller {
             };
             Ok((check, Some(intent.plan_dry_run(policy, events, assertions, &overrides, sweep))))
         };
-        let (check, plan) = run_computation(plan_dry_run).await?;
-        let Some(plan) = plan else { return Ok(check) };
-        let output = self.run_slices(caller, &plan).await?;
-        run_computation(move || plan.build_verdict(check, output)).await
+        let plan_dry_run = || Ok(Timings::record(|| time_stage("leader: plan the job", plan_dry_run)));
+        let (result, inner): (ApiResult<_>, _) = run_computation(plan_dry_run).await?;
+        timings.add_stages("leader: queue", start, &inner);
+        let (check, plan) = result?;
+        let Some(plan) = plan else { return Ok(Verdict { timings, ..check }) };
+        let (start, output) = (Instant::now(), self.run_slices(caller, &plan).await?);
+        timings.add_stages("worker: queue and transfer", start, output.timings());
+        // Not `run_computation`, in whose queue a finished dry run would wait for later ones to compile.
+        let (start, verdict) =
+            (Instant::now(), tokio::task::spawn_blocking(move || plan.build_verdict(check, output)).await);
+        timings.add_stages("leader: judge", start, &Timings::default());
+        Ok(Verdict { timings, ..verdict.map_err(ApiError::internal)?? })
     }
 }

@@ -48,3 +48,19 @@ fn rollout_cannot_reuse_the_request_id_of_a_dry_run() {
     assert_eq!(cluster.run_json(0, &[&"status"])["committed_version"], 1);
     assert_eq!(cluster.run_json(0, &[&"verdict", &request_id]), verdict);
 }
+
+#[test]
+fn edits_of_a_large_policy_arrive_intact_and_timings_are_not_stored() {
+    let cluster = TestCluster::start();
+    let comments: String = (0..50_000).map(|index| format!("# comment {index}\n")).collect();
+    for (version, name) in [(1, "delay-first"), (2, "rasmark")] {
+        let text = format!("{comments}{}", std::fs::read_to_string(get_policy(name)).unwrap());
+        let path = cluster.write_file("large.mr", &text);
+        let verdict = cluster.run_json(0, &[&"verify", &path, &"--timings"]);
+        assert_contains(&verdict["timings"], "worker: compile");
+        let stored = cluster.run_json(0, &[&"verdict", &verdict["request_id"].as_str().unwrap()]);
+        assert_eq!(stored.get("timings"), None);
+        cluster.run_json(0, &[&"rollout", &path, &"--expect-version", &version.to_string()]);
+        assert!(cluster.run_json(0, &[&"history"])["versions"][0]["source"]["files"]["large.mr"] == text);
+    }
+}

@@ -7,6 +7,7 @@ use metaroute_network::{Event, EventScript, NetworkFiles};
 use metaroute_policy::Sources;
 use metaroute_transport::NodeId;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
 /// A directory that `pull` wrote.
@@ -35,6 +36,32 @@ fn deserialize_policy<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Resu
     Ok(Option::deserialize(deserializer)?.map(Sources::normalize_files))
 }
 
+/// The content-defined chunks of the newest policy, for a [`PolicyPatch`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct PolicyChunks {
+    /// Identifies the policy. It is empty before the first version.
+    pub base: String,
+    /// The first 16 bytes of the SHA-256 of each chunk, in hex.
+    pub hashes: Vec<String>,
+}
+
+/// A policy whose unchanged parts refer to [`PolicyChunks`].
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PolicyPatch {
+    pub base: String,
+    pub root: String,
+    pub files: BTreeMap<String, Vec<FilePart>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum FilePart {
+    /// The index of the first chunk, and the index after the last.
+    Chunks([usize; 2]),
+    Text(String),
+}
+
 /// A dry run of a policy, a network inventory, or both.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -42,6 +69,9 @@ pub struct VerifyRequest {
     /// Without this, the newest policy is kept.
     #[serde(default, deserialize_with = "deserialize_policy")]
     pub policy: Option<Sources>,
+    /// A short form of `policy`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub policy_patch: Option<PolicyPatch>,
     /// The inventory to judge instead of the newest: the CSV texts `routers`, `links` and `destinations`.
     #[schema(value_type = Option<BTreeMap<String, String>>)]
     pub network: Option<NetworkFiles>,
@@ -53,6 +83,9 @@ pub struct VerifyRequest {
     pub sweep: Option<metaroute_analysis::SweepQuery>,
     /// The text of an assertions file to check instead of the stored one.
     pub assertions: Option<String>,
+    /// Whether the verdict lists the time of each stage.
+    #[serde(default)]
+    pub timings: bool,
     #[serde(flatten)]
     pub base: Base,
     #[serde(flatten)]
@@ -68,6 +101,9 @@ pub struct RolloutRequest {
     /// Without this or `rollback_version`, the newest policy is kept.
     #[serde(default, deserialize_with = "deserialize_policy")]
     pub policy: Option<Sources>,
+    /// A short form of `policy`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub policy_patch: Option<PolicyPatch>,
     /// Deploys the source of this earlier version.
     pub rollback_version: Option<u64>,
     /// Also restores the inventory of `rollback_version`.

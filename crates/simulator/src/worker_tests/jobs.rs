@@ -13,7 +13,7 @@ fn submit_job(cluster: &mut Cluster, id: JobId, priority: JobPriority, destinati
     let query =
         ExplainQuery { router: intent.network.get_router_name(0).to_owned(), destination: destination.to_owned() };
     let job = EncodedJob::new(
-        &Job { policy: Arc::new(intent.policy.sources.clone()), task: Task::Explain(query) },
+        &mut Job { policy: Arc::new(intent.policy.sources.clone()), task: Task::Explain(query) },
         None,
         &mut Default::default(),
     );

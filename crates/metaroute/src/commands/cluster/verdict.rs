@@ -73,7 +73,11 @@ pub(super) fn get_exit_status(state: VerdictState) -> ExitStatus {
 
 /// The outcome is repeated after a long verdict, so that it stays in view in a terminal.
 pub(super) fn render_verdict_text(verdict: &Verdict) -> String {
-    let text = render_verdict(verdict, Format::Text);
+    let mut text = render_verdict(verdict, Format::Text);
+    if !verdict.timings.is_empty() {
+        text += "\nTimings, with those of the worker that finished last:\n";
+        text.extend(verdict.timings.0.iter().map(|time| format!("{:>10.1} ms  {}\n", time.seconds * 1e3, time.stage)));
+    }
     let footer =
         if text.lines().count() > TERMINAL_HEIGHT { render_outcome(verdict) } else { render_retry_hint(verdict) };
     text + &footer

@@ -2,9 +2,11 @@
 
 use super::{ClusterArguments, checkout::BaseArguments, submission::Submission, verdict::GateArguments};
 use crate::output::{ExitStatus, Output};
-use metaroute_api::VerifyRequest;
+use metaroute_api::{Verdict, VerifyRequest};
 use metaroute_network::EventScript;
+use metaroute_policy::Timings;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -22,6 +24,9 @@ pub(crate) struct Arguments {
     /// Also list the single failures that the change makes worse or better
     #[arg(long)]
     sweep: bool,
+    /// Also list the time of each stage
+    #[arg(long)]
+    timings: bool,
     #[command(flatten)]
     base: BaseArguments,
     #[command(flatten)]
@@ -33,6 +38,7 @@ pub(crate) struct Arguments {
 impl Arguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         self.gate.report.report_verdict(output, || {
+            let (start, mut timings) = (Instant::now(), Timings::default());
             let Submission { policy, network, base } =
                 self.base.read_submission(&self.cluster, Some(&self.policy), self.network.as_deref())?;
             let request = VerifyRequest {
@@ -44,8 +50,13 @@ impl Arguments {
                 sweep: self.sweep.then(Default::default),
                 overrides: self.gate.overrides.to_overrides(),
                 timeout: self.cluster.timeout,
+                timings: self.timings,
+                policy_patch: None,
             };
-            Ok(self.cluster.connect("Verify")?.verify_policy(&request)?)
+            timings.add_stages("client: read the files", start, &Timings::default());
+            let (start, verdict) = (Instant::now(), self.cluster.connect("Verify")?.verify_policy(&request)?);
+            timings.add_stages("client: send and receive", start, &verdict.timings);
+            Ok(if self.timings { Verdict { timings, ..verdict } } else { verdict })
         })
     }
 }
