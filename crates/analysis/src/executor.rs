@@ -121,7 +121,7 @@ impl Executor {
                 let base = base?;
                 let base_simulation = base.as_ref().map(|base| &base.simulation);
                 let mut output =
-                    sweep_slice(&simulation, base_simulation, failure_slice, (query, assertions), progress)?;
+                    sweep_slice(&simulation, base_simulation, Some(failure_slice), (query, assertions), progress)?;
                 if failure_slice.index == 0 && !assertions.is_empty() {
                     let intact = output.intact.insert(compare_simulations(
                         base.as_ref(),
@@ -176,7 +176,7 @@ impl Executor {
         sweep_slice(
             &simulation,
             base.as_ref(),
-            Slice::WHOLE,
+            None,
             (&SweepQuery { compare: true, ..query.clone() }, assertions),
             progress,
         )

@@ -3,6 +3,7 @@
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{DestinationId, Network};
+use metaroute_policy::PrefixRange;
 
 /// The nesting of distinct prefixes. `parents` and `has_packets` are in the order of the input.
 pub(crate) struct PrefixTree {
@@ -43,11 +44,19 @@ impl PrefixTree {
         std::iter::successors(Some(index), |&index| self.parents[index as usize])
     }
 
-    /// Returns the index of each prefix that is more specific than `block`, with that prefix, in ascending order.
-    pub(crate) fn list_longer_prefixes(&self, block: IpNet) -> impl Iterator<Item = (usize, IpNet)> {
-        let start = self.sorted_prefixes.partition_point(|prefix| *prefix <= block);
+    /// Returns the index of each prefix that is equal to `block` or more specific, with that prefix, in ascending order.
+    pub(crate) fn list_prefixes_within(&self, block: IpNet) -> impl Iterator<Item = (usize, IpNet)> {
+        let start = self.sorted_prefixes.partition_point(|prefix| *prefix < block);
         let tail = self.order[start..].iter().copied().zip(self.sorted_prefixes[start..].iter().copied());
         tail.take_while(move |(_, prefix)| block.contains(prefix))
+    }
+
+    /// Returns the indexes of the prefixes in `range`.
+    pub(crate) fn list_range(&self, range: PrefixRange) -> impl Iterator<Item = usize> {
+        let lengths = range.min_length..=range.max_length;
+        self.list_prefixes_within(range.prefix)
+            .filter(move |(_, prefix)| lengths.contains(&prefix.prefix_len()))
+            .map(|(index, _)| index)
     }
 
     /// Returns the index of the longest prefix that is equal to `target` or covers it.

@@ -30,6 +30,7 @@ mod external;
 mod graph;
 mod merge;
 mod model;
+mod parallel_links;
 mod parallel_run;
 mod progress;
 mod recheck;

@@ -108,7 +108,7 @@ fn assert_findings(versions: [&Version; 2], assertions: &str, flags: &[&str], ex
 #[test]
 fn removing_the_filter_of_longer_prefixes_is_a_diversion() {
     let hijack = create_version().add_destinations("10.2.0.0/17,shop\n10.2.128.0/17,shop");
-    let filtered = hijack.add_rule(r#"deny neighbor.name == "shop" and not prefix in [10.1.0.0/16]"#);
+    let filtered = hijack.add_rule(r#"deny neighbor.name == "shop" and not prefix in [10.1.0.0/16 le 24]"#);
     let report = assert_findings([&filtered, &hijack], "", &[], &["diversion"]);
     let allowance = report["findings"][0]["allowance"].as_str().unwrap();
     assert_eq!(
@@ -287,7 +287,7 @@ fn every_report_starts_with_the_decision_whatever_the_exit_status() {
 
 #[test]
 fn new_origination_that_no_neighbor_accepts_gives_a_warning() {
-    let base = create_version().add_rule(r#"deny neighbor.name == "shop" and not prefix in [10.1.0.0/16]"#);
+    let base = create_version().add_rule(r#"deny neighbor.name == "shop" and not prefix in [10.1.0.0/16 le 24]"#);
     let report = assert_findings([&base, &base.add_destinations("10.1.1.0/24,shop\n10.11.0.0/16,shop")], "", &[], &[]);
     assert_eq!(report["warnings"], json!(["no neighbor accepts 1 new origination, such as 10.11.0.0/16 at shop"]));
 }

@@ -2,22 +2,38 @@
 
 use super::measure::{SEQUENCE_LIMIT, Triggers, advance_sequence};
 use crate::forwarding::Origin;
+use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, RouterId};
+use std::sync::OnceLock;
+
+/// The number of nodes for which the results of searches are kept. It bounds their memory.
+const HUB_COUNT: usize = 64;
+
+/// A node, and the values of the transit and the valley sequence on a path to it.
+type State = (usize, u64, u64);
 
 /// The links that are up, with each link that has no trigger contracted. A node is typically a region.
-#[derive(PartialEq)]
 pub(super) struct AlternativeGraph {
     /// The node of each router.
     nodes: Vec<usize>,
     /// For each node: the nodes that learn from it, with the transit triggers and the valley triggers.
     edges: Vec<Vec<(usize, [Triggers; 2])>>,
+    /// For the nodes with the most edges, by the values of the two sequences: the nodes that paths from there reach.
+    hubs: foldhash::HashMap<usize, [[OnceLock<FixedBitSet>; 2]; 2]>,
 }
 
 impl AlternativeGraph {
-    pub(super) fn new(network: &Network, transit_triggers: &[Triggers], valley_triggers: &[Triggers]) -> Self {
+    pub(super) fn new(network: &Network, is_inside: &[bool], valley_triggers: &[Triggers]) -> Self {
         const UNASSIGNED: usize = usize::MAX;
-        let get_triggers = |arc: ArcId| [transit_triggers[arc as usize], valley_triggers[arc as usize]];
+        let get_triggers = |arc: ArcId| {
+            let [is_receiver_inside, is_sender_inside] =
+                [arc, arc ^ 1].map(|arc| is_inside[network.get_receiver(arc) as usize]);
+            [
+                [is_receiver_inside && !is_sender_inside, is_sender_inside && !is_receiver_inside],
+                valley_triggers[arc as usize],
+            ]
+        };
         let is_contracted = |&&arc: &&ArcId| network.is_arc_up(arc) && get_triggers(arc) == [[false; 2]; 2];
         let (mut nodes, mut node_count) = (vec![UNASSIGNED; network.router_count()], 0);
         for start in 0..network.router_count() {
@@ -40,26 +56,35 @@ impl AlternativeGraph {
         for (sender, receiver, triggers) in arcs.filter(|(sender, receiver, _)| sender != receiver).unique() {
             edges[sender].push((receiver, triggers));
         }
-        Self { nodes, edges }
+        let hubs = (0..node_count).k_largest_by_key(HUB_COUNT, |&node| edges[node].len());
+        Self { hubs: hubs.map(|node| (node, Default::default())).collect(), nodes, edges }
     }
 
     /// Returns a predicate: whether a router has a path to one of `origins` with neither forbidden sequence.
     pub(super) fn find_alternatives(&self, origins: &[Origin]) -> impl Fn(RouterId) -> bool {
-        // By node, then by the values of the two sequences.
-        let mut is_visited = vec![[[false; 2]; 2]; self.edges.len()];
-        let mut stack = origins
-            .iter()
-            .map(|origin| (self.nodes[origin.router as usize], 0_u64, u64::from(origin.is_upstream)))
-            .collect_vec();
-        while let Some((node, transit, valley)) = stack.pop() {
-            if transit.max(valley) <= SEQUENCE_LIMIT
-                && !std::mem::replace(&mut is_visited[node][transit as usize][valley as usize], true)
-            {
-                stack.extend(self.edges[node].iter().map(|&(receiver, triggers)| {
+        let starts =
+            origins.iter().map(|origin| (self.nodes[origin.router as usize], 0, u64::from(origin.is_upstream)));
+        let reached = self.find_reachable_nodes(starts.collect(), true);
+        move |router| reached.contains(self.nodes[router as usize])
+    }
+
+    fn find_reachable_nodes(&self, mut stack: Vec<State>, uses_hubs: bool) -> FixedBitSet {
+        let (mut reached, mut visited) = (FixedBitSet::with_capacity(self.edges.len()), FixedBitSet::new());
+        while let Some(state @ (node, transit, valley)) = stack.pop() {
+            if let Some(results) = self.hubs.get(&node).filter(|_| uses_hubs) {
+                let result = &results[transit as usize][valley as usize];
+                reached.union_with(result.get_or_init(|| self.find_reachable_nodes(vec![state], false)));
+                continue;
+            }
+            visited.grow(4 * self.edges.len());
+            if !visited.put(4 * node + (2 * transit + valley) as usize) {
+                reached.insert(node);
+                let states = self.edges[node].iter().map(|&(receiver, triggers)| {
                     (receiver, advance_sequence(transit, triggers[0]), advance_sequence(valley, triggers[1]))
-                }));
+                });
+                stack.extend(states.filter(|&(_, transit, valley)| transit.max(valley) <= SEQUENCE_LIMIT));
             }
         }
-        move |router| is_visited[self.nodes[router as usize]] != [[false; 2]; 2]
+        reached
     }
 }

@@ -1,10 +1,9 @@
 //! Resolves the names in assertions on one state of the network.
 
-use super::alternatives::AlternativeGraph;
 use super::check::{BoundSet, Check, Checks, Test};
-use super::measure::{
-    Measure, SEQUENCE_LIMIT, Triggers, UNKNOWN_SUM, list_transit_triggers, read_costs, read_valley_triggers,
-};
+use super::measure::{Measure, SEQUENCE_LIMIT, Triggers, UNKNOWN_SUM, read_costs, read_valley_triggers};
+use super::selection::SelectionIndex;
+use super::transit::AvoidedSet;
 use super::{Assertion, Assertions, Rule};
 use crate::FailureKind;
 use crate::forwarding::Owners;
@@ -30,20 +29,24 @@ pub(super) struct Binding {
 #[derive(PartialEq, Eq, Hash)]
 enum MeasureKey<'a> {
     Valley,
-    Transit(&'a RouterSelector),
+
     Sum(&'a str),
 }
 
 /// A value, and an error message if the network lacks something that it depends on.
 type Resolved<T> = (T, Option<String>);
 
+/// Whether each router is in a set, and those that are.
+type RouterSet = (Arc<[bool]>, Arc<[RouterId]>);
+
 struct Binder<'a> {
     network: &'a Network,
     base: Option<&'a Network>,
     checks: Checks,
-    valley_triggers: Resolved<Vec<Triggers>>,
+    valley_triggers: Resolved<Arc<[Triggers]>>,
+    avoided_sets: HashMap<&'a RouterSelector, Arc<AvoidedSet>>,
     /// The live routers that each selector matches.
-    router_sets: HashMap<(&'a RouterSelector, VersionRule), Resolved<Arc<[bool]>>>,
+    router_sets: HashMap<(&'a RouterSelector, VersionRule), Resolved<RouterSet>>,
     measure_indexes: HashMap<MeasureKey<'a>, Resolved<usize>>,
     /// The first error of the current assertion.
     error: Option<String>,
@@ -54,7 +57,17 @@ impl Checks {
     pub(crate) fn new(assertions: &Assertions, network: &Network, base: Option<&Network>) -> Self {
         let tree = PrefixTree::new(network.prefixes());
         let owners = Arc::new(assertions.find_owners(network, &tree));
-        let (items, measures, delay_index, increase_limits, unmeasured_indexes, bindings) = Default::default();
+        let (triggers, relation_error) = read_valley_triggers(network);
+        let (
+            items,
+            selection,
+            measures,
+            has_unknown_values,
+            delay_index,
+            increase_limits,
+            unmeasured_indexes,
+            bindings,
+        ) = Default::default();
         let leak_assertion = Assertion {
             line: 0,
             text: String::new(),
@@ -65,8 +78,20 @@ impl Checks {
         let mut binder = Binder {
             network,
             base: base.filter(|base| !base.shares_attributes_with(network)),
-            checks: Self { tree, owners, items, measures, delay_index, increase_limits, unmeasured_indexes, bindings },
-            valley_triggers: read_valley_triggers(network),
+            checks: Self {
+                tree,
+                owners,
+                items,
+                selection,
+                measures,
+                has_unknown_values,
+                delay_index,
+                increase_limits,
+                unmeasured_indexes,
+                bindings,
+            },
+            valley_triggers: (triggers.into(), relation_error),
+            avoided_sets: HashMap::default(),
             router_sets: HashMap::default(),
             measure_indexes: HashMap::default(),
             error: None,
@@ -76,12 +101,14 @@ impl Checks {
         let index = binder.add_sum(DELAY_COLUMN);
         let mut checks = binder.checks;
         let has_delays = matches!(&checks.measures[index].0, Measure::Sum(costs) if costs.iter().any(|cost| (1..UNKNOWN_SUM).contains(cost)));
+        let has_unknown_value =
+            |(measure, _): &(_, _)| matches!(measure, Measure::Sum(costs) if costs.contains(&UNKNOWN_SUM));
+        checks.has_unknown_values = checks.measures.iter().map(has_unknown_value).collect();
         checks.delay_index = has_delays.then_some(index);
         checks.increase_limits.sort_by_key(|&(measure_index, ..)| measure_index);
-        for (_, sets) in &mut checks.measures {
-            sets.iter_mut().for_each(|set| set.bounds.sort_unstable());
-            sets.sort_by_key(|set| set.bounds[0]);
-        }
+        checks.measures.iter_mut().flat_map(|(_, sets)| sets).for_each(|set| set.sort_unstable());
+        checks.selection =
+            SelectionIndex::new(&checks.items.iter().map(|check| check.prefixes.as_ref()).collect_vec(), &checks.tree);
         checks
     }
 }
@@ -112,34 +139,28 @@ impl Assertions {
 impl<'a> Binder<'a> {
     fn bind_assertion(&mut self, assertion: &'a Assertion) -> Binding {
         let (tests, measure_index) = self.bind_rule(&assertion.rule);
-        let (is_router_checked, judges_packets) =
+        let ((is_router_checked, routers), judges_packets) =
             (self.select_routers(&assertion.routers, VersionRule::Either), assertion.judges_packets());
         let prefixes = assertion.prefixes.as_ref().map(|selector| selector.resolve_list(self.network));
         let Checks { tree, items, measures, unmeasured_indexes, .. } = &mut self.checks;
         for test in tests {
             match (&test, measure_index) {
-                (Test::Unchanged(_) | Test::Deferred, _) => {}
+                (Test::Unavoidable | Test::Unchanged(_) | Test::Deferred, _) => {}
                 (_, None) => unmeasured_indexes.push(items.len()),
                 (_, Some(index)) => {
                     let bound = (if let Test::Sum(limit) = test { limit } else { SEQUENCE_LIMIT }, items.len());
-                    let has_same_routers = |set: &&mut BoundSet| {
-                        Arc::ptr_eq(&items[set.bounds[0].1].is_router_checked, &is_router_checked)
-                    };
+                    let has_same_routers =
+                        |set: &&mut BoundSet| Arc::ptr_eq(&items[set[0].1].is_router_checked, &is_router_checked);
                     let sets = &mut measures[index].1;
-                    if let Some(set) = sets.iter_mut().find(has_same_routers) {
-                        set.bounds.push(bound);
-                    } else {
-                        let routers = is_router_checked
-                            .iter()
-                            .positions(|&is_checked| is_checked)
-                            .map(|router| router as RouterId);
-                        sets.push(BoundSet { routers: routers.collect(), bounds: vec![bound] });
+                    match sets.iter_mut().find(has_same_routers) {
+                        Some(set) => set.push(bound),
+                        None => sets.push(vec![bound]),
                     }
                 }
             }
             let (is_router_checked, prefixes) = (is_router_checked.clone(), prefixes.clone());
-            let judges_packets = judges_packets || test == Test::UnreachableWithoutRoute;
-            items.push(Check { test, judges_packets, is_router_checked, prefixes });
+            let judges_packets = judges_packets || matches!(test, Test::UnreachableWithoutRoute);
+            items.push(Check { test, judges_packets, is_router_checked, routers: routers.clone(), prefixes });
         }
         Binding { unmatched_items: assertion.list_unmatched_items(self.network, tree), error: self.error.take() }
     }
@@ -154,18 +175,21 @@ impl<'a> Binder<'a> {
             }
             Rule::Reachable => (vec![Test::Reachable { is_expected: true }], None),
             Rule::Unreachable => (vec![Test::Reachable { is_expected: false }], None),
-            Rule::Origin(selector) => (vec![Test::Origin(self.select_routers(selector, VersionRule::Both))], None),
+            Rule::Origin(selector) => (vec![Test::Origin(self.select_routers(selector, VersionRule::Both).0)], None),
             Rule::Prohibited => (vec![Test::Prohibited, Test::UnreachableWithoutRoute], None),
             Rule::OnlyChange(selector) => (vec![Test::Unchanged(selector.resolve_list(network))], None),
             Rule::Avoid(selector) => {
-                let triggers = list_transit_triggers(network, &self.select_routers(selector, VersionRule::Either));
-                let graph = AlternativeGraph::new(network, &triggers, &self.valley_triggers.0);
-                let index = self.add_measure(MeasureKey::Transit(selector), Measure::Sequence, || (triggers, None));
-                (vec![Test::Sequence, Test::UnavoidableSequence(graph)], Some(index))
+                let ((is_inside, members), triggers) =
+                    (self.select_routers(selector, VersionRule::Either), self.valley_triggers.0.clone());
+                let set = self
+                    .avoided_sets
+                    .entry(selector)
+                    .or_insert_with(|| Arc::new(AvoidedSet::new(network, is_inside, &members, triggers)));
+                (vec![Test::Avoid(set.clone()), Test::Unavoidable], None)
             }
             Rule::ValleyFree => {
                 let triggers = self.valley_triggers.clone();
-                (vec![Test::Sequence], Some(self.add_measure(MeasureKey::Valley, Measure::Valley, || triggers)))
+                (vec![Test::ValleyFree], Some(self.add_measure(MeasureKey::Valley, Measure::Valley, || triggers)))
             }
             Rule::Maximum { column, limit } => (vec![Test::Sum(*limit)], Some(self.add_sum(column))),
             Rule::MaximumIncrease { column, limit } => {
@@ -185,11 +209,16 @@ impl<'a> Binder<'a> {
         self.add_measure(MeasureKey::Sum(column), Measure::Sum, || read_costs(network, column))
     }
 
-    fn select_routers(&mut self, selector: &'a RouterSelector, rule: VersionRule) -> Arc<[bool]> {
+    fn select_routers(&mut self, selector: &'a RouterSelector, rule: VersionRule) -> RouterSet {
         let resolved = self.router_sets.entry((selector, rule)).or_insert_with(|| {
             let (is_selected, error) = select_in_versions(selector, self.network, self.base, rule);
             let routers = 0..self.network.router_count() as RouterId;
-            (routers.map(|router| is_selected[router as usize] && self.network.is_router_live(router)).collect(), error)
+            let is_member: Arc<[bool]> = routers
+                .clone()
+                .map(|router| is_selected[router as usize] && self.network.is_router_live(router))
+                .collect();
+            let members = routers.filter(|&router| is_member[router as usize]).collect();
+            ((is_member, members), error)
         });
         let resolved = resolved.clone();
         self.record_error(resolved)

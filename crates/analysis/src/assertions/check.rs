@@ -1,18 +1,18 @@
 //! Tests the paths of one prefix against the assertions.
 
 use super::IncreaseLimit;
-use super::alternatives::AlternativeGraph;
 use super::bind::Binding;
 use super::measure::{Measure, SEQUENCE_LIMIT};
+use super::selection::SelectionIndex;
+use super::transit::AvoidedSet;
 use crate::forwarding::{Forwarding, Owners, PathForest};
 use crate::prefix_tree::PrefixTree;
+use fixedbitset::FixedBitSet;
 use ipnet::IpNet;
-use metaroute_network::{DestinationId, Network, RouterId};
+use metaroute_network::{DestinationId, RouterId};
 use metaroute_policy::PrefixList;
+use smallvec::SmallVec;
 use std::{cmp::Reverse, sync::Arc};
-
-/// Computing a measure is cheaper than asking more checks than this whether they apply.
-const MAX_SELECTION_TEST_COUNT: usize = 8;
 
 /// The assertions and the gate's test for leaks, bound to one state of the network.
 pub(crate) struct Checks {
@@ -20,8 +20,11 @@ pub(crate) struct Checks {
     pub(crate) owners: Arc<Owners>,
     /// The same assertions have the same indexes on every network.
     pub(crate) items: Vec<Check>,
-    /// Each measure with its bounds, lowest limit first. The same assertions give the same indexes on every network.
+    pub(super) selection: SelectionIndex,
+    /// Each measure with its bounds. The same assertions give the same indexes on every network.
     pub(super) measures: Vec<(Measure, Vec<BoundSet>)>,
+    /// By measure: whether it is a sum, and a link has no value.
+    pub(crate) has_unknown_values: Vec<bool>,
     /// The index of the measure of `delay_us`, if a link has a delay.
     pub(crate) delay_index: Option<usize>,
     /// The index of the measure, the index of the check and the limit of each `max-increase`, sorted by measure.
@@ -32,26 +35,21 @@ pub(crate) struct Checks {
     pub(super) bindings: Vec<Binding>,
 }
 
-/// The bounds on one measure that are about the same routers.
-#[derive(PartialEq)]
-pub(super) struct BoundSet {
-    pub(super) routers: Vec<RouterId>,
-    /// The limit and the index of each check, lowest limit first. Not empty.
-    pub(super) bounds: Vec<(u64, usize)>,
-}
+/// The limit and the index of each check on one measure and the same routers, lowest limit first. Not empty.
+pub(super) type BoundSet = Vec<(u64, usize)>;
 
 /// A condition on (prefix, router) pairs.
-#[derive(PartialEq)]
 pub(crate) struct Check {
     pub(super) test: Test,
     pub(crate) judges_packets: bool,
     /// False for routers that are not live.
     pub(crate) is_router_checked: Arc<[bool]>,
+    /// Those routers, in ascending order.
+    pub(super) routers: Arc<[RouterId]>,
     /// `None` for all prefixes.
     pub(super) prefixes: Option<PrefixList>,
 }
 
-#[derive(PartialEq)]
 pub(super) enum Test {
     Reachable {
         is_expected: bool,
@@ -63,10 +61,10 @@ pub(super) enum Test {
     UnreachableWithoutRoute,
     /// The check's [`Measure::Sum`] is at most this limit.
     Sum(u64),
-    /// The path does not complete the check's [`Measure::Sequence`].
-    Sequence,
-    /// Like `Sequence`, but violated only where every alternative path would violate it too.
-    UnavoidableSequence(AlternativeGraph),
+    ValleyFree,
+    Avoid(Arc<AvoidedSet>),
+    /// Follows an `Avoid`, and has those of its violations that every alternative path would have too.
+    Unavoidable,
     /// Routes equal those of the base, except to these prefixes.
     Unchanged(PrefixList),
     /// Decided from the sums of both sides, or from link loads.
@@ -76,21 +74,44 @@ pub(super) enum Test {
 /// A router that violates a check. The worst violation is the lowest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Violation {
-    /// The sum that a `max` measured.
-    pub(crate) value: Reverse<Option<u64>>,
+    /// The sum that a `max` measured, which exceeds a limit and so is positive; 0 for another check.
+    pub(crate) value: Reverse<u64>,
     pub(crate) router: RouterId,
 }
 
 impl Violation {
     /// Returns the violation of a check that measures nothing.
+    #[inline]
     pub(crate) fn new(router: RouterId) -> Self {
-        Self { value: Reverse(None), router }
+        Self { value: Reverse(0), router }
+    }
+
+    pub(crate) fn get_measured_value(&self) -> Option<u64> {
+        Some(self.value.0).filter(|&value| value > 0)
     }
 
     /// Returns whether `others`, which is sorted by router, has one at `counterpart` that is at least as bad.
+    #[inline]
     pub(crate) fn is_matched_in(&self, others: &[Self], counterpart: Option<RouterId>) -> bool {
         let index = counterpart.and_then(|router| others.binary_search_by_key(&router, |other| other.router).ok());
         index.is_some_and(|index| others[index].value.0 >= self.value.0)
+    }
+}
+
+/// By measure: an amount that every path can gain without exceeding a bound, or `None` if a path exceeds one.
+pub(crate) type Margins = SmallVec<[Option<u64>; 3]>;
+
+#[derive(Default)]
+pub(crate) struct CheckResults {
+    /// The index of each violated check, in ascending order, with its violations, which are sorted by router.
+    pub(crate) violations: Vec<(usize, Vec<Violation>)>,
+    pub(crate) margins: Margins,
+}
+
+impl CheckResults {
+    pub(crate) fn get_violations(&self, check_index: usize) -> &[Violation] {
+        let found = self.violations.binary_search_by_key(&check_index, |&(index, _)| index);
+        found.map_or(&[], |index| &self.violations[index].1)
     }
 }
 
@@ -99,6 +120,11 @@ impl Check {
     pub(crate) fn follows_removed_prefixes(&self) -> bool {
         self.prefixes.is_some()
             && !matches!(self.test, Test::Reachable { is_expected: false } | Test::UnreachableWithoutRoute)
+    }
+
+    /// Returns whether links that no path uses matter to the check's results.
+    pub(crate) fn reads_topology(&self) -> bool {
+        matches!(self.test, Test::Avoid(_))
     }
 
     pub(crate) fn contains_prefix(&self, prefix: IpNet) -> bool {
@@ -110,44 +136,62 @@ impl Check {
         if let Test::Unchanged(prefixes) = &self.test { Some(prefixes) } else { None }
     }
 
+    /// Returns a subset of `routers` that has all those that the check selects.
+    #[inline]
+    fn list_candidates<'a>(&'a self, routers: &'a [RouterId]) -> &'a [RouterId] {
+        if routers.len() == self.is_router_checked.len() { &self.routers } else { routers }
+    }
+
+    #[inline]
+    fn filter_routers(&self, routers: &[RouterId], is_violation: impl Fn(RouterId) -> bool) -> Vec<Violation> {
+        let routers =
+            routers.iter().copied().filter(|&router| is_violation(router) && self.is_router_checked[router as usize]);
+        routers.map(Violation::new).collect()
+    }
+
     /// `forest` must hold the values of the check's measure, if it has one.
-    fn list_violations(&self, forwarding: &Forwarding, forest: &PathForest, routers: &[RouterId]) -> Vec<Violation> {
-        let list_routers = |is_violation: &dyn Fn(RouterId) -> bool| {
-            let get_value = |router| matches!(self.test, Test::Sum(_)).then(|| forest.get_value(router));
-            (routers.iter().copied())
-                .filter(|&router| self.is_router_checked[router as usize] && is_violation(router))
-                .map(|router| Violation { value: Reverse(get_value(router)), router })
-                .collect()
-        };
-        let is_reachable = |router| forest.is_delivered(router);
-        let has_sequence =
-            |router| forest.get_value(router) > SEQUENCE_LIMIT && (self.judges_packets || forest.has_route(router));
-        match &self.test {
-            Test::Reachable { is_expected } => list_routers(&|router| is_reachable(router) != *is_expected),
-            Test::Origin(is_allowed) => list_routers(&|router| {
-                forest.get_endpoint(router).is_some_and(|endpoint| !is_allowed[endpoint as usize])
-            }),
-            Test::Prohibited => list_routers(&|router| forest.has_route(router)),
-            Test::UnreachableWithoutRoute => list_routers(&|router| !forest.has_route(router) && is_reachable(router)),
-            Test::Sum(limit) => list_routers(&|router| forest.get_value(router) > *limit),
-            Test::Sequence => list_routers(&has_sequence),
-            Test::UnavoidableSequence(graph) => {
-                let has_alternative = graph.find_alternatives(forwarding.candidates);
-                list_routers(&|router| has_sequence(router) && !has_alternative(router))
+    fn list_violations(&self, forest: &mut PathForest, routers: &[RouterId]) -> Vec<Violation> {
+        let intersection: Vec<_>;
+        let candidates = match self.list_candidates(routers) {
+            candidates if candidates.len() > 8 * self.routers.len() => {
+                intersection = self.routers.iter().copied().filter(|id| routers.binary_search(id).is_ok()).collect();
+                &intersection
             }
-            Test::Unchanged(_) | Test::Deferred => Vec::new(),
+            candidates => candidates,
+        };
+        match &self.test {
+            Test::Reachable { is_expected } => {
+                self.filter_routers(candidates, |id| forest.is_delivered(id) != *is_expected)
+            }
+            Test::Origin(is_allowed) => self.filter_routers(candidates, |id| {
+                forest.get_endpoint(id).is_some_and(|endpoint| !is_allowed[endpoint as usize])
+            }),
+            Test::Prohibited => self.filter_routers(candidates, |id| forest.has_route(id)),
+            Test::UnreachableWithoutRoute => {
+                self.filter_routers(candidates, |id| !forest.has_route(id) && forest.is_delivered(id))
+            }
+            Test::Sum(limit) => {
+                let mut violations = self.filter_routers(candidates, |id| forest.get_value(id) > *limit);
+                violations.iter_mut().for_each(|violation| violation.value.0 = forest.get_value(violation.router));
+                violations
+            }
+            Test::ValleyFree => {
+                self.filter_routers(candidates, |id| forest.get_value(id) > SEQUENCE_LIMIT && forest.has_route(id))
+            }
+            Test::Avoid(set) => {
+                let has_all_routers = routers.len() == self.is_router_checked.len();
+                self.filter_routers(&set.list_crossing_routers(forest, candidates), |id| {
+                    has_all_routers || routers.binary_search(&id).is_ok()
+                })
+            }
+            Test::Unavoidable | Test::Unchanged(_) | Test::Deferred => Vec::new(),
         }
     }
 }
 
 impl Checks {
-    /// The index of the check that every route is valley-free.
+    /// The index of the check that every route is valley-free, and that of its measure.
     pub(crate) const LEAK_INDEX: usize = 0;
-
-    /// Returns whether a path that is the same in both networks has the same violations under `other`.
-    pub(crate) fn has_same_tests(&self, other: &Self) -> bool {
-        std::ptr::eq(self, other) || (self.items == other.items && self.measures == other.measures)
-    }
 
     /// Sets the value of each path of `forest` to that of the measure at `index`.
     pub(crate) fn measure_paths(&self, index: usize, forwarding: &Forwarding, forest: &mut PathForest) {
@@ -155,16 +199,17 @@ impl Checks {
     }
 
     /// Returns whether the check at `index` applies to `destination`.
-    pub(crate) fn applies_to(&self, index: usize, network: &Network, destination: DestinationId) -> bool {
-        let check = &self.items[index];
-        match check.judges_packets {
-            true => self.tree.has_packets[destination as usize] && self.selects_packets(index, network, destination),
-            false => check.contains_prefix(network.get_prefix(destination)),
+    #[inline]
+    pub(crate) fn applies_to(&self, index: usize, destination: DestinationId) -> bool {
+        match self.items[index].judges_packets {
+            true => self.tree.has_packets[destination as usize] && self.selects_packets(index, destination),
+            false => self.selection.get_checks(destination).contains(index),
         }
     }
 
     /// Returns `destination`, and each covering one that its packets stand for: one that has no packets of its own, or
     /// one within which an event announced `destination`.
+    #[inline]
     pub(crate) fn list_represented_destinations(
         &self,
         destination: DestinationId,
@@ -176,43 +221,68 @@ impl Checks {
         })
     }
 
-    pub(crate) fn selects_packets(&self, index: usize, network: &Network, destination: DestinationId) -> bool {
-        self.list_represented_destinations(destination)
-            .any(|id| self.items[index].contains_prefix(network.get_prefix(id)))
+    #[inline]
+    pub(crate) fn selects_packets(&self, index: usize, destination: DestinationId) -> bool {
+        self.list_represented_destinations(destination).any(|id| self.selection.get_checks(id).contains(index))
     }
 
-    /// Returns the index of each check that passes `is_selected` and that some of `routers` violate, with the
-    /// violations in the order of `routers`. `forest` must hold their paths. Computes each measure at most once.
+    /// Returns at least the checks that select the routes or the packets of one of `destinations`.
+    pub(crate) fn select_checks(&self, destinations: impl IntoIterator<Item = DestinationId>) -> FixedBitSet {
+        let mut selected = FixedBitSet::with_capacity(self.items.len());
+        let represented =
+            destinations.into_iter().flat_map(|destination| self.list_represented_destinations(destination));
+        represented.for_each(|destination| selected.union_with(self.selection.get_checks(destination)));
+        selected
+    }
+
+    /// Runs the checks that pass `is_selected` on `routers`, which are sorted. `forest` must hold their paths.
     pub(crate) fn find_violations(
         &self,
         forwarding: &Forwarding,
         forest: &mut PathForest,
         routers: &[RouterId],
         is_selected: impl Fn(usize) -> bool,
-    ) -> Vec<(usize, Vec<Violation>)> {
-        let mut results = Vec::new();
-        let mut run_check = |index: usize, forest: &PathForest| {
-            if is_selected(index) {
-                let violations = self.items[index].list_violations(forwarding, forest, routers);
-                results.extend((!violations.is_empty()).then_some((index, violations)));
+    ) -> CheckResults {
+        let (mut results, mut margins) = (Vec::new(), Margins::new());
+        let mut add_result =
+            |index, violations: Vec<Violation>| results.extend((!violations.is_empty()).then_some((index, violations)));
+        for &index in self.unmeasured_indexes.iter().filter(|&&index| is_selected(index)) {
+            let violations = self.items[index].list_violations(forest, routers);
+            if let Test::Avoid(set) = &self.items[index].test
+                && !violations.is_empty()
+                && is_selected(index + 1)
+            {
+                let has_alternative =
+                    set.load_alternatives(forwarding.network).find_alternatives(forwarding.candidates);
+                add_result(
+                    index + 1,
+                    violations.iter().copied().filter(|violation| !has_alternative(violation.router)).collect(),
+                );
             }
-        };
-        self.unmeasured_indexes.iter().for_each(|&index| run_check(index, forest));
-        for (measure, sets) in &self.measures {
-            let mut bounds = sets.iter().flat_map(|set| &set.bounds);
-            if bounds.clone().nth(MAX_SELECTION_TEST_COUNT).is_none() && !bounds.any(|&(_, index)| is_selected(index)) {
-                continue;
-            }
-            let maximum = measure.measure_paths(forwarding, forest);
-            for set in sets.iter().take_while(|set| set.bounds[0].0 < maximum) {
-                let is_checked = &self.items[set.bounds[0].1].is_router_checked;
-                let candidates = if routers.len() == is_checked.len() { &set.routers } else { routers };
-                let checked = candidates.iter().filter(|&&router| is_checked[router as usize]);
-                let set_maximum = checked.map(|&router| forest.get_value(router)).max().unwrap_or(0);
-                let exceeded = set.bounds.iter().take_while(|&&(limit, _)| limit < set_maximum);
-                exceeded.for_each(|&(_, index)| run_check(index, forest));
-            }
+            add_result(index, violations);
         }
-        results
+        for (measure, sets) in &self.measures {
+            let (mut maximum, mut margin) = (None, Some(u64::MAX));
+            for set in sets {
+                let mut bounds = set.iter().filter(|&&(_, index)| is_selected(index)).peekable();
+                let Some(&&(limit, index)) = bounds.peek() else { continue };
+                let (check, mut highest) =
+                    (&self.items[index], *maximum.get_or_insert_with(|| measure.measure_paths(forwarding, forest)));
+                if limit < highest {
+                    let checked = check
+                        .list_candidates(routers)
+                        .iter()
+                        .filter(|&&router| check.is_router_checked[router as usize]);
+                    highest = checked.map(|&router| forest.get_value(router)).max().unwrap_or(0);
+                }
+                margin = margin.min(limit.checked_sub(highest));
+                for &(_, index) in bounds.take_while(|&&(limit, _)| limit < highest) {
+                    add_result(index, self.items[index].list_violations(forest, routers));
+                }
+            }
+            margins.push(margin);
+        }
+        results.sort_by_key(|&(index, _)| index);
+        CheckResults { violations: results, margins }
     }
 }

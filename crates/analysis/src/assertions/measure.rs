@@ -6,30 +6,37 @@ use metaroute_network::{ArcId, Network, parse_integer};
 /// Whether an arc is the first, and whether it is the second, of two that must not follow each other on a path.
 pub(super) type Triggers = [bool; 2];
 
-/// The highest value of a [`Measure::Sequence`] on a path that does not have the forbidden sequence.
+/// The highest value of a sequence on a path that does not have the forbidden sequence.
 pub(super) const SEQUENCE_LIMIT: u64 = 1;
 
 /// The cost of an arc whose cell is empty, and the [`Measure::Sum`] of every path over it. It exceeds every limit.
 pub(crate) const UNKNOWN_SUM: u64 = u64::MAX;
 
 /// Each variant has one entry for each arc.
-#[derive(PartialEq)]
 pub(super) enum Measure {
     /// The sum of the arcs' costs.
     Sum(Vec<u64>),
-    /// 1 after a first trigger, and 2 after a second trigger on a later arc.
-    Sequence(Vec<Triggers>),
-    /// A `Sequence` that starts at 1 if the origination was learned from a peer or provider.
-    Valley(Vec<Triggers>),
+    /// 1 after a first trigger or an origination from a peer or provider, and 2 after a second trigger on a later arc.
+    Valley(std::sync::Arc<[Triggers]>),
 }
 
 impl Measure {
+    /// Returns what `arc` contributes, as a number.
+    pub(super) fn encode_arc(&self, arc: ArcId) -> u64 {
+        match self {
+            Self::Sum(costs) => costs[arc as usize],
+            Self::Valley(triggers) => {
+                triggers[arc as usize].iter().fold(0, |code, &trigger| 2 * code + u64::from(trigger))
+            }
+        }
+    }
+
     /// Sets the value of each path of `forest`, and returns the highest.
     pub(super) fn measure_paths(&self, forwarding: &Forwarding, forest: &mut PathForest) -> u64 {
         let is_upstream = |router| forwarding.tables[0].find_origin(router).is_some_and(|origin| origin.is_upstream);
         match self {
             Self::Sum(costs) => forest.fold_paths(costs, |_| 0, u64::saturating_add),
-            Self::Sequence(triggers) => forest.fold_paths(triggers, |_| 0, advance_sequence),
+
             Self::Valley(triggers) => {
                 forest.fold_paths(triggers, |router| is_upstream(router).into(), advance_sequence)
             }
@@ -62,16 +69,6 @@ fn read_arcs<T: Copy>(
         format!("the link between `{receiver}` and `{sender}` has no {expected}")
     });
     (values, error)
-}
-
-/// The triggers are entering the routers and leaving them.
-pub(super) fn list_transit_triggers(network: &Network, is_inside: &[bool]) -> Vec<Triggers> {
-    let get_triggers = |arc| {
-        let [is_receiver_inside, is_sender_inside] =
-            [arc, arc ^ 1].map(|arc| is_inside[network.get_receiver(arc) as usize]);
-        [is_receiver_inside && !is_sender_inside, is_sender_inside && !is_receiver_inside]
-    };
-    (0..network.arc_count() as ArcId).map(get_triggers).collect()
 }
 
 /// The triggers are learning from a peer or provider, and offering to one.

@@ -3,17 +3,21 @@
 mod alternatives;
 mod bind;
 mod check;
+mod difference;
 mod failures;
 mod measure;
 mod parse;
 mod results;
+mod selection;
+mod transit;
 mod utilization;
 
 use crate::Allowance;
 use crate::error::{AnalysisError, Result};
 use crate::prefix_tree::PrefixTree;
 use crate::selector::{PrefixItem, PrefixSelector, RouterSelector};
-pub(crate) use check::{Check, Checks, Violation};
+pub(crate) use check::{Check, CheckResults, Checks, Margins, Violation};
+pub(crate) use difference::CheckDifference;
 pub(crate) use measure::UNKNOWN_SUM;
 use metaroute_network::{Network, hash_text, list_content_lines};
 pub(crate) use results::{AssertionOutputs, describe_failure};

@@ -32,7 +32,7 @@ impl Base {
         let base = Self::new(simulation);
         if self.differs_only_in_policy(&base.simulation) {
             for (key, old) in self.sides.iter().collect::<Vec<_>>() {
-                let side = old.apply_policy(&base.simulation, &Progress::default());
+                let side = old.apply_policy(&base.simulation, &key.1, &Progress::default());
                 side.inherit_summaries(&old);
                 base.sides.insert(key, Arc::new(side));
             }
@@ -43,9 +43,9 @@ impl Base {
     pub(super) fn differs_only_in_policy(&self, other: &Simulation) -> bool {
         let network = other.model().network();
         network.shares_state_with(self.simulation.model().network())
-            && network
-                .list_destinations()
-                .all(|id| self.simulation.get_class(id).is_some() == other.get_class(id).is_some())
+            && [(&self.simulation, other), (other, &self.simulation)]
+                .iter()
+                .all(|(own, other)| own.classes().iter().flatten().all(|&id| other.get_class(id).is_some()))
     }
 
     pub(super) fn load_side(

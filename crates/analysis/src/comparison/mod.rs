@@ -47,8 +47,7 @@ pub fn compare_simulations(
         Some(base) => compare_with_base(base, changed, assertions, &exemptions, progress)?,
         None => check_without_base(changed, assertions, &exemptions, progress)?,
     };
-    let base_simulation = base.map(|base| &base.simulation);
-    output.counts.violations.merge(check_survival(base_simulation, changed, assertions, &exemptions, progress)?);
+
     output.exemptions = exemptions.to_sender_exemptions();
     output.utilization_limits = assertions.list_utilization_limits(network, base_network);
     Ok(output)
@@ -66,6 +65,12 @@ fn check_without_base(
         assertions.validate_names(&side.state.checks)?;
         output.counts.violations = AssertionOutputs::new(assertions, side.classes.network(), &side.state.checks, None);
         output.counts.violations.merge(side.count_violations(exemptions));
+        output.counts.violations.merge(check_survival(
+            &[(simulation, &side.state.checks)],
+            assertions,
+            exemptions,
+            progress,
+        )?);
     }
     Ok(output)
 }
@@ -84,6 +89,8 @@ fn compare_with_base(
     let comparison = PathComparison::new(&pair, [&old, &new], exemptions);
     let (mut counts, mut demand_changes) = comparison.compare_prefixes(&prefixes);
     counts.violations.merge(AssertionOutputs::new(assertions, network, &new.state.checks, Some(&old.state.checks)));
+    let versions = [(changed, &new.state.checks), (&base.simulation, &old.state.checks)];
+    counts.violations.merge(check_survival(&versions, assertions, exemptions, progress)?);
     if new.has_traffic() {
         demand_changes.rates.moved += comparison.sum_rebalanced_rate();
     }
@@ -121,7 +128,7 @@ fn load_sides(
     let changed = pair.simulations[NEW];
     if base.differs_only_in_policy(changed) {
         let old = base.load_side(assertions, &[], progress)?;
-        let new = old.apply_policy(changed, progress);
+        let new = old.apply_policy(changed, &[], progress);
         let prefixes = new.list_relevant_prefixes(&old);
         return Ok((old, new, prefixes));
     }
@@ -131,8 +138,7 @@ fn load_sides(
         return Err(AnalysisError::Internal(format!("the base simulation does not hold {}", missing.prefix)));
     }
     let old = base.load_side(assertions, &list_longest_matches(pair, OLD, &prefixes), progress)?;
-    let new =
-        Side::new(changed, assertions, Some(pair.networks[OLD]), &list_longest_matches(pair, NEW, &prefixes), progress);
+    let new = Side::new(changed, assertions, Some(&old), &list_longest_matches(pair, NEW, &prefixes), progress);
     Ok((old, new, prefixes))
 }
 

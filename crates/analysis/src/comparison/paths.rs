@@ -4,12 +4,14 @@ use super::group::GroupComparison;
 use super::latency::LatencyCounts;
 use super::side::Side;
 use super::traffic::DemandChanges;
-use crate::assertions::AssertionOutputs;
+use crate::assertions::{AssertionOutputs, CheckDifference};
 use crate::diff::{NEW, OLD, PrefixPair, SimulationPair};
-use crate::forwarding::{Forwarding, PacketClassId, PathForest};
+use crate::forwarding::{Forwarding, PacketClassId, PathForest, Zones};
 use crate::gate::{Exemptions, FindingCounter};
 use crate::groups::Groups;
 use crate::prefix_tree::{PrefixTree, find_covering_destinations};
+use fixedbitset::FixedBitSet;
+use std::sync::Arc;
 
 use crate::traffic::DemandIndex;
 
@@ -49,6 +51,7 @@ impl PathCounts {
 /// The state of one task of the thread pool.
 pub(super) struct Accumulator {
     pub(super) forests: [PathForest; 2],
+    pub(super) zones: Zones,
     pub(super) counts: PathCounts,
     pub(super) demand_changes: DemandChanges,
 }
@@ -59,7 +62,12 @@ pub(super) struct PathComparison<'a> {
     pub(super) sides: [&'a Side; 2],
     pub(super) exemptions: &'a Exemptions<'a>,
     pub(super) has_events: bool,
-    has_same_tests: bool,
+    /// The routers that only the base has, in ascending order.
+    pub(super) removed_routers: Vec<metaroute_network::RouterId>,
+    /// By measure: whether a link of the changed network has no value.
+    pub(super) has_unknown_values: &'a [bool],
+    /// `None` if every path needs a visit.
+    pub(super) check_difference: Option<CheckDifference>,
     /// The indexes of the checks of `only-change`.
     pub(super) only_change_indexes: Vec<usize>,
     /// The prefixes of both sides, if they differ.
@@ -73,7 +81,7 @@ pub(super) struct PathComparison<'a> {
 
 impl<'a> PathComparison<'a> {
     pub(super) fn new(pair: &'a SimulationPair<'a>, sides: [&'a Side; 2], exemptions: &'a Exemptions<'a>) -> Self {
-        let [old, new] = sides.map(|side| &side.state.checks);
+        let [old, new] = sides.map(|side| &*side.state.checks);
         let [old_prefixes, new_prefixes] = [old, new].map(|checks| &checks.tree.sorted_prefixes);
         let merge_trees = || PrefixTree::new(&old_prefixes.iter().merge(new_prefixes).dedup().copied().collect_vec());
         let merged_tree = (!std::ptr::eq(old, new) && old_prefixes != new_prefixes).then(merge_trees);
@@ -82,8 +90,10 @@ impl<'a> PathComparison<'a> {
             pair,
             sides,
             exemptions,
+            removed_routers: pair.list_removed_routers().collect(),
+            has_unknown_values: &new.has_unknown_values,
             has_events: pair.networks[OLD].has_events_in_force(),
-            has_same_tests: pair.has_same_ids && old.has_same_tests(new),
+            check_difference: CheckDifference::new(pair, [old, new]),
             only_change_indexes: new.items.iter().positions(|check| check.get_exempt_prefixes().is_some()).collect(),
             merged_demand_index: merged_tree.as_ref().and_then(|tree| DemandIndex::new(network, network, tree)),
             merged_tree,
@@ -96,7 +106,12 @@ impl<'a> PathComparison<'a> {
         let groups = Groups::new(prefixes, |prefix| [NEW, OLD].map(|side| self.classify_prefix(side, prefix)));
         let create_accumulator = || {
             let (counts, demand_changes) = Default::default();
-            Box::new(Accumulator { forests: self.pair.networks.map(PathForest::new), counts, demand_changes })
+            Box::new(Accumulator {
+                forests: self.pair.networks.map(PathForest::new),
+                zones: Zones::new(self.pair.networks[NEW]),
+                counts,
+                demand_changes,
+            })
         };
         let accumulators = groups.par_iter().fold(create_accumulator, |mut accumulator, members| {
             poll_cancellation();
@@ -129,6 +144,17 @@ impl<'a> PathComparison<'a> {
         self.sides[side].classes.get_forwarding(class, is_destination)
     }
 
+    /// Returns at least the checks that apply to one of `prefixes`.
+    pub(super) fn select_checks(&self, prefixes: &[PrefixPair]) -> FixedBitSet {
+        let select_side = |side: usize| {
+            self.sides[side]
+                .state
+                .checks
+                .select_checks(prefixes.iter().filter_map(|prefix| self.find_match(side, prefix)))
+        };
+        if self.merged_tree.is_some() { &select_side(OLD) | &select_side(NEW) } else { select_side(NEW) }
+    }
+
     /// Returns whether the check at `index` applies to `prefix` after the change.
     pub(super) fn is_checked(&self, index: usize, prefix: &PrefixPair) -> bool {
         let checks = &self.sides[NEW].state.checks;
@@ -153,20 +179,19 @@ impl<'a> PathComparison<'a> {
             let found = self
                 .find_match(side, prefix)
                 .filter(|&id| prefix.destinations[side].is_some() || network.get_prefix(id).prefix_len() > 0);
-            found.is_some_and(|destination| self.sides[side].state.checks.selects_packets(index, network, destination))
+            found.is_some_and(|destination| self.sides[side].state.checks.selects_packets(index, destination))
         })
     }
 
-    /// Returns whether an unchanged path to `prefix` keeps its violations, so that only changed paths need a visit.
+    /// Returns whether equal prefix lists select `prefix` on both sides or on neither.
     pub(super) fn has_same_checks(&self, prefix: &PrefixPair) -> bool {
         let list_selectors = |side: usize| {
             let (checks, destination) = (&self.sides[side].state.checks, prefix.destinations[side]?);
             let prefixes =
                 checks.list_represented_destinations(destination).map(|id| self.pair.networks[side].get_prefix(id));
-            Some((checks.tree.has_packets[destination as usize], prefixes.collect_vec()))
+            Some((checks.tree.has_packets[destination as usize], prefixes.collect::<smallvec::SmallVec<[_; 2]>>()))
         };
-        std::sync::Arc::ptr_eq(&self.sides[OLD].state, &self.sides[NEW].state)
-            || (self.has_same_tests && list_selectors(OLD) == list_selectors(NEW))
+        Arc::ptr_eq(&self.sides[OLD].state, &self.sides[NEW].state) || list_selectors(OLD) == list_selectors(NEW)
     }
 
     /// Returns whether `prefix` has an address that no longer destination of either side contains.

@@ -16,7 +16,19 @@ impl PathComparison<'_> {
     /// Returns the rate that moves. It can do so while no table changes.
     pub(super) fn sum_rebalanced_rate(&self) -> Rate {
         let balancers = self.sides.map(|side| side.create_balancer());
-        if !balancers.iter().any(|balancer| balancer.links.has_bundles()) {
+        // `None` if the members depend on the route, on either side.
+        let has_same_members = |(side, arc): (usize, ArcId)| {
+            let Some(other) = self.pair.match_arc(side, arc) else { return Some(true) };
+            let [own, others] = [(side, arc), (1 - side, other)]
+                .map(|(side, arc)| balancers[side].links.list_fixed_members(self.pair.networks[side], arc));
+            Some(own?.into_iter().map(|arc| self.pair.match_link(side, arc)).eq(others?.into_iter().map(Some)))
+        };
+        let arcs =
+            (OLD..=NEW).flat_map(|side| (0..self.pair.networks[side].arc_count() as ArcId).map(move |arc| (side, arc)));
+        if arcs
+            .filter(|&(side, arc)| balancers[side].links.has_parallel_link(arc))
+            .all(|arc| has_same_members(arc) == Some(true))
+        {
             return 0;
         }
         let prefixes = match self.sides[OLD].load_traffic().filter(|_| self.has_comparable_flows) {

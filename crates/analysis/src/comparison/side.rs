@@ -1,14 +1,17 @@
 //! One side of a comparison: a simulation with its packet classes, its checks and their cached results.
 
+use super::group::list_heads;
 use super::latency::list_region_ids;
-use crate::assertions::{AssertionOutputs, Checks, Violation};
-use crate::diff::PrefixPair;
-use crate::forwarding::{PacketClassId, PacketClasses, PathForest};
+use crate::assertions::CheckDifference;
+use crate::assertions::{AssertionOutputs, Checks, Margins, Violation};
+use crate::diff::{NEW, PrefixPair, SimulationPair};
+use crate::forwarding::{PacketClassId, PacketClasses, PathForest, Zones};
 use crate::gate::{Exemptions, PairSet};
 use crate::groups::Groups;
 use crate::path::list_names;
 use crate::traffic::{DemandIndex, Flows, Loads, ParallelLinks};
 use crate::{Assertions, FindingKind};
+use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use metaroute_engine::{Progress, Simulation};
 use metaroute_network::{ArcId, DestinationId, Network, Rate, RouterId};
@@ -24,9 +27,17 @@ pub(super) struct ViolationSummary {
     pub(super) worst: Violation,
 }
 
+/// The results of the checks of one packet class.
+#[derive(Clone, Default)]
+pub(super) struct ClassSummary {
+    /// Sorted by check.
+    pub(super) violations: Vec<ViolationSummary>,
+    pub(super) margins: Margins,
+}
+
 /// What depends on the network and the assertions, and not on the policy.
 pub(super) struct BoundState {
-    pub(super) checks: Checks,
+    pub(super) checks: Arc<Checks>,
     pub(super) region_ids: Vec<RouterId>,
     pub(super) demand_index: Option<DemandIndex>,
     capacities: OnceLock<Vec<Option<Rate>>>,
@@ -34,7 +45,7 @@ pub(super) struct BoundState {
 
 impl BoundState {
     fn new(assertions: &Assertions, network: &Network, base: Option<&Network>) -> Self {
-        let checks = Checks::new(assertions, network, base);
+        let checks = Arc::new(Checks::new(assertions, network, base));
         let demand_index = DemandIndex::new(network, network, &checks.tree);
         Self { checks, region_ids: list_region_ids(network), demand_index, capacities: OnceLock::new() }
     }
@@ -45,7 +56,7 @@ pub(super) struct Side {
     pub(super) classes: PacketClasses,
     pub(super) all_routers: Vec<RouterId>,
     /// By packet class, computed on first use.
-    summaries: Vec<OnceLock<Vec<ViolationSummary>>>,
+    summaries: Vec<OnceLock<ClassSummary>>,
     pub(super) parallel_links: OnceLock<ParallelLinks>,
     pub(super) traffic: OnceLock<(Flows, Loads)>,
 }
@@ -55,26 +66,36 @@ impl Side {
     pub(super) fn new(
         simulation: &Simulation,
         assertions: &Assertions,
-        base_network: Option<&Network>,
+        base: Option<&Self>,
         extra_destinations: &[DestinationId],
         progress: &Progress,
     ) -> Self {
-        let state = Arc::new(BoundState::new(assertions, simulation.model().network(), base_network));
-        let missing = PacketClasses::list_missing_destinations(simulation, &state.checks.tree, extra_destinations);
-        let covering = Simulation::converge(simulation.model().clone(), &missing, progress);
-        Self::from_simulations([simulation.clone(), covering], state)
+        let state = BoundState::new(assertions, simulation.model().network(), base.map(|base| base.classes.network()));
+        Self::from_state(simulation, Arc::new(state), base, extra_destinations, progress)
     }
 
     /// Returns the side of `simulation`, which has another policy on the same network and destinations.
-    pub(super) fn apply_policy(&self, simulation: &Simulation, progress: &Progress) -> Self {
-        let covering = &self.classes.simulations[1];
-        let destinations = covering.classes().iter().flatten().copied().sorted_unstable().collect_vec();
-        let covering = covering.apply_model(simulation.model().clone(), &destinations, progress);
-        Self::from_simulations([simulation.clone(), covering], self.state.clone())
+    pub(super) fn apply_policy(
+        &self,
+        simulation: &Simulation,
+        extra_destinations: &[DestinationId],
+        progress: &Progress,
+    ) -> Self {
+        Self::from_state(simulation, self.state.clone(), Some(self), extra_destinations, progress)
     }
 
-    fn from_simulations(simulations: [Simulation; 2], state: Arc<BoundState>) -> Self {
-        let network = simulations[0].model().network();
+    fn from_state(
+        simulation: &Simulation,
+        state: Arc<BoundState>,
+        base: Option<&Self>,
+        extra_destinations: &[DestinationId],
+        progress: &Progress,
+    ) -> Self {
+        let network = simulation.model().network();
+        let destinations = simulation.classes().iter().flatten().chain(extra_destinations).copied();
+        let previous = base.and_then(|base| base.classes.simulations.get(1));
+        let simulations =
+            PacketClasses::add_covering_simulation(simulation, &state.checks.tree, destinations, previous, progress);
         let all_routers = (0..network.router_count() as RouterId).collect_vec();
         let live_count = all_routers.iter().filter(|&&router| network.is_router_live(router)).count() as u64;
         let classes = PacketClasses::new(simulations, &state.checks.tree, &state.checks.owners, |table| {
@@ -93,7 +114,7 @@ impl Side {
     }
 
     pub(super) fn is_checked(&self, check_index: usize, destination: DestinationId) -> bool {
-        self.state.checks.applies_to(check_index, self.classes.network(), destination)
+        self.state.checks.applies_to(check_index, destination)
     }
 
     fn get_class(&self, destination: DestinationId) -> PacketClassId {
@@ -102,7 +123,7 @@ impl Side {
 
     /// Returns a summary for each check that the packet class of `destination` violates, at least if the check
     /// applies to a destination of that class. `forest` is a buffer.
-    pub(super) fn load_summaries(&self, destination: DestinationId, forest: &mut PathForest) -> &[ViolationSummary] {
+    pub(super) fn load_summary(&self, destination: DestinationId, forest: &mut PathForest) -> &ClassSummary {
         self.summaries[self.get_class(destination) as usize]
             .get_or_init(|| self.summarize_routers(destination, &self.all_routers, forest))
     }
@@ -118,16 +139,15 @@ impl Side {
         destination: DestinationId,
         routers: &[RouterId],
         forest: &mut PathForest,
-    ) -> Vec<ViolationSummary> {
-        let is_selected =
-            |index| self.get_route_class(destination).iter().any(|&member| self.is_checked(index, member));
+    ) -> ClassSummary {
+        let selected = self.state.checks.select_checks(self.get_route_class(destination).iter().copied());
         let forwarding = self.classes.get_forwarding(Some(self.get_class(destination)), true);
         forest.load_paths(&forwarding, routers);
-        let results = self.state.checks.find_violations(&forwarding, forest, routers, is_selected);
-        let summaries = results.into_iter().filter_map(|(check_index, violations)| {
+        let results = self.state.checks.find_violations(&forwarding, forest, routers, |index| selected.contains(index));
+        let summaries = results.violations.into_iter().filter_map(|(check_index, violations)| {
             Some(ViolationSummary { check_index, count: violations.len(), worst: *violations.iter().min()? })
         });
-        summaries.collect()
+        ClassSummary { violations: summaries.collect(), margins: results.margins }
     }
 
     /// Returns the destinations, except those that have the same tables in `old` and are known to violate nothing.
@@ -140,7 +160,8 @@ impl Side {
             route_classes.flat_map(|members| members.chunk_by(|left, right| get_classes(left) == get_classes(right)))
         {
             let (old_class, class) = get_classes(&group[0]);
-            let has_no_violation = old.summaries[old_class as usize].get().is_some_and(Vec::is_empty);
+            let has_no_violation =
+                old.summaries[old_class as usize].get().is_some_and(|summary| summary.violations.is_empty());
             if !(has_no_violation && self.classes.has_same_tables(class, &old.classes, old_class)) {
                 prefixes.extend(
                     group.iter().map(|&id| PrefixPair { prefix: network.get_prefix(id), destinations: [Some(id); 2] }),
@@ -152,33 +173,40 @@ impl Side {
 
     /// Copies the summaries of `old` that still hold. This side must be a result of its [`Self::apply_policy`].
     pub(super) fn inherit_summaries(&self, old: &Self) {
-        let create_forest = || PathForest::new(self.classes.network());
-        self.group_destinations().par_iter().for_each_init(create_forest, |forest, group| {
-            if let Some(summaries) = self.find_valid_summaries(old, group[0], forest) {
-                self.summaries[self.get_class(group[0]) as usize].get_or_init(|| summaries.to_vec());
+        let (network, pair) =
+            (self.classes.network(), SimulationPair::new(&old.classes.simulations[0], &self.classes.simulations[0]));
+        let create_buffers = || (PathForest::new(network), Zones::new(network));
+        self.group_destinations().par_iter().for_each_init(create_buffers, |buffers, group| {
+            if let Some(summary) = self.update_summary(old, &pair, group[0], buffers) {
+                self.summaries[self.get_class(group[0]) as usize].get_or_init(|| summary);
             }
         });
     }
 
-    fn find_valid_summaries<'a>(
+    /// Returns the summary of `destination` if it follows from that of `old` and from the paths that differ.
+    fn update_summary(
         &self,
-        old: &'a Self,
+        old: &Self,
+        pair: &SimulationPair,
         destination: DestinationId,
-        forest: &mut PathForest,
-    ) -> Option<&'a [ViolationSummary]> {
-        let summaries = old.summaries[old.get_class(destination) as usize].get()?;
-        let [old_forwarding, forwarding] =
-            [old, self].map(|side| side.classes.get_forwarding(Some(side.get_class(destination)), true));
-        let routers = forwarding.list_affected_routers(&old_forwarding, self.get_affected_limit())?;
-        let is_valid = self.get_route_class(destination) == old.get_route_class(destination)
-            && (routers.is_empty()
-                || (summaries.is_empty() && self.summarize_routers(destination, &routers, forest).is_empty()));
-        is_valid.then_some(summaries)
-    }
-
-    /// Returns the number of affected routers beyond which visiting all routers is cheaper than searching for them.
-    pub(super) fn get_affected_limit(&self) -> usize {
-        (self.all_routers.len() / 8).max(4)
+        (forest, zones): &mut (PathForest, Zones),
+    ) -> Option<ClassSummary> {
+        let summary = old.summaries[old.get_class(destination) as usize]
+            .get()
+            .filter(|_| self.get_route_class(destination) == old.get_route_class(destination))?;
+        let forwardings = [old, self].map(|side| side.classes.get_forwarding(Some(side.get_class(destination)), true));
+        let heads = list_heads(pair, &CheckDifference::default(), &forwardings)?;
+        if heads.is_empty() || !summary.violations.is_empty() {
+            return heads.is_empty().then(|| summary.clone());
+        }
+        forest.load_paths(&forwardings[NEW], &[]);
+        zones.load_zones(&forwardings[NEW], forest, &heads, |_| true);
+        let mut routers = FixedBitSet::with_capacity(self.all_routers.len());
+        zones.visit_members(|router, _| routers.insert(router as usize));
+        let mut updated =
+            self.summarize_routers(destination, &routers.ones().map(|id| id as RouterId).collect_vec(), forest);
+        updated.margins.iter_mut().zip(&summary.margins).for_each(|(margin, &old)| *margin = old.min(*margin));
+        Some(updated)
     }
 
     /// Returns the destinations of the slice by packet class.
@@ -212,10 +240,16 @@ impl Side {
     ) {
         let (network, checks) = (self.classes.network(), &self.state.checks);
         let list_members = |index| group.iter().filter(move |&&member| self.is_checked(index, member));
-        let is_selected = |index| index != Checks::LEAK_INDEX && list_members(index).next().is_some();
+        let mut selected = checks.select_checks(group.iter().copied());
+        selected.remove(Checks::LEAK_INDEX);
+        if selected.is_clear() {
+            return;
+        }
         let forwarding = self.classes.get_forwarding(Some(self.get_class(group[0])), true);
         forest.load_paths(&forwarding, &self.all_routers);
-        for (index, violations) in checks.find_violations(&forwarding, forest, &self.all_routers, is_selected) {
+        for (index, violations) in
+            checks.find_violations(&forwarding, forest, &self.all_routers, |index| selected.contains(index)).violations
+        {
             let prefixes = list_members(index).map(|&member| network.get_prefix(member)).sorted().collect_vec();
             let list_paths = &|router| {
                 [

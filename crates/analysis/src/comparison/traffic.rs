@@ -50,7 +50,27 @@ impl DemandChanges {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct SideLoads {
     loads: Loads,
+    #[serde(with = "palette")]
     capacities: Vec<Option<Rate>>,
+}
+
+/// Encodes the few distinct capacities once, which takes a sixth of the bytes.
+mod palette {
+    use super::*;
+
+    pub(super) fn serialize<S: serde::Serializer>(values: &[Option<Rate>], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut palette = indexmap::IndexSet::<_, foldhash::fast::RandomState>::default();
+        let indexes = values.iter().map(|&value| palette.insert_full(value).0).collect_vec();
+        (Vec::from_iter(palette), indexes).serialize(serializer)
+    }
+
+    pub(super) fn deserialize<'de, D: serde::Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Vec<Option<Rate>>, D::Error> {
+        let (palette, indexes): (Vec<_>, Vec<usize>) = Deserialize::deserialize(deserializer)?;
+        let values: Option<_> = indexes.into_iter().map(|index| palette.get(index).copied()).collect();
+        values.ok_or_else(|| serde::de::Error::custom("the index of a capacity is out of range"))
+    }
 }
 
 impl SideLoads {

@@ -7,6 +7,7 @@ mod rows;
 mod sample;
 mod slot_counters;
 mod summary;
+mod translation;
 
 use crate::ChangeKind;
 use crate::groups::get_table;

@@ -1,12 +1,13 @@
 //! Matches two simulations, whose inventories may differ: routers by name, and destinations by prefix.
 
+use super::translation::Translation;
 use super::{TablePair, classify_next_hops};
 use crate::ChangeKind;
 use crate::groups::get_table;
 use crate::path::{Path, get_next_hop};
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_engine::{Selection, Simulation};
+use metaroute_engine::{Selection, Simulation, Table};
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
 
 /// The index of the base in each array of two sides.
@@ -33,6 +34,8 @@ pub(crate) struct SimulationPair<'a> {
     pub(crate) routers: Vec<RouterPair>,
     /// For each side and each of its routers: the id on the other side.
     counterparts: [Vec<Option<RouterId>>; 2],
+    /// `None` if `has_same_ids`.
+    translation: Option<Translation>,
 }
 
 impl<'a> SimulationPair<'a> {
@@ -50,7 +53,17 @@ impl<'a> SimulationPair<'a> {
             .collect_vec();
         let counterparts =
             [OLD, NEW].map(|side| routers.iter().filter(|ids| ids[side].is_some()).map(|ids| ids[1 - side]).collect());
-        Self { simulations: [base, changed], networks, has_same_ids, routers, counterparts }
+        let translation = (!has_same_ids).then(|| Translation::new(networks, &counterparts));
+        Self { simulations: [base, changed], networks, has_same_ids, routers, counterparts, translation }
+    }
+
+    /// Appends at least the routers of the changed network whose selections differ between `tables`, each once.
+    pub(crate) fn append_changed_routers(&self, tables: [&Table; 2], routers: &mut Vec<RouterId>) {
+        match &self.translation {
+            Some(translation) => translation.append_candidates(tables, routers),
+            None if std::ptr::eq(tables[OLD], tables[NEW]) => {}
+            None => tables[OLD].for_each_difference(tables[NEW], |router, _, _| routers.push(router)),
+        }
     }
 
     /// Returns the destinations that the changed simulation holds, and the removed ones that the base holds.
@@ -77,6 +90,7 @@ impl<'a> SimulationPair<'a> {
     }
 
     /// Returns the id on the other side of `router` of `side`.
+    #[inline]
     pub(crate) fn match_router(&self, side: usize, router: RouterId) -> Option<RouterId> {
         self.counterparts[side][router as usize]
     }
@@ -84,20 +98,13 @@ impl<'a> SimulationPair<'a> {
     /// Returns the id on the other side of `arc` of `side`, or of a parallel arc if that side has fewer of them.
     #[inline]
     pub(crate) fn match_arc(&self, side: usize, arc: ArcId) -> Option<ArcId> {
-        if self.has_same_ids { Some(arc) } else { self.find_parallel_arc(side, arc) }
+        self.translation.as_ref().map_or(Some(arc), |translation| translation.arcs[side][arc as usize])
     }
 
     /// Returns the id on the other side of `arc` of `side`. Parallel links match in row order.
+    #[inline]
     pub(crate) fn match_link(&self, side: usize, arc: ArcId) -> Option<ArcId> {
         self.match_arc(side, arc).filter(|&other| self.match_arc(1 - side, other) == Some(arc))
-    }
-
-    fn find_parallel_arc(&self, side: usize, arc: ArcId) -> Option<ArcId> {
-        let [receiver, sender] = [arc, arc ^ 1].map(|arc| self.networks[side].get_receiver(arc));
-        let index = self.networks[side].find_arcs(receiver, sender).partition_point(|&other| other < arc);
-        let arcs =
-            self.networks[1 - side].find_arcs(self.match_router(side, receiver)?, self.match_router(side, sender)?);
-        arcs.get(index).or(arcs.last()).copied()
     }
 
     /// Returns `path` of `side` in the ids of the other side, if all of its links are up there.

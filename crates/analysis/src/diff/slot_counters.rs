@@ -114,8 +114,13 @@ impl<'a> SlotCounters<'a> {
         let mut counts = ChangeCounts::default();
         let tables = [OLD, NEW].map(|side| pair.simulations[side].find_table(destinations[side]?));
         self.change_masks.fill([0; 3]);
-        for &ids in &pair.routers {
-            let Some(router) = ids[NEW].filter(|&router| self.layout.network.is_router_live(router)) else { continue };
+        let mut routers = Vec::new();
+        match tables {
+            [Some(old), Some(new)] => pair.append_changed_routers([old, new], &mut routers),
+            _ => routers.extend(0..self.layout.network.router_count() as RouterId),
+        }
+        for router in routers.into_iter().filter(|&router| self.layout.network.is_router_live(router)) {
+            let ids = [pair.match_router(NEW, router), Some(router)];
             let [old, new] = [OLD, NEW].map(|side| {
                 tables[side].zip(ids[side]).map_or(Selection::Prohibited, |(table, id)| table.get_selection(id))
             });

@@ -2,10 +2,11 @@
 
 use super::owners::Ownership;
 use super::{Forwarding, Owners, TableView};
+use crate::derivation::derive_simulation;
 use crate::prefix_tree::PrefixTree;
 use foldhash::HashMap;
 use itertools::Itertools;
-use metaroute_engine::{ClassId, Simulation, Table};
+use metaroute_engine::{ClassId, Progress, Simulation, Table};
 use metaroute_network::{DestinationId, Network};
 use std::sync::Arc;
 
@@ -22,8 +23,8 @@ struct PacketClass {
 }
 
 pub(crate) struct PacketClasses {
-    /// The simulation of a slice, then that of the destinations of other slices that cover its own.
-    pub(crate) simulations: [Simulation; 2],
+    /// The simulation of a slice, then that of any destinations of other slices that cover its own.
+    pub(crate) simulations: Vec<Simulation>,
     /// By destination; `None` if neither simulation holds it.
     ids: Vec<Option<PacketClassId>>,
     classes: Vec<PacketClass>,
@@ -31,25 +32,25 @@ pub(crate) struct PacketClasses {
 }
 
 impl PacketClasses {
-    /// Returns, in ascending order, the destinations that `simulation` lacks for forwarding the packets of its own
-    /// destinations and of `extra_destinations`.
-    pub(crate) fn list_missing_destinations(
+    /// Returns `simulation`, then one of the destinations that it lacks for forwarding the packets of `destinations`, if
+    /// there are any. That is derived from `previous` if there is one.
+    pub(crate) fn add_covering_simulation(
         simulation: &Simulation,
         tree: &PrefixTree,
-        extra_destinations: &[DestinationId],
-    ) -> Vec<DestinationId> {
-        let get_parent = |&destination: &DestinationId| tree.parents[destination as usize];
-        let parents = simulation.classes().iter().flatten().filter_map(get_parent);
-        let list_missing = |start| {
-            std::iter::successors(Some(start), get_parent)
-                .take_while(|&destination| simulation.get_class(destination).is_none())
-        };
-        parents.chain(extra_destinations.iter().copied()).unique().flat_map(list_missing).sorted().dedup().collect()
+        destinations: impl Iterator<Item = DestinationId>,
+        previous: Option<&Simulation>,
+        progress: &Progress,
+    ) -> Vec<Simulation> {
+        let matches = destinations.flat_map(|destination| tree.list_matches(destination));
+        let missing = matches.filter(|&id| simulation.get_class(id).is_none()).sorted_unstable().dedup().collect_vec();
+        let covering = (!missing.is_empty())
+            .then(|| derive_simulation(previous, simulation.model().clone(), &missing, progress).0);
+        std::iter::once(simulation.clone()).chain(covering).collect()
     }
 
     /// `needs_parent` may return false for a table in which every live router has a route, which merges classes.
     pub(crate) fn new(
-        simulations: [Simulation; 2],
+        simulations: Vec<Simulation>,
         tree: &PrefixTree,
         owners: &Arc<Owners>,
         needs_parent: impl Fn(&Table) -> bool,

@@ -69,6 +69,10 @@ pub(crate) struct PathForest {
     /// The `order` of the last whole table. That of a table with nearby origins is almost the same.
     order_hint: Vec<RouterId>,
     decoder: Option<SlotDecoder>,
+    /// By router: the first loaded router that forwards to it, and the next one that has its sender.
+    first_children: Vec<RouterId>,
+    next_siblings: Vec<RouterId>,
+    has_children: bool,
 }
 
 impl PathForest {
@@ -82,6 +86,9 @@ impl PathForest {
             order: Vec::new(),
             order_hint: (0..router_count as RouterId).collect(),
             decoder: None,
+            first_children: vec![NOT_LOADED; router_count],
+            next_siblings: vec![NOT_LOADED; router_count],
+            has_children: false,
         }
     }
 
@@ -90,18 +97,34 @@ impl PathForest {
         if routers.len() == self.endpoints.len() && !forwarding.tables.is_empty() {
             self.decode_table(forwarding);
             self.endpoints.fill(NOT_LOADED);
+            self.order.clear();
+            self.has_children = false;
             sort_routers(forwarding, &self.order_hint, &mut self.endpoints, &mut self.order, |router| {
                 self.edges[router as usize]
             });
             return self.order_hint.copy_from_slice(&self.order);
         }
-        self.order.iter().for_each(|&router| self.endpoints[router as usize] = NOT_LOADED);
+        self.order.drain(..).for_each(|router| self.endpoints[router as usize] = NOT_LOADED);
+        self.add_paths(forwarding, routers);
+    }
+
+    /// Loads the paths of `routers` too. `forwarding` must be that of the loaded paths.
+    pub(crate) fn add_paths(&mut self, forwarding: &Forwarding, routers: &[RouterId]) {
+        self.has_children = false;
         sort_routers(forwarding, routers, &mut self.endpoints, &mut self.order, |router| {
             let (selection, has_route) = forwarding.find_match(router);
             self.has_route[router as usize] = has_route;
             self.edges[router as usize] = Edge::new(forwarding.network, router, selection);
             self.edges[router as usize]
         });
+    }
+
+    /// Returns the next hop of every router, or the router itself if it has none. `forwarding` must be that of the
+    /// loaded paths, and must have a table.
+    pub(crate) fn decode_senders(&mut self, forwarding: &Forwarding) -> impl Fn(RouterId) -> RouterId + use<'_> {
+        self.decode_table(forwarding);
+        let edges = &self.edges[..];
+        move |router| edges[router as usize].sender
     }
 
     /// Sets `edges` and `has_route` for every router.
@@ -155,9 +178,50 @@ impl PathForest {
     /// Returns the arcs of the path of a loaded router.
     #[inline]
     pub(crate) fn list_arcs(&self, router: RouterId) -> impl Iterator<Item = ArcId> + Clone {
+        self.list_edges(router).map(|edge| edge.arc)
+    }
+
+    /// Returns the routers after a loaded `router` on its path.
+    #[inline]
+    pub(crate) fn list_senders(&self, router: RouterId) -> impl Iterator<Item = RouterId> {
+        self.list_edges(router).map(|edge| edge.sender)
+    }
+
+    #[inline]
+    fn list_edges(&self, router: RouterId) -> impl Iterator<Item = Edge> + Clone {
         let first = self.get_endpoint(router).map(|_| self.edges[router as usize]);
-        let edges = std::iter::successors(first, |edge| Some(self.edges[edge.sender as usize]));
-        edges.map(|edge| edge.arc).take_while(|&arc| arc < ORIGINATED)
+        std::iter::successors(first, |edge| Some(self.edges[edge.sender as usize]))
+            .take_while(|edge| edge.arc < ORIGINATED)
+    }
+
+    /// Returns the sender of `arc` if `router` is loaded and forwards over it.
+    #[inline]
+    pub(crate) fn find_sender(&self, router: RouterId, arc: ArcId) -> Option<RouterId> {
+        let edge = self.edges[router as usize];
+        (edge.arc == arc && self.is_loaded(router)).then_some(edge.sender)
+    }
+
+    /// Visits `root`, whose packets must end at an origination, and each loaded router whose path contains it.
+    pub(crate) fn visit_subtree(&mut self, root: RouterId, mut visit: impl FnMut(RouterId)) {
+        if !std::mem::replace(&mut self.has_children, true) {
+            self.order.iter().for_each(|&router| self.first_children[router as usize] = NOT_LOADED);
+            for &router in self.order.iter().filter(|&&router| self.edges[router as usize].arc < ORIGINATED) {
+                let first_child = &mut self.first_children[self.edges[router as usize].sender as usize];
+                self.next_siblings[router as usize] = std::mem::replace(first_child, router);
+            }
+        }
+        let mut router = root;
+        loop {
+            visit(router);
+            let mut next = self.first_children[router as usize];
+            while next == NOT_LOADED && router != root {
+                (next, router) = (self.next_siblings[router as usize], self.edges[router as usize].sender);
+            }
+            if next == NOT_LOADED {
+                return;
+            }
+            router = next;
+        }
     }
 
     /// Folds the `inputs` of the arcs of each loaded path, starting at its endpoint. Returns the highest value.
@@ -197,7 +261,6 @@ fn sort_routers(
     order: &mut Vec<RouterId>,
     mut get_edge: impl FnMut(RouterId) -> Edge,
 ) {
-    order.clear();
     for mut router in routers.iter().copied() {
         if endpoints[router as usize] != NOT_LOADED {
             continue;

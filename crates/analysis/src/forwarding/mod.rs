@@ -7,12 +7,13 @@
 mod classes;
 mod forest;
 mod owners;
+mod zones;
 
-use crate::groups::has_many_differences;
 use crate::path::Path;
 pub(crate) use classes::{PacketClassId, PacketClasses};
 pub(crate) use forest::PathForest;
-use itertools::Itertools;
+pub(crate) use zones::Zones;
+
 use metaroute_engine::{Selection, Table};
 use metaroute_network::{Network, RouterId};
 pub(crate) use owners::{CLASS_COLUMN, Origin, Owners};
@@ -21,7 +22,7 @@ use smallvec::SmallVec;
 /// The routes to one destination.
 #[derive(Clone, Copy)]
 pub(crate) struct TableView<'a> {
-    table: &'a Table,
+    pub(crate) table: &'a Table,
     pub(crate) origins: &'a [Origin],
     pub(crate) is_default_route: bool,
     /// Selections that replace those of `table`, sorted by router.
@@ -61,11 +62,15 @@ pub(crate) struct Forwarding<'a> {
 impl Forwarding<'_> {
     /// Returns the selection by which `router` forwards, and whether that is a route to the prefix itself.
     #[inline]
-    fn find_match(&self, router: RouterId) -> (Selection, bool) {
-        let mut selections = self.tables.iter().map(|table| table.get_selection(router));
-        let found = selections.find_position(|&selection| selection != Selection::Prohibited);
-        found
-            .map_or((Selection::Prohibited, false), |(index, selection)| (selection, index == 0 && self.is_destination))
+    pub(crate) fn find_match(&self, router: RouterId) -> (Selection, bool) {
+        let mut has_route = self.is_destination;
+        for view in &self.tables {
+            match view.get_selection(router) {
+                Selection::Prohibited => has_route = false,
+                selection => return (selection, has_route),
+            }
+        }
+        (Selection::Prohibited, false)
     }
 
     /// Returns the selection of `router` for the prefix itself.
@@ -104,47 +109,5 @@ impl Forwarding<'_> {
             }
         }
         false
-    }
-
-    /// Returns, in ascending order, the routers from which the path of the packets or of the route differs from that
-    /// in `old`, which has the same topology and live routers.
-    /// Returns `None` if they exceed `limit` or if the origins or the owners differ.
-    pub(crate) fn list_affected_routers(&self, old: &Self, limit: usize) -> Option<Vec<RouterId>> {
-        if (self.owner, self.candidates) != (old.owner, old.candidates) {
-            return None;
-        }
-        let mut routers = Vec::new();
-        for tables in old.tables.iter().zip_longest(&self.tables) {
-            let (old_view, view) = tables.both()?;
-            if view.origins != old_view.origins || has_many_differences(old_view.table, view.table, limit) {
-                return None;
-            }
-            old_view.table.for_each_difference(view.table, |router, _, _| routers.push(router));
-            routers.extend(old_view.overrides.iter().chain(view.overrides).map(|&(router, _)| router));
-        }
-        if routers.len() > limit {
-            return None;
-        }
-        routers.sort_unstable();
-        routers.dedup();
-        routers.retain(|&router| old.find_match(router) != self.find_match(router));
-
-        let (changed_count, mut index) = (routers.len(), 0);
-        while let Some(&router) = routers.get(index) {
-            index += 1;
-            for &arc in self.network.get_incoming_arcs(router) {
-                let neighbor = self.network.get_sender(arc);
-                if self.find_match(neighbor).0 == Selection::Learned(arc ^ 1)
-                    && routers[..changed_count].binary_search(&neighbor).is_err()
-                {
-                    routers.push(neighbor);
-                }
-            }
-            if routers.len() > limit {
-                return None;
-            }
-        }
-        routers.sort_unstable();
-        Some(routers)
     }
 }

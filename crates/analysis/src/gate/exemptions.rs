@@ -13,8 +13,7 @@ use metaroute_policy::PrefixList;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// Each pair of one of `prefixes`, which are in ascending order, and the router of one of `violations`, which are in
-/// name order. The routers of the base follow those of the changed network, see [`Exemptions::locate_router`].
+/// Each pair of one of `prefixes`, which are in ascending order, and the router of one of `violations`, which are /// distinct. The routers of the base follow those of the changed network, see [`Exemptions::locate_router`].
 #[derive(Clone, Copy)]
 pub(crate) struct PairSet<'a> {
     pub(crate) prefixes: &'a [IpNet],
@@ -94,6 +93,9 @@ impl<'a> Exemptions<'a> {
             return;
         }
         let items = self.list_items(kind).collect_vec();
+        if items.is_empty() {
+            return self.count_refused(pairs, counter);
+        }
         let list_matching_items = |prefix: &IpNet| {
             items.iter().positions(|item| item.prefixes.as_ref().is_none_or(|list| list.contains(prefix))).collect_vec()
         };
@@ -102,21 +104,32 @@ impl<'a> Exemptions<'a> {
                 |violation: &Violation| indexes.iter().any(|&index| items[index].selects_router(violation.router));
             let (allowed, refused): (Vec<_>, Vec<_>) = pairs.violations.iter().copied().partition(is_allowed);
             self.count_pairs(PairSet { prefixes: &prefixes, violations: &allowed, ..pairs }, &mut counter.allowed);
-            self.count_pairs(PairSet { prefixes: &prefixes, violations: &refused, ..pairs }, &mut counter.refused);
-            if !refused.is_empty() {
-                counter.extent.add_prefixes(&prefixes);
-                counter.extent.add_routers(refused.iter().map(|violation| self.locate_router(violation.router)));
-            }
+            self.count_refused(PairSet { prefixes: &prefixes, violations: &refused, ..pairs }, counter);
+        }
+    }
+
+    fn count_refused(&self, pairs: PairSet, counter: &mut FindingCounter) {
+        if !pairs.violations.is_empty() && !pairs.prefixes.is_empty() {
+            self.count_pairs(pairs, &mut counter.refused);
+            counter.extent.add_prefixes(pairs.prefixes);
+            let unseen = pairs
+                .violations
+                .iter()
+                .map(|violation| violation.router)
+                .filter(|&router| !counter.seen_routers.contains(router as usize));
+            let unseen = unseen.collect_vec();
+            counter.extent.add_routers(unseen.iter().map(|&router| self.locate_router(router)));
+            counter.seen_routers.extend(unseen.into_iter().map(|router| router as usize));
         }
     }
 
     /// Counts all of `pairs`.
     pub(crate) fn count_pairs(&self, pairs: PairSet, counter: &mut RouteCounter) {
-        let worst = pairs.violations.iter().min_by_key(|violation| violation.value);
+        let worst = pairs.violations.iter().min();
         let Some((&prefix, worst)) = pairs.prefixes.first().zip(worst) else { return };
         let (network, router) = self.locate_router(worst.router);
         let (count, route) = (pairs.prefixes.len() * pairs.violations.len(), (prefix, network.get_router_name(router)));
-        counter.add_routes(count, worst.value.0, route, || (pairs.list_paths)(worst.router));
+        counter.add_routes(count, worst.get_measured_value(), route, || (pairs.list_paths)(worst.router));
     }
 
     /// Returns what applies to the findings that have no prefix.

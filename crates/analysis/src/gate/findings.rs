@@ -62,6 +62,9 @@ pub(crate) struct FindingCounter {
     pub(crate) allowed: RouteCounter,
     /// That of `refused`.
     pub(super) extent: Box<Extent>,
+    /// Some routers that `extent` has, so that their cells are read once.
+    #[serde(skip)]
+    pub(super) seen_routers: fixedbitset::FixedBitSet,
 }
 
 impl FindingCounter {

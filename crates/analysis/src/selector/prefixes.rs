@@ -1,6 +1,6 @@
 //! Selectors of destinations.
 
-use crate::prefix_tree::{PrefixTree, find_prefixes_within};
+use crate::prefix_tree::PrefixTree;
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{DestinationId, Network, parse_prefix};
@@ -133,10 +133,7 @@ impl PrefixSelector {
 
     /// Returns the items that select no destination, sorted. `tree` is that of `network`.
     pub(crate) fn list_unmatched_items(&self, network: &Network, tree: &PrefixTree) -> Vec<PrefixItem> {
-        let has_match = |range: PrefixRange| {
-            let mut prefixes = find_prefixes_within(&tree.sorted_prefixes, range.prefix).iter();
-            prefixes.any(|prefix| (range.min_length..=range.max_length).contains(&prefix.prefix_len()))
-        };
+        let has_match = |range| tree.list_range(range).next().is_some();
         self.0.iter().copied().filter(|item| !item.resolve_range(network).is_some_and(has_match)).collect()
     }
 }

@@ -36,9 +36,10 @@ impl<'a> PathChecker<'a> {
                 (side.intact.get_forwarding(class), side.get_forwarding(class), &side.intact.checks);
             side.list_affected_routers(class, &mut self.routers);
             self.routers.retain(|&router| side.is_router_live(router));
+            self.routers.sort_unstable();
             self.forests[side_index].load_paths(&new, &self.routers);
             for (index, mut violations) in
-                checks.find_violations(&new, &mut self.forests[side_index], &self.routers, is_selected)
+                checks.find_violations(&new, &mut self.forests[side_index], &self.routers, is_selected).violations
             {
                 let prefixes = group.checked_prefixes[index].expect("the check is selected");
                 remove_shared(&mut violations, (checks, index), &old, &mut self.forests[side_index], Some);
@@ -66,7 +67,7 @@ impl<'a> PathChecker<'a> {
                     let list_paths = || list_paths([&old, &new], worst.router, checks.items[index].judges_packets);
                     output.violations.get_counters(index).new.refused.add_routes(
                         count,
-                        worst.value.0,
+                        worst.get_measured_value(),
                         route,
                         list_paths,
                     );
@@ -90,7 +91,7 @@ fn remove_shared(
     let routers =
         violations.iter().filter_map(|violation| map_router(violation.router)).sorted_unstable().collect_vec();
     forest.load_paths(forwarding, &routers);
-    for (_, shared) in checks.find_violations(forwarding, forest, &routers, |other| other == index) {
+    for (_, shared) in checks.find_violations(forwarding, forest, &routers, |other| other == index).violations {
         violations.retain(|violation| !violation.is_matched_in(&shared, map_router(violation.router)));
     }
 }

@@ -1,6 +1,6 @@
 //! Groups of destinations that every failure affects alike, and batches of them that fit in memory.
 
-use super::side::{BASE, CHANGE, FailedSide, Side};
+use super::side::{BASE, CHANGE, FailedSide, Side, Version};
 use crate::diff::match_destination;
 use crate::forwarding::PacketClassId;
 use foldhash::HashSet;
@@ -42,22 +42,20 @@ impl Group {
     }
 }
 
-/// Returns the destinations of the change whose packets may, under some failure, be forwarded otherwise than in the base.
-pub(super) fn list_affected_destinations(sides: &[Side]) -> Vec<DestinationId> {
-    let (side, mut destinations) = (&sides[CHANGE], list_destinations(&sides[CHANGE]));
-    if let Some(base) = sides.get(BASE).filter(|base| base.network().shares_state_with(side.network())) {
-        let list_matches =
-            |destination| std::iter::successors(Some(destination), |&id| side.checks.tree.parents[id as usize]);
-        let matches = destinations.iter().copied().flat_map(list_matches).sorted_unstable().dedup().collect_vec();
-        let [old_model, model] = [base, side].map(|side| side.classes.simulations[0].model());
-        let affected = old_model.list_affected_destinations(model, &matches);
-        destinations.retain(|&destination| list_matches(destination).any(|id| affected.binary_search(&id).is_ok()));
+/// Keeps the `destinations` of the change whose packets may, under some failure, be forwarded otherwise than in the base.
+pub(super) fn retain_affected_destinations(versions: &[Version], destinations: &mut Vec<DestinationId>) {
+    let (model, tree) = (versions[CHANGE].0.model(), &versions[CHANGE].1.tree);
+    let base = versions.get(BASE).map(|(base, _)| base.model()).filter(|_| !destinations.is_empty());
+    if let Some(base) = base.filter(|base| base.network().shares_state_with(model.network())) {
+        let matches = destinations.iter().flat_map(|&id| tree.list_matches(id)).sorted_unstable().dedup().collect_vec();
+        let affected = base.list_affected_destinations(model, &matches);
+        destinations
+            .retain(|&destination| tree.list_matches(destination).any(|id| affected.binary_search(&id).is_ok()));
     }
-    destinations
 }
 
-pub(super) fn list_destinations(side: &Side) -> Vec<DestinationId> {
-    side.classes.simulations[0].classes().iter().flatten().copied().collect()
+pub(super) fn list_destinations(versions: &[Version]) -> Vec<DestinationId> {
+    versions[CHANGE].0.classes().iter().flatten().copied().collect()
 }
 
 /// Groups `destinations`. The change's own tables of a batch fill at most one block.
@@ -80,7 +78,7 @@ pub(super) fn build_batches(
         let mut checked_prefixes = vec![None; side.checks.items.len()];
         for &index in check_indexes {
             let checked =
-                destinations.iter().copied().filter(|&destination| side.checks.applies_to(index, network, destination));
+                destinations.iter().copied().filter(|&destination| side.checks.applies_to(index, destination));
             let exempt = side.checks.items[index].get_exempt_prefixes();
             let is_exempt = |destination| exempt.is_some_and(|list| list.contains(&network.get_prefix(destination)));
             checked_prefixes[index] = Prefixes::new(network, checked.filter(|&destination| !is_exempt(destination)));

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use metaroute_network::{ArcId, Network, Rate, to_mbps};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct LoadChange {
     /// Sorted by arc. No rate is zero.
     pub(super) rates: Vec<(ArcId, Rate)>,

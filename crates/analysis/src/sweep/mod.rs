@@ -4,6 +4,7 @@
 //! change and on its base together, and is judged before it is undone.
 
 mod assertions;
+mod batch;
 mod failures;
 mod groups;
 mod loads;
@@ -13,153 +14,113 @@ mod side;
 mod survival;
 mod traffic;
 
-use crate::error::{Result, check_cancellation};
+use crate::assertions::Checks;
+use crate::derivation::derive_simulation;
+use crate::error::Result;
+use crate::traffic::DemandIndex;
 use crate::{Assertions, Progress, Slice, SweepQuery};
-use assertions::PathChecker;
+use batch::Sweep;
 pub(crate) use failures::{NO_GROUP_MESSAGE, count_sweep_slices, has_shared_risk_groups, split_sweep_slice};
-use failures::{list_cases, match_arc, match_failures};
-use groups::{Group, build_batches, list_affected_destinations, list_destinations, load_batch};
+use failures::{list_cases, match_failures};
+use groups::{list_destinations, retain_affected_destinations};
 use itertools::Itertools;
-use loads::IntactLoads;
 use metaroute_engine::{Failure, Simulation};
-use metaroute_network::ArcId;
-use output::FailureOutput;
+use metaroute_network::DestinationId;
 pub(crate) use output::SweepOutput;
-use rayon::prelude::*;
-use side::{CHANGE, FailedSide, Side};
+use side::{BASE, CHANGE, Version};
+use std::sync::Arc;
 pub(crate) use survival::check_survival;
-use traffic::{BatchTraffic, TrafficInputs};
 
-/// Simulates each failure of `failure_slice` on `simulation`. A comparison and `only-change` need a `base`.
+/// A verdict compares the loads under every failure if the failures times the origin sets are at most this many, which
+/// takes some CPU seconds.
+const MAX_FULL_LOAD_PAIRS: usize = 4_000_000;
+/// Otherwise each slice repeats the sweep of the affected traffic, if that has at most this many destinations.
+const MAX_PROBED_DESTINATION_COUNT: usize = 1024;
+
+/// Simulates each failure of `failure_slice` on `simulation`. A comparison and `only-change` need a `base`. Without
+/// `failure_slice`, the sweep is part of a verdict, which may compare the loads only under some failures.
 pub(crate) fn sweep_slice(
     simulation: &Simulation,
     base: Option<&Simulation>,
-    failure_slice: Slice,
+    failure_slice: Option<Slice>,
     (query, assertions): (&SweepQuery, &Assertions),
     progress: &Progress,
 ) -> Result<SweepOutput> {
-    let network = simulation.model().network();
-    let cases = list_cases(network, query)?.into_iter().enumerate();
-    let (indexes, cases): (Vec<_>, Vec<_>) =
-        cases.skip(failure_slice.index as usize).step_by(failure_slice.count as usize).unzip();
-    let (path_checks, has_demands) = (assertions.list_path_checks(), network.demands().is_some());
-    let follows_packets = has_demands || !path_checks.is_empty();
-    let sides = Side::create_sides(simulation, base, assertions, follows_packets, progress);
-    // A link's load depends on the destinations that a change does not affect too.
-    let destinations = if query.compare && !has_demands {
-        list_affected_destinations(&sides)
-    } else {
-        list_destinations(&sides[CHANGE])
+    let (network, base_network) = (simulation.model().network(), base.map(|base| base.model().network()));
+    let checks = Arc::new(Checks::new(assertions, network, base_network));
+    let other_network = base_network.filter(|base| !base.shares_state_with(network));
+    let base_checks =
+        other_network.map_or_else(|| checks.clone(), |base| Arc::new(Checks::new(assertions, base, None)));
+    let versions = std::iter::once((simulation, &checks)).chain(base.map(|base| (base, &base_checks))).collect_vec();
+    let (cases, networks) =
+        (list_cases(network, query)?, versions.iter().map(|(simulation, _)| simulation.model().network()));
+    let index_demands = |&(simulation, checks): &Version| {
+        DemandIndex::new(network, simulation.model().network(), &checks.tree).map(Arc::new)
     };
-    let batches = build_batches(&sides, destinations, &assertions.list_check_indexes().collect_vec());
-    let judged_sides = if query.compare { &sides[..] } else { &sides[..=CHANGE] };
-    let sweep = Sweep {
-        sides: &sides,
-        judged_side_count: judged_sides.len(),
-        failures: sides.iter().map(|side| match_failures(&cases, network, side.network())).collect(),
-        traffic: judged_sides
-            .iter()
-            .filter(|_| has_demands)
-            .map_while(|side| TrafficInputs::new(network, side))
-            .collect(),
-        indexes,
-        path_checks,
-        follows_packets,
+    let demands = index_demands(&versions[CHANGE]);
+    let base_demands = other_network.map_or_else(|| demands.clone(), |_| index_demands(&versions[BASE]));
+    let plan = Plan {
+        assertions,
+        is_comparison: query.compare && base.is_some(),
+        failures: networks.map(|own| match_failures(&cases, network, own)).collect(),
+        demands: demands.into_iter().chain(base_demands).collect(),
+        counts_intact_loads: failure_slice.is_none_or(|slice| slice.index == 0),
         progress,
     };
-    // If the failures are divided among slices, the other threads have slices of their own.
-    let thread_count = if failure_slice == Slice::WHOLE { rayon::current_num_threads() } else { 1 };
-    let count = thread_count.div_ceil(batches.len().max(1)) as u32;
-    let parts = batches.iter().cartesian_product((0..count).map(|index| Slice { index, count })).collect_vec();
-    let outputs = parts.into_par_iter().with_max_len(1).map(|(batch, part)| sweep.run_batch(batch, part));
-    let mut output = SweepOutput { is_comparison: judged_sides.len() > 1, ..sweep.create_output() };
-    output.merge(outputs.try_reduce(SweepOutput::default, |mut output, other| {
-        output.merge(other);
-        Ok(output)
-    })?);
+    let Slice { index, count } = failure_slice.unwrap_or(Slice::WHOLE);
+    let (indexes, mut destinations) =
+        ((index as usize..cases.len()).step_by(count as usize).collect_vec(), list_destinations(&versions));
+    if plan.is_comparison {
+        retain_affected_destinations(&versions, &mut destinations);
+    }
+    let mut output = Sweep::new(&plan, &versions, &destinations, false).run(&indexes)?;
+    if plan.is_comparison && !plan.demands.is_empty() && other_network.is_none() {
+        let is_limited = failure_slice.is_none() && cases.len() * network.origin_set_count() > MAX_FULL_LOAD_PAIRS;
+        output.loaded_failures = if is_limited { plan.find_moving_failures(&versions, &indexes)? } else { None };
+        // A link's load depends on the other destinations too. They are forwarded alike in both versions.
+        let (affected, mut others) = (foldhash::HashSet::from_iter(destinations), list_destinations(&versions));
+        others.retain(|id| !affected.contains(id) && plan.has_demands(*id));
+        let indexes = output.loaded_failures.clone().unwrap_or(indexes);
+        if !indexes.is_empty() {
+            output.merge(Sweep::new(&plan, &versions[..=CHANGE], &others, true).run(&indexes)?);
+        }
+    }
     Ok(output)
 }
 
-struct Sweep<'a> {
-    sides: &'a [Side],
-    /// 1 if the base serves only `only-change`.
-    judged_side_count: usize,
-    /// For each side: its version of each failure.
+/// What the passes of one slice share.
+struct Plan<'a> {
+    assertions: &'a Assertions,
+    is_comparison: bool,
+    /// For each side: its version of each failure of the whole sweep.
     failures: Vec<Vec<Failure>>,
-    /// The index of each failure in the whole sweep.
-    indexes: Vec<usize>,
-    /// For the first sides.
-    traffic: Vec<TrafficInputs>,
-    path_checks: Vec<usize>,
-    follows_packets: bool,
+    /// For each side: the demands of the change, so that only the routes differ. Empty if it has none.
+    demands: Vec<Arc<DemandIndex>>,
+    counts_intact_loads: bool,
     progress: &'a Progress,
 }
 
-impl Sweep<'_> {
-    /// Returns an output with the capacities and no results.
-    fn create_output(&self) -> SweepOutput {
-        let (mut output, network) = (SweepOutput::default(), self.sides[CHANGE].network());
-        for (loads, side) in output.loads.iter_mut().zip(&self.sides[..self.traffic.len()]) {
-            *loads = Some(IntactLoads {
-                loads: Default::default(),
-                capacities: (0..side.network().arc_count() as ArcId)
-                    .map(|arc| side.network().get_capacity(arc))
-                    .collect(),
-                own_arcs: (0..network.arc_count() as ArcId)
-                    .map(|arc| match_arc(network, arc, side.network()))
-                    .collect(),
-            });
-        }
-        output
+impl Plan<'_> {
+    fn has_demands(&self, destination: DestinationId) -> bool {
+        self.demands[CHANGE].list_demands(destination as usize).next().is_some()
     }
 
-    /// Runs `part` of the failures on `batch`.
-    fn run_batch(&self, batch: &[Group], part: Slice) -> Result<SweepOutput> {
-        let load_side =
-            |index| load_batch(self.sides, index, batch, self.follows_packets && index < self.judged_side_count);
-        let mut sides = (0..self.sides.len()).map(load_side).collect_vec();
-        let (mut output, mut traffic) = (SweepOutput::default(), Vec::new());
-        for (index, inputs) in self.traffic.iter().enumerate() {
-            traffic.push(BatchTraffic::new(inputs, &mut sides[index], index, batch, self.sides[CHANGE].network()));
-            // The part that has the first failure of the sweep counts the intact loads.
-            if self.indexes.get(part.index as usize) == Some(&0) {
-                output.loads[index] = Some(IntactLoads { loads: traffic[index].sum_loads(), ..Default::default() });
-            }
+    /// Returns the failures that move traffic differently in the two versions, or `None` if finding them is expensive.
+    /// It sweeps the affected destinations of all slices, so that each slice has the same result.
+    fn find_moving_failures(&self, versions: &[Version], indexes: &[usize]) -> Result<Option<Vec<usize>>> {
+        let mut destinations =
+            versions[CHANGE].0.model().network().list_destinations().filter(|&id| self.has_demands(id)).collect();
+        retain_affected_destinations(versions, &mut destinations);
+        if destinations.is_empty() || destinations.len() > MAX_PROBED_DESTINATION_COUNT {
+            return Ok(destinations.is_empty().then(Vec::new));
         }
-        let mut checker = PathChecker::new(self.sides, &self.path_checks);
-        for (index, &sweep_index) in
-            self.indexes.iter().enumerate().skip(part.index as usize).step_by(part.count as usize)
-        {
-            check_cancellation(self.progress)?;
-            let results =
-                sides.iter_mut().zip(&self.failures).map(|(side, failures)| side.set_failure(&failures[index]));
-            if results.fold(false, |has_effect, other| has_effect | other) {
-                let mut failure = self.judge_routes(&sides, batch, &mut checker);
-                for (index, traffic) in traffic.iter_mut().enumerate() {
-                    failure.loads[index] = traffic.move_flows(&mut sides[index]);
-                }
-                output.failures.insert(sweep_index, failure);
-            }
-        }
-        Ok(output)
-    }
-
-    fn judge_routes(&self, sides: &[FailedSide], batch: &[Group], checker: &mut PathChecker) -> FailureOutput {
-        let (mut output, judged_sides) = (FailureOutput::default(), &sides[..self.judged_side_count]);
-        let is_affected =
-            |group: &&Group| sides.iter().enumerate().any(|(index, side)| side.affects_class(group.get_class(index)));
-        for group in batch.iter().filter(is_affected) {
-            routes::count_losses(judged_sides, group, &mut output);
-            let difference_count = match sides {
-                [side, base] => routes::count_differences([side, base], group, &mut output),
-                _ => 0,
-            };
-            match judged_sides {
-                [side] => routes::count_changes(side, group, &mut output),
-                _ => output.changed_count += difference_count,
-            }
-            checker.check_group(judged_sides, group, &mut output);
-        }
-        output
+        let derive_version = |&(simulation, _): &Version| {
+            derive_simulation(Some(simulation), simulation.model().clone(), &destinations, self.progress).0
+        };
+        let simulations = versions.iter().map(derive_version).collect_vec();
+        let versions = simulations.iter().zip(versions.iter().map(|&(_, checks)| checks)).collect_vec();
+        let failures = Sweep::new(self, &versions, &destinations, false).run(indexes)?.failures.into_iter();
+        let moving = failures.filter(|(_, failure)| failure.loads[CHANGE] != failure.loads[BASE]);
+        Ok(Some(moving.map(|(index, _)| index).sorted_unstable().collect()))
     }
 }

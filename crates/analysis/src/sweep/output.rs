@@ -19,6 +19,8 @@ pub(crate) struct SweepOutput {
     /// For each side that has demands.
     pub(super) loads: [Option<IntactLoads>; 2],
     pub(super) is_comparison: bool,
+    /// The sorted indexes of the failures under which the loads of all destinations are known, unless that is all.
+    pub(super) loaded_failures: Option<Vec<usize>>,
     /// The assertions with no failure.
     pub(crate) intact: Option<ComparisonOutput>,
 }
@@ -61,8 +63,10 @@ impl SweepOutput {
         let (cases, limits) = (list_cases(network, query)?, assertions.list_utilization_limits(network, None));
         let reporter =
             Reporter { assertions, network, limits, evaluators: self.loads.map(|loads| loads.map(LoadEvaluator::new)) };
+        let has_loads =
+            |index| self.loaded_failures.as_ref().is_none_or(|indexes| indexes.binary_search(&index).is_ok());
         let mut impacts = (self.failures.into_iter().sorted_unstable_by_key(|&(index, _)| index))
-            .map(|(index, output)| reporter.describe_failure(&cases[index], output))
+            .map(|(index, output)| reporter.describe_failure(&cases[index], output, has_loads(index)))
             .filter(|impact| impact.is_worse() || impact.is_better())
             .collect_vec();
         // No policy can keep a route whose origins have all failed, so such losses rank last.
@@ -77,6 +81,7 @@ impl SweepOutput {
         Ok(SweepReport {
             failure_count: cases.len() as u64,
             is_comparison: self.is_comparison,
+            load_failure_count: self.loaded_failures.map(|indexes| indexes.len() as u64),
             failures: impacts,
             assertions,
         })
@@ -99,14 +104,16 @@ struct Reporter<'a> {
 }
 
 impl Reporter<'_> {
-    fn describe_failure(&self, case: &Case, output: FailureOutput) -> FailureImpact {
+    fn describe_failure(&self, case: &Case, output: FailureOutput, has_loads: bool) -> FailureImpact {
         let summarize_side = |index: usize, network| {
-            Some(self.evaluators[index].as_ref()?.summarize_change(&output.loads[index], network))
+            Some(self.evaluators[index].as_ref().filter(|_| has_loads)?.summarize_change(&output.loads[index], network))
         };
         let has_results = output.violations.has_violations() || !self.limits.is_empty();
         let results = if has_results { output.violations.finish(self.assertions, true) } else { Vec::new() };
         let mut results = results.into_iter().map(|(result, _)| result).collect_vec();
-        self.check_utilization(&output.loads, &mut results);
+        if has_loads {
+            self.check_utilization(&output.loads, &mut results);
+        }
         FailureImpact {
             kind: case.kind,
             name: case.format_name(self.network),

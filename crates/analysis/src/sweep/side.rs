@@ -1,52 +1,49 @@
 //! The change or its base in a sweep, and its state under one failure.
 
+use crate::Progress;
 use crate::assertions::Checks;
+use crate::diff::match_destination;
 use crate::forwarding::{Forwarding, PacketClassId, PacketClasses};
-use crate::{Assertions, Progress};
 use itertools::Itertools;
 use metaroute_engine::{ClassId, Failure, FailureSweeper, Selection, Simulation, Table};
-use metaroute_network::{ArcId, Network, RouterId};
+use metaroute_network::{ArcId, DestinationId, Network, RouterId};
+use std::sync::Arc;
 
 /// The indexes of the two sides. A sweep without a base has only the first.
 pub(super) const CHANGE: usize = 0;
 pub(super) const BASE: usize = 1;
 
+/// The routes of the change or of its base, with the checks for its network.
+pub(crate) type Version<'a> = (&'a Simulation, &'a Arc<Checks>);
+
 pub(super) struct Side {
-    pub(super) checks: Checks,
+    pub(super) checks: Arc<Checks>,
     pub(super) classes: PacketClasses,
     /// By router: the router of the same name on the other side, if that is live.
     counterparts: Vec<Option<RouterId>>,
 }
 
 impl Side {
-    /// Returns the sides of `simulation` and of `base`. Without `follows_packets`, covering routes are ignored.
-    pub(super) fn create_sides(
-        simulation: &Simulation,
-        base: Option<&Simulation>,
-        assertions: &Assertions,
-        follows_packets: bool,
-        progress: &Progress,
-    ) -> Vec<Self> {
-        let base_network = base.map(|base| base.model().network());
-        let create_side = |(simulation, other): (&Simulation, Option<&Simulation>)| {
-            let network = simulation.model().network();
-            let checks = Checks::new(assertions, network, base_network);
-            let missing = if follows_packets {
-                PacketClasses::list_missing_destinations(simulation, &checks.tree, &[])
-            } else {
-                Vec::new()
-            };
-            let covering = Simulation::converge(simulation.model().clone(), &missing, progress);
-            let classes =
-                PacketClasses::new([simulation.clone(), covering], &checks.tree, &checks.owners, |_| follows_packets);
+    /// Returns a side for each of `versions`. Only the packets of `followed`, which are destinations of the change,
+    /// take covering routes.
+    pub(super) fn create_sides(versions: &[Version], followed: &[DestinationId], progress: &Progress) -> Vec<Self> {
+        let networks = versions.iter().map(|(simulation, _)| simulation.model().network()).collect_vec();
+        let create_side = |(index, &(simulation, checks)): (usize, &Version)| {
+            let destinations =
+                followed.iter().filter_map(|&id| match_destination(networks[CHANGE], id, networks[index]));
+            let simulations =
+                PacketClasses::add_covering_simulation(simulation, &checks.tree, destinations, None, progress);
+            let classes = PacketClasses::new(simulations, &checks.tree, &checks.owners, |_| !followed.is_empty());
             let find_counterpart = |router| {
-                let other = other?.model().network();
-                other.find_router(network.get_router_name(router)).filter(|&router| other.is_router_live(router))
+                let other = networks.get(1 - index)?;
+                other
+                    .find_router(networks[index].get_router_name(router))
+                    .filter(|&router| other.is_router_live(router))
             };
-            let routers = 0..network.router_count() as RouterId;
-            Self { checks, classes, counterparts: routers.map(find_counterpart).collect() }
+            let routers = 0..networks[index].router_count() as RouterId;
+            Self { checks: checks.clone(), classes, counterparts: routers.map(find_counterpart).collect() }
         };
-        std::iter::once((simulation, base)).chain(base.map(|base| (base, Some(simulation)))).map(create_side).collect()
+        versions.iter().enumerate().map(create_side).collect()
     }
 
     pub(super) fn network(&self) -> &Network {
@@ -124,7 +121,7 @@ impl<'a> FailedSide<'a> {
         Self {
             covered_routers,
             intact,
-            sweepers: [0, 1].map(|index| Some(FailureSweeper::new(&simulations[index], class_ids.get(&index)?))),
+            sweepers: [0, 1].map(|index| Some(FailureSweeper::new(simulations.get(index)?, class_ids.get(&index)?))),
             failed_routers: &[],
             changes: vec![Vec::new(); table_count],
             path_changes: vec![Vec::new(); table_count],

@@ -1,16 +1,16 @@
 //! The assertion `survives`: packets that are delivered still are after any single failure of some kinds.
 
 use super::failures::{Case, list_former_groups, list_kind, match_failures};
-use super::groups::{Group, build_batches, list_affected_destinations, list_destinations, load_batch};
+use super::groups::{Group, build_batches, list_destinations, load_batch, retain_affected_destinations};
 use super::routes::list_paths;
-use super::side::{BASE, CHANGE, FailedSide, Side};
+use super::side::{BASE, CHANGE, FailedSide, Side, Version};
 use crate::assertions::{AssertionOutputs, Violation};
 use crate::derivation::is_model_of;
 use crate::error::{Result, check_cancellation};
 use crate::gate::{Exemptions, FindingCounter, PairSet};
 use crate::{Assertions, FailureKind, FindingKind, Progress};
 use itertools::Itertools;
-use metaroute_engine::{Failure, Simulation};
+use metaroute_engine::Failure;
 use metaroute_network::RouterId;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -23,10 +23,9 @@ struct Outage {
     case_index: usize,
 }
 
-/// Counts the violations of each `survives` among the destinations of `simulation` that may differ from `base`.
+/// Counts the violations of each `survives` among the destinations of the change that may differ from the base.
 pub(crate) fn check_survival(
-    base: Option<&Simulation>,
-    simulation: &Simulation,
+    versions: &[Version],
     assertions: &Assertions,
     exemptions: &Exemptions,
     progress: &Progress,
@@ -36,27 +35,26 @@ pub(crate) fn check_survival(
     if checks_by_kinds.is_empty() {
         return Ok(outputs);
     }
-    let sides = Side::create_sides(simulation, base, assertions, true, progress);
     // A version is compared with itself to learn what it violates, so no prefix may be skipped.
-    let (side, model) = (&sides[CHANGE], simulation.model());
-    let is_unchanged = base.is_some_and(|base| is_model_of(base.model(), model.policy(), model.network()));
-    let affected = if is_unchanged { list_destinations(side) } else { list_affected_destinations(&sides) };
-    let is_checked = |index, destination| side.checks.applies_to(index, side.network(), destination);
+    let (model, checks) = (versions[CHANGE].0.model(), versions[CHANGE].1);
+    let is_unchanged =
+        versions.get(BASE).is_some_and(|(base, _)| is_model_of(base.model(), model.policy(), model.network()));
     for (kinds, check_indexes) in checks_by_kinds {
-        for &index in &check_indexes {
-            let count_checked = |destinations: &[_]| destinations.iter().filter(|&&id| is_checked(index, id)).count();
-            outputs
-                .partial_checks
-                .extend((count_checked(&affected) < count_checked(&list_destinations(side))).then_some(index));
+        let mut checked = list_destinations(versions);
+        checked.retain(|&id| check_indexes.iter().any(|&index| checks.applies_to(index, id)));
+        let mut destinations = checked.clone();
+        if !is_unchanged {
+            retain_affected_destinations(versions, &mut destinations);
         }
-        let destinations = affected
-            .iter()
-            .copied()
-            .filter(|&id| check_indexes.iter().any(|&index| is_checked(index, id)))
-            .collect_vec();
+        for &index in &check_indexes {
+            let count_checked =
+                |destinations: &[_]| destinations.iter().filter(|&&id| checks.applies_to(index, id)).count();
+            outputs.partial_checks.extend((count_checked(&destinations) < count_checked(&checked)).then_some(index));
+        }
         if destinations.is_empty() {
             continue;
         }
+        let sides = Side::create_sides(versions, &destinations, progress);
         let checker = SurvivalChecker::new(&sides, kinds, &check_indexes, exemptions);
         let batches = build_batches(&sides, destinations, &check_indexes);
         let results: Vec<_> = batches
@@ -179,7 +177,7 @@ impl<'a> SurvivalChecker<'a> {
             list_paths([&side.intact.get_forwarding(group.class), &side.get_forwarding(group.class)], router, true)
         };
         for &index in self.check_indexes {
-            let destinations = group.destinations.iter().filter(|&&id| checks.applies_to(index, network, id));
+            let destinations = group.destinations.iter().filter(|&&id| checks.applies_to(index, id));
             let prefixes = destinations.map(|&id| network.get_prefix(id)).sorted().collect_vec();
             let routers =
                 routers.iter().copied().filter(|&router| checks.items[index].is_router_checked[router as usize]);

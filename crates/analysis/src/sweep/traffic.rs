@@ -9,24 +9,19 @@ use crate::traffic::DemandIndex;
 use itertools::Itertools;
 use metaroute_engine::Selection;
 use metaroute_network::{ArcId, Network, Rate, RouterId};
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 /// The demands of one side, and what forwarding them needs.
 pub(super) struct TrafficInputs {
-    index: DemandIndex,
+    index: Arc<DemandIndex>,
     /// By arc: whether another link has the same ends.
     has_parallel_link: Vec<bool>,
 }
 
 impl TrafficInputs {
-    /// Every side carries the demands of `source`, so that only the routes differ.
-    pub(super) fn new(source: &Network, side: &super::side::Side) -> Option<Self> {
-        let network = side.network();
+    pub(super) fn new(index: Arc<DemandIndex>, network: &Network) -> Self {
         let count_links = |arc| network.find_arcs(network.get_receiver(arc), network.get_sender(arc)).len();
-        Some(Self {
-            index: DemandIndex::new(source, network, &side.checks.tree)?,
-            has_parallel_link: (0..network.arc_count() as ArcId).map(|arc| count_links(arc) > 1).collect(),
-        })
+        Self { index, has_parallel_link: (0..network.arc_count() as ArcId).map(|arc| count_links(arc) > 1).collect() }
     }
 }
 

@@ -21,6 +21,9 @@ impl Share {
     /// The parts of all shares sum to exactly `rate`.
     #[inline]
     fn divide_rate(self, rate: Rate) -> Rate {
+        if self.end - self.start == WHOLE {
+            return rate;
+        }
         let scale_rate = |fraction| (rate as u128 * u128::from(fraction) / u128::from(WHOLE)) as Rate;
         scale_rate(self.end) - scale_rate(self.start)
     }
@@ -81,9 +84,10 @@ impl DemandIndex {
 /// Visits the index of each prefix that gets a part of the traffic to `target`, with that fraction. A destination with
 /// packets of its own gets all of it. Any other target divides it evenly over its addresses.
 fn divide_target(target: IpNet, tree: &PrefixTree, mut visit: impl FnMut(usize, u64)) {
-    let (longest_match, mut longer) = (tree.find_longest_match(target), tree.list_longer_prefixes(target).peekable());
-    let has_own_packets = |index: usize| tree.has_packets[index] && tree.sorted_prefixes.binary_search(&target).is_ok();
-    if longer.peek().is_none() || longest_match.is_some_and(has_own_packets) {
+    let mut longer = tree.list_prefixes_within(target).peekable();
+    let own_index = longer.next_if(|&(_, prefix)| prefix == target).map(|(index, _)| index);
+    let longest_match = own_index.or_else(|| tree.find_longest_match(target));
+    if longer.peek().is_none() || own_index.is_some_and(|index| tree.has_packets[index]) {
         return longest_match.into_iter().for_each(|index| visit(index, WHOLE));
     }
     let mut fractions = BTreeMap::from([(longest_match, WHOLE)]);

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_engine::{Model, Selection};
 use metaroute_network::{ArcId, Demand, DestinationId, Network, Rate, RouterId};
-use metaroute_policy::Scope;
+
 use rayon::prelude::*;
 
 /// For each arc: how it shares traffic with the other links to its sender that are up.
@@ -19,8 +19,8 @@ pub(crate) struct ParallelLinks(Vec<Sharing>);
 #[derive(Clone, Copy, PartialEq)]
 enum Sharing {
     None,
-    /// The links have the same value for every attribute of the policy, so they rank equal for every route.
-    Always,
+    /// For every route, exactly the links with this index rank equal. It is that of the first of them in the bundle.
+    Group(u32),
     /// Which links rank equal depends on the route.
     ByWeight,
 }
@@ -32,11 +32,7 @@ fn list_parallel_arcs(network: &Network, arc: ArcId) -> impl Iterator<Item = Arc
 
 impl ParallelLinks {
     pub(crate) fn new(model: &Model) -> Self {
-        let (network, attributes) = (model.network(), &model.policy().program.attributes);
-        let list_values = |arc| {
-            let ids = attributes.iter().positions(|attribute| attribute.scope == Scope::Link);
-            ids.map(|id| model.bindings().get_link_value(id, arc)).collect_vec()
-        };
+        let network = model.network();
         let mut sharings = vec![Sharing::None; network.arc_count()];
         let bundles = (0..network.router_count() as RouterId).flat_map(|router| {
             network
@@ -45,8 +41,15 @@ impl ParallelLinks {
         });
         for bundle in bundles.filter(|bundle| bundle.len() > 1) {
             let arcs = list_parallel_arcs(network, bundle[0]);
-            let sharing = if arcs.clone().map(list_values).all_equal() { Sharing::Always } else { Sharing::ByWeight };
-            arcs.for_each(|arc| sharings[arc as usize] = sharing);
+            let is_decided = arcs
+                .clone()
+                .tuple_combinations()
+                .all(|(first, second)| model.decide_equal_rank([first, second]).is_some());
+            for arc in arcs.clone() {
+                let group =
+                    arcs.clone().position(|other| is_decided && model.decide_equal_rank([arc, other]) == Some(true));
+                sharings[arc as usize] = group.map_or(Sharing::ByWeight, |index| Sharing::Group(index as u32));
+            }
         }
         Self(sharings)
     }
@@ -55,9 +58,13 @@ impl ParallelLinks {
         self.0[arc as usize] != Sharing::None
     }
 
-    /// Returns whether any link has a parallel one.
-    pub(crate) fn has_bundles(&self) -> bool {
-        self.0.iter().any(|&sharing| sharing != Sharing::None)
+    /// Returns the arcs that share the traffic of `arc`, unless that depends on the route.
+    pub(crate) fn list_fixed_members(&self, network: &Network, arc: ArcId) -> Option<Vec<ArcId>> {
+        match self.0[arc as usize] {
+            Sharing::None => Some(vec![arc]),
+            Sharing::ByWeight => None,
+            group => Some(list_parallel_arcs(network, arc).filter(|&other| self.0[other as usize] == group).collect()),
+        }
     }
 }
 
@@ -110,7 +117,7 @@ impl Flows {
         let mut loads = Loads::new(network, self.delivered_rate);
         for (arc, &rate) in (0..).zip(&self.rates).filter(|&(_, &rate)| rate != 0) {
             match links.0[arc as usize] {
-                Sharing::Always => loads.add_rate(&list_parallel_arcs(network, arc).collect_vec(), rate),
+                Sharing::Group(_) => loads.add_rate(&links.list_fixed_members(network, arc).unwrap_or_default(), rate),
                 _ => loads.add_rate(&[arc], rate),
             }
         }
@@ -142,12 +149,8 @@ impl<'a> LoadBalancer<'a> {
 
     /// Returns the arcs that carry the packets of `destination` where a router selects `arc` for them.
     pub(crate) fn list_members(&self, destination: DestinationId, arc: ArcId) -> Vec<ArcId> {
-        let members = match self.links.0[arc as usize] {
-            Sharing::None => None,
-            Sharing::Always => Some(list_parallel_arcs(self.classes.network(), arc).collect()),
-            Sharing::ByWeight => find_equal_arcs(self, destination, arc),
-        };
-        members.unwrap_or_else(|| vec![arc])
+        let members = self.links.list_fixed_members(self.classes.network(), arc);
+        members.or_else(|| find_equal_arcs(self, destination, arc)).unwrap_or_else(|| vec![arc])
     }
 }
 

@@ -148,6 +148,41 @@ fn loads_under_links_groups_and_pairs_equal_simulating_each_alone() {
 }
 
 #[test]
+fn comparison_has_the_loads_of_unaffected_destinations_and_says_if_it_skips_failures() {
+    for (router_count, destination_count, is_limited) in [(72, 100, false), (600, 8000, true)] {
+        let options =
+            GeneratorOptions { router_count, region_count: 8, destination_count, demand_count: 2000, seed: 3 };
+        let network = generate_network(options).unwrap().files.parse().unwrap();
+        let (prefix, router, _) = network.list_demands().max_by_key(|&(.., rate)| rate).unwrap();
+        let base = create_policy("delay, hops", "deny false");
+        let task = Task::Explain(ExplainQuery { router: router.into(), destination: prefix.to_string() });
+        let JobReport::Explain(route) = run_job(&network, &Job { policy: base.clone(), task }, 1).unwrap() else {
+            panic!("expected an explanation")
+        };
+        let rule = format!(
+            r#"deny router.name == "{router}" and neighbor.name != "{}" and prefix in [{prefix}]"#,
+            route.path[1]
+        );
+        let policy = create_policy("delay, hops", &rule);
+        let mut job = create_dry_run(&policy, Some(&base), &format!("link-down {router} {}", route.path[1]), "");
+        let Task::DryRun { sweep, .. } = &mut job.task else { panic!("expected a dry run") };
+        *sweep = Some(SweepQuery::default());
+        let report = run_dry_run(&network, &job, 2);
+        let (sweep, expected) = (report.sweep.unwrap(), report.phases[1].traffic.as_ref().unwrap());
+        assert_eq!(sweep.load_failure_count.is_some(), is_limited);
+        let failure = sweep
+            .failures
+            .iter()
+            .find(|failure| failure.name.split(' ').sorted().eq(route.path[..2].iter().sorted()))
+            .unwrap();
+        let [traffic, base_traffic] =
+            [&failure.traffic, &failure.base_traffic].map(|traffic| traffic.as_ref().unwrap());
+        assert!(traffic.dropped_mbps > base_traffic.dropped_mbps);
+        assert_eq!(traffic.busiest_link, expected.busiest_link);
+    }
+}
+
+#[test]
 fn an_origin_filter_affects_only_the_prefixes_of_that_origin() {
     let destinations = "prefix,router\n10.0.0.0/8,a\n11.0.0.0/8,a\n12.0.0.0/8,b";
     let network = Network::from_csv("name,region\na,x\nb,x", "router,neighbor,delay_us\na,b,0", destinations).unwrap();

@@ -8,22 +8,28 @@ use metaroute_network::Demand;
 use std::cmp::Reverse;
 
 impl GroupComparison<'_> {
+    /// Returns each demand of the changed network for a member's packets, with the index of its target.
+    pub(super) fn list_demands(&self) -> impl Iterator<Item = (&PrefixPair, u32, Demand)> {
+        let members = self.members.iter().filter_map(|member| {
+            Some((member, self.context.get_demand_index()?, self.context.find_tree_index(member)?))
+        });
+        members.flat_map(|(member, index, id)| {
+            index.list_demands(id).map(move |(target_index, demand)| (member, target_index, demand))
+        })
+    }
+
     /// Compares the demands whose routers are loaded on both sides. No other demand has changed its path.
     pub(super) fn compare_demands(&self, accumulator: &mut Accumulator) {
-        let Some(index) = self.context.get_demand_index() else { return };
-        for member in self.members {
-            let Some(tree_index) = self.context.find_tree_index(member) else { continue };
-            index.list_demands(tree_index).for_each(|(target_index, demand)| {
-                if accumulator.forests[NEW].is_loaded(demand.router) {
-                    self.compare_demand(member, target_index, demand, accumulator);
-                }
-            });
-        }
+        self.list_demands().for_each(|(member, target_index, demand)| {
+            if accumulator.forests[NEW].is_loaded(demand.router) {
+                self.compare_demand(member, target_index, demand, accumulator);
+            }
+        });
     }
 
     fn compare_demand(&self, member: &PrefixPair, target_index: u32, demand: Demand, accumulator: &mut Accumulator) {
         let (pair, Demand { router, rate }) = (self.context.pair, demand);
-        let Accumulator { forests, counts, demand_changes: changes } = accumulator;
+        let Accumulator { forests, counts, demand_changes: changes, .. } = accumulator;
         let [old, new] = &*forests;
         let old_router = pair.match_router(NEW, router);
         if old_router.is_some_and(|router| !old.is_loaded(router)) {

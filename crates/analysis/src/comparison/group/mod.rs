@@ -1,37 +1,33 @@
 //! Compares the paths of one group of prefixes, whose packets have the same outcomes on each side.
 //!
-//! The violations of the base are cached as sums. They are corrected at the routers whose paths changed, which are
-//! the subtrees below the selections that differ.
+//! The violations of the base are cached as sums. They are corrected at the routers that are visited.
 
 mod delivery;
 mod demands;
 mod sums;
+mod zones;
 
 use super::paths::{Accumulator, PathComparison, PathCounts};
-use super::side::ViolationSummary;
+use super::side::ClassSummary;
 use crate::FindingKind;
-use crate::assertions::{Checks, Violation};
+use crate::assertions::{CheckResults, Checks, Violation};
 use crate::diff::{NEW, OLD, PrefixPair, RouterPair, SimulationPair};
 use crate::forwarding::{Forwarding, PathForest};
 use crate::gate::{FindingCounter, PairSet};
 use crate::path::list_names;
+use fixedbitset::FixedBitSet;
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::Selection;
 use metaroute_network::RouterId;
-
-/// The violations of each violated check, sorted by router.
-type CheckResults = Vec<(usize, Vec<Violation>)>;
-
-fn get_violations(results: &CheckResults, check_index: usize) -> &[Violation] {
-    results.iter().find(|(index, _)| *index == check_index).map_or(&[], |(_, violations)| violations)
-}
+pub(super) use zones::list_heads;
 
 /// Returns whether the packets from one loaded router visit the same routers on both sides.
 pub(super) fn has_same_routers(pair: &SimulationPair, forests: &[PathForest; 2], ids: [RouterId; 2]) -> bool {
-    let list_routers =
-        |side: usize| forests[side].list_arcs(ids[side]).map(move |arc| pair.networks[side].get_sender(arc));
-    list_routers(OLD).map(|router| pair.match_router(OLD, router)).eq(list_routers(NEW).map(Some))
+    forests[OLD]
+        .list_senders(ids[OLD])
+        .map(|router| pair.match_router(OLD, router))
+        .eq(forests[NEW].list_senders(ids[NEW]).map(Some))
 }
 
 pub(super) struct GroupComparison<'a> {
@@ -39,68 +35,49 @@ pub(super) struct GroupComparison<'a> {
     /// In ascending order.
     members: &'a [PrefixPair],
     forwardings: [Forwarding<'a>; 2],
+    /// At least the checks that apply to a member.
+    selected: FixedBitSet,
 }
 
 impl<'a> GroupComparison<'a> {
     pub(super) fn new(context: &'a PathComparison<'a>, members: &'a [PrefixPair]) -> Self {
-        Self { context, members, forwardings: [OLD, NEW].map(|side| context.get_forwarding(side, &members[0])) }
+        Self {
+            context,
+            members,
+            selected: context.select_checks(members),
+            forwardings: [OLD, NEW].map(|side| context.get_forwarding(side, &members[0])),
+        }
     }
 
     pub(super) fn compare_paths(&self, accumulator: &mut Accumulator) {
         let PathComparison { pair, sides, .. } = self.context;
-        let summaries = (self.members[0].destinations[OLD])
-            .map_or(&[][..], |destination| sides[OLD].load_summaries(destination, &mut accumulator.forests[OLD]));
-        let leaks = summaries.iter().find(|summary| summary.check_index == Checks::LEAK_INDEX);
-        accumulator.counts.base_leak_count += leaks.map_or(0, |summary| summary.count * self.members.len()) as u64;
-        if self.compare_affected_routers(summaries, accumulator).is_none() {
-            let old_results = self.load_old_paths(summaries, &sides[OLD].all_routers, &mut accumulator.forests[OLD]);
+        let absent = ClassSummary::default();
+        let summary = (self.members[0].destinations[OLD])
+            .map_or(&absent, |destination| sides[OLD].load_summary(destination, &mut accumulator.forests[OLD]));
+        let leaks = summary.violations.first().filter(|violations| violations.check_index == Checks::LEAK_INDEX);
+        accumulator.counts.base_leak_count += leaks.map_or(0, |leaks| leaks.count * self.members.len()) as u64;
+        if self.compare_zones(summary, accumulator).is_none() {
+            for side in [OLD, NEW] {
+                accumulator.forests[side].load_paths(&self.forwardings[side], &sides[side].all_routers);
+            }
+            let old_results = self.check_old_paths(summary, &sides[OLD].all_routers, &mut accumulator.forests[OLD]);
             self.compare_routers(&sides[NEW].all_routers, &pair.routers, &old_results, accumulator);
         }
     }
 
-    /// Returns `None`, and counts nothing, if all routers need a visit.
-    fn compare_affected_routers(&self, summaries: &[ViolationSummary], accumulator: &mut Accumulator) -> Option<()> {
-        if !self.members.iter().all(|member| self.context.has_same_checks(member)) {
-            return None;
+    /// Returns the violations of `routers` in the base, whose paths are loaded.
+    fn check_old_paths(&self, summary: &ClassSummary, routers: &[RouterId], forest: &mut PathForest) -> CheckResults {
+        if summary.violations.is_empty() || routers.is_empty() {
+            return CheckResults::default();
         }
-        let limit = self.context.sides[NEW].get_affected_limit();
-        let routers = self.forwardings[NEW].list_affected_routers(&self.forwardings[OLD], limit)?;
-        let old_results = self.load_old_paths(summaries, &routers, &mut accumulator.forests[OLD]);
-        let unaffected = summaries
-            .iter()
-            .map(|summary| (summary, summary.count - get_violations(&old_results, summary.check_index).len()))
-            .filter(|&(_, count)| count > 0);
-        // A summary does not tell which of the unaffected violations is the worst, unless it is the worst of all.
-        if unaffected.clone().any(|(summary, _)| routers.binary_search(&summary.worst.router).is_ok()) {
-            return None;
-        }
-        for (&ViolationSummary { check_index, worst, .. }, count) in unaffected {
-            let prefixes = self.select_members(|member| self.context.is_checked(check_index, member));
-            self.count_preexisting(check_index, &prefixes, (count, worst), &mut accumulator.counts);
-        }
-        if !routers.is_empty() {
-            let router_pairs = routers.iter().map(|&router| [Some(router); 2]).collect_vec();
-            self.compare_routers(&routers, &router_pairs, &old_results, accumulator);
-        }
-        Some(())
+        let violated: FixedBitSet = summary.violations.iter().rev().map(|violations| violations.check_index).collect();
+        self.context.sides[OLD]
+            .state
+            .checks
+            .find_violations(&self.forwardings[OLD], forest, routers, |index| violated.contains(index))
     }
 
-    /// Loads the paths of `routers` in the base, and returns their violations.
-    fn load_old_paths(
-        &self,
-        summaries: &[ViolationSummary],
-        routers: &[RouterId],
-        forest: &mut PathForest,
-    ) -> CheckResults {
-        forest.load_paths(&self.forwardings[OLD], routers);
-        if summaries.is_empty() || routers.is_empty() {
-            return Vec::new();
-        }
-        let is_violated = |index| summaries.iter().any(|summary| summary.check_index == index);
-        self.context.sides[OLD].state.checks.find_violations(&self.forwardings[OLD], forest, routers, is_violated)
-    }
-
-    /// Compares `router_pairs`, whose ids in the changed network are `routers` and whose old paths are loaded.
+    /// Compares `router_pairs`, whose ids in the changed network are `routers` and whose paths are loaded.
     fn compare_routers(
         &self,
         routers: &[RouterId],
@@ -109,8 +86,8 @@ impl<'a> GroupComparison<'a> {
         accumulator: &mut Accumulator,
     ) {
         let Accumulator { forests, counts, .. } = accumulator;
-        for (index, violations) in self.load_new_paths(routers, &mut forests[NEW]) {
-            self.count_violations(index, get_violations(old_results, index), &violations, counts);
+        for (index, violations) in self.check_new_paths(routers, &mut forests[NEW]).violations {
+            self.count_violations(index, old_results.get_violations(index), &violations, counts);
         }
         self.compare_delivery(router_pairs, forests, counts);
         self.context.only_change_indexes.iter().for_each(|&index| self.check_only_change(index, router_pairs, counts));
@@ -118,24 +95,19 @@ impl<'a> GroupComparison<'a> {
         self.compare_demands(accumulator);
     }
 
-    /// Loads the paths of `routers` after the change, and returns their violations.
-    fn load_new_paths(&self, routers: &[RouterId], forest: &mut PathForest) -> CheckResults {
-        let is_selected = |index| self.members.iter().any(|member| self.context.is_checked(index, member));
-        let mut check_paths = |forwarding: &Forwarding| {
-            forest.load_paths(forwarding, routers);
-            self.context.sides[NEW].state.checks.find_violations(forwarding, forest, routers, is_selected)
-        };
-        if self.forwardings[NEW].is_destination {
-            return check_paths(&self.forwardings[NEW]);
+    /// Returns the violations of `routers` after the change, whose paths are loaded.
+    fn check_new_paths(&self, routers: &[RouterId], forest: &mut PathForest) -> CheckResults {
+        let (checks, forwarding) = (&self.context.sides[NEW].state.checks, &self.forwardings[NEW]);
+        let is_selected = |index| self.selected.contains(index);
+        if forwarding.is_destination {
+            return checks.find_violations(forwarding, forest, routers, is_selected);
         }
         // An assertion about a removed destination still means the owner that it had.
         let owner = self.forwardings[OLD].owner.iter().map(|&origin| self.translate_origin(OLD, origin)).collect_vec();
-        let results = check_paths(&Forwarding {
-            owner: &owner,
-            tables: self.forwardings[NEW].tables.iter().copied().collect(),
-            ..self.forwardings[NEW]
-        });
-        forest.load_paths(&self.forwardings[NEW], routers);
+        let former = Forwarding { owner: &owner, tables: forwarding.tables.iter().copied().collect(), ..*forwarding };
+        forest.load_paths(&former, routers);
+        let results = checks.find_violations(&former, forest, routers, is_selected);
+        forest.load_paths(forwarding, routers);
         results
     }
 
@@ -190,7 +162,7 @@ impl<'a> GroupComparison<'a> {
         let judges_packets = self.context.sides[NEW].state.checks.items[check_index].judges_packets;
         let route = (prefix, self.context.pair.networks[NEW].get_router_name(worst.router));
         let counter = &mut counts.violations.get_counters(check_index).preexisting;
-        counter.add_routes(prefixes.len() * router_count, worst.value.0, route, || {
+        counter.add_routes(prefixes.len() * router_count, worst.get_measured_value(), route, || {
             self.list_paths(worst.router, judges_packets)
         });
     }
@@ -205,17 +177,21 @@ impl<'a> GroupComparison<'a> {
         if prefixes.is_empty() {
             return;
         }
+        let router_count = pair.networks[NEW].router_count() as RouterId;
         let is_violation = |ids: &&RouterPair| {
             let is_checked = |side: usize| ids[side].is_some_and(|id| checks[side].is_router_checked[id as usize]);
             let get_route =
                 |side: usize| ids[side].map_or(Selection::Prohibited, |id| self.forwardings[side].get_route(id));
             (is_checked(OLD) || is_checked(NEW)) && pair.classify_change(**ids, [OLD, NEW].map(get_route)).is_some()
         };
-        let routers = router_pairs
+        let routers =
+            router_pairs.iter().filter(is_violation).filter_map(|&[old, new]| new.or(old.map(|id| router_count + id)));
+        // Within each of the two lists, ids are in the order of names, which selects the example.
+        let lists: (Vec<_>, Vec<_>) =
+            routers.map(Violation::new).partition(|violation| violation.router < router_count);
+        [lists.0, lists.1]
             .iter()
-            .filter(is_violation)
-            .filter_map(|&[old, new]| new.or(old.map(|id| pair.networks[NEW].router_count() as RouterId + id)));
-        self.count_new_violations(check_index, &prefixes, &routers.map(Violation::new).collect_vec(), counts);
+            .for_each(|violations| self.count_new_violations(check_index, &prefixes, violations, counts));
     }
 
     fn select_members(&self, is_selected: impl Fn(&PrefixPair) -> bool) -> Vec<IpNet> {

@@ -53,7 +53,9 @@ impl GroupComparison<'_> {
                     .for_each(|side| checks[side].measure_paths(index, &self.forwardings[side], &mut forests[side]));
             }
         };
-        for &(measure_index, check_index, limit) in &checks[NEW].increase_limits {
+        for &(measure_index, check_index, limit) in
+            checks[NEW].increase_limits.iter().filter(|&&(_, index, _)| self.selected.contains(index))
+        {
             let prefixes = self.select_members(|member| {
                 self.context.has_packets(member) && self.context.selects_packets(check_index, member)
             });
@@ -68,7 +70,7 @@ impl GroupComparison<'_> {
                 } else {
                     limit.is_exceeded(sums).then(|| new - old)?
                 };
-                is_router_checked[router as usize].then_some(Violation { value: Reverse(Some(increase)), router })
+                is_router_checked[router as usize].then_some(Violation { value: Reverse(increase), router })
             });
             self.count_new_violations(check_index, &prefixes, &violations.collect_vec(), counts);
         }

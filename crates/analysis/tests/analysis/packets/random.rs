@@ -29,10 +29,12 @@ pub(super) struct Configuration {
 
 impl Configuration {
     pub(super) fn generate(rng: &mut TestRng, min_length: u8, prefix_count: usize) -> Self {
-        let (router_count, (links, originations, rules, events)) = (rng.random_range(5..24), Default::default());
+        // Only in a large network does a comparison skip most of the paths that change.
+        let sizes = if rng.random_bool(0.15) { 50..80 } else { 5..24 };
+        let (router_count, (links, originations, rules, events)) = (rng.random_range(sizes), Default::default());
         let mut configuration =
             Self { router_count, min_length, links, originations, moved_router: None, demand_offset: 0, rules, events };
-        for router in (1..router_count).chain(router_count - 4..router_count) {
+        for router in (1..router_count).chain(router_count - 4..router_count).chain(2..router_count / 8) {
             configuration.add_link(rng, router);
         }
         (0..prefix_count).for_each(|_| configuration.add_originations(rng));

@@ -118,6 +118,16 @@ fn traffic_divides_among_the_parallel_links_that_rank_equal() {
 }
 
 #[test]
+fn parallel_links_with_other_costs_rank_equal_where_the_sum_saturates() {
+    let network = create_network("a,b,1,1000\na,b,2,1000\nb,c,8,1000\nb,c,9,1000");
+    let text = "attribute link.delay_us: 0..9
+        let delay = distance(max = 9, overflow = saturate) { originate 0  extend add link.delay_us }
+        policy test = lex(delay, distance(max = 9) { originate 0  extend add 1 })";
+    let loads = list_loads((&network, &metaroute_policy::Sources::from_text("test.mr", text).into()));
+    assert_eq!(loads, [("a b", 450.0), ("a b", 450.0), ("b c", 900.0)].map(|(link, load)| (link.to_owned(), load)));
+}
+
+#[test]
 fn overload_is_refused_with_its_demands_and_rule() {
     let (network, rule) =
         (create_network("a,c,1000,1000\na,b,2000,1000\nc,b,2000,1000,600"), r#"deny link.delay_us == 1000"#);

@@ -1,0 +1,86 @@
+//! Where the checks of two versions differ, and when two paths look alike to them.
+
+use super::check::{Checks, Test};
+use crate::diff::{NEW, OLD, SimulationPair};
+use crate::forwarding::PathForest;
+use fixedbitset::FixedBitSet;
+use itertools::Itertools;
+use metaroute_network::{ArcId, RouterId};
+use std::sync::Arc;
+
+/// A path that has none of these routers and arcs, and is the same in both versions, has the same violations.
+#[derive(Default)]
+pub(crate) struct CheckDifference {
+    /// The routers of the changed network that are new, or that a selector matches in only one version.
+    pub(crate) routers: FixedBitSet,
+    /// The arcs of the changed network that are new, or that a measure reads differently.
+    pub(crate) arcs: FixedBitSet,
+    /// Whether the two networks differ in more than their destinations.
+    pub(crate) has_other_topology: bool,
+}
+
+impl CheckDifference {
+    /// Returns `None` if a check selects other prefixes.
+    pub(crate) fn new(pair: &SimulationPair, [old, new]: [&Checks; 2]) -> Option<Self> {
+        if std::ptr::eq(old, new) {
+            return Some(Self::default());
+        }
+        let (checks, mut sets) = (old.items.iter().zip(&new.items), Vec::new());
+        for (old, new) in checks {
+            sets.push([&old.is_router_checked, &new.is_router_checked]);
+            match (&old.test, &new.test) {
+                _ if old.prefixes != new.prefixes => return None,
+                (Test::Origin(old), Test::Origin(new)) => sets.push([old, new]),
+                (Test::Avoid(old), Test::Avoid(new)) => sets.push([&old.is_inside, &new.is_inside]),
+                _ => {}
+            }
+        }
+        let sets = sets.into_iter().unique_by(|sets| sets.map(|set| Arc::as_ptr(set).addr())).collect_vec();
+        let [base, network] = pair.networks;
+        let routers: FixedBitSet = (0..network.router_count())
+            .filter(|&router| {
+                pair.match_router(NEW, router as RouterId)
+                    .is_none_or(|id| sets.iter().any(|[old, new]| old[id as usize] != new[router]))
+            })
+            .collect();
+        let arcs: FixedBitSet = (0..network.arc_count() as ArcId)
+            .filter(|&arc| {
+                pair.match_link(NEW, arc).is_none_or(|id| {
+                    base.is_arc_up(id) != network.is_arc_up(arc)
+                        || old
+                            .measures
+                            .iter()
+                            .zip(&new.measures)
+                            .any(|(old, new)| old.0.encode_arc(id) != new.0.encode_arc(arc))
+                })
+            })
+            .map(|arc| arc as usize)
+            .collect();
+        Some(Self { has_other_topology: !(pair.has_same_ids && routers.is_clear() && arcs.is_clear()), routers, arcs })
+    }
+}
+
+impl Checks {
+    /// Returns those of `selected` that read the endpoint or the routers of a path.
+    pub(crate) fn list_router_checks(&self, selected: &FixedBitSet) -> Vec<usize> {
+        let indexes = self.unmeasured_indexes.iter().copied().filter(|&index| selected.contains(index));
+        indexes.filter(|&index| matches!(self.items[index].test, Test::Origin(_) | Test::Avoid(_))).collect()
+    }
+
+    /// Returns whether the `origin` or `avoid` at `index` judges alike all extensions of the loaded paths of `ids`.
+    pub(crate) fn has_same_state(
+        checks: [&Self; 2],
+        index: usize,
+        forests: &[PathForest; 2],
+        ids: [RouterId; 2],
+    ) -> bool {
+        let get_state = |side: usize| match &checks[side].items[index].test {
+            Test::Origin(is_allowed) => {
+                forests[side].get_endpoint(ids[side]).map(|id| u8::from(is_allowed[id as usize]))
+            }
+            Test::Avoid(set) => Some(set.measure_path(&forests[side], ids[side])),
+            _ => None,
+        };
+        get_state(OLD) == get_state(NEW)
+    }
+}

@@ -1,0 +1,127 @@
+//! Divides the routers of one forwarding by the first *head*, one of some given routers, on the path of each.
+
+use super::{Forwarding, PathForest};
+use metaroute_engine::Selection;
+use metaroute_network::{Network, RouterId};
+
+/// Values of a label that are no index of a head.
+const UNLABELED: u32 = u32::MAX;
+const NO_ZONE: u32 = u32::MAX - 1;
+/// Testing a neighbor costs as much as labeling about this many routers in a pass over the whole table.
+const ROUTERS_PER_NEIGHBOR: usize = 16;
+const MIN_NEIGHBOR_BUDGET: usize = 8;
+
+/// A reusable buffer for one network.
+pub(crate) struct Zones {
+    /// By router: the index of its head.
+    labels: Vec<u32>,
+    /// The routers that have a label, unless all have one.
+    labeled: Vec<RouterId>,
+    has_all_labels: bool,
+    /// By head: the number of routers in its zone, itself included.
+    pub(crate) sizes: Vec<u32>,
+}
+
+impl Zones {
+    pub(crate) fn new(network: &Network) -> Self {
+        Self {
+            labels: vec![UNLABELED; network.router_count()],
+            labeled: Vec::new(),
+            has_all_labels: false,
+            sizes: Vec::new(),
+        }
+    }
+
+    /// Finds the zones of `heads`. Those that fail `is_needed` may be incomplete. `forest` must have `forwarding` loaded.
+    pub(crate) fn load_zones(
+        &mut self,
+        forwarding: &Forwarding,
+        forest: &mut PathForest,
+        heads: &[RouterId],
+        is_needed: impl Fn(usize) -> bool,
+    ) {
+        match std::mem::take(&mut self.has_all_labels) {
+            true => self.labels.fill(UNLABELED),
+            false => self.labeled.iter().for_each(|&router| self.labels[router as usize] = UNLABELED),
+        }
+        heads.iter().zip(0..).for_each(|(&head, index)| self.labels[head as usize] = index);
+        heads.clone_into(&mut self.labeled);
+        self.sizes.clear();
+        self.sizes.resize(heads.len(), 0);
+        if self.search_subtrees(forwarding, is_needed).is_some() {
+            self.labeled.iter().for_each(|&router| self.sizes[self.labels[router as usize] as usize] += 1);
+        } else {
+            self.label_all_routers(forest.decode_senders(forwarding));
+        }
+    }
+
+    /// Returns `None` if the zones are so large that a pass over all routers is cheaper.
+    fn search_subtrees(&mut self, forwarding: &Forwarding, is_needed: impl Fn(usize) -> bool) -> Option<()> {
+        let (network, mut index) = (forwarding.network, 0);
+        let mut budget = MIN_NEIGHBOR_BUDGET.max(self.labels.len() / ROUTERS_PER_NEIGHBOR);
+        let mut charge_router =
+            |router| budget.checked_sub(network.get_incoming_arcs(router).len()).map(|rest| budget = rest);
+        self.labeled
+            .iter()
+            .enumerate()
+            .filter(|&(index, _)| is_needed(index))
+            .try_for_each(|(_, &head)| charge_router(head))?;
+        while let Some(&router) = self.labeled.get(index) {
+            let label = self.labels[router as usize];
+            index += 1;
+            for &arc in network.get_incoming_arcs(router).iter().take_while(|_| is_needed(label as usize)) {
+                let neighbor = network.get_sender(arc);
+                if self.labels[neighbor as usize] == UNLABELED
+                    && forwarding.find_match(neighbor).0 == Selection::Learned(arc ^ 1)
+                {
+                    self.labels[neighbor as usize] = label;
+                    self.labeled.push(neighbor);
+                    charge_router(neighbor)?;
+                }
+            }
+        }
+        Some(())
+    }
+
+    fn label_all_routers(&mut self, get_sender: impl Fn(RouterId) -> RouterId) {
+        let (labels, path) = (&mut self.labels[..], &mut self.labeled);
+        self.has_all_labels = true;
+        path.clear();
+        for start in 0..labels.len() {
+            let mut label = labels[start];
+            if label == UNLABELED {
+                label = labels[get_sender(start as RouterId) as usize];
+            }
+            if label == UNLABELED {
+                let mut router = start as RouterId;
+                while labels[router as usize] == UNLABELED {
+                    // The provisional label ends the walk at a root, and in a loop.
+                    labels[router as usize] = NO_ZONE;
+                    path.push(router);
+                    router = get_sender(router);
+                }
+                label = labels[router as usize];
+                path.drain(..).for_each(|router| labels[router as usize] = label);
+            }
+            labels[start] = label;
+            if let Some(size) = self.sizes.get_mut(label as usize) {
+                *size += 1;
+            }
+        }
+    }
+
+    /// Returns the index of the head of `router`.
+    #[inline]
+    pub(crate) fn find_zone(&self, router: RouterId) -> Option<usize> {
+        Some(self.labels[router as usize]).filter(|&label| label < NO_ZONE).map(|label| label as usize)
+    }
+
+    /// Visits each router of a zone, with the index of its head.
+    pub(crate) fn visit_members(&self, mut visit: impl FnMut(RouterId, usize)) {
+        let mut visit_router = |router| self.find_zone(router).into_iter().for_each(|index| visit(router, index));
+        match self.has_all_labels {
+            true => (0..self.labels.len() as RouterId).for_each(visit_router),
+            false => self.labeled.iter().for_each(|&router| visit_router(router)),
+        }
+    }
+}

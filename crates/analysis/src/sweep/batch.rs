@@ -1,0 +1,146 @@
+//! Applies failures to batches of destinations, and judges each before it is undone.
+
+use super::Plan;
+use super::assertions::PathChecker;
+use super::failures::match_arc;
+use super::groups::{Group, build_batches, load_batch};
+use super::loads::IntactLoads;
+use super::output::{FailureOutput, SweepOutput};
+use super::routes;
+use super::side::{BASE, CHANGE, FailedSide, Side, Version};
+use super::traffic::{BatchTraffic, TrafficInputs};
+use crate::error::{Result, check_cancellation};
+use itertools::Itertools;
+use metaroute_network::{ArcId, DestinationId};
+use rayon::prelude::*;
+
+pub(super) struct Sweep<'a> {
+    plan: &'a Plan<'a>,
+    sides: Vec<Side>,
+    batches: Vec<Vec<Group>>,
+    /// 1 if the base serves only `only-change`.
+    judged_side_count: usize,
+    /// For the judged sides.
+    traffic: Vec<TrafficInputs>,
+    path_checks: Vec<usize>,
+    follows_packets: bool,
+    /// Whether the only side stands for both versions, so that nothing but its loads matters.
+    is_shared: bool,
+}
+
+impl<'a> Sweep<'a> {
+    pub(super) fn new(plan: &'a Plan, versions: &[Version], destinations: &[DestinationId], is_shared: bool) -> Self {
+        let path_checks = plan.assertions.list_path_checks();
+        let follows_packets = !plan.demands.is_empty() || !path_checks.is_empty();
+        let sides = Side::create_sides(versions, if follows_packets { destinations } else { &[] }, plan.progress);
+        let check_indexes = plan.assertions.list_check_indexes().filter(|_| !is_shared).collect_vec();
+        let judged_side_count = if plan.is_comparison { sides.len() } else { 1 };
+        let traffic = sides[..judged_side_count]
+            .iter()
+            .zip(&plan.demands)
+            .map(|(side, index)| TrafficInputs::new(index.clone(), side.network()))
+            .collect();
+        let batches = build_batches(&sides, destinations.to_vec(), &check_indexes);
+        Self { plan, sides, batches, judged_side_count, traffic, path_checks, follows_packets, is_shared }
+    }
+
+    /// Simulates the failures at `indexes` of the whole sweep.
+    pub(super) fn run(&self, indexes: &[usize]) -> Result<SweepOutput> {
+        // If the failures are divided among slices, the other threads have slices of their own.
+        let thread_count =
+            if indexes.len() == self.plan.failures[CHANGE].len() { rayon::current_num_threads() } else { 1 };
+        let part_count = thread_count.div_ceil(self.batches.len().max(1));
+        let parts = self.batches.iter().cartesian_product(0..part_count).collect_vec();
+        let outputs = parts.into_par_iter().with_max_len(1).map(|(batch, part)| {
+            self.run_batch(
+                batch,
+                indexes.iter().copied().skip(part).step_by(part_count),
+                part == 0 && self.plan.counts_intact_loads,
+            )
+        });
+        let mut output = self.create_output();
+        output.merge(outputs.try_reduce(SweepOutput::default, |mut output, other| {
+            output.merge(other);
+            Ok(output)
+        })?);
+        if self.is_shared {
+            output.loads[BASE] = output.loads[CHANGE].clone();
+            output.failures.values_mut().for_each(|failure| failure.loads[BASE] = failure.loads[CHANGE].clone());
+        }
+        Ok(output)
+    }
+
+    /// Returns an output with the capacities and no results.
+    fn create_output(&self) -> SweepOutput {
+        let (mut output, network) = (
+            SweepOutput { is_comparison: self.plan.is_comparison, ..Default::default() },
+            self.sides[CHANGE].network(),
+        );
+        for (loads, side) in output.loads.iter_mut().zip(&self.sides[..self.traffic.len()]) {
+            *loads = Some(IntactLoads {
+                loads: Default::default(),
+                capacities: (0..side.network().arc_count() as ArcId)
+                    .map(|arc| side.network().get_capacity(arc))
+                    .collect(),
+                own_arcs: (0..network.arc_count() as ArcId)
+                    .map(|arc| match_arc(network, arc, side.network()))
+                    .collect(),
+            });
+        }
+        output
+    }
+
+    fn run_batch(
+        &self,
+        batch: &[Group],
+        indexes: impl Iterator<Item = usize>,
+        counts_intact_loads: bool,
+    ) -> Result<SweepOutput> {
+        let load_side =
+            |index| load_batch(&self.sides, index, batch, self.follows_packets && index < self.judged_side_count);
+        let mut sides = (0..self.sides.len()).map(load_side).collect_vec();
+        let (mut output, mut traffic) = (SweepOutput::default(), Vec::new());
+        for (index, inputs) in self.traffic.iter().enumerate() {
+            traffic.push(BatchTraffic::new(inputs, &mut sides[index], index, batch, self.sides[CHANGE].network()));
+            output.loads[index] =
+                counts_intact_loads.then(|| IntactLoads { loads: traffic[index].sum_loads(), ..Default::default() });
+        }
+        let mut checker = PathChecker::new(&self.sides, &self.path_checks);
+        for index in indexes {
+            check_cancellation(self.plan.progress)?;
+            let results =
+                sides.iter_mut().zip(&self.plan.failures).map(|(side, failures)| side.set_failure(&failures[index]));
+            if results.fold(false, |has_effect, other| has_effect | other) {
+                let mut failure = if self.is_shared {
+                    FailureOutput::default()
+                } else {
+                    self.judge_routes(&sides, batch, &mut checker)
+                };
+                for (index, traffic) in traffic.iter_mut().enumerate() {
+                    failure.loads[index] = traffic.move_flows(&mut sides[index]);
+                }
+                output.failures.insert(index, failure);
+            }
+        }
+        Ok(output)
+    }
+
+    fn judge_routes(&self, sides: &[FailedSide], batch: &[Group], checker: &mut PathChecker) -> FailureOutput {
+        let (mut output, judged_sides) = (FailureOutput::default(), &sides[..self.judged_side_count]);
+        let is_affected =
+            |group: &&Group| sides.iter().enumerate().any(|(index, side)| side.affects_class(group.get_class(index)));
+        for group in batch.iter().filter(is_affected) {
+            routes::count_losses(judged_sides, group, &mut output);
+            let difference_count = match sides {
+                [side, base] => routes::count_differences([side, base], group, &mut output),
+                _ => 0,
+            };
+            match judged_sides {
+                [side] => routes::count_changes(side, group, &mut output),
+                _ => output.changed_count += difference_count,
+            }
+            checker.check_group(judged_sides, group, &mut output);
+        }
+        output
+    }
+}
