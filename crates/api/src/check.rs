@@ -38,7 +38,8 @@ pub fn check_stored_policy(sources: &Sources) -> ApiResult<(Policy, Verdict)> {
 }
 
 fn prove_policy(policy: Policy) -> ApiResult<(Policy, Verdict)> {
-    let report = check_root(&policy);
+    let (report, compatibility_key) = check_root(&policy);
+    compatibility_key.into_iter().for_each(|key| crate::compatibility::cache_signature(&policy, key));
     let properties = report.properties.list_verdicts().map(|(name, value)| (name.replace(' ', "_"), value.to_string()));
     let diagnostics: Vec<_> = report.diagnostics.into_iter().map(|diagnostic| diagnostic.rendered).collect();
     let verdict = Verdict {

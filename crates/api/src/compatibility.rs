@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use metaroute_policy::memo::{Memoized, get_or_try_compute};
-use metaroute_policy::{Sources, compile};
+use metaroute_policy::memo::{Memoized, get_or_compute, get_or_try_compute};
+use metaroute_policy::{Policy, Sources, compile};
 use metaroute_prover::{compute_compatibility_key, find_incompatibility};
 
 use crate::{ApiError, ApiResult, get_cancellation};
@@ -18,12 +18,21 @@ impl Memoized for Signature {
     }
 }
 
+impl Signature {
+    fn new(policy: &Policy, key: String) -> Self {
+        Self(key, policy.program.components.iter().map(|component| component.name.clone()).collect())
+    }
+}
+
+/// Caches the signature of an accepted `policy`, whose compatibility key is `key`.
+pub(crate) fn cache_signature(policy: &Policy, key: String) {
+    get_or_compute(&(&policy.sources.root, &policy.sources.files), || Signature::new(policy, key));
+}
+
 /// Returns `None` if the policy does not compile.
 fn get_signature(sources: &Sources) -> Option<Arc<Signature>> {
     get_or_try_compute(&(&sources.root, &sources.files), || {
-        let policy = compile(sources).ok()?;
-        let names = policy.program.components.iter().map(|component| component.name.clone()).collect();
-        Some(Signature(compute_compatibility_key(&policy), names))
+        compile(sources).ok().map(|policy| Signature::new(&policy, compute_compatibility_key(&policy)))
     })
 }
 

@@ -99,8 +99,19 @@ impl PrefixList {
             let covered = PrefixRange { max_length: range.prefix.max_prefix_len(), ..range };
             (covered, Authorization { asn, max_length: range.max_length })
         };
-        let mut entries = vrps.into_iter().map(create_entry).collect_vec();
-        entries.sort_unstable_by(|left, right| left.0.compare(&right.0).then(left.1.cmp(&right.1)));
+        let get_leading_bits = |range: &PrefixRange| {
+            let (family, address) = split_prefix(&range.prefix);
+            (family as u64) << 31 | (address >> 97) as u64
+        };
+        // Sorting words that hold the leading bits and an index first is several times faster than sorting the entries.
+        let vrps = vrps.into_iter().collect_vec();
+        let keys =
+            vrps.iter().zip(0..).map(|((_, range), index)| get_leading_bits(range) << 32 | index).sorted_unstable();
+        let mut entries = keys.map(|key| create_entry(vrps[key as u32 as usize])).collect_vec();
+        poll_cancellation();
+        for group in entries.chunk_by_mut(|left, right| get_leading_bits(&left.0) == get_leading_bits(&right.0)) {
+            group.sort_unstable_by(|left, right| left.0.compare(&right.0).then(left.1.cmp(&right.1)));
+        }
         entries.dedup();
         let (ranges, authorizations) = entries.into_iter().unzip();
         Self::from_sorted(name, ranges, authorizations)

@@ -10,7 +10,7 @@ use ipnet::Ipv4Net;
 use itertools::Itertools;
 use metaroute_policy::memo::clear_cache;
 use metaroute_policy::{Sources, compile};
-use metaroute_prover::{check, check_root, compute_compatibility_key};
+use metaroute_prover::{check, check_root};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -70,7 +70,7 @@ fn build_large_policies(rule_count: u32) -> [(&'static str, Sources); 6] {
 /// What the leader computes for a verdict. Returns the times of the compiler and of the prover.
 fn time_verdict(sources: &Sources) -> [Duration; 2] {
     let (policy, compile_time) = measure_time(|| compile(sources).unwrap());
-    [compile_time, measure_time(|| check_root(&policy).accepted.then(|| compute_compatibility_key(&policy))).1]
+    [compile_time, measure_time(|| check_root(&policy)).1]
 }
 
 fn measure_time<T>(run: impl FnOnce() -> T) -> (T, Duration) {

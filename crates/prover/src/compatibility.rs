@@ -14,11 +14,11 @@ use metaroute_policy::{
 
 use crate::abstraction::DataMode;
 use crate::composition::derive_effect;
+use crate::decision::Version;
 use crate::encode::Layout;
 use crate::invariant::Verifier;
-use crate::proof::decide_verdict;
 use crate::summary::Effect;
-use crate::{Cancellation, Cancelled, Finding, Invariant};
+use crate::{Cancellation, Cancelled, Invariant};
 
 /// Returns `None` if `policy` is proved compatible with `base`, and otherwise a warning at the culprit in `policy`.
 pub fn find_incompatibility(
@@ -40,8 +40,7 @@ pub fn find_incompatibility(
 /// Canonical text of the order of an accepted policy's weights, and of what its proof assumes about them. Any number
 /// of policies with equal keys are safe together, if components correspond by position and symbols by text.
 pub fn compute_compatibility_key(policy: &Policy) -> String {
-    let version = Version::new(policy);
-    version.format_key(&version.find_invariant().unwrap_or_default())
+    Version::new(policy).format_key()
 }
 
 /// The first component of `new` that ranks differently, if it has one, and the difference in words.
@@ -76,9 +75,8 @@ fn find_proof_gap(new: &Version, old: &Version) -> Option<&'static str> {
     let is_shared = |owner: &Version, invariant| {
         [new, old].iter().all(|version| version.is_safe_for_any_members(invariant, owner.policy))
     };
-    let is_proved = new.format_key(&new_invariant) == old.format_key(&old_invariant)
-        || is_shared(old, &old_invariant)
-        || is_shared(new, &new_invariant);
+    let is_proved =
+        new.format_key() == old.format_key() || is_shared(old, &old_invariant) || is_shared(new, &new_invariant);
     (!is_proved).then_some("one version may yield a weight that the other's proof excludes")
 }
 
@@ -91,20 +89,10 @@ impl Memoized for IsVerified {
     }
 }
 
-struct Version<'a> {
-    policy: &'a Policy,
-    layout: Layout<'a>,
-}
-
-impl<'a> Version<'a> {
-    fn new(policy: &'a Policy) -> Self {
-        Self { policy, layout: Layout::new(&policy.program, &policy.algebra) }
-    }
-
+impl Version<'_> {
     /// Returns `None` if the policy is rejected.
     fn find_invariant(&self) -> Option<Invariant> {
-        let ([_, strictly_monotonic], invariant) = decide_verdict(&self.layout, self.policy);
-        matches!(strictly_monotonic, Finding::Holds).then(|| invariant.unwrap_or_default())
+        self.decision.is_accepted().then(|| self.decision.invariant.clone())
     }
 
     /// Whether `invariant`, from the proof of `owner`, proves this policy even if another version adds members to
@@ -128,11 +116,12 @@ impl<'a> Version<'a> {
             || get_or_compute(&(rules, Some(&program.prefix_lists)), || verify(DataMode::Exact)).0
     }
 
-    fn format_key(&self, invariant: &Invariant) -> String {
+    pub(crate) fn format_key(&self) -> String {
+        let invariant = &self.decision.invariant;
         let (program, ids) = (&self.policy.program, self.policy.algebra.components.clone());
         let mut lines = ids.clone().map(|id| self.format_order(id)).collect_vec();
         lines.extend(invariant.format_with_names(program, |id| id.to_string()));
-        if !self.is_safe_for_any_members(invariant, self.policy) {
+        if !self.decision.holds_for_any_members && !self.is_safe_for_any_members(invariant, self.policy) {
             lines.extend(ids.filter_map(|id| self.format_members(id)));
         }
         lines.join("\n")

@@ -22,6 +22,7 @@ mod budget;
 mod circuit;
 mod compatibility;
 mod composition;
+mod decision;
 mod encode;
 mod exploration;
 mod invariant;

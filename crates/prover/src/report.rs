@@ -7,6 +7,7 @@ use metaroute_policy::{Algebra, DiagnosticReport, Location, Policy};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::decision::Version;
 use crate::proof::prove_to_depth;
 use crate::{Proof, Rejection, prove};
 
@@ -107,8 +108,10 @@ pub fn check(policy: &Policy) -> CheckReport {
 }
 
 /// As [`check`], but the derivation has no sub-expressions, whose properties can take much longer than the verdict.
-pub fn check_root(policy: &Policy) -> CheckReport {
-    build_report(policy, prove_to_depth(policy, 0))
+/// Also returns the [`crate::compute_compatibility_key`] of an accepted policy.
+pub fn check_root(policy: &Policy) -> (CheckReport, Option<String>) {
+    let version = Version::new(policy);
+    (build_report(policy, prove_to_depth(&version, 0)), version.decision.is_accepted().then(|| version.format_key()))
 }
 
 fn build_report(policy: &Policy, proof: Proof) -> CheckReport {

@@ -4,7 +4,7 @@
 use itertools::Itertools;
 use metaroute_policy::memo::clear_cache;
 use metaroute_policy::{Sources, compile, compile_submission};
-use metaroute_prover::{check_root, compute_compatibility_key};
+use metaroute_prover::check_root;
 use metaroute_testing::{create_rng, for_each_seed};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -50,7 +50,7 @@ fn build_sources(choices: &[usize]) -> Sources {
 
 fn describe_results(sources: &Sources) -> String {
     let submission_errors = compile_submission(sources).err();
-    let stored = compile(sources).map(|policy| (check_root(&policy), compute_compatibility_key(&policy), policy));
+    let stored = compile(sources).map(|policy| (check_root(&policy), policy));
     format!("{submission_errors:?} {stored:?}")
 }
 

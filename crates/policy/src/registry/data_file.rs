@@ -7,6 +7,7 @@ use ipnet::IpNet;
 use itertools::Itertools;
 use rayon::prelude::*;
 
+use super::stored_vrps::{CSV_ROW, JSON_ROW};
 use super::{bgpq4, is_json, rpki};
 use crate::PrefixRange;
 use crate::parallel::run_in_pool;
@@ -66,11 +67,11 @@ pub(crate) fn normalize_vrps(path: &str, text: &str) -> Result<String, String> {
 }
 
 impl DataFormat {
-    fn from_vrp_path(path: &str) -> Self {
+    pub(super) fn from_vrp_path(path: &str) -> Self {
         if is_json(path) { Self::VrpJson } else { Self::VrpCsv }
     }
 
-    fn get_separator(&self) -> &'static str {
+    pub(super) fn get_separator(&self) -> &'static str {
         if *self == Self::VrpCsv { "\n" } else { ",\n" }
     }
 
@@ -78,13 +79,13 @@ impl DataFormat {
     fn render_rows(&self, records: impl Iterator<Item = DataRecord>) -> String {
         let (mut rows, mut prefix_text, [mut asn_text, mut min_text, mut max_text]) =
             (String::new(), String::new(), [itoa::Buffer::new(); 3]);
+        let row = if *self == Self::VrpCsv { CSV_ROW } else { JSON_ROW };
         for DataRecord { asn, range } in records {
             format_prefix(range.prefix, &mut prefix_text);
             let (asn, prefix, max) =
                 (asn_text.format(asn.unwrap_or(0)), prefix_text.as_str(), max_text.format(range.max_length));
             let pieces: &[&str] = match self {
-                Self::VrpCsv => &["AS", asn, ",", prefix, ",", max],
-                Self::VrpJson => &[r#"{"asn":"#, asn, r#","prefix":""#, prefix, r#"","maxLength":"#, max, "}"],
+                Self::VrpCsv | Self::VrpJson => &[row[0], asn, row[1], prefix, row[2], max, row[3]],
                 _ if range.max_length == range.prefix.prefix_len() => &[r#"{"prefix":""#, prefix, r#"","exact":true}"#],
                 _ => &[
                     r#"{"prefix":""#,
@@ -101,13 +102,17 @@ impl DataFormat {
         rows
     }
 
-    /// `chunks` are results of [`Self::render_rows`].
-    fn render_file(&self, chunks: &[String]) -> String {
-        let (mut text, footer) = match self {
+    pub(super) fn get_header_and_footer(&self) -> (String, &'static str) {
+        match self {
             Self::VrpCsv => ("ASN,IP Prefix,Max Length\n".to_owned(), "\n"),
             Self::VrpJson => ("{\"roas\":[\n".to_owned(), "\n]}\n"),
             Self::Bgpq4 { list_name } => (format!("{{{}:[\n", serde_json::json!(list_name)), "\n]}\n"),
-        };
+        }
+    }
+
+    /// `chunks` are results of [`Self::render_rows`].
+    fn render_file(&self, chunks: &[String]) -> String {
+        let (mut text, footer) = self.get_header_and_footer();
         let (header_length, body_length) = (text.len(), chunks.iter().map(String::len).sum::<usize>());
         text.reserve_exact(body_length + footer.len());
         text.extend(chunks.iter().map(String::as_str));

@@ -6,6 +6,7 @@
 pub(crate) mod bgpq4;
 mod data_file;
 pub(crate) mod rpki;
+mod stored_vrps;
 
 use compact_str::CompactString;
 use ipnet::IpNet;
@@ -44,6 +45,7 @@ fn deserialize_prefix<'de, D: Deserializer<'de>>(deserializer: D) -> Result<IpNe
     parse_prefix_text(&CompactString::deserialize(deserializer)?).ok_or_else(|| D::Error::custom("invalid prefix"))
 }
 
+#[inline]
 fn build_range(prefix: IpNet, min_length: u8, max_length: u8) -> Result<PrefixRange, String> {
     if prefix != prefix.trunc() {
         Err(format!("the prefix {prefix} has host bits set"))

@@ -5,6 +5,7 @@ use metaroute_csv::{CsvFile, CsvProblem, Row, RowProblem, normalize_file};
 use rayon::prelude::*;
 use serde::Deserialize;
 
+use super::stored_vrps::parse_stored_vrps;
 use super::{Entries, build_range, is_json, parse_json};
 use crate::parallel::{MIN_PARALLEL_BYTES, run_in_pool};
 use crate::prefix_list::split_prefix;
@@ -44,10 +45,13 @@ enum Asn {
 
 /// The payloads of the file `path`, sorted and distinct.
 pub(crate) fn parse_vrps(path: &str, text: &str) -> Result<Entries<Vrp>, String> {
+    if let Some(items) = parse_stored_vrps(path, text) {
+        return Ok(Entries { items, defect: None });
+    }
     run_in_pool(text.len() >= MIN_PARALLEL_BYTES, || parse_export(path, text))
 }
 
-fn parse_export(path: &str, text: &str) -> Result<Entries<Vrp>, String> {
+pub(super) fn parse_export(path: &str, text: &str) -> Result<Entries<Vrp>, String> {
     let mut vrps =
         if is_json(path) { Entries { items: parse_json_export(text)?, defect: None } } else { parse_csv_export(text)? };
     if vrps.items.is_empty() {
@@ -67,7 +71,8 @@ fn parse_asn(text: &str) -> Option<u32> {
     number.map_or(text, |(_, digits)| digits).parse().ok()
 }
 
-fn build_vrp(asn: u32, prefix: IpNet, max_length: u8) -> Result<Vrp, String> {
+#[inline]
+pub(super) fn build_vrp(asn: u32, prefix: IpNet, max_length: u8) -> Result<Vrp, String> {
     Ok(Vrp { asn, range: build_range(prefix, prefix.prefix_len(), max_length)? })
 }
 

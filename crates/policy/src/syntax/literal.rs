@@ -164,8 +164,25 @@ impl Parser<'_> {
 }
 
 /// Parses a prefix in CIDR form, which may have host bits set.
+#[inline]
 pub(crate) fn parse_prefix_text(text: &str) -> Option<IpNet> {
-    parse_ipv4_prefix(text).or_else(|| text.parse().ok())
+    parse_ipv4_prefix(text).or_else(|| parse_ipv6_prefix(text)).or_else(|| text.parse().ok())
+}
+
+/// Parses a valid `GROUP:GROUP::/LENGTH`, the form of nearly every IPv6 prefix, in one pass.
+fn parse_ipv6_prefix(text: &str) -> Option<IpNet> {
+    let (mut rest, mut groups) = (text.as_bytes(), [0u16; 8]);
+    for index in 0..6 {
+        let (digits, after) = rest.split_at(rest.iter().take(4).take_while(|byte| byte.is_ascii_hexdigit()).count());
+        let values = digits.iter().filter_map(|&digit| char::from(digit).to_digit(16));
+        groups[index] = values.reduce(|group, value| group << 4 | value)? as u16;
+        rest = after.strip_prefix(b":")?;
+        if let Some(length) = rest.strip_prefix(b":/") {
+            let (length, _) = split_decimal(length).filter(|(_, trailing)| trailing.is_empty())?;
+            return IpNet::new(groups.into(), length).ok();
+        }
+    }
+    None
 }
 
 /// Parses a valid `A.B.C.D/LENGTH` in one pass. Such prefixes are most of a large policy's text, and the parser of

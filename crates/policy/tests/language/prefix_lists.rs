@@ -64,8 +64,8 @@ fn generate_range() -> impl Strategy<Value = PrefixRange> {
 
 proptest! {
     #[test]
-    fn ipv4_syntax_agrees_with_the_library(text in r"([0-2]?[0-9]{1,2}\.){3}(0{0,4}|256)/(0?(24|32)|33|)") {
-        let expected = text.parse::<IpNet>().ok();
+    fn prefix_syntax_agrees_with_the_library(text in r"([0-2]?[0-9]{1,2}\.){3}(0{0,4}|256)/(0?(24|32)|33|)|([09aF]{1,5}:){1,8}:?/(0?128|127|129|)") {
+        let expected = text.parse::<IpNet>().ok().filter(|prefix| *prefix == prefix.trunc());
         let policy = compile(&Sources::from_text("test.mr", build_filter("", &format!("deny prefix in [{text}]"))));
         prop_assert_eq!(policy.ok().map(|policy| policy.program.prefix_lists[0].ranges()[0].prefix), expected);
     }

@@ -174,6 +174,11 @@ impl<T: Copy> NodeTable<T> {
         *self.0.get(formula.get_node_index())?
     }
 
+    /// The nodes that have a value.
+    pub(super) fn list_formulas(&self) -> impl Iterator<Item = Formula> {
+        self.0.iter().zip(0..).filter_map(|(value, index)| value.map(|_| Formula(index * 2)))
+    }
+
     /// Returns `value`.
     pub(super) fn insert(&mut self, formula: Formula, value: T) -> T {
         let index = formula.get_node_index();

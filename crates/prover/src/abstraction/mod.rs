@@ -18,11 +18,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use metaroute_policy::limits::MAX_INTEGER;
-use metaroute_policy::{Comparison, ComponentId, Condition, Operand, Program, Source, Value};
+use metaroute_policy::{Comparison, ComponentId, ComponentKind, Condition, Operand, Program, Source, Value};
 
 use crate::budget::Budget;
 use crate::circuit::Bit;
 use crate::encode::{Encoder, Layout};
+use crate::summary::reads_components;
 use crate::violation::Property;
 use crate::{Finding, Invariant, Violation};
 use formula::{Formula, Formulas, Node, NodeTable};
@@ -103,6 +104,21 @@ impl<'a> Abstraction<'a> {
             }
             finding => finding,
         }
+    }
+
+    /// Whether the solver may have seen a set or sequence. If not, all that it proved holds for any domain of members.
+    pub(crate) fn reads_members(&self) -> bool {
+        let is_collection = |&id: &ComponentId| {
+            matches!(
+                self.layout.program.components[id].kind,
+                ComponentKind::Tags { .. } | ComponentKind::Sequence { .. }
+            )
+        };
+        let atoms = list_atoms(&self.preconditions.formulas, self.tracked_atoms.list_formulas());
+        self.scope
+            .clone()
+            .filter(is_collection)
+            .any(|id| atoms.iter().any(|atom| reads_components(atom, &(id..id + 1))))
     }
 
     /// Returns `Fails` with a solution of `goal`, which is `guess` if possible, or `Holds` if there is none.

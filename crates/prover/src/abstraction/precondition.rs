@@ -68,6 +68,9 @@ impl<'a> Preconditions<'a> {
                     let [improves, ties] =
                         [Fact::Improves, Fact::Ties].map(|fact| self.build_fact(id, Phase::Extend, fact));
                     cases.extend([(improves, true), (!ties, false)]);
+                    if ties == Formula::FALSE {
+                        break;
+                    }
                 }
                 self.formulas.build_list(cases, property == Property::StrictlyMonotonic)
             }
@@ -126,6 +129,9 @@ impl<'a> Preconditions<'a> {
         let component = &self.reduced.components[id];
         let action = if phase == Phase::Originate { &component.originate } else { &component.extend };
         let summarizer = Summarizer::new(self.layout.program, id, self.scope.clone());
+        if summarizer.has_one_rank() && matches!(fact, Fact::Improves | Fact::Ties) {
+            return held_before;
+        }
         let mut pass = Pass { id, fact: &fact, summarizer, transfers: HashMap::default() };
         let Transfer { generates, preserves } = self.lower_action(&mut pass, action, Guard::UNBOUNDED, true);
         let formula = self.formulas.build_list([(generates, true), (!preserves, false), (held_before, true)], false);

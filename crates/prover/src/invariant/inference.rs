@@ -20,7 +20,7 @@ const MAX_BRANCH_COUNT: usize = 32;
 /// The error is a violation that no clause excludes, if the search ended with one.
 pub(crate) fn infer_invariant(
     layout: &Layout,
-    mut verifier: Verifier,
+    verifier: &mut Verifier,
     reachable: &[Weight],
 ) -> Result<Invariant, Option<Violation>> {
     let program = layout.program;
@@ -30,7 +30,7 @@ pub(crate) fn infer_invariant(
     reachable.iter().for_each(|weight| learner.include_weight(weight));
     for _ in 0..MAX_ITERATION_COUNT {
         match verifier.verify_invariant(&learner.invariant) {
-            Ok(()) => return Ok(remove_redundant_clauses(learner.invariant, &mut verifier)),
+            Ok(()) => return Ok(remove_redundant_clauses(learner.invariant, verifier)),
             Err(Failure::Origination(weight)) => learner.include_weight(&weight),
             Err(Failure::Escape { violation, after }) => {
                 let (invariant, context) = (learner.invariant.clone(), violation.to_context(program));

@@ -32,7 +32,7 @@ pub(crate) enum Failure {
 pub(crate) struct Verifier<'a> {
     layout: &'a Layout<'a>,
     algebra: &'a Algebra,
-    abstraction: Abstraction<'a>,
+    pub abstraction: Abstraction<'a>,
     mode: DataMode,
     budget: Budget,
 }

@@ -1,0 +1,122 @@
+//! Whether a policy is accepted.
+
+use metaroute_policy::ir::compute_fingerprint;
+use metaroute_policy::memo::{Memoized, get_or_compute};
+use metaroute_policy::{Algebra, Policy};
+
+use crate::abstraction::DataMode;
+use crate::budget::{Budget, WORK_LIMIT};
+use crate::composition::derive_effect;
+use crate::encode::Layout;
+use crate::exploration::explore_routes;
+use crate::invariant::{Failure, Verifier, infer_invariant};
+use crate::search::Search;
+use crate::summary::Effect;
+use crate::{Finding, Invariant, Violation};
+
+/// An estimate of the memory of an invariant or a witness.
+const PROOF_BYTES: usize = 16 << 10;
+
+/// A policy with its verdict.
+pub(crate) struct Version<'a> {
+    pub policy: &'a Policy,
+    pub layout: Layout<'a>,
+    pub decision: Decision,
+}
+
+impl<'a> Version<'a> {
+    pub(crate) fn new(policy: &'a Policy) -> Self {
+        let layout = Layout::new(&policy.program, &policy.algebra);
+        Self { policy, decision: decide_verdict(&layout, &policy.algebra), layout }
+    }
+}
+
+/// The verdict on a whole policy.
+#[derive(Clone)]
+pub(crate) struct Decision {
+    /// For monotonicity and for strict monotonicity.
+    pub findings: [Finding; 2],
+    /// Empty unless the findings need one.
+    pub invariant: Invariant,
+    /// The proof is known to assume nothing about the domains of sets and sequences.
+    pub holds_for_any_members: bool,
+}
+
+impl Decision {
+    fn from_findings(findings: [Finding; 2]) -> Self {
+        Self { findings, invariant: Invariant::default(), holds_for_any_members: false }
+    }
+
+    fn accept_on(invariant: Invariant, holds_for_any_members: bool) -> Self {
+        Self { findings: [Finding::Holds, Finding::Holds], invariant, holds_for_any_members }
+    }
+
+    pub(crate) fn is_accepted(&self) -> bool {
+        matches!(self.findings[1], Finding::Holds)
+    }
+}
+
+/// The result of [`prove_for_any_data`].
+struct AnyDataProof(Option<Decision>);
+/// The result of [`decide_with_data`].
+struct ExactDecision(Decision);
+
+impl Memoized for AnyDataProof {
+    fn count_bytes(&self) -> usize {
+        PROOF_BYTES
+    }
+}
+
+impl Memoized for ExactDecision {
+    fn count_bytes(&self) -> usize {
+        PROOF_BYTES
+    }
+}
+
+/// Proves nothing twice: not for the same policy, nor usually after an edit of its comments, names or lists.
+fn decide_verdict(layout: &Layout, algebra: &Algebra) -> Decision {
+    let effect = derive_effect(layout.program, algebra);
+    if effect == Effect::Worsens {
+        return Decision::accept_on(Invariant::default(), true);
+    }
+    let rules = compute_fingerprint(&(layout, effect));
+    get_or_compute(&rules, || AnyDataProof(prove_for_any_data(layout, algebra))).0.clone().unwrap_or_else(|| {
+        let input = (rules, &layout.program.prefix_lists);
+        get_or_compute(&input, || ExactDecision(decide_with_data(layout, algebra))).0.clone()
+    })
+}
+
+fn decide_with_data(layout: &Layout, algebra: &Algebra) -> Decision {
+    let (monotonic, violation) = match Search::new(layout, algebra, true).decide_monotonicity(&mut Budget(WORK_LIMIT)) {
+        [monotonic, Finding::Fails(violation)] => (monotonic, violation),
+        findings => return Decision::from_findings(findings),
+    };
+    let explore = |seed: &Violation| explore_routes(layout.program, seed, matches!(monotonic, Finding::Fails(_)));
+    let exploration = explore(&violation);
+    let violation = match exploration.violation {
+        Some(reachable) => reachable,
+        None => {
+            match infer_invariant(layout, &mut Verifier::new(layout, algebra, DataMode::Exact), &exploration.weights) {
+                Ok(invariant) => return Decision::accept_on(invariant, false),
+                Err(Some(remaining)) => explore(&remaining).violation.unwrap_or(remaining),
+                Err(None) => violation,
+            }
+        }
+    };
+    Decision::from_findings([monotonic, Finding::Fails(violation)])
+}
+
+/// Proves the policy strictly monotonic without reading any list, so that no edit of a list can change the result.
+fn prove_for_any_data(layout: &Layout, algebra: &Algebra) -> Option<Decision> {
+    let mut verifier = Verifier::new(layout, algebra, DataMode::Unconstrained);
+    let invariant = match verifier.verify_invariant(&Invariant::default()) {
+        Ok(()) => Invariant::default(),
+        Err(Failure::Violation(seed)) => {
+            let exploration =
+                Some(explore_routes(layout.program, &seed, false)).filter(|found| found.violation.is_none())?;
+            infer_invariant(layout, &mut verifier, &exploration.weights).ok()?
+        }
+        Err(_) => return None,
+    };
+    Some(Decision::accept_on(invariant, !verifier.abstraction.reads_members()))
+}
