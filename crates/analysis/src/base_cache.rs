@@ -1,5 +1,6 @@
 //! Keeps converged bases between dry runs.
 
+use crate::cache::lock_computation;
 use crate::derivation::{build_model, derive_model, derive_simulation, is_model_of, is_simulation_of};
 use crate::error::{Result, check_cancellation};
 use crate::slice::list_base_destinations;
@@ -56,7 +57,10 @@ impl BaseCache {
         let destinations = list_base_destinations(network, changed_network, destinations, slice);
         let is_match = |simulation: &Simulation| is_simulation_of(simulation, policy, network, &destinations);
         let key = Key { slice, has_events: network.has_events_in_force() };
-        if let Some(base) = self.bases.get(&key).filter(|base| is_match(&base.simulation)) {
+        let find_base = || self.bases.get(&key).filter(|base| is_match(&base.simulation));
+        let _lock =
+            find_base().is_none().then(|| lock_computation((std::ptr::from_ref(self), key, &policy.sources.files)));
+        if let Some(base) = find_base() {
             return Ok(base);
         }
         let nearest = self.find_nearest(key);

@@ -1,8 +1,35 @@
 //! Cache lookups that are safe on a rayon pool.
 
 use crate::error::Result;
-use quick_cache::sync::Cache;
-use std::hash::Hash;
+use metaroute_policy::poll_cancellation;
+use quick_cache::sync::{Cache, GuardResult};
+use std::cell::Cell;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::{sync::LazyLock, time::Duration};
+
+const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+thread_local! {
+    static IS_BACKGROUND_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// States that the calling thread runs at idle priority, so that no other job waits for its results.
+pub fn mark_background_thread() {
+    IS_BACKGROUND_THREAD.set(true);
+}
+
+/// Waits until no other job computes the cache entry of `key`, and makes others wait until the result is dropped.
+/// Jobs that may use the same key must run on separate rayon pools.
+pub(crate) fn lock_computation(key: impl Hash) -> Option<impl Sized + 'static> {
+    static LOCKS: LazyLock<Cache<u64, ()>> = LazyLock::new(|| Cache::new(1));
+    let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(key);
+    loop {
+        match LOCKS.get_value_or_guard(&hash, Some(CANCELLATION_POLL_INTERVAL)) {
+            GuardResult::Guard(guard) => return (!IS_BACKGROUND_THREAD.get()).then_some(guard),
+            _ => poll_cancellation(),
+        }
+    }
+}
 
 /// Returns the cached value of `key`, or computes and caches it.
 ///
@@ -14,4 +41,24 @@ pub(crate) fn get_or_compute<K: Eq + Hash, V: Clone>(
     compute: impl FnOnce() -> Result<V>,
 ) -> Result<V> {
     cache.get(&key).map_or_else(|| compute().inspect(|value| cache.insert(key, value.clone())), Ok)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use metaroute_policy::{Cancellation, Cancelled};
+
+    #[test]
+    fn a_job_waits_for_another_until_cancelled_but_not_for_a_background_job() {
+        let cancellation = Cancellation::default();
+        cancellation.cancel();
+        let lock = lock_computation("key");
+        assert_eq!(
+            cancellation.run(|| lock_computation("key").map(|_| panic!("locked twice"))),
+            Err::<Option<()>, _>(Cancelled)
+        );
+        drop(lock);
+        mark_background_thread();
+        assert!(lock_computation("key").is_none());
+    }
 }

@@ -34,6 +34,7 @@ mod sweep;
 mod traffic;
 
 pub use assertions::Assertions;
+pub use cache::mark_background_thread;
 pub use comparison::{Base, Comparison, ComparisonOutput, compare_simulations, compute_link_loads};
 pub use diff::{DIFF_CSV_HEADER, DiffRows};
 pub use dry_run::{BaseVersion, DryRun, validate_new_assertions};

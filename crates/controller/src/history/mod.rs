@@ -4,7 +4,7 @@ mod content;
 mod records;
 
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{Blob, Bytes, VersionRecord};
+use metaroute_protocol::{Blob, Bytes, SharedValue, VersionRecord};
 pub use records::StoredVersion;
 pub(crate) use records::{EditRecord, PartEdit, format_edit_key, format_inventory_key};
 use serde::de::DeserializeOwned;
@@ -59,6 +59,6 @@ impl HistoryReader<'_> {
     }
 }
 
-pub(crate) fn decode_blob<T: DeserializeOwned>(blob: &Blob) -> ApiResult<T> {
-    blob.decode().map_err(ApiError::internal)
+pub(crate) fn decode_blob<T: SharedValue>(blob: &Blob) -> ApiResult<T> {
+    blob.decode_shared().map_err(ApiError::internal)
 }

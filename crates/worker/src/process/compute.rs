@@ -21,12 +21,17 @@ const THREADS_PER_CORE: usize = 2;
 const JOB_NICE_INCREMENT: i32 = 1;
 const BACKGROUND_NICE_INCREMENT: i32 = 19;
 
+/// A kind of threads, and their number.
+type PoolKey = (Pool, usize);
+
 pub(super) struct Compute {
     routing_inputs: mpsc::UnboundedSender<RoutingInput>,
     thread_count: usize,
-    idle_threads: BTreeMap<Pool, TaskThreads>,
+    /// The threads that the slices of one job may use together on this machine.
+    max_thread_count: usize,
+    idle_threads: BTreeMap<PoolKey, TaskThreads>,
     runner: Arc<TaskRunner>,
-    running_tasks: BTreeMap<TaskId, (Pool, TaskThreads)>,
+    running_tasks: BTreeMap<TaskId, (PoolKey, TaskThreads)>,
     inputs: mpsc::Sender<Input>,
 }
 
@@ -52,6 +57,7 @@ impl Compute {
         Ok(Self {
             routing_inputs,
             thread_count,
+            max_thread_count: config.settings.thread_count.unwrap_or(std::thread::available_parallelism()?).get(),
             idle_threads: BTreeMap::new(),
             runner: Arc::new(TaskRunner::new(networks)),
             running_tasks: BTreeMap::new(),
@@ -65,7 +71,9 @@ impl Compute {
 
     pub(super) fn start_task(&mut self, id: TaskId, task: Box<WorkerTask>) {
         let pool = task.request.priority.into();
-        let threads = self.idle_threads.remove(&pool).unwrap_or_else(|| self.start_threads(pool));
+        let job_thread_count = self.thread_count.max(self.max_thread_count / task.request.slice_count as usize);
+        let key = (pool, if pool == Pool::Job { job_thread_count } else { 1 });
+        let threads = self.idle_threads.remove(&key).unwrap_or_else(|| Self::start_threads(key));
         let (runner, inputs, cancellation) = (self.runner.clone(), self.inputs.clone(), threads.cancellation.clone());
         threads.threads.spawn(move || {
             let timer = METRICS.task_seconds.start_timer();
@@ -81,7 +89,7 @@ impl Compute {
             }
             inputs.blocking_send(Input::TaskFinished(id, result)).ok();
         });
-        self.running_tasks.insert(id, (pool, threads));
+        self.running_tasks.insert(id, (key, threads));
     }
 
     pub(super) fn cancel_task(&self, id: TaskId) {
@@ -96,16 +104,19 @@ impl Compute {
         self.idle_threads.extend(finished.filter(|(_, threads)| !threads.cancellation.is_cancelled()));
     }
 
-    fn start_threads(&self, pool: Pool) -> TaskThreads {
-        let (name, thread_count, nice_increment) = match pool {
-            Pool::Read => ("read", 1, 0),
-            Pool::Job => ("job", self.thread_count, JOB_NICE_INCREMENT),
-            Pool::Background => ("background", 1, BACKGROUND_NICE_INCREMENT),
+    fn start_threads((pool, thread_count): PoolKey) -> TaskThreads {
+        let (name, nice_increment) = match pool {
+            Pool::Read => ("read", 0),
+            Pool::Job => ("job", JOB_NICE_INCREMENT),
+            Pool::Background => ("background", BACKGROUND_NICE_INCREMENT),
         };
         let cancellation = Cancellation::default();
         let flag = cancellation.clone();
         let builder = configure_pool(name, thread_count).start_handler(move |_| {
             flag.set_current();
+            if pool == Pool::Background {
+                metaroute_analysis::mark_background_thread();
+            }
             lower_thread_priority(nice_increment);
         });
         TaskThreads { threads: builder.build().expect("cannot start the threads of a job"), cancellation }

@@ -86,7 +86,8 @@ impl BackgroundJobs {
                 (progress.step, progress.is_rechecked) = (Step::Recheck, false);
             }
             while progress.job.is_none() && progress.step != Step::Done {
-                let Some((plan, slice)) = progress.select_job(worker) else {
+                let is_obsolete = progress.step == Step::WarmShard && !progress.round.is_for(intent);
+                let Some((plan, slice)) = progress.select_job(worker).filter(|_| !is_obsolete) else {
                     progress.finish_step();
                     continue;
                 };
