@@ -99,7 +99,11 @@ impl RolloutQueue {
                     parent = None;
                 }
             }
-            if parent.is_some() || (attempt.plan.is_none() && attempt.parent == Some(Parent::Version(newest))) {
+            // The dry runs of a chain start in order, and only once their base is proved.
+            let is_behind_proof = resolving_count > 0 && matches!(parent, Some(Parent::Queued(_)));
+            if (parent.is_some() && !is_behind_proof)
+                || (attempt.plan.is_none() && attempt.parent == Some(Parent::Version(newest)))
+            {
                 attempt.update_dry_run(context, rollout, actions);
             }
             actions.extend(attempt.start_proof(context, rollout));

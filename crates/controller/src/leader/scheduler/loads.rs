@@ -44,12 +44,14 @@ impl Loads {
     pub(super) fn assign_cached_slices(
         &mut self,
         slices: &mut Vec<Slice>,
+        is_ready: impl Fn(Slice) -> bool,
         author: &Arc<str>,
         affinity: &Affinity,
     ) -> Vec<(Slice, WorkerId)> {
         let mut assigned = Vec::new();
         slices.retain(|&slice| {
-            let workers = self.reserve_slots(affinity.list_workers(slice), JobPriority::Verdict, author, 1);
+            let workers =
+                self.reserve_slots(affinity.list_workers(slice), JobPriority::Verdict, author, is_ready(slice).into());
             assigned.extend(workers.iter().map(|&worker| (slice, worker)));
             workers.is_empty()
         });

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use metaroute_analysis::{JobOutput, Slice, Task};
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{
@@ -18,6 +19,7 @@ use metaroute_protocol::{
 
 use self::{activity::Activity, affinity::Affinity, background::BackgroundJobs, loads::Loads};
 use super::{Intent, JobPlan, Output, RequestId};
+use crate::state::Rollout;
 
 /// A slice is also given to an idle worker once it has taken this many times as long as the slowest completed slice of
 /// its job, and at least `MIN_HEDGE_DELAY`, unless its worker is computing. A stalled worker then delays no verdict.
@@ -210,7 +212,10 @@ impl Scheduler {
         responsive: &[WorkerId],
         outputs: &mut Vec<Output>,
     ) {
-        self.background.start_jobs(now, intent, responsive, &mut self.next_number, outputs);
+        // Between the dry runs of a chain, the committed version would displace the base that the next one needs.
+        if self.jobs.values().filter(|job| matches!(job.owner, Owner::Rollout(_))).count() < 2 {
+            self.background.start_jobs(now, intent, responsive, &mut self.next_number, outputs);
+        }
     }
 
     pub(super) fn get_recheck(&mut self) -> &mut recheck::Recheck {
@@ -247,24 +252,35 @@ impl Scheduler {
     }
 
     /// Assigns pending slices to the free slots of `responsive` workers.
-    pub(super) fn dispatch_slices(&mut self, now: Duration, responsive: &[WorkerId], outputs: &mut Vec<Output>) {
+    ///
+    /// The result of a rollout's slice is the base of the next in `rollouts`, so each slice runs them in that order.
+    pub(super) fn dispatch_slices(
+        &mut self,
+        now: Duration,
+        rollouts: &[Rollout],
+        responsive: &[WorkerId],
+        outputs: &mut Vec<Output>,
+    ) {
         self.update_assignments(responsive, outputs);
         let mut loads = Loads::default();
         for (&(worker, _), Assignment { rank, is_long, .. }) in &self.assignments {
             loads.add_slice(worker, rank.priority, &self.jobs[rank].author, *is_long);
         }
         let mut assigned = Vec::new();
+        let ready_indexes = self.list_ready_indexes(rollouts);
         let is_burst = self.jobs.keys().filter(|rank| rank.priority == JobPriority::Verdict).nth(1).is_some();
         for (&rank, job) in self.jobs.iter_mut().filter(|(_, job)| !job.pending_slices.is_empty()) {
             let slices = if rank.priority == JobPriority::Verdict {
                 let affinity = Affinity::new(&job.plan.intent, responsive, &self.background);
                 if !job.has_started
                     && is_burst
+                    && matches!(job.owner, Owner::Request(_))
                     && let Some(shards) = affinity.list_cached_shards()
                 {
                     (job.pending_slices, job.plan.slices) = (shards.clone(), shards);
                 }
-                loads.assign_cached_slices(&mut job.pending_slices, &job.author, &affinity)
+                let is_ready = |slice: Slice| ready_indexes.get(&rank).is_none_or(|ready| ready.contains(&slice.index));
+                loads.assign_cached_slices(&mut job.pending_slices, is_ready, &job.author, &affinity)
             } else {
                 loads.assign_slices(&mut job.pending_slices, rank.priority, &job.author, responsive)
             };
@@ -291,6 +307,14 @@ impl Scheduler {
             }
         }
         outputs.extend(assigned.into_iter().map(|(rank, slice, worker)| self.start_slice(now, rank, slice, worker)));
+    }
+
+    /// Returns, for the job of each rollout but the first, the slices that the job before it has completed.
+    fn list_ready_indexes(&self, rollouts: &[Rollout]) -> BTreeMap<Rank, BTreeSet<u32>> {
+        let jobs = rollouts.iter().filter_map(|rollout| {
+            self.jobs.iter().find(|(_, job)| matches!(&job.owner, Owner::Rollout(id) if *id == rollout.request_id))
+        });
+        jobs.tuple_windows().map(|((_, previous), (&rank, _))| (rank, previous.completed_indexes.clone())).collect()
     }
 
     fn start_slice(&mut self, now: Duration, rank: Rank, slice: Slice, worker: WorkerId) -> Output {
