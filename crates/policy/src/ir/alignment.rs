@@ -18,10 +18,7 @@ pub(super) fn align_items<'a, T: PartialEq>(
     new: &'a [T],
     keys: &[PairingKey<T>],
 ) -> Vec<EitherOrBoth<&'a T>> {
-    let start = old.iter().zip(new).take_while(|(old, new)| old == new).count();
-    let (old, new) = (&old[start..], &new[start..]);
-    let end_length = old.iter().rev().zip(new.iter().rev()).take_while(|(old, new)| old == new).count();
-    let (old, new) = (&old[..old.len() - end_length], &new[..new.len() - end_length]);
+    let (old, new) = trim_common_ends(old, new);
     let Some((get_key, keys)) = keys.split_first().filter(|_| !old.is_empty() && !new.is_empty()) else {
         return old.iter().map(EitherOrBoth::Left).chain(new.iter().map(EitherOrBoth::Right)).collect();
     };
@@ -51,4 +48,11 @@ fn find_longest_chain(pairs: &[[usize; 2]]) -> Vec<[usize; 2]> {
     }
     let chain = std::iter::successors(tails.last().copied(), |&index| predecessors[index]).collect_vec();
     chain.into_iter().rev().map(|index| pairs[index]).collect()
+}
+
+pub(super) fn trim_common_ends<'a, T: PartialEq>(old: &'a [T], new: &'a [T]) -> (&'a [T], &'a [T]) {
+    let start = old.iter().zip(new).take_while(|(old, new)| old == new).count();
+    let (old, new) = (&old[start..], &new[start..]);
+    let end_length = old.iter().rev().zip(new.iter().rev()).take_while(|(old, new)| old == new).count();
+    (&old[..old.len() - end_length], &new[..new.len() - end_length])
 }

@@ -3,12 +3,10 @@
 //! Such a *guard* reads attributes, the prefix and the route, like any other condition. The links for which it is false keep
 //! their statements, and what remains of it for another link selects the routes to repair.
 
-use std::hash::Hash;
-
 use foldhash::{HashMap, HashSet};
 use itertools::{EitherOrBoth, Itertools};
 
-use super::alignment::align_items;
+use super::alignment::{align_items, trim_common_ends};
 use super::shared::{Fingerprint, compute_fingerprint};
 use super::site::Site;
 use super::term::{
@@ -161,7 +159,7 @@ impl Differ {
         let changes = align_items(
             old,
             new,
-            &[&compute_fingerprint, &|rule| rule.0.fingerprint(), &|rule| compute_shape(&rule.0), &|rule| {
+            &[&compute_fingerprint, &|rule| rule.0.fingerprint(), &|rule| rule.0.shape.into(), &|rule| {
                 rule.1.fingerprint()
             }],
         );
@@ -214,21 +212,21 @@ impl Differ {
         if old.len().max(new.len()) == 1 {
             return None;
         }
-        let [(common, removed), (_, added)] = [(old, new), (new, old)].map(|(own, others)| {
-            let others = HashSet::from_iter(others);
-            own.iter().cloned().partition::<Vec<_>, _>(|operand| others.contains(operand))
-        });
+        let (old_rest, new_rest) = trim_common_ends(old, new);
+        let [removed, added] =
+            [(old_rest, new_rest), (new_rest, old_rest)].map(|(own, others)| subtract_terms(own, others));
         let (mut guards, mut rests) = (Vec::new(), [Vec::new(), Vec::new()]);
-        for change in align_items(&removed, &added, &[&compute_shape]) {
+        for change in align_items(&removed, &added, &[&|term| term.shape.into()]) {
             match change {
                 EitherOrBoth::Both(old, new) => guards.push(self.compare_conditions(old, new)),
                 EitherOrBoth::Left(old) => rests[0].push(old.clone()),
                 EitherOrBoth::Right(new) => rests[1].push(new.clone()),
             }
         }
-        if common.is_empty() && guards.is_empty() {
+        if added.len() == new.len() && guards.is_empty() {
             return None;
         }
+        let common = if is_conjunction { subtract_terms(new, &added) } else { Vec::new() };
         let is_replacement = rests.iter().all(|rest| rest.len() == 1);
         let [old, new] = rests.map(|rest| join_operands(rest, is_conjunction));
         guards.push(if is_replacement || old == new {
@@ -236,8 +234,13 @@ impl Differ {
         } else {
             create_differs(&old, &new)
         });
-        Some(conjoin([disjoin(guards)].into_iter().chain(common.into_iter().filter(|_| is_conjunction))))
+        Some(conjoin([disjoin(guards)].into_iter().chain(common)))
     }
+}
+
+fn subtract_terms(terms: &[ConditionTerm], others: &[ConditionTerm]) -> Vec<ConditionTerm> {
+    let others = HashSet::from_iter(others);
+    terms.iter().filter(|term| !others.contains(term)).cloned().collect()
 }
 
 /// Listing the changes of other pairs would not narrow a guard, and one large list can be in many of them.
@@ -265,20 +268,6 @@ fn list_steps(action: &ActionTerm) -> Vec<Rule> {
         }
         kind if kind.is_keep() => Vec::new(),
         _ => vec![(create_constant(true), action.clone())],
-    }
-}
-
-/// Returns a hash of `term` that ignores the contents of its prefix lists.
-fn compute_shape(term: &ConditionTerm) -> Fingerprint {
-    fn hash_parts(term: &ConditionTerm, label: impl Hash) -> Fingerprint {
-        let start = compute_fingerprint(&(std::mem::discriminant(&term.kind), label));
-        term.kind.children().iter().fold(start, |shape, child| compute_fingerprint(&(shape, compute_shape(child))))
-    }
-    match &term.kind {
-        ConditionKind::PrefixIn(_) | ConditionKind::Not(_) => hash_parts(term, ()),
-        ConditionKind::Authorizes(_, source) => hash_parts(term, source),
-        ConditionKind::Junction { is_conjunction, .. } => hash_parts(term, is_conjunction),
-        _ => term.fingerprint(),
     }
 }
 

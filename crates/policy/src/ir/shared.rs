@@ -67,7 +67,7 @@ impl<T> std::borrow::Borrow<Fingerprint> for Shared<T> {
 
 impl<T> PartialEq for Shared<T> {
     fn eq(&self, other: &Self) -> bool {
-        self.0.0 == other.0.0
+        Arc::ptr_eq(&self.0, &other.0) || self.0.0 == other.0.0
     }
 }
 

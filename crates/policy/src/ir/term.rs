@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use super::Shared;
+use super::{Fingerprint, Shared, compute_fingerprint};
 use crate::rule_index::{BucketId, Form, Input, MIN_INDEXED_COUNT, RuleIndex};
 use crate::{Comparison, ComponentId, Operand, Operation, PrefixList, Source, Value};
 
@@ -18,6 +18,8 @@ use crate::{Comparison, ComponentId, Operand, Operation, PrefixList, Source, Val
 const SECTION_LENGTH: u32 = 1024;
 /// The rules of a smaller bucket are specialized one by one.
 const MIN_GROUPED_COUNT: usize = 4;
+/// A junction with more operands gives no keys to the index of a list around it. Its own index suffices.
+const MAX_NESTED_KEY_COUNT: usize = 256;
 
 pub(super) type ConditionTerm = Shared<Term<ConditionKind>>;
 pub(super) type ActionTerm = Shared<Term<ActionKind>>;
@@ -41,6 +43,8 @@ pub(super) struct Term<K> {
     pub(super) kind: K,
     /// The attributes that it reads.
     pub(super) inputs: InputMask,
+    /// For a condition, a hash that ignores the contents of its prefix lists.
+    pub(super) shape: u64,
 }
 
 impl<K: Hash> Hash for Term<K> {
@@ -158,7 +162,9 @@ impl<T: Item> List<T> {
                 ConditionKind::PrefixIn(list) if knows_prefix => Form::Equals(Input::Prefix, list.key()),
                 ConditionKind::Not(operand) => Form::Not(operand),
                 ConditionKind::Differs(operands) => Form::Differs(operands),
-                ConditionKind::Junction { is_conjunction, operands } => {
+                ConditionKind::Junction { is_conjunction, operands }
+                    if operands.items.len() <= MAX_NESTED_KEY_COUNT =>
+                {
                     Form::Junction(*is_conjunction, &operands.items)
                 }
                 _ => Form::Opaque,
@@ -204,7 +210,7 @@ impl From<ConditionKind> for Term<ConditionKind> {
             | RouteCompare(_, _, operand)
             | RouteHas(_, operand) => get_input_bit(*operand),
         };
-        Self { kind, inputs }
+        Self { shape: kind.compute_shape() as u64, kind, inputs }
     }
 }
 
@@ -219,11 +225,22 @@ impl From<ActionKind> for Term<ActionKind> {
             ActionKind::Sequence(steps) => steps.iter().fold(0, |inputs, step| inputs | step.inputs),
             ActionKind::Rules { rules, otherwise, .. } => rules.inputs() | otherwise.inputs,
         };
-        Self { kind, inputs }
+        Self { kind, inputs, shape: 0 }
     }
 }
 
 impl ConditionKind {
+    fn compute_shape(&self) -> Fingerprint {
+        let variant = std::mem::discriminant(self);
+        let start = match self {
+            Self::PrefixIn(_) | Self::Not(_) => compute_fingerprint(&variant),
+            Self::Authorizes(_, source) => compute_fingerprint(&(variant, source)),
+            Self::Junction { is_conjunction, .. } => compute_fingerprint(&(variant, is_conjunction)),
+            _ => compute_fingerprint(self),
+        };
+        self.children().iter().fold(start, |shape, child| compute_fingerprint(&(shape, child.shape)))
+    }
+
     pub(super) fn children(&self) -> &[ConditionTerm] {
         match self {
             Self::Not(operand) => std::slice::from_ref(operand),

@@ -1,14 +1,15 @@
 //! Converts a program to terms, in one pass over its rules and none over its prefix lists.
 
-use std::hash::Hash;
+use std::hash::{Hash, Hasher};
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::Shared;
-use super::shared::compute_fingerprint;
+use super::shared::{Fingerprint, compute_fingerprint};
 use super::term::{ActionKind, ActionTerm, ConditionKind, ConditionTerm, List, RuleOrder, Term};
+use crate::rule_index::MIN_INDEXED_COUNT;
 use crate::{
     ABSENT, Action, AttributeId, Comparison, ComponentKind, Condition, Domain, Operand, Operation, Program, Source,
     Value, poll_cancellation,
@@ -23,6 +24,8 @@ pub(super) struct Terms {
     pub(super) rule_count: usize,
     conditions: HashSet<ConditionTerm>,
     actions: HashSet<ActionTerm>,
+    /// By the fingerprint of a [`SourceCondition`].
+    small_conditions: HashMap<Fingerprint, ConditionTerm>,
 }
 
 struct TermBuilder<'a> {
@@ -40,7 +43,7 @@ impl Terms {
     pub(super) fn new(program: &Program, symbol_keys: &[Value], attribute_ids: &[AttributeId], base: &Self) -> Self {
         let mut builder =
             TermBuilder { program, symbol_keys, attribute_ids, base, terms: Self::default(), has_symbols: false };
-        builder.terms.conditions.reserve(base.conditions.len());
+        builder.terms.small_conditions.reserve(base.small_conditions.len());
         builder.terms.actions.reserve(base.actions.len());
         for component in &program.components {
             builder.has_symbols = component.kind.has_symbols();
@@ -72,9 +75,33 @@ fn intern_term<K: Hash + Into<Term<K>>>(
     })
 }
 
+/// Hashes a condition by what its term would contain, so that an unchanged rule takes one lookup and no allocation.
+struct SourceCondition<'a>(&'a TermBuilder<'a>, &'a Condition);
+
+impl Hash for SourceCondition<'_> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let (&Self(builder, condition), operands) = (self, get_operands(self.1));
+        (std::mem::discriminant(condition), operands.len()).hash(state);
+        operands.iter().for_each(|operand| Self(builder, operand).hash(state));
+        builder.build_atom(condition).hash(state);
+    }
+}
+
+fn get_operands(condition: &Condition) -> &[Condition] {
+    match condition {
+        Condition::Not(operand) => std::slice::from_ref(operand),
+        Condition::All(operands) | Condition::Any(operands) => operands,
+        _ => &[],
+    }
+}
+
+fn has_long_list(condition: &Condition) -> bool {
+    let operands = get_operands(condition);
+    operands.len() >= MIN_INDEXED_COUNT || operands.iter().any(has_long_list)
+}
+
 impl TermBuilder<'_> {
     fn intern_condition(&mut self, kind: ConditionKind) -> ConditionTerm {
-        poll_cancellation();
         intern_term(kind, &mut self.terms.conditions, &self.base.conditions)
     }
 
@@ -108,18 +135,51 @@ impl TermBuilder<'_> {
     }
 
     fn build_condition(&mut self, condition: &Condition) -> ConditionTerm {
-        use Comparison::{Equal, NotEqual};
-        let program = self.program;
+        poll_cancellation();
+        if has_long_list(condition) {
+            return self.build_node(condition, Self::build_condition);
+        }
+        let key = compute_fingerprint(&SourceCondition(self, condition));
+        let known = self.base.small_conditions.get(&key).or_else(|| self.terms.small_conditions.get(&key));
+        let term = known.cloned().unwrap_or_else(|| self.build_tree(condition));
+        self.terms.small_conditions.entry(key).or_insert_with(|| term.clone());
+        term
+    }
+
+    fn build_tree(&mut self, condition: &Condition) -> ConditionTerm {
+        poll_cancellation();
+        self.build_node(condition, Self::build_tree)
+    }
+
+    fn build_node(
+        &mut self,
+        condition: &Condition,
+        build_operand: fn(&mut Self, &Condition) -> ConditionTerm,
+    ) -> ConditionTerm {
         let kind = match *condition {
-            Condition::Constant(value) => ConditionKind::Constant(value),
-            Condition::Not(ref operand) => ConditionKind::Not(self.build_condition(operand)),
-            Condition::All(ref operands) | Condition::Any(ref operands) => ConditionKind::Junction {
-                is_conjunction: matches!(condition, Condition::All(_)),
-                operands: List::new(operands.iter().map(|operand| self.build_condition(operand)).collect()),
-            },
-            Condition::Compare(operand, Equal, Operand::Constant(value)) => self.build_membership(operand, &[value]),
-            Condition::Compare(operand, NotEqual, Operand::Constant(value)) => {
+            Condition::Not(ref operand) => ConditionKind::Not(build_operand(self, operand)),
+            Condition::Compare(operand, Comparison::NotEqual, Operand::Constant(value)) => {
                 ConditionKind::Not(self.intern_condition(self.build_membership(operand, &[value])))
+            }
+            _ => self.build_atom(condition).unwrap_or_else(|| ConditionKind::Junction {
+                is_conjunction: matches!(condition, Condition::All(_)),
+                operands: List::new(
+                    get_operands(condition).iter().map(|operand| build_operand(self, operand)).collect(),
+                ),
+            }),
+        };
+        self.intern_condition(kind)
+    }
+
+    /// Returns `None` for `not`, `and` and `or`.
+    #[inline]
+    fn build_atom(&self, condition: &Condition) -> Option<ConditionKind> {
+        let program = self.program;
+        Some(match *condition {
+            Condition::Not(_) | Condition::All(_) | Condition::Any(_) => return None,
+            Condition::Constant(value) => ConditionKind::Constant(value),
+            Condition::Compare(operand, Comparison::Equal, Operand::Constant(value)) => {
+                self.build_membership(operand, &[value])
             }
             Condition::Compare(left, comparison, right) => {
                 let is_symbol = self.is_symbol_attribute(left) || self.is_symbol_attribute(right);
@@ -145,8 +205,7 @@ impl TermBuilder<'_> {
             Condition::RouteHas(id, operand) => {
                 ConditionKind::RouteHas(id, self.map_operand(operand, program.components[id].kind.has_symbols()))
             }
-        };
-        self.intern_condition(kind)
+        })
     }
 
     fn build_membership(&self, operand: Operand, values: &[Value]) -> ConditionKind {
