@@ -55,6 +55,9 @@ struct State {
     origin_groups: Vec<usize>,
     /// The routes that are yet to be advertised over the deferred edges.
     deferred_advertisements: NodeLanes,
+    /// See [`Block::limit_to_transit`].
+    is_limited: bool,
+    deferred_reselections: NodeLanes,
     /// For each node and [`Reach`](crate::graph::Reach), the lanes in which a neighbor may have selected its route.
     offered_lanes: Vec<[LaneMask; 2]>,
     /// The routes that are yet to be withdrawn.
@@ -88,6 +91,8 @@ impl Block {
             worklist: Worklist::new(node_count),
             origin_groups: Vec::new(),
             deferred_advertisements: NodeLanes::new(node_count),
+            is_limited: false,
+            deferred_reselections: NodeLanes::new(node_count),
             offered_lanes: vec![[0; 2]; node_count],
             withdrawals: NodeLanes::new(node_count),
             withdrawn_lanes: vec![0; node_count],
@@ -146,6 +151,15 @@ impl Block {
     pub(crate) fn request_reselection(&mut self, node: NodeIndex, lanes: LaneMask) {
         if lanes != 0 {
             self.state.worklist.schedule_node(node).reselections |= lanes;
+        }
+    }
+
+    /// While `is_limited`, `converge` settles only the transit group: no route crosses a deferred edge, and the other
+    /// routers do not replace the routes that have been withdrawn from them.
+    pub(crate) fn limit_to_transit(&mut self, is_limited: bool) {
+        self.state.is_limited = is_limited;
+        while !is_limited && let Some((node, lanes)) = self.state.deferred_reselections.pop() {
+            self.request_reselection(node, lanes);
         }
     }
 

@@ -34,7 +34,9 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
                     state.deferred_advertisements.insert(node, lanes);
                 }
                 (node, lanes, Reach::Immediate)
-            } else if let Some((node, lanes)) = state.deferred_advertisements.pop() {
+            } else if !state.is_limited
+                && let Some((node, lanes)) = state.deferred_advertisements.pop()
+            {
                 (node, lanes & self.find_routed_lanes(self.get_row(&state.routes, node)), Reach::Deferred)
             } else if state.worklist.start_next_group(self.graph).is_some() {
                 continue;
@@ -75,7 +77,11 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
             let tasks = state.worklist.schedule_node(node);
             tasks.worsened &= !lanes;
             tasks.advertisements &= !lanes;
-            tasks.reselections |= lanes;
+            if state.is_limited && self.graph.properties[node as usize].group as usize + 1 < self.graph.groups.len() {
+                state.deferred_reselections.insert(node, lanes);
+            } else {
+                tasks.reselections |= lanes;
+            }
         }
     }
 

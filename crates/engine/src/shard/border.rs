@@ -30,6 +30,8 @@ pub(super) struct Border {
     starts: Vec<[u32; 2]>,
     /// The largest number of hosted and remote nodes that any shard has, and at least 1.
     pub(super) max_node_count: usize,
+    /// The number of shards that host routers.
+    pub(super) shard_count: usize,
 }
 
 impl Border {
@@ -52,8 +54,8 @@ impl Border {
             starts.push([imports.len() as u32, exports.len() as u32]);
         }
         let node_counts = routers.flat_map(list_other_owners).chain(owners.iter().copied()).counts();
-        let (max_node_count, hops) = (node_counts.into_values().max().unwrap_or(1), Hops::new(network, is_hosted));
-        Self { owners, local, peers, hops, imports, exports, starts, max_node_count }
+        let (max_node_count, hops) = (node_counts.values().copied().max().unwrap_or(1), Hops::new(network, is_hosted));
+        Self { owners, local, peers, hops, imports, exports, starts, max_node_count, shard_count: node_counts.len() }
     }
 
     #[inline]

@@ -19,6 +19,8 @@ pub(super) struct Context {
     pub(super) graph: Graph,
     /// By peer of the border.
     pub(super) is_connected: Arc<[bool]>,
+    /// By export: whether it leads only from a transit router to others that are not.
+    pub(super) is_export_deferred: Vec<bool>,
     /// The usable arcs of each export, as [`Block::find_exported_lanes`] takes them.
     export_arcs: Adjacency,
 }
@@ -28,7 +30,9 @@ impl Context {
         let (model, border, network) = (&*setup.model, &*setup.border, setup.model.network());
         let is_cut = |arc| missing_sessions.contains_arc(network, &border.owners, arc);
         let graph = Graph::new_partial(model, &setup.schedule, |router| border.hops.get_hop(router).is_hosted, is_cut);
-        let mut edges = Vec::new();
+        let (mut edges, mut is_export_deferred) = (Vec::new(), vec![true; border.exports.len()]);
+        let is_transit =
+            |router| graph.properties[graph.get_node(router) as usize].group as usize + 1 == graph.groups.len();
         for &router in &graph.format.routers {
             for (slot, arc) in (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(router).iter().map(|arc| arc ^ 1)) {
                 let extension = model.get_extension(arc);
@@ -37,6 +41,7 @@ impl Context {
                     && extension != Extensions::CLOSED
                     && !is_cut(arc)
                 {
+                    is_export_deferred[export] &= is_transit(router) && !is_transit(network.get_receiver(arc));
                     let last_operand = model.get_operands(arc)[model.layout.key_word_count - 1];
                     edges.push((
                         export as NodeIndex,
@@ -49,7 +54,7 @@ impl Context {
         }
         let export_arcs = Adjacency::new(model, border.exports.len(), edges.into_iter(), false);
         let is_connected = missing_sessions.list_connected(border);
-        Self { setup, missing_sessions, graph, is_connected, export_arcs }
+        Self { setup, missing_sessions, graph, is_connected, is_export_deferred, export_arcs }
     }
 
     pub(super) fn model(&self) -> &Model {

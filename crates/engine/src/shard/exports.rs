@@ -30,13 +30,19 @@ impl Exports {
     }
 
     /// Returns the updates for each peer.
-    pub(super) fn send_updates(&mut self, context: &Context, block: &mut Block, imports: &mut Imports) -> Vec<Vec<u8>> {
+    pub(super) fn send_updates(
+        &mut self,
+        context: &Context,
+        phase: usize,
+        block: &mut Block,
+        imports: &mut Imports,
+    ) -> Vec<Vec<u8>> {
         let mut updates = vec![Vec::new(); context.border().peers.len()];
         // The next peer of a router probably gets the same advertisements.
         let (mut cache_key, mut cache) = ((0, 0), Vec::new());
         for (export, &Advertiser { router, peer }) in context.border().exports.iter().enumerate() {
             let outdated = self.outdated[export];
-            if outdated == 0 {
+            if outdated == 0 || phase == 0 && context.is_export_deferred[export] {
                 continue;
             }
             self.outdated[export] = 0;

@@ -18,6 +18,8 @@ pub(super) struct OpenBlock {
     pub(super) exports: Exports,
     /// The changed candidates of hosted routers.
     pub(super) candidates: Vec<Candidate>,
+    /// The phase of the last step.
+    pub(super) phase: usize,
     stale_paths: StalePaths,
     /// The lanes in which other shards may have routes of hosted routers that this block has never had.
     unknown_lanes: LaneMask,
@@ -37,13 +39,14 @@ impl OpenBlock {
         let mut open = pool.take_value().unwrap_or_else(|| {
             let (imports, exports, candidates, stale_paths, unknown_lanes, awaited_peers) = Default::default();
             let block = Block::new(model, graph);
-            Box::new(Self { block, imports, exports, candidates, stale_paths, unknown_lanes, awaited_peers })
+            Box::new(Self { block, imports, exports, candidates, phase: 0, stale_paths, unknown_lanes, awaited_peers })
         });
         let class_ids = context.setup.order.get_classes(index);
         match stored {
             Some(stored) => open.block.load_overlay((model, graph), (classes, class_ids), stored.clone(), u64::MAX),
             None => open.block.load_classes(model, graph, classes, class_ids),
         }
+        open.block.limit_to_transit(true);
         open.imports.load_routes(context, stored);
         open.exports.load_routes(context, stored.map(Arc::as_ref));
         (open.candidates, open.stale_paths, open.unknown_lanes, open.awaited_peers) = Default::default();
@@ -93,10 +96,13 @@ impl OpenBlock {
     pub(super) fn run_step(
         &mut self,
         context: &Context,
+        phase: usize,
         sections: &[(usize, &[u8])],
     ) -> Result<Vec<Vec<u8>>, UpdateError> {
         let Self { block, imports, exports, stale_paths, unknown_lanes, awaited_peers, .. } = self;
         let (graph, border) = (&context.graph, context.border());
+        self.phase = phase;
+        block.limit_to_transit(phase == 0);
         for &(peer, mut updates) in sections {
             awaited_peers.retain(|&other| other != peer);
             while !updates.is_empty() {
@@ -123,7 +129,7 @@ impl OpenBlock {
             if !stale_paths.suspend_advertisements(context, (block, imports), inspected)
                 && !stale_paths.resume_advertisements(context, (block, imports))
             {
-                return Ok(exports.send_updates(context, block, imports));
+                return Ok(exports.send_updates(context, phase, block, imports));
             }
         }
     }

@@ -11,10 +11,13 @@ use crate::LANE_COUNT;
 use crate::simd::Word;
 use itertools::{Itertools, izip};
 use rayon::prelude::*;
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 /// The memory for the weights of one open group, on the shard that has the most nodes.
-const GROUP_BYTES: usize = 5 << 20;
+const GROUP_BYTES: usize = 6 << 20;
+/// Beyond this many shards, groups grow with their number, because each turn costs a message for each peer.
+const MAX_SMALL_SHARD_COUNT: usize = 24;
 /// Bounds the messages of shards that have few routers and many peers.
 const MAX_BLOCKS_PER_GROUP: usize = 32;
 
@@ -27,12 +30,14 @@ pub struct ShardRun {
     /// The blocks to converge. Consecutive ones form the groups.
     blocks: Vec<usize>,
     group_size: usize,
-    /// The blocks of each open group. One that has a base stays closed until something changes in it.
-    groups: BTreeMap<usize, Vec<Option<Box<OpenBlock>>>>,
+    groups: Vec<Mutex<OpenGroup>>,
     auditors: Pool<Auditor>,
     /// By block.
-    results: Vec<Option<ClosedBlock>>,
+    results: Vec<OnceLock<ClosedBlock>>,
 }
+
+/// The blocks of a group while it is open. One that has a base stays closed until something changes in it.
+type OpenGroup = Vec<Option<Box<OpenBlock>>>;
 
 struct ClosedBlock {
     routes: Arc<StoredBlock>,
@@ -42,6 +47,10 @@ struct ClosedBlock {
 }
 
 impl ShardRun {
+    /// A group converges in phases, each until it is quiescent: first the transit routers, which change many times, and
+    /// then the others.
+    pub const PHASE_COUNT: usize = 2;
+
     /// Converges every block. `peer_bases` has [`ShardPlan::list_bases`] of each connected peer.
     pub fn new(id: CheckpointId, plan: ShardPlan, mut peer_bases: BTreeMap<WorkerIndex, BlockBases>) -> Self {
         let peers = plan.context.border().peers.iter();
@@ -53,16 +62,17 @@ impl ShardRun {
     /// Converges `workload`, which is the union of those of all connected shards. Their plans must continue from one
     /// complete checkpoint, and have its sessions.
     pub fn with_workload(id: CheckpointId, plan: ShardPlan, workload: &Workload) -> Self {
-        let block_bytes =
-            plan.context.model().layout.word_count * size_of::<Word>() * plan.context.border().max_node_count;
+        let border = plan.context.border();
+        let block_bytes = plan.context.model().layout.word_count * size_of::<Word>() * border.max_node_count;
+        let group_bytes = GROUP_BYTES.max(GROUP_BYTES * border.shard_count / MAX_SMALL_SHARD_COUNT);
         Self {
             id,
             peer_bases: Vec::new(),
             blocks: (0..plan.bases.len()).filter(|&block| workload.contains(block)).collect(),
-            group_size: (GROUP_BYTES / block_bytes).clamp(1, MAX_BLOCKS_PER_GROUP),
-            groups: BTreeMap::new(),
+            group_size: group_bytes.div_ceil(block_bytes).min(MAX_BLOCKS_PER_GROUP),
+            groups: plan.bases.iter().map(|_| Mutex::default()).collect(),
             auditors: Pool::default(),
-            results: plan.bases.iter().map(|_| None).collect(),
+            results: plan.bases.iter().map(|_| OnceLock::new()).collect(),
             plan,
         }
     }
@@ -76,15 +86,20 @@ impl ShardRun {
         self.blocks.chunks(self.group_size).nth(group).expect("group is below group_count")
     }
 
-    /// Opens `group` if it is not open, applies `messages`, and converges the hosted routers. Returns at most one message
-    /// for each peer. After an error the run must be dropped.
+    fn lock_group(&self, group: usize) -> MutexGuard<'_, OpenGroup> {
+        self.groups[group].lock().expect("no thread panics with the lock")
+    }
+
+    /// Opens `group` if it is not open, applies `messages`, and converges the hosted routers as far as `phase` goes. Returns
+    /// at most one message for each peer. After an error the run must be dropped.
     pub fn run_group(
-        &mut self,
+        &self,
         group: usize,
+        phase: usize,
         messages: &[(WorkerIndex, impl AsRef<[u8]>)],
     ) -> Result<Vec<(WorkerIndex, Vec<u8>)>, UpdateError> {
-        let open_blocks = self.groups.remove(&group);
-        let (context, indexes, is_new) = (&*self.plan.context, self.get_blocks(group), open_blocks.is_none());
+        let mut open_blocks = self.lock_group(group);
+        let (context, indexes, is_new) = (&*self.plan.context, self.get_blocks(group), open_blocks.is_empty());
         let (peers, mut sections) = (&context.border().peers, vec![Vec::new(); indexes.len()]);
         for &(worker, ref message) in messages {
             let peer = peers.binary_search(&worker).ok().filter(|&peer| context.is_connected[peer]);
@@ -95,18 +110,18 @@ impl ShardRun {
                 sections[position].push((peer, updates));
             }
         }
-        let mut open_blocks = open_blocks.unwrap_or_else(|| indexes.iter().map(|_| None).collect());
-        let tasks =
-            izip!(0.., &mut open_blocks, indexes, &sections).filter(|(.., sections)| is_new || !sections.is_empty());
+        open_blocks.resize_with(indexes.len(), || None);
+        let tasks = izip!(0.., &mut *open_blocks, indexes, &sections).filter(|(_, open, _, sections)| {
+            is_new || !sections.is_empty() || open.as_ref().is_some_and(|open| open.phase != phase)
+        });
         let results = tasks.collect_vec().into_par_iter().filter_map(|(position, open, &index, sections)| {
             *open = open.take().or_else(|| self.open_block(index, !sections.is_empty()));
-            Some(open.as_mut()?.run_step(context, sections).map(|updates| (position, updates)))
+            Some(open.as_mut()?.run_step(context, phase, sections).map(|updates| (position, updates)))
         });
         let mut messages = vec![Vec::new(); peers.len()];
         for (position, updates) in results.collect::<Result<Vec<_>, _>>()? {
             messages.iter_mut().zip(updates).for_each(|(message, updates)| write_section(message, position, &updates));
         }
-        self.groups.insert(group, open_blocks);
         Ok(peers.iter().copied().zip(messages).filter(|(_, message)| !message.is_empty()).collect())
     }
 
@@ -134,22 +149,19 @@ impl ShardRun {
         Some(open)
     }
 
-    /// Audits `group`, and releases its weights. Every shard must have opened it, and have applied every message for it.
-    pub fn close_group(&mut self, group: usize) {
-        let (open_blocks, context) = (self.groups.remove(&group).expect("the group is open"), &*self.plan.context);
-        let close_block = |(open, &index): (Option<Box<OpenBlock>>, &usize)| {
-            let Some(mut open) = open else { return (index, self.keep_base(index)) };
-            let (routes, checksums) =
-                Auditor::with_pooled(context, &self.auditors, |auditor| auditor.close_block(context, &mut open));
-            let change_counts = open.block.change_counts();
-            self.plan.pool.return_value(open);
-            (index, ClosedBlock { routes, checksums, change_counts })
-        };
-        for (index, closed) in
-            open_blocks.into_par_iter().zip(self.get_blocks(group)).map(close_block).collect::<Vec<_>>()
-        {
-            self.results[index] = Some(closed);
-        }
+    /// Audits `group`, and releases its weights. It must be quiescent in its last phase.
+    pub fn close_group(&self, group: usize) {
+        let (open_blocks, context) = (std::mem::take(&mut *self.lock_group(group)), &*self.plan.context);
+        open_blocks.into_par_iter().zip(self.get_blocks(group)).for_each(|(open, &index)| {
+            self.results[index].get_or_init(|| {
+                let Some(mut open) = open else { return self.keep_base(index) };
+                let (routes, checksums) =
+                    Auditor::with_pooled(context, &self.auditors, |auditor| auditor.close_block(context, &mut open));
+                let change_counts = open.block.change_counts();
+                self.plan.pool.return_value(open);
+                ClosedBlock { routes, checksums, change_counts }
+            });
+        });
     }
 
     fn keep_base(&self, index: usize) -> ClosedBlock {
@@ -160,7 +172,7 @@ impl ShardRun {
     /// Returns the blocks of the groups that are closed.
     pub fn create_checkpoint(&self) -> Checkpoint {
         let (setup, missing_sessions) = (self.plan.context.setup.clone(), self.plan.context.missing_sessions.clone());
-        let blocks = self.results.iter().map(|result| Some(result.as_ref()?.routes.clone())).collect();
+        let blocks = self.results.iter().map(|result| Some(result.get()?.routes.clone())).collect();
         Checkpoint { id: self.id, setup, missing_sessions, blocks }
     }
 
@@ -168,11 +180,9 @@ impl ShardRun {
     ///
     /// While the policy stays the same, the routes change as the protocol runs. Otherwise, and in a block that an abandoned
     /// run has closed, each switches once to its final selection.
-    pub fn finish(mut self, previous: Option<&Shard>) -> Shard {
-        for index in 0..self.results.len() {
-            self.results[index] = self.results[index].take().or_else(|| Some(self.keep_base(index)));
-        }
-        let (context, results) = (self.plan.context.clone(), self.results.iter().flatten().collect_vec());
+    pub fn finish(self, previous: Option<&Shard>) -> Shard {
+        let get_result = |index: usize| self.results[index].get_or_init(|| self.keep_base(index));
+        let (context, results) = (self.plan.context.clone(), (0..self.results.len()).map(get_result).collect_vec());
         let (model, border) = (context.model(), context.border());
         let previous = previous
             .map(Shard::checkpoint)

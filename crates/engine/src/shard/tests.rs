@@ -7,6 +7,8 @@ use metaroute_network::Network;
 use metaroute_testing::compile_policy;
 use std::sync::Arc;
 
+const LAST_PHASE: usize = ShardRun::PHASE_COUNT - 1;
+
 /// Shard 0 hosts the origin `a`, shard 1 hosts `b`, and shard 2 hosts `c` and `d`, which form a triangle with `b`.
 fn start_runs() -> [ShardRun; 3] {
     let source = "attribute link.cost: 1..9\npolicy cost = distance(max = 99) { originate 0  extend add link.cost }";
@@ -20,18 +22,18 @@ fn start_runs() -> [ShardRun; 3] {
 }
 
 /// Returns the advertisement of `b` to shard 2.
-fn advertise_origin(runs: &mut [ShardRun; 3]) -> Vec<u8> {
-    let (_, message) = runs[0].run_group(0, &[] as &[(_, Vec<u8>)]).unwrap().remove(0);
-    runs[1].run_group(0, &[(0, message)]).unwrap().remove(0).1
+fn advertise_origin(runs: &[ShardRun; 3]) -> Vec<u8> {
+    let (_, message) = runs[0].run_group(0, LAST_PHASE, &[] as &[(_, Vec<u8>)]).unwrap().remove(0);
+    runs[1].run_group(0, LAST_PHASE, &[(0, message)]).unwrap().remove(0).1
 }
 
 /// Delivers `message` to shard 2, and its answer. Returns the imbalances of the closing audits and of new audits.
-fn list_imbalances(mut runs: [ShardRun; 3], message: Vec<u8>) -> [Vec<[u32; 2]>; 2] {
-    for (_, answer) in runs[2].run_group(0, &[(1, message)]).unwrap() {
-        assert_eq!(runs[1].run_group(0, &[(2, answer)]), Ok(Vec::new()));
+fn list_imbalances(runs: [ShardRun; 3], message: Vec<u8>) -> [Vec<[u32; 2]>; 2] {
+    for (_, answer) in runs[2].run_group(0, LAST_PHASE, &[(1, message)]).unwrap() {
+        assert_eq!(runs[1].run_group(0, LAST_PHASE, &[(2, answer)]), Ok(Vec::new()));
     }
     let mut audits = <[ShardAudit; 2]>::default();
-    for mut run in runs {
+    for run in runs {
         run.close_group(0);
         let shard = run.finish(None);
         audits[0].merge(shard.closing_audit());
@@ -42,16 +44,16 @@ fn list_imbalances(mut runs: [ShardRun; 3], message: Vec<u8>) -> [Vec<[u32; 2]>;
 
 #[test]
 fn the_audit_compares_what_was_received_with_what_was_selected() {
-    let mut runs = start_runs();
-    let message = advertise_origin(&mut runs);
+    let runs = start_runs();
+    let message = advertise_origin(&runs);
     assert!(list_imbalances(runs, message).iter().all(Vec::is_empty));
 
-    let mut runs = start_runs();
-    advertise_origin(&mut runs);
+    let runs = start_runs();
+    advertise_origin(&runs);
     assert_eq!(list_imbalances(runs, Vec::new()), [[[1, 2]]; 2], "a lost advertisement");
 
-    let mut runs = start_runs();
-    let mut message = advertise_origin(&mut runs);
+    let runs = start_runs();
+    let mut message = advertise_origin(&runs);
     let weight_index = message.len() - 15;
     message[weight_index] ^= 0x10;
     assert_eq!(list_imbalances(runs, message)[0], [[1, 2]], "an altered weight");
@@ -61,31 +63,31 @@ fn the_audit_compares_what_was_received_with_what_was_selected() {
 fn a_path_must_lead_to_an_origin() {
     // The slots of `b` for `c`, which is no origin, and for a link that it does not have.
     for slot in [3, 5] {
-        let mut runs = start_runs();
-        let mut message = advertise_origin(&mut runs);
+        let runs = start_runs();
+        let mut message = advertise_origin(&runs);
         assert_eq!(message[message.len() - 3..], [1, 2, 0], "the path is one hop, over the first link");
         *message.iter_mut().nth_back(1).unwrap() = slot;
-        let [.., mut run] = runs;
-        run.run_group(0, &[(1, message)]).unwrap();
+        let [.., run] = runs;
+        run.run_group(0, LAST_PHASE, &[(1, message)]).unwrap();
         run.close_group(0);
         assert_eq!(run.finish(None).closing_audit().totals.violations[0].router, 1);
     }
-    let mut runs = start_runs();
-    let message = advertise_origin(&mut runs);
-    assert_eq!(runs[2].run_group(0, &[(1, &message[..message.len() - 1])]), Err(UpdateError::Malformed(1)));
+    let runs = start_runs();
+    let message = advertise_origin(&runs);
+    assert_eq!(runs[2].run_group(0, LAST_PHASE, &[(1, &message[..message.len() - 1])]), Err(UpdateError::Malformed(1)));
 }
 
 #[test]
 fn a_router_refuses_a_path_that_contains_it() {
-    let mut runs = start_runs();
-    let message = advertise_origin(&mut runs);
-    let (_, path_through_b) = runs[2].run_group(0, &[(1, message)]).unwrap().remove(0);
+    let runs = start_runs();
+    let message = advertise_origin(&runs);
+    let (_, path_through_b) = runs[2].run_group(0, LAST_PHASE, &[(1, message)]).unwrap().remove(0);
     let (mut update, mut withdrawal) = (Vec::new(), Vec::new());
     UpdateHeader { router: 0, withdrawn: 1, offered: 0 }.encode(&mut update);
     write_section(&mut withdrawal, 0, &update);
 
-    let [_, mut run, _] = runs;
-    let messages = run.run_group(0, &[(2, path_through_b), (0, withdrawal)]).unwrap();
+    let [_, run, _] = runs;
+    let messages = run.run_group(0, LAST_PHASE, &[(2, path_through_b), (0, withdrawal)]).unwrap();
     let [(2, message)] = &messages[..] else { panic!("expected one message, to shard 2: {messages:?}") };
     let header = UpdateHeader::decode(&mut read_section(&mut &message[..]).unwrap().1).unwrap();
     assert_eq!((header.router, header.withdrawn, header.offered), (1, 1, 0));

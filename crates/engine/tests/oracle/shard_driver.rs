@@ -103,10 +103,17 @@ impl ShardDriver {
         plans.into_iter().map(|plan| ShardRun::new(id, plan, peer_bases.clone())).collect()
     }
 
-    /// Returns the quiescent runs. Each step gives one group of one shard some of the messages that wait for it.
+    /// Returns the quiescent runs.
     fn run_component(&mut self, rng: &mut TestRng, members: &[WorkerIndex]) -> BTreeMap<WorkerIndex, ShardRun> {
-        let mut runs: BTreeMap<_, _> = members.iter().copied().zip(self.start_runs(members)).collect();
+        let runs: BTreeMap<_, _> = members.iter().copied().zip(self.start_runs(members)).collect();
         self.group_count = runs[&members[0]].group_count();
+        (0..ShardRun::PHASE_COUNT).for_each(|phase| self.run_phase(rng, &runs, phase));
+        runs
+    }
+
+    /// Each step gives one group of one shard some of the messages that wait for it.
+    fn run_phase(&mut self, rng: &mut TestRng, runs: &BTreeMap<WorkerIndex, ShardRun>, phase: usize) {
+        let members = runs.keys().copied().collect_vec();
         let mut inboxes: BTreeMap<_, BTreeMap<WorkerIndex, VecDeque<Vec<u8>>>> =
             iproduct!(0..self.group_count, members.iter().copied()).map(|task| (task, BTreeMap::new())).collect();
         for step_index in 0.. {
@@ -118,12 +125,11 @@ impl ShardDriver {
                 !queue.is_empty()
             });
             inboxes.extend((!inbox.is_empty()).then_some(((group, worker), inbox)));
-            for (peer, message) in runs.get_mut(&worker).unwrap().run_group(group, &messages).unwrap() {
+            for (peer, message) in runs[&worker].run_group(group, phase, &messages).unwrap() {
                 self.byte_count += message.len();
                 inboxes.entry((group, peer)).or_default().entry(worker).or_default().push_back(message);
             }
         }
-        runs
     }
 
     fn run_components(&mut self, rng: &mut TestRng) -> Vec<(WorkerIndex, ShardRun)> {
@@ -135,7 +141,7 @@ impl ShardDriver {
 
     /// Starts a run, and abandons it once each shard has closed each group with `closing_probability`.
     pub(crate) fn abandon_run(&mut self, rng: &mut TestRng, closing_probability: f64) {
-        for (worker, mut run) in self.run_components(rng) {
+        for (worker, run) in self.run_components(rng) {
             (0..run.group_count())
                 .filter(|_| rng.random_bool(closing_probability))
                 .for_each(|group| run.close_group(group));
@@ -146,7 +152,7 @@ impl ShardDriver {
     /// Converges each connected component. Returns the totals, with the route changes since the last call.
     pub(crate) fn converge_shards(&mut self, rng: &mut TestRng) -> Totals {
         let (mut closing_audit, mut new_audit) = (ShardAudit::default(), ShardAudit::default());
-        for (worker, mut run) in self.run_components(rng) {
+        for (worker, run) in self.run_components(rng) {
             (0..run.group_count()).for_each(|group| run.close_group(group));
             let state = self.shards[worker as usize].as_mut().unwrap();
             let shard = run.finish(state.stable.as_ref());

@@ -112,7 +112,9 @@ impl ViewConvergence {
             }
             Body::Decision(decision) => self.decision = Some(decision),
             Body::Bases(bases) => _ = self.peer_bases.insert(peer, bases),
-            Body::Group { group, message } => self.groups.handle_message(peer, group, message),
+            Body::Groups(batch) => {
+                batch.into_iter().for_each(|(index, message)| self.groups.handle_message(peer, index, message))
+            }
             Body::Checksum(checksum) => _ = self.checksums.insert(peer, checksum),
             Body::Join(_) | Body::Leave | Body::Read { .. } => {}
         }
@@ -189,11 +191,6 @@ impl ViewConvergence {
                 }
                 Stage::Comparing(Some(shard))
             }
-            Stage::Running(mut run) => {
-                let has_progress = self.groups.run_step(&mut run, view, sessions)?;
-                self.stage = Stage::Running(run);
-                return Ok(if has_progress { Progress::Advanced } else { Progress::Blocked });
-            }
             Stage::Comparing(None) if self.checksums.len() == view.peers.len() => {
                 return Ok(Progress::Finished(None, Totals::default()));
             }
@@ -208,11 +205,13 @@ impl ViewConvergence {
                 return Ok(Progress::Finished(Some(shard), totals));
             }
             stage => {
-                if matches!(stage, Stage::Relaying) {
-                    self.groups.relay_messages(view, sessions);
-                }
+                let has_progress = match &stage {
+                    Stage::Running(run) => self.groups.run_turn(Some(run), view, sessions)?,
+                    Stage::Relaying => self.groups.run_turn(None, view, sessions)?,
+                    _ => false,
+                };
                 self.stage = stage;
-                return Ok(Progress::Blocked);
+                return Ok(if has_progress { Progress::Advanced } else { Progress::Blocked });
             }
         };
         Ok(Progress::Advanced)

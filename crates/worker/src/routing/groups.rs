@@ -1,15 +1,18 @@
 //! The exchange of updates within one view, and the detection of its end.
 //!
-//! A worker applies updates as they arrive. Quiescence is detected for each group by acknowledgments, as Dijkstra and
-//! Scholten describe: a worker withholds the acknowledgment of the message that *engaged* it, until all of its own are
-//! acknowledged. At first each worker is engaged by its parent in the spanning tree. When the root has every
+//! A worker applies updates as they arrive. Quiescence is detected for each phase of each group by acknowledgments, as
+//! Dijkstra and Scholten describe: a worker withholds the acknowledgment of the message that *engaged* it, until all of its
+//! own are acknowledged. At first each worker is engaged by its parent in the spanning tree. When the root has every
 //! acknowledgment, no worker computes and no update is in transit.
+//!
+//! In one *turn* a worker advances all groups, and then sends each peer at most one message.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use metaroute_engine::{ShardRun, UpdateError};
 use metaroute_protocol::WorkerId;
+use rayon::prelude::*;
 
 use super::message::{Body, GroupMessage};
 use super::peer_sessions::PeerSessions;
@@ -18,19 +21,31 @@ use super::view::View;
 /// Some groups compute while others wait for messages. This also bounds how far a worker runs ahead of the slowest.
 const MAX_OPEN_GROUP_COUNT: usize = 8;
 
-/// Messages for a group may arrive before this worker has opened it.
+/// Messages for a group may arrive before this worker has opened it, or has entered their phase.
 #[derive(Default)]
 struct Group {
+    /// The phase that this worker is in, and the one that it knows to have begun. The one after the last closes the group.
+    phase: usize,
+    announced_phase: usize,
+    /// Whether the routers have yet to act in this phase.
+    is_starting: bool,
     inbox: Vec<(WorkerId, Bytes)>,
+    inbox_phase: usize,
     /// The acknowledgments that are due to each peer.
     owed_counts: BTreeMap<WorkerId, u32>,
     /// The acknowledgments that are due from peers.
     awaited_count: i64,
     /// Whose message engaged this worker. The root engages itself.
     engaging_worker: Option<WorkerId>,
-    is_quiescent: bool,
-    /// Whether the children have been told that the group is quiescent.
-    is_closing: bool,
+    outbox: Vec<(WorkerId, GroupMessage)>,
+}
+
+/// A worker's position in the spanning tree.
+#[derive(Clone, Copy)]
+struct TreePosition<'a> {
+    local: WorkerId,
+    parent: Option<WorkerId>,
+    children: &'a [WorkerId],
 }
 
 #[derive(Default)]
@@ -40,8 +55,6 @@ pub(super) struct Groups {
     groups: BTreeMap<usize, Group>,
     opened_count: usize,
     closed_count: usize,
-    /// Groups take turns, so that updates accumulate for each and one step applies many.
-    next_index: usize,
 }
 
 impl Groups {
@@ -52,76 +65,97 @@ impl Groups {
     pub(super) fn handle_message(&mut self, peer: WorkerId, index: usize, message: GroupMessage) {
         let group = self.groups.entry(index).or_default();
         match message {
-            GroupMessage::Updates { acknowledged_count, updates } => {
-                group.awaited_count -= i64::from(acknowledged_count);
-                group.inbox.extend((!updates.is_empty()).then_some((peer, updates)));
+            GroupMessage::Updates { phase, updates } => {
+                group.inbox_phase = phase;
+                group.inbox.push((peer, updates));
             }
-            GroupMessage::Close => group.is_quiescent = true,
+            GroupMessage::Acknowledgments(count) => group.awaited_count -= i64::from(count),
+            GroupMessage::NextPhase => group.announced_phase += 1,
         }
     }
 
-    /// Takes one step, and returns false if none is possible. Steps that other workers wait for come first.
-    pub(super) fn run_step(
+    /// Takes one turn, and returns false if it did nothing. A worker with no routers has no `run`: it only passes
+    /// acknowledgments up the tree, and the end of each phase down.
+    pub(super) fn run_turn(
         &mut self,
-        run: &mut ShardRun,
+        run: Option<&ShardRun>,
         view: &View,
         sessions: &mut PeerSessions,
     ) -> Result<bool, UpdateError> {
-        for (&index, group) in self.groups.range_mut(..self.opened_count) {
-            group.report_progress(index, (view, &self.children), sessions);
-        }
-        if !sessions.outputs.is_empty() {
-            return Ok(true);
-        }
-        if let Some((index, _)) = self.groups.extract_if(.., |_, group| group.is_closing).next() {
-            run.close_group(index);
-            self.closed_count += 1;
-            return Ok(true);
-        }
-        let can_open = self.opened_count < run.group_count().min(self.closed_count + MAX_OPEN_GROUP_COUNT);
-        let Some(index) = can_open.then(|| self.open_group(view, sessions.local)).or_else(|| self.select_group())
-        else {
-            return Ok(false);
+        let position = TreePosition { local: sessions.local, parent: view.parent, children: &self.children };
+        let open_count = match run {
+            Some(run) => run.group_count().min(self.closed_count + MAX_OPEN_GROUP_COUNT),
+            None => self.groups.keys().last().map_or(0, |index| index + 1),
         };
-        self.groups.entry(index).or_default().apply_updates(index, run, view, sessions)?;
-        Ok(true)
-    }
-
-    /// On a worker with no routers, passes the children's acknowledgments up the tree, and the end of each group down.
-    pub(super) fn relay_messages(&mut self, view: &View, sessions: &mut PeerSessions) {
-        while self.groups.range(self.opened_count..).next().is_some() {
-            self.open_group(view, sessions.local);
+        while self.opened_count < open_count {
+            self.groups.entry(self.opened_count).or_default().start_phase(position);
+            self.opened_count += 1;
         }
-        self.groups.retain(|&index, group| {
-            group.report_progress(index, (view, &self.children), sessions);
-            !group.is_closing
-        });
-    }
-
-    fn open_group(&mut self, view: &View, local: WorkerId) -> usize {
-        let group = self.groups.entry(self.opened_count).or_default();
-        group.engaging_worker = Some(view.parent.unwrap_or(local));
-        group.awaited_count += self.children.len() as i64;
-        self.opened_count += 1;
-        self.opened_count - 1
-    }
-
-    fn select_group(&mut self) -> Option<usize> {
-        let waiting = self.groups.range(..self.opened_count).filter(|(_, group)| !group.inbox.is_empty());
-        let index = waiting.map(|(&index, _)| index).min_by_key(|&index| (index < self.next_index, index))?;
-        self.next_index = index + 1;
-        Some(index)
+        let is_ready = |(_, group): &(_, &mut Group)| group.is_ready();
+        let mut ready: Vec<_> = self.groups.range_mut(..self.opened_count).filter(is_ready).collect();
+        ready.par_iter_mut().try_for_each(|(index, group)| group.run_turn(**index, run, position))?;
+        let (mut batches, has_progress) = (BTreeMap::<_, Vec<_>>::new(), !ready.is_empty());
+        for (&index, group) in ready {
+            group.outbox.drain(..).for_each(|(peer, message)| batches.entry(peer).or_default().push((index, message)));
+        }
+        batches.into_iter().for_each(|(peer, batch)| sessions.send_message(peer, view.header, Body::Groups(batch)));
+        self.closed_count += self.groups.extract_if(.., |_, group| group.phase == ShardRun::PHASE_COUNT).count();
+        Ok(has_progress)
     }
 }
 
 impl Group {
-    fn apply_updates(
-        &mut self,
-        index: usize,
-        run: &mut ShardRun,
-        view: &View,
-        sessions: &mut PeerSessions,
-    ) -> Result<(), UpdateError> {
+    fn start_phase(&mut self, TreePosition { local, parent, children }: TreePosition) {
+        (self.is_starting, self.engaging_worker) = (true, Some(parent.unwrap_or(local)));
+        self.awaited_count += children.len() as i64;
+    }
+
+    fn has_work(&self) -> bool {
+        self.is_starting || !self.inbox.is_empty() && self.inbox_phase == self.phase
+    }
+
+    fn can_disengage(&self) -> bool {
+        self.awaited_count == 0 && self.engaging_worker.is_some()
+    }
+
+    fn is_ready(&self) -> bool {
+        self.has_work() || self.can_disengage() || self.announced_phase > self.phase
+    }
+
+    fn run_turn(&mut self, index: usize, run: Option<&ShardRun>, position: TreePosition) -> Result<(), UpdateError> {
+        if self.announced_phase > self.phase {
+            self.phase += 1;
+            self.start_phase(position);
+            if position.parent.is_some() {
+                self.announce_phase(position);
+            }
+        }
+        if self.phase == ShardRun::PHASE_COUNT {
+            run.inspect(|run| run.close_group(index));
+            return Ok(());
+        }
+        if let Some(run) = run.filter(|_| self.has_work()) {
+            self.apply_updates(index, run)?;
+        }
+        self.is_starting = false;
+        match self.can_disengage().then(|| self.engaging_worker.take()).flatten() {
+            Some(worker) if worker == position.local => {
+                self.announced_phase += 1;
+                self.announce_phase(position);
+            }
+            Some(peer) => *self.owed_counts.entry(peer).or_default() += 1,
+            None => {}
+        }
+        let owed_counts = std::mem::take(&mut self.owed_counts).into_iter();
+        self.outbox.extend(owed_counts.map(|(peer, count)| (peer, GroupMessage::Acknowledgments(count))));
+        Ok(())
+    }
+
+    fn announce_phase(&mut self, position: TreePosition) {
+        self.outbox.extend(position.children.iter().map(|&child| (child, GroupMessage::NextPhase)));
+    }
+
+    fn apply_updates(&mut self, index: usize, run: &ShardRun) -> Result<(), UpdateError> {
         let inbox = std::mem::take(&mut self.inbox);
         for &(peer, _) in &inbox {
             match self.engaging_worker {
@@ -129,29 +163,10 @@ impl Group {
                 Some(_) => *self.owed_counts.entry(peer).or_default() += 1,
             }
         }
-        for (peer, updates) in run.run_group(index, &inbox)? {
-            let acknowledged_count = self.owed_counts.remove(&peer).unwrap_or(0);
-            let message = GroupMessage::Updates { acknowledged_count, updates: updates.into() };
-            sessions.send_message(peer, view.header, Body::Group { group: index, message });
+        for (peer, updates) in run.run_group(index, self.phase, &inbox)? {
+            self.outbox.push((peer, GroupMessage::Updates { phase: self.phase, updates: updates.into() }));
             self.awaited_count += 1;
         }
         Ok(())
-    }
-
-    /// Sends the acknowledgments that are due, and the end of the group.
-    fn report_progress(&mut self, index: usize, (view, children): (&View, &[WorkerId]), sessions: &mut PeerSessions) {
-        match self.engaging_worker.take_if(|_| self.awaited_count == 0 && self.inbox.is_empty()) {
-            Some(worker) if worker == sessions.local => self.is_quiescent = true,
-            Some(peer) => *self.owed_counts.entry(peer).or_default() += 1,
-            None => {}
-        }
-        let mut send_message =
-            |peer, message| sessions.send_message(peer, view.header, Body::Group { group: index, message });
-        for (peer, acknowledged_count) in std::mem::take(&mut self.owed_counts) {
-            send_message(peer, GroupMessage::Updates { acknowledged_count, updates: Bytes::new() });
-        }
-        if self.is_quiescent && !std::mem::replace(&mut self.is_closing, true) {
-            children.iter().for_each(|&child| send_message(child, GroupMessage::Close));
-        }
     }
 }

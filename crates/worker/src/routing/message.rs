@@ -38,10 +38,8 @@ pub(super) enum Body {
     Decision(Start),
     /// To each peer, unless the decision has a base: what each block of the sender continues from.
     Bases(BlockBases),
-    Group {
-        group: usize,
-        message: GroupMessage,
-    },
+    /// The messages of one turn, each with the index of its group.
+    Groups(Vec<(usize, GroupMessage)>),
     /// The last message of a convergence: the checksum of the routes that the sender has selected and advertised.
     Checksum(u64),
     Read {
@@ -94,10 +92,14 @@ impl Start {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum GroupMessage {
-    /// Acknowledges earlier updates of the receiver. `updates` needs an acknowledgment itself unless it is empty.
-    Updates { acknowledged_count: u32, updates: Bytes },
-    /// To the children: the group is quiescent.
-    Close,
+    Updates {
+        phase: usize,
+        updates: Bytes,
+    },
+    /// Of that many of the receiver's updates. A child acknowledges the start of each phase too.
+    Acknowledgments(u32),
+    /// To the children: the group is quiescent in its phase.
+    NextPhase,
 }
 
 /// The worker that started a read, and its number there.
