@@ -132,4 +132,10 @@ pub trait ControlPlane: NetworkReader {
 
     /// Lists the last few hundred convergences that any leader observed, oldest first.
     async fn list_convergence_samples(&self) -> ApiResult<Vec<ConvergenceSample>>;
+
+    /// Lists the last rollouts that were refused or rejected, newest first.
+    async fn list_refusals(&self) -> ApiResult<Vec<Refusal>>;
+
+    /// Returns every controller as this one sees it, with no I/O. A follower is asked too.
+    fn list_controllers(&self) -> Vec<NodeStatus>;
 }

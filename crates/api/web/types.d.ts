@@ -24,11 +24,21 @@ type RolloutStatus = {
   stage: string;
   pending_workers: string[];
 };
+type Refusal = {
+  request_id: string;
+  state: string;
+  author: string;
+  message: string;
+  time: string | null;
+  reason: string;
+};
 type Outage = { workers: string[]; routers: string[]; links: string[][]; partitions: string[][] };
 type Status = {
   deployed_version: number;
   committed_version: number;
   policy_name: string;
+  is_version_confirmed: boolean;
+  mismatch: string | null;
   converged: boolean;
   is_quiescent: boolean;
   outage: Outage;
@@ -97,6 +107,7 @@ type FailureImpact = {
   name: string;
   lost_count: number;
   kept_count: number;
+  prevented_violation_count: number;
   broken_assertions: AssertionResult[];
   traffic: FailureTraffic | null;
   base_traffic: FailureTraffic | null;
@@ -138,7 +149,7 @@ type AssertionResult = {
 type SourceDiff = { added_line_count: number; removed_line_count: number; text: string; is_truncated: boolean };
 type TableDiff = { added_count: number; removed_count: number; changed_count: number; samples: string[] };
 type InventoryDiff = Record<string, TableDiff>;
-type Finding = { is_allowed: boolean; description: string; allowance: string | null };
+type Finding = { kind: string; is_allowed: boolean; description: string; allowance: string | null };
 type Overrides = { allow_loss: boolean; allow_loss_to: string[]; allow: string[] };
 type Verdict = {
   state: string;
@@ -146,6 +157,10 @@ type Verdict = {
   policy_name: string;
   base_version: number;
   request_id: string | null;
+  author?: string;
+  message?: string;
+  time?: string;
+  reversals: string[];
   rollback_version: number | null;
   sweep: SweepReport | null;
   merge_base_version: number | null;
@@ -175,6 +190,7 @@ type Candidate = {
   next_hop: string;
   outcome: string;
   weight: string | null;
+  source: { text: string } | null;
   path: string[];
   reason: string;
 };
@@ -198,10 +214,28 @@ type LinkCounts = { upCount: number; count: number };
 /** `internal` counts the links within the region, and `external` those to other regions. */
 type RegionHealth = Region & { internal: LinkCounts; external: LinkCounts; tone: string; state: string };
 
-/** The state of a verify or rollout request; empty if there is none. */
-type Submission = { progress?: ProgressUpdate; verdict?: Verdict; error?: Error; mayComplete?: boolean };
+/** The links that carry traffic in the state `key`, busiest first. `notice` says why they may be outdated. */
+type Loads = { links: LinkLoad[]; overloads: LinkLoad[]; key?: string; notice: string };
+/** The lines that a version or the draft added, without whitespace. */
+type Addition = { label: string; text: string };
+
+/** The state of a verify or rollout request; empty if there is none. `rollout` has the fields that repeat a rollout. */
+type Submission = {
+  progress?: ProgressUpdate;
+  verdict?: Verdict;
+  error?: Error;
+  mayComplete?: boolean;
+  rollout?: object;
+};
 /** `sources` is an edit of `base`. `overrides` and `submission` are for exactly these sources. */
-type Draft = { base: VersionSource; sources: Sources; message: string; overrides: Overrides; submission: Submission };
+type Draft = {
+  base: VersionSource;
+  sources: Sources;
+  message: string;
+  overrides: Overrides;
+  submission: Submission;
+  beforeMerge?: Draft;
+};
 
 /** The content of an element. A string is always text, and a falsy value other than 0 is omitted. */
 type Content = Node | string | number | false | null | undefined | Content[];

@@ -59,6 +59,15 @@ pub struct Verdict {
     pub version: Option<u64>,
     /// The ID under which the verdict is stored. The cluster chooses that of a dry run.
     pub request_id: Option<String>,
+    /// The name of the request's token. Older stored verdicts lack this, `message` and `time`.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub author: String,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub message: String,
+    /// When the cluster received the request, in RFC 3339.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(format = DateTime)]
+    pub time: Option<String>,
     /// What the request told the gate to accept.
     pub overrides: Overrides,
     /// The injected events in force.

@@ -1,8 +1,8 @@
-//! The endpoints for reviewing a change: lists of versions, source diffs and merges.
+//! The endpoints for reviewing a change: lists of versions and refusals, source diffs and merges.
 
 use super::body::{Input, QueryInput};
 use super::control_handlers::Plane;
-use crate::{ApiError, ApiResult, History, HistoryQuery, run_computation};
+use crate::{ApiError, ApiResult, History, HistoryQuery, Refusal, run_computation};
 use axum::Json;
 use metaroute_merge::{SourceDiff, merge_sources};
 use metaroute_policy::Sources;
@@ -32,6 +32,8 @@ pub(super) struct MergeRequest {
 pub(super) struct MergeReport {
     /// At each conflict it has the text of the request.
     policy: Sources,
+    /// At each conflict it has the text of `target_version`. Null if there is no conflict.
+    their_policy: Option<Sources>,
     /// Both sides of each of the first 10 conflicts.
     conflicts: Vec<String>,
 }
@@ -63,6 +65,18 @@ pub(super) async fn diff_sources(plane: Plane, query: QueryInput<SourceDiffQuery
 pub(super) async fn merge_edit(plane: Plane, Input(request): Input<MergeRequest>) -> ApiResult<Json<MergeReport>> {
     let (base, target) =
         tokio::try_join!(read_sources(&plane, request.base_version), read_sources(&plane, request.target_version))?;
-    let merge = run_computation(move || Ok(merge_sources(&base, &request.policy.normalize_files(), &target))).await?;
-    Ok(Json(MergeReport { policy: merge.result, conflicts: merge.conflicts.iter().map(ToString::to_string).collect() }))
+    run_computation(move || {
+        let local = request.policy.normalize_files();
+        let merge = merge_sources(&base, &local, &target);
+        let their_policy = (!merge.conflicts.is_empty()).then(|| merge_sources(&base, &target, &local).result);
+        let conflicts = merge.conflicts.iter().map(ToString::to_string).collect();
+        Ok(Json(MergeReport { policy: merge.result, their_policy, conflicts }))
+    })
+    .await
+}
+
+/// The last 100 rollouts that were refused or rejected, newest first
+#[utoipa::path(get, path = "/v1/refusals", responses((status = OK, body = Vec<Refusal>)))]
+pub(super) async fn list_refusals(plane: Plane) -> ApiResult<Json<Vec<Refusal>>> {
+    plane.list_refusals().await.map(Json)
 }

@@ -61,7 +61,7 @@ pub(super) fn build_controller_router(
     description.components.get_or_insert_default().add_security_scheme(SECURITY_SCHEME, scheme);
     let description = Arc::new(description);
     let router = router.route("/v1/openapi.json", get(async || Json(description)));
-    Ok(authenticate_router(router, config, plane).merge(build_page_router()))
+    Ok(authenticate_router(router, config, plane.clone()).merge(build_page_router(plane)))
 }
 
 fn list_process_routes() -> OpenApiRouter {
@@ -90,6 +90,7 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
         .routes(routes!(control::get_region))
         .routes(routes!(control::list_link_loads))
         .routes(routes!(review::list_versions))
+        .routes(routes!(review::list_refusals))
         .routes(routes!(review::diff_sources))
         .routes(routes!(control::list_convergence_samples));
     let verify_routes = OpenApiRouter::new()

@@ -1,6 +1,8 @@
 //! The web page, embedded in the binary. Its files hold no data, so they are served without a token.
 
-use axum::{Router, http::header, routing::get};
+use crate::ControlPlane;
+use axum::{Json, Router, http::header, routing::get};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Allows only the page's own files and API, and no assignment of a string as HTML.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
@@ -18,15 +20,25 @@ const FILES: &[(&str, &str, &str)] = embed_files! {
     "text/css; charset=utf-8" => ["style.css"],
     "image/svg+xml" => ["icon.svg"],
     "text/javascript; charset=utf-8" => [
-        "api.js", "connection.js", "diff.js", "dom.js", "draft.js", "editor.js", "explanation.js", "explorer.js",
-        "health.js", "history.js", "layout.js", "location.js", "main.js", "map.js", "merge.js", "overrides.js",
-        "overview.js", "plot.js", "proof.js", "region.js", "review.js", "rollouts.js", "storage.js", "submission.js",
-        "table.js", "traffic.js", "undo.js", "verdict.js", "version.js",
+        "api.js", "causes.js", "codemirror.js", "connection.js", "diagnostic.js", "diff.js", "documents.js", "dom.js",
+        "draft.js", "editor.js", "explanation.js", "explorer.js", "health.js", "history.js", "incidents.js",
+        "layout.js", "loads.js", "location.js", "main.js", "map.js", "merge.js", "overrides.js", "overview.js",
+        "plot.js", "proof.js", "region.js", "review.js", "rollouts.js", "storage.js", "submission.js", "table.js",
+        "traffic.js", "verdict.js", "version.js",
     ],
 };
 
-pub(super) fn build_page_router() -> Router {
-    FILES.iter().fold(Router::new(), |router, &(path, content_type, text)| {
+/// The URL path and text of each module of CodeMirror.
+const EDITOR_FILES: &[(&str, &str)] = include!(concat!(env!("OUT_DIR"), "/editor_files.rs"));
+
+pub(super) fn build_page_router(plane: Arc<dyn ControlPlane>) -> Router {
+    // Without a quorum no named token can be checked, and the page must still say which controllers are down.
+    let list_states = async move || {
+        Json(BTreeMap::from_iter(plane.list_controllers().into_iter().map(|node| (node.id.to_string(), node.state))))
+    };
+    let router = Router::new().route("/controllers.json", get(list_states));
+    let editor_files = EDITOR_FILES.iter().map(|&(path, text)| (path, "text/javascript; charset=utf-8", text));
+    FILES.iter().copied().chain(editor_files).fold(router, |router, (path, content_type, text)| {
         let headers = [
             (header::CONTENT_TYPE, content_type),
             (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),

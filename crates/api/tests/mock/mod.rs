@@ -272,6 +272,14 @@ impl ControlPlane for MockController {
         refuse_operation()
     }
 
+    async fn list_refusals(&self) -> ApiResult<Vec<Refusal>> {
+        Ok(Vec::new())
+    }
+
+    fn list_controllers(&self) -> Vec<NodeStatus> {
+        Vec::new()
+    }
+
     async fn list_link_loads(&self, _: Caller, _: AuditRequest) -> ApiResult<Vec<LinkLoad>> {
         refuse_operation()
     }

@@ -2,6 +2,7 @@
 
 const TOKEN_KEY = "metaroute-token";
 const RIGHTS = ["read", "verify", "deploy", "admin"];
+export const POLL_TIMEOUT_MS = 5000;
 const RETRY_DELAY_MS = 500;
 const RETRY_TIMEOUT_MS = 90_000;
 /** Longer than the server's own timeout, whose error names the cause. */
@@ -10,11 +11,16 @@ const NO_LEADER_MESSAGE =
   "The controller that serves this page has no contact with a leader. " +
   "An election is in progress, or a majority of the controllers is stopped or unreachable.";
 
+/** Replaces the parts of a server's message that describe the request instead of the cause. @type {(kind: string, message: string) => string} */
+const describeCause = (kind, message) =>
+  kind === "unavailable" && /leader|^the connection to/.test(message)
+    ? NO_LEADER_MESSAGE
+    : message.replace(/^invalid request body: (.*?)(?: at line \d+ column \d+)?$/s, "A field has an invalid value: $1");
+
 export class ApiError extends Error {
   /** @param {{ kind: string, message: string }} body */
   constructor({ kind, message }) {
-    // The server describes a missing leader by the connection that failed, which does not name the cause.
-    super(kind === "unavailable" && /leader|^the connection to/.test(message) ? NO_LEADER_MESSAGE : message);
+    super(describeCause(kind, message));
     this.kind = kind;
   }
 }
@@ -55,6 +61,15 @@ const sendRequest = async (path, body, accept, signal) => {
 export async function requestJson(path, body, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS)) {
   return (await sendRequest(path, body, "application/json", signal)).json().catch(throwUnavailable);
 }
+
+/**
+ * Fetches the state of each controller, as the serving one sees it. It needs no quorum.
+ * @returns {Promise<Record<string, string> | undefined>} Nothing if the serving controller does not answer.
+ */
+export const fetchControllerStates = () =>
+  fetch("controllers.json", { signal: AbortSignal.timeout(POLL_TIMEOUT_MS) })
+    .then((response) => (response.ok ? response.json() : undefined))
+    .catch(() => undefined);
 
 /**
  * Fetches a version with its source; by default the newest.

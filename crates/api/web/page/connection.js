@@ -1,33 +1,69 @@
-// What the page shows while it cannot read the cluster's state: the cause, the age of its data and other addresses.
+// What the page shows while it cannot read the cluster's state: the cause, the remedy and the age of its data.
 
+import { fetchControllerStates } from "./api.js";
 import { createBadge, createElement, createLink, describeError, getElement, setContent } from "./dom.js";
 
-const ADDRESSES_KEY = "metaroute-controllers";
+/** @typedef {Pick<NodeStatus, "id" | "state" | "api_url">} Controller */
+
+const CONTROLLERS_KEY = "metaroute-controller-states";
 
 /** @type {Date | undefined} */
 let refreshTime;
 
+/** @param {Controller[]} controllers */
+const saveControllers = (controllers) =>
+  sessionStorage.setItem(CONTROLLERS_KEY, JSON.stringify(controllers, ["id", "state", "api_url"]));
+
 /** Records a successful refresh. @param {Status} status */
 export function showConnected({ nodes }) {
   refreshTime = new Date();
-  const addresses = nodes.flatMap((node) => (node.role === "controller" && node.api_url) || []);
-  sessionStorage.setItem(ADDRESSES_KEY, JSON.stringify(addresses));
+  saveControllers(nodes.filter((node) => node.role === "controller"));
   document.body.classList.remove("stale");
   setContent(getElement("alert"));
 }
 
+/** Returns the controllers as the serving one sees them. If that does not answer, the others keep their last state. */
+async function fetchControllers() {
+  /** @type {Controller[]} */
+  const known = JSON.parse(sessionStorage.getItem(CONTROLLERS_KEY) ?? "[]");
+  const states = await fetchControllerStates();
+  if (!states)
+    return known.map((node) => (node.api_url === location.origin ? { ...node, state: "unreachable" } : node));
+  const findUrl = (/** @type {string} */ id) => known.find((node) => node.id === id)?.api_url ?? null;
+  const controllers = Object.entries(states).map(([id, state]) => ({ id, state, api_url: findUrl(id) }));
+  saveControllers(controllers);
+  return controllers;
+}
+
+/** Links to other controllers only if they are up and can have a majority. @param {Controller[]} controllers */
+function describeRemedy(controllers) {
+  const down = controllers.filter((node) => node.state !== "up");
+  const names = down.map(({ id, api_url }) => (api_url ? `${id} (${api_url})` : id)).join(", ");
+  const count =
+    down.length > 0 && `${down.length} of ${controllers.length} controllers are down or cut off: ${names}. `;
+  const missingCount = Math.floor(controllers.length / 2) + 1 - (controllers.length - down.length);
+  if (count && missingCount > 0) {
+    return [
+      count,
+      `Start or reconnect at least ${missingCount} of them. `,
+      "Until then, routers keep forwarding by the deployed version, and no change is possible.",
+    ];
+  }
+  const links = controllers
+    .filter(({ state, api_url }) => state === "up" && api_url && api_url !== location.origin)
+    .map(({ api_url }) => [" ", createLink(`${api_url}/${location.hash}`, api_url ?? "")]);
+  return [count, links.length > 0 && ["Other controllers:", links]];
+}
+
 /** @param {unknown} error Why a refresh failed. */
-export function showDisconnected(error) {
-  /** @type {string[]} */
-  const addresses = JSON.parse(sessionStorage.getItem(ADDRESSES_KEY) ?? "[]");
-  const links = addresses
-    .filter((url) => url !== location.origin)
-    .map((url) => [" ", createLink(`${url}/${location.hash}`, url)]);
+export async function showDisconnected(error) {
   document.body.classList.add("stale");
   setContent(getElement("summary"), createBadge("unknown"));
+  const controllers = await fetchControllers();
   setContent(
     getElement("alert"),
     createElement("p", describeError(error)),
+    createElement("p", describeRemedy(controllers)),
     refreshTime &&
       createElement(
         "p",
@@ -35,6 +71,5 @@ export function showDisconnected(error) {
         Math.round((Date.now() - refreshTime.getTime()) / 1000),
         " s ago.",
       ),
-    links.length > 0 && createElement("p", "Other controllers:", links),
   );
 }

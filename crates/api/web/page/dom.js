@@ -7,18 +7,7 @@ const TONES = new Map(
   Object.entries({
     good: ["up", "passed", "deployed", "accepted", "holds", "routed", "selected", "gained", "converged", "recovery"],
     warning: ["recovering", "committed", "unknown", "converging", "down", "warning", "events"],
-    bad: [
-      "unreachable",
-      "rejected",
-      "refused",
-      "fails",
-      "prohibited",
-      "lost",
-      "error",
-      "incomplete",
-      "split",
-      "failure",
-    ],
+    bad: ["unreachable", "rejected", "refused", "fails", "prohibited", "lost", "error", "failure"],
     active: ["changed", "leader", "verifying", "preparing", "activating", "rollout"],
   }).flatMap(([tone, states]) => states.map((state) => [state, tone])),
 );
@@ -112,8 +101,26 @@ export function describeError(error) {
   return "The page cannot show the controller's response. Reload it; the browser's console has the details.";
 }
 
-/** @param {unknown} error */
-export const createErrorNotice = (error) => createElement("pre.notice.bad", describeError(error));
+/** The function that repeats each failed request, by its notice. @type {Map<Element, () => void>} */
+const retries = new Map();
+
+/** If `error` is transient, `retryFailedRequests` calls `retry`. @type {(error: unknown, retry?: () => void) => HTMLElement} */
+export const createErrorNotice = (error, retry) => {
+  const notice = createElement("pre.notice.bad", describeError(error));
+  if (retry && error instanceof ApiError && ["unavailable", "busy", "timeout"].includes(error.kind))
+    retries.set(notice, retry);
+  return notice;
+};
+
+/** Repeats each request whose transient error is still on the page. */
+export function retryFailedRequests() {
+  const entries = [...retries];
+  retries.clear();
+  for (const [notice, retry] of entries) if (notice.isConnected) retry();
+}
+
+/** @param {string} time In RFC 3339. */
+export const createTime = (time) => createElement("time", new Date(time).toLocaleString());
 
 /** @param {string[]} path Router names; empty if there is no route. */
 export const createPath = (path) =>
@@ -129,13 +136,18 @@ export const createPath = (path) =>
  * @param {Content[][]} rows
  */
 export function createTable(headers, rows) {
+  const labels = headers.map((header) => header.replace("#", ""));
   /** @type {(tag: string, cells: Content[]) => HTMLElement} */
   const createRow = (tag, cells) =>
     createElement(
       "tr",
-      cells.map((cell, index) => createElement(headers[index].startsWith("#") ? `${tag}.number` : tag, cell)),
+      cells.map((content, index) => {
+        const cell = createElement(headers[index].startsWith("#") ? `${tag}.number` : tag, content);
+        // A narrow window shows the label in the cell.
+        cell.dataset.label = labels[index];
+        return cell;
+      }),
     );
-  const labels = headers.map((header) => header.replace("#", ""));
   return createElement(
     "table",
     createRow("th", labels),

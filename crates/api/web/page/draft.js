@@ -8,6 +8,8 @@ const createDraft = (base) => ({ base, sources: base.source, message: "", overri
 /** @type {VersionSource} */
 let newest = { version: 0, source: { root: "", files: { "": "" } } };
 let draft = createDraft(newest);
+/** @type {string[]} */
+let eventsInForce = [];
 /** @type {Set<() => void>} */
 const listeners = new Set();
 
@@ -23,7 +25,7 @@ const isCommitted = () => (draft.submission.verdict?.version ?? 0) > draft.base.
 /** Returns whether the draft must not change, because the outcome of a request is outstanding. */
 export const isLocked = () => Boolean(draft.submission.progress) || isCommitted();
 
-/** @param {() => void} listener Called after each change of the draft or of the newest version. */
+/** @param {() => void} listener Called after each change of the draft, the newest version or the events. */
 export const addDraftListener = (listener) => void listeners.add(listener);
 
 /** @param {Draft} value */
@@ -42,6 +44,20 @@ export const updateDraft = (fields) => setDraft({ ...draft, ...fields });
 export const startDraft = (base, sources = base.source, message = "") =>
   setDraft({ ...createDraft(base), sources, message });
 
+/** Replaces the draft by its merge into `base`. @type {(base: VersionSource, sources: Sources) => void} */
+export const applyMerge = (base, sources) =>
+  setDraft({ ...createDraft(base), sources, message: draft.message, beforeMerge: draft });
+
+/**
+ * Undoes the draft's last change if that was a merge, and returns whether it was. It also restores the old base: the
+ * old text on the new base would revert the versions that were merged.
+ */
+export function undoMerge() {
+  if (!draft.beforeMerge || isLocked()) return false;
+  startDraft(draft.beforeMerge.base, draft.beforeMerge.sources, draft.message);
+  return true;
+}
+
 /** @type {(name: string, text: string) => void} */
 export const editFile = (name, text) => {
   const sources = { ...draft.sources, files: { ...draft.sources.files, [name]: text } };
@@ -57,4 +73,19 @@ export function setNewestVersion(version) {
   const isFollowing = draft.base.version === newest.version && !isEdited() && !isLocked();
   newest = version;
   setDraft(isFollowing ? { ...createDraft(newest), message: draft.message } : { ...draft, overrides: NO_OVERRIDES });
+}
+
+/** @param {string[]} events */
+export function setEventsInForce(events) {
+  eventsInForce = events;
+  setDraft(draft);
+}
+
+/** Returns why a `passed` verdict no longer applies, if it does not. @param {Verdict | undefined} verdict */
+export function describeOutdatedVerdict(verdict) {
+  if (verdict?.state !== "passed") return;
+  if (newest.version > verdict.base_version)
+    return `Version ${newest.version} was committed after the verdict. Verify again.`;
+  if (verdict.events.join("\n") !== eventsInForce.join("\n"))
+    return "The events in force changed after the verdict. Verify again.";
 }

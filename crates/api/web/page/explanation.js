@@ -1,5 +1,6 @@
 // The path of one route, and why it won or where it was stopped.
 
+import { findAbsence, rankStops } from "./causes.js";
 import { createBadge, createCard, createElement, createPath, createTableCard } from "./dom.js";
 import { MapViewport } from "./map.js";
 
@@ -45,25 +46,37 @@ function createForwarding({ path, forwarding_address, forwarding_path, forwardin
   );
 }
 
-/** @type {(explanation: Explanation, map: RegionMap, outage: Outage) => Content} */
-export const createExplanation = (explanation, map, outage) => {
-  const { prefix, router, status, path, origins } = explanation;
-  const missingParts = listMissingParts(path, outage).join(", ");
-  const sortedStops = sortProhibitedFirst(explanation.stops);
-  const stop = sortedStops.at(0);
+/** @type {(explanation: Explanation, map: RegionMap, status: Status, additions: Addition[]) => Content} */
+export const createExplanation = (explanation, map, status, additions) => {
+  const { prefix, router, path, origins } = explanation;
+  const missingParts = listMissingParts(path, status.outage).join(", ");
+  const absence = findAbsence(explanation, status);
+  const causes = absence ? [] : rankStops(explanation.stops, additions);
+  const stop = causes.at(0)?.stop;
+  const failure = absence?.[0] ?? (stop?.outcome === "down" && "unreachable");
   viewport.showDrawing(map.drawRoute(explanation, stop));
   const summary = createCard(
-    [`${prefix} at ${router} `, createBadge(missingParts ? "down" : status)],
-    stop && createElement("p.notice.bad", `${stop.router}: ${stop.reason}`),
+    [
+      `${prefix} at ${router} `,
+      failure ? createBadge("error", failure) : createBadge(missingParts ? "down" : explanation.status),
+    ],
+    absence && createElement("p.notice.bad", absence[1]),
+    causes.map(({ stop, label, isProbable }, index) =>
+      createElement(
+        `p.notice.${isProbable || !index ? "bad" : ""}`,
+        `${stop.router} from ${stop.next_hop}: ${stop.reason}`,
+        label && [" ", createElement("strong", `(${label})`)],
+      ),
+    ),
     missingParts &&
       createElement("p.notice.bad", `These parts of the path are down in the running network: ${missingParts}.`),
     explanation.prohibited_longer_matches.map((match) =>
       createElement("p.notice.warning", `The longer match ${match} is prohibited.`),
     ),
     createElement("ol.hops", createHops(explanation, stop, map)),
-    createElement("p.muted", origins.length ? `Originated by ${origins.join(", ")}.` : "No live router originates it."),
+    origins.length > 0 && createElement("p.muted", `Originated by ${origins.join(", ")}.`),
   );
-  const stops = sortedStops.map((stop) => [createPath([stop.router, stop.next_hop]), stop.reason]);
+  const stops = explanation.stops.map((stop) => [createPath([stop.router, stop.next_hop]), stop.reason]);
   const sortedCandidates = stop ? sortProhibitedFirst(explanation.candidates) : explanation.candidates;
   const candidates = sortedCandidates.map(({ outcome, next_hop, reason, weight, path }) => [
     createBadge(outcome === "lost" ? "worse" : outcome),

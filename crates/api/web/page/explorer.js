@@ -1,9 +1,11 @@
 // The route explorer: its form, and the lookup that the URL names.
 
 import { requestJson } from "./api.js";
+import { getDraftAddition, listVersionAdditions } from "./causes.js";
 import { createCard, createElement, createErrorNotice, getControl, getElement, setContent } from "./dom.js";
 import { getDraft } from "./draft.js";
 import { createExplanation } from "./explanation.js";
+import { hasWorkers } from "./incidents.js";
 import { formatUrl, parseLocation } from "./location.js";
 
 /** @typedef {import("./map.js").RegionMap} RegionMap */
@@ -11,19 +13,21 @@ import { formatUrl, parseLocation } from "./location.js";
 const SUGGESTION_LIMIT = 200;
 const NO_WORKERS_MESSAGE = "No worker is up, so there are no routes and nothing can be simulated. Start a worker.";
 
-/** The state that lookups describe. `key` differs whenever a route can. @type {{ map: RegionMap, outage: Outage, hasWorkers: boolean, key: string } | undefined} */
+/** The state that lookups describe. `key` differs whenever a route can. @type {{ map: RegionMap, status: Status, key: string } | undefined} */
 let network;
 /** The last lookup, with the inputs of its result. @type {{ hash: string, policy: Sources | null, key: string } | undefined} */
 let shownLookup;
+/** Newest first. @type {VersionRecord[]} */
+let recentVersions = [];
 
 const getPolicy = () => (getControl("use-draft").checked ? getDraft().sources : null);
 
-/** @type {(status: Status, map: RegionMap) => void} */
-export const setExploredNetwork = (status, map) => {
-  const { committed_version, deployed_version, events, outage, is_quiescent, nodes } = status;
-  const hasWorkers = nodes.some((node) => node.role === "worker" && node.state === "up");
-  const key = JSON.stringify([committed_version, deployed_version, events, outage, is_quiescent, hasWorkers]);
-  network = { map, outage, hasWorkers, key };
+/** @param {VersionRecord[]} records */
+export const setRecentVersions = (records) => void (recentVersions = records);
+
+/** @type {(status: Status, map: RegionMap, routesKey: string) => void} */
+export const setExploredNetwork = (status, map, routesKey) => {
+  network = { map, status, key: routesKey + status.is_quiescent };
   refreshLookup();
 };
 
@@ -45,9 +49,8 @@ export function initializeExplorer() {
     const text = input.value.trim();
     const matches = listRouters().filter((name) => name.toLowerCase() === text.toLowerCase());
     const router = matches.length === 1 ? matches[0] : text;
-    shownLookup = undefined;
     location.hash = formatUrl("#routes", { router, destination: getControl("destination").value.trim() });
-    refreshLookup();
+    repeatLookup();
   };
   getElement("use-draft").onchange = refreshLookup;
   addEventListener("hashchange", showLocation);
@@ -60,6 +63,11 @@ function showLocation() {
   if (view !== "routes") return;
   for (const name of ["router", "destination"]) getControl(name).value = parameters[name] ?? getControl(name).value;
   getElement("routes-link").setAttribute("href", location.hash);
+  refreshLookup();
+}
+
+function repeatLookup() {
+  shownLookup = undefined;
   refreshLookup();
 }
 
@@ -85,14 +93,15 @@ function refreshLookup() {
 /** @param {object} query */
 async function showLookup(query) {
   if (!network) return;
-  const [{ map, outage, hasWorkers, key }, policy] = [network, getPolicy()];
+  const [{ map, status, key }, policy] = [network, getPolicy()];
   const lookup = (shownLookup = { hash: location.hash, policy, key });
   const output = getElement("explanation");
-  if (!hasWorkers) return void setContent(output, createElement("p.notice.bad", NO_WORKERS_MESSAGE));
+  if (!hasWorkers(status)) return void setContent(output, createElement("p.notice.bad", NO_WORKERS_MESSAGE));
   setContent(output, createCard("Explaining…", createElement("progress")));
+  const additions = [...(policy ? [getDraftAddition(getDraft())] : []), ...listVersionAdditions(recentVersions)];
   const content = await requestJson("explain", { query, policy }).then(
-    (explanation) => createExplanation(explanation, map, outage),
-    createErrorNotice,
+    (explanation) => createExplanation(explanation, map, status, additions),
+    (error) => createErrorNotice(error, repeatLookup),
   );
   const subject = policy ? "The policy in the editor, simulated with every worker up." : "The running network.";
   if (lookup === shownLookup) setContent(output, createElement("p.muted", subject), content);

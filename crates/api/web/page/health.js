@@ -21,9 +21,11 @@ const findComponents = (regions, links) => {
 /**
  * A region is isolated if it reaches at most half of the regions that it reaches with every link up.
  * @param {RegionGraph} graph
+ * @param {LinkLoad[]} overloads
  * @returns {RegionHealth[]}
  */
-export function assessRegions({ regions, links }) {
+export function assessRegions({ regions, links }, overloads) {
+  const overloadedRouters = new Set(overloads.map((link) => link.router));
   const intended = findComponents(regions, links);
   const actual = findComponents(
     regions,
@@ -40,6 +42,8 @@ export function assessRegions({ regions, links }) {
       [2 * (actual.get(name)?.length ?? 0) <= (intended.get(name)?.length ?? 0), "bad", "isolated"],
       [internal.count > 0 && !internal.upCount, "bad", "no links"],
       [live_router_count < routers.length || internal.upCount < internal.count, "warning", "degraded"],
+      [2 * external.upCount < external.count, "warning", "degraded"],
+      [routers.some((router) => overloadedRouters.has(router)), "warning", "overload"],
     ];
     const [, tone, state] = faults.find(([isPresent]) => isPresent) ?? [true, "good", "up"];
     return { ...region, internal, external, tone, state };

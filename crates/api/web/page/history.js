@@ -1,7 +1,7 @@
 // The committed versions, with rollback.
 
 import { describeMissingRight, fetchVersion, requestJson } from "./api.js";
-import { createButton, createElement, createTable, getControl, getElement, setContent } from "./dom.js";
+import { createButton, createElement, createTable, createTime, getControl, getElement, setContent } from "./dom.js";
 import { openVersion } from "./editor.js";
 import { formatUrl } from "./location.js";
 import { NO_OVERRIDES, OverrideControls, confirmChange } from "./overrides.js";
@@ -15,7 +15,7 @@ const output = getElement("history-verdict");
 const overrideControls = new OverrideControls(getElement("rollback-overrides"));
 
 /** @param {Error} error */
-const showError = (error) => showSubmission({ error }, output);
+const showError = (error) => showSubmission({ error }, output, overrideControls);
 
 export function initializeHistory() {
   getElement("compare").onsubmit = (event) => {
@@ -32,7 +32,7 @@ export function initializeHistory() {
 }
 
 /**
- * Loads and shows the page of versions that follows `newerRecords`.
+ * Loads and shows the page of versions that follows `newerRecords`. Returns all that are shown.
  * @param {Identity} identity
  * @param {VersionRecord[]} newerRecords
  */
@@ -56,7 +56,7 @@ export async function loadHistory(identity, newerRecords = []) {
       createVersionLink(version),
       verdict.policy_name,
       author,
-      createElement("time", new Date(time).toLocaleString()),
+      createTime(time),
       createVersionNotes(record),
       ...counts,
       createElement("div.actions", buttons),
@@ -66,6 +66,7 @@ export async function loadHistory(identity, newerRecords = []) {
   setContent(getElement("history-rights"), missingRight);
   const onclick = () => loadHistory(identity, records).catch(showError);
   Object.assign(getElement("older"), { hidden: (versions.at(-1)?.version ?? 1) === 1, onclick });
+  return records;
 }
 
 /** @type {(version: number, newestVersion: number) => Promise<void>} */
@@ -75,9 +76,10 @@ const rollBack = async (version, newestVersion) => {
   overrideControls.showOverrides(NO_OVERRIDES);
   if (!confirmChange(`Deploy the source of version ${version} as a new version?`, overrides)) return;
   const message = `Roll back to version ${version}`;
-  const body = { rollback_version: version, expect_version: newestVersion, message, ...overrides };
+  const request_id = crypto.randomUUID();
+  const body = { rollback_version: version, expect_version: newestVersion, message, request_id, ...overrides };
   await submitChange("rollouts", body, (submission) => {
     getControl("history-actions").disabled = Boolean(submission.progress);
-    showSubmission(submission, output);
+    showSubmission(submission, output, overrideControls);
   });
 };

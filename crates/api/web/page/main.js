@@ -1,25 +1,28 @@
 // Signs in, switches between the views, and polls the cluster's state.
 
-import { ApiError, fetchVersion, getToken, requestJson, setToken } from "./api.js";
+import { ApiError, POLL_TIMEOUT_MS, fetchVersion, getToken, requestJson, setToken } from "./api.js";
 import { showConnected, showDisconnected } from "./connection.js";
-import { getControl, getElement, setContent } from "./dom.js";
-import { getNewestVersion, isEdited, setNewestVersion, startDraft } from "./draft.js";
+import { getControl, getElement, retryFailedRequests, setContent } from "./dom.js";
+import { getNewestVersion, isEdited, setEventsInForce, setNewestVersion, startDraft } from "./draft.js";
 import { initializeEditor } from "./editor.js";
-import { initializeExplorer, setExploredNetwork } from "./explorer.js";
+import { initializeExplorer, setExploredNetwork, setRecentVersions } from "./explorer.js";
 import { initializeHistory, loadHistory } from "./history.js";
+import { hasWorkers, showIncidents } from "./incidents.js";
+import { pollLoads } from "./loads.js";
 import { parseLocation } from "./location.js";
 import { RegionMap } from "./map.js";
 import { initializeMerge } from "./merge.js";
 import { showStatus, showTotals } from "./overview.js";
 import { showConvergence } from "./plot.js";
 import { initializeRegions, showRegions } from "./region.js";
-import { initializeReview, setEventsInForce } from "./review.js";
-import { showRollouts } from "./rollouts.js";
-import { initializeStorage, restoreDraft } from "./storage.js";
+import { initializeReview } from "./review.js";
+import { showRefusals, showRollouts } from "./rollouts.js";
+import { closeDraft, initializeStorage, restoreDraft } from "./storage.js";
 import { showHistoryDetail } from "./version.js";
 
 const POLL_INTERVAL_MS = 1000;
-const POLL_TIMEOUT_MS = 5000;
+/** Holds the reason for the end of a session across the reload. */
+const END_REASON_KEY = "metaroute-session-end";
 
 /** The JSON text of the state on the page, and the committed and deployed versions of its history. */
 let shownState = "";
@@ -46,30 +49,38 @@ const fetchState = (path) => requestJson(path, undefined, AbortSignal.timeout(PO
  * @param {Identity} identity
  */
 async function refreshState(identity) {
-  /** @type {[Status, ConvergenceSample[]]} */
-  const [status, samples] = await Promise.all([fetchState("status"), fetchState("convergence")]);
-  const [state, versions] = [
-    JSON.stringify([status, samples]),
-    `${status.committed_version} ${status.deployed_version}`,
-  ];
+  /** @type {[Status, ConvergenceSample[], Refusal[]]} */
+  const [status, samples, refusals] = await Promise.all([
+    fetchState("status"),
+    fetchState("convergence"),
+    fetchState("refusals"),
+  ]);
+  const versions = `${status.committed_version} ${status.deployed_version}`;
+  const routesKey = JSON.stringify([versions, status.events, status.outage, hasWorkers(status)]);
+  const loads = pollLoads(routesKey, hasWorkers(status));
+  const state = JSON.stringify([status, samples, refusals, loads.key, loads.notice]);
   if (state !== shownState) {
+    showIncidents(status, loads.overloads);
     showStatus(status);
+    showRollouts(status.rollouts);
+    showRefusals(refusals);
     showConvergence(samples);
     setEventsInForce(status.events);
     const [graph, newest] = await Promise.all([
       fetchState("regions"),
       status.committed_version !== getNewestVersion().version && fetchVersion(),
-      showRollouts(status.rollouts),
     ]);
     if (newest) setNewestVersion(newest);
-    const map = new RegionMap(graph);
+    const map = new RegionMap(graph, loads.overloads);
     showTotals(status, graph);
-    showRegions(map);
-    setExploredNetwork(status, map);
-    if (versions !== shownVersions) await loadHistory(identity);
+    showRegions(map, loads);
+    if (versions !== shownVersions) setRecentVersions(await loadHistory(identity));
+    setExploredNetwork(status, map, routesKey);
+    if (!shownVersions) showHistoryDetail();
     [shownState, shownVersions] = [state, versions];
   }
   showConnected(status);
+  retryFailedRequests();
 }
 
 async function startSession() {
@@ -79,10 +90,22 @@ async function startSession() {
   setContent(getElement("identity"), `${identity.name} (${identity.right})`);
   initializeReview(identity);
   initializeMerge(identity);
-  shownVersions = "";
   showSession(true);
-  showHistoryDetail();
   return identity;
+}
+
+/** Reloads the page, so that the next user of the tab gets nothing of this session. @param {string} reason */
+function endSession(reason) {
+  closeDraft();
+  sessionStorage.setItem(END_REASON_KEY, reason);
+  location.reload();
+}
+
+/** @param {string | null} reason */
+function showLogin(reason) {
+  sessionStorage.removeItem(END_REASON_KEY);
+  setContent(getElement("alert"), reason);
+  showSession(false);
 }
 
 /** Polls until the token is refused. */
@@ -97,10 +120,10 @@ async function runSession() {
     } catch (error) {
       shownState = "";
       if (error instanceof ApiError && error.kind === "unauthenticated") {
-        setContent(getElement("alert"), error.message);
-        return showSession(false);
+        setToken("");
+        return identity ? endSession(error.message) : showLogin(error.message);
       }
-      showDisconnected(error);
+      await showDisconnected(error);
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
@@ -126,4 +149,4 @@ initializeHistory();
 initializeRegions();
 showView();
 if (getToken()) runSession();
-else showSession(false);
+else showLogin(sessionStorage.getItem(END_REASON_KEY));

@@ -44,11 +44,14 @@ export class MapViewport {
 }
 
 export class RegionMap {
-  /** @param {RegionGraph} graph */
-  constructor(graph) {
+  /**
+   * @param {RegionGraph} graph
+   * @param {LinkLoad[]} overloads
+   */
+  constructor(graph, overloads) {
     const { regions, links } = graph;
     const indexes = new Map(regions.map((region, index) => [region.name, index]));
-    this.regions = assessRegions(graph);
+    this.regions = assessRegions(graph, overloads);
     this.links = links
       .filter((link) => link.region !== link.neighbor)
       .map((link) => ({ ...link, ends: [link.region, link.neighbor].map((name) => indexes.get(name) ?? 0) }));

@@ -2,8 +2,8 @@
 
 import { describeMissingRight, requestJson } from "./api.js";
 import { createButton, createElement, createErrorNotice, getControl, getElement, setContent } from "./dom.js";
-import { addDraftListener, getDraft, getNewestVersion, isEdited, isLocked, startDraft } from "./draft.js";
-import { openVersion } from "./editor.js";
+import { addDraftListener, applyMerge, getDraft, getNewestVersion, isEdited, isLocked, undoMerge } from "./draft.js";
+import { focusEditor, openVersion } from "./editor.js";
 import { fetchComparison } from "./version.js";
 
 const conflictOutput = getElement("conflicts");
@@ -18,15 +18,20 @@ export function initializeMerge(identity) {
   missingRight = describeMissingRight(identity, "verify", "Merging");
   Object.assign(getElement("merge"), { onclick: mergeDraft, title: missingRight });
   getElement("load-newest").onclick = () => openVersion(getNewestVersion());
+  getElement("undo-merge").onclick = () => {
+    undoMerge();
+    focusEditor();
+  };
   addDraftListener(showNewerVersions);
   showNewerVersions();
 }
 
 async function showNewerVersions() {
-  const [{ base, sources }, newest] = [getDraft(), getNewestVersion()];
+  const [{ base, sources, beforeMerge }, newest] = [getDraft(), getNewestVersion()];
   const range = newest.version > base.version ? `${base.version}-${newest.version}` : "";
   getElement("newer-versions").hidden = !range;
   Object.assign(getElement("merge"), { hidden: !isEdited(), disabled: isLocked() || Boolean(missingRight) });
+  Object.assign(getElement("undo-merge"), { hidden: !beforeMerge, disabled: isLocked() });
   getControl("load-newest").disabled = isLocked();
   if (range !== shownRange || sources !== mergedSources || isLocked()) setContent(conflictOutput);
   if (range === shownRange) return;
@@ -43,7 +48,11 @@ async function showNewerVersions() {
     `Version ${newest.version} is the newest, and the draft is based on version ${base.version}. ` +
       "Verify and Roll out merge your edits into the newest version.",
   );
-  const content = await fetchComparison(base.version, newest.version).catch(createErrorNotice);
+  const retry = () => {
+    shownRange = "";
+    showNewerVersions();
+  };
+  const content = await fetchComparison(base.version, newest.version).catch((error) => createErrorNotice(error, retry));
   if (range === shownRange) setContent(output, content);
 }
 
@@ -51,21 +60,27 @@ async function showNewerVersions() {
 async function mergeDraft() {
   const [{ base, sources }, newest] = [getDraft(), getNewestVersion()];
   mergedSources = sources;
-  /** @type {{ policy: Sources, conflicts: string[] } | undefined} */
+  /** @type {{ policy: Sources, their_policy: Sources | null, conflicts: string[] } | undefined} */
   const merge = await requestJson("merge", {
     policy: sources,
     base_version: base.version,
     target_version: newest.version,
   }).catch((error) => void setContent(conflictOutput, createErrorNotice(error)));
   if (!merge || sources !== getDraft().sources || isLocked()) return;
-  const applyMerge = () => {
-    startDraft(newest, merge.policy, getDraft().message);
-    getElement("source").focus();
+  /** @param {Sources} policy */
+  const acceptMerge = (policy) => {
+    applyMerge(newest, policy);
+    focusEditor();
   };
-  if (!merge.conflicts.length) return applyMerge();
+  const { policy, their_policy } = merge;
+  if (!their_policy) return acceptMerge(policy);
   setContent(
     conflictOutput,
     createElement("pre.notice.bad", "These edits conflict (at most 10 are listed):\n\n", merge.conflicts.join("\n\n")),
-    createElement("div.row", createButton("Merge, and keep mine at each conflict", applyMerge)),
+    createElement(
+      "div.row",
+      createButton("Keep mine at each conflict", () => acceptMerge(policy)),
+      createButton("Take theirs at each conflict", () => acceptMerge(their_policy)),
+    ),
   );
 }

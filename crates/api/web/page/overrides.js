@@ -48,7 +48,7 @@ export class OverrideControls {
       container.append(createElement("label.row", type === "checkbox" ? [input, text] : [text, input]));
       return input;
     };
-    setContent(container);
+    this.container = setContent(container);
     this.loss = addInput("checkbox", "Allow lost routes", "--allow-loss");
     this.allowances = Object.keys(LABELS).map((name) => ({
       name,
@@ -56,6 +56,14 @@ export class OverrideControls {
     }));
     this.prefixes = addInput("text", "Allow losses within prefixes", "--allow-loss-to");
     this.selective = addInput("text", "Allow selected findings, separated by semicolons", "--allow");
+  }
+
+  /** Enters a value for `--allow`, as if the user had typed it. @param {string} allowance */
+  addAllowance(allowance) {
+    const overrides = this.readOverrides();
+    this.showOverrides({ ...overrides, allow: [...new Set([...overrides.allow, allowance])] });
+    this.container.dispatchEvent(new Event("input"));
+    (this.allowances.find(({ name }) => name === allowance)?.input ?? this.selective).focus();
   }
 
   /** @returns {Overrides} */

@@ -1,50 +1,13 @@
-// The state of the running network: the header, totals, nodes and events.
+// The state of the running network: the totals, nodes and events.
 
-import { createBadge, createElement, createLink, createTile, formatCount, getElement, setContent } from "./dom.js";
+import { createBadge, createTile, getElement, setContent } from "./dom.js";
 import { FilteredTable } from "./table.js";
 
 const nodeTable = new FilteredTable(getElement("nodes"), "Nodes", ["Node", "State", "#Version", "#Routers"]);
 const eventTable = new FilteredTable(getElement("events"), "Events in force", ["Event"]);
 
 /** @param {Status} status */
-const listNetworkStates = ({ converged, is_quiescent, outage }) =>
-  Object.entries({
-    converged,
-    converging: !is_quiescent,
-    incomplete: outage.routers.length + outage.links.length > 0,
-    split: outage.partitions.length > 0,
-  }).flatMap(([state, holds]) => (holds ? [state] : []));
-
-/** @type {(outage: Outage) => Content} */
-const describeOutage = ({ workers, routers, links, partitions }) =>
-  [
-    routers.length > 0 && [
-      routers.length,
-      ` routers are down, because these workers host no routes: ${workers.join(", ")}.`,
-    ],
-    links.length > 0 && [links.length, " links are down, because their workers cannot reach each other."],
-    partitions.length > 0 && `The network is split: ${partitions.map((side) => side.join(", ")).join(" | ")}.`,
-  ].map((text) => text && createElement("p", text));
-
-/** @param {Status} status */
 export function showStatus(status) {
-  const summary = `${status.policy_name} v${status.committed_version} `;
-  setContent(
-    getElement("summary"),
-    summary,
-    listNetworkStates(status).map((state) => [createBadge(state), " "]),
-    status.outage.routers.length > 0 && [
-      createBadge("error", `${formatCount(status.outage.routers.length)} routers down`),
-      " ",
-    ],
-    status.committed_version > status.deployed_version && [
-      createBadge("committed", `committed, v${status.deployed_version} deployed`),
-      " ",
-    ],
-    status.events.length > 0 && createLink("#network", `events in force: ${formatCount(status.events.length)}`),
-  );
-  setContent(getElement("outage"), describeOutage(status.outage));
-
   const isHealthy = (/** @type {NodeStatus} */ node) => Number(node.state === "up" && !node.error);
   const nodes = status.nodes
     .toSorted((left, right) => isHealthy(left) - isHealthy(right))

@@ -1,6 +1,7 @@
 // The diagnostics and the derivation tree of the draft, which follow each edit.
 
 import { requestJson } from "./api.js";
+import { createDiagnostic } from "./diagnostic.js";
 import {
   createBadge,
   createCard,
@@ -30,7 +31,7 @@ export const scheduleCheck = (sources, onSelect) => {
   checkTimer = window.setTimeout(async () => {
     const [notices, proof] = await requestJson("check", sources, signal).then(
       (report) => createProof(report, onSelect),
-      (error) => [createErrorNotice(error)],
+      (error) => [createErrorNotice(error, () => signal.aborted || scheduleCheck(sources, onSelect))],
     );
     if (signal.aborted) return;
     setContent(getElement("diagnostics"), notices);
@@ -44,7 +45,7 @@ export const scheduleCheck = (sources, onSelect) => {
  */
 function createProof({ diagnostics, check }, onSelect) {
   const notices = diagnostics.map(({ severity, rendered, location }) => {
-    const notice = createElement(`button.notice.${getTone(severity)}`, createElement("pre", rendered));
+    const notice = createElement(`button.notice.${getTone(severity)}`, createDiagnostic(rendered));
     return Object.assign(notice, { title: "Select in the editor", onclick: () => onSelect(location) });
   });
   const title = ["Derivation ", createBadge(check?.accepted ? "accepted" : "rejected")];

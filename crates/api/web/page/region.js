@@ -1,17 +1,19 @@
-// The map and the list of the regions, and the routers and links of the selected one.
+// The map and the list of the regions, the busiest links, and the routers and links of the selected region.
 
 import { requestJson } from "./api.js";
-import { createBadge, createElement, createLink, describeError, getElement, setContent } from "./dom.js";
+import { createBadge, createElement, createErrorNotice, createLink, getElement, setContent } from "./dom.js";
 import { describeRegion } from "./health.js";
 import { formatUrl, parseLocation } from "./location.js";
 import { MapViewport } from "./map.js";
 import { FilteredTable } from "./table.js";
 import { createUtilization, formatRate } from "./traffic.js";
 
+const MAX_LINK_COUNT = 100;
 const TONES_WORST_FIRST = ["bad", "warning", "good"];
 
 const viewport = new MapViewport("Map of the regions");
 const regionTable = new FilteredTable(getElement("regions"), "Regions", ["Region", "State", "#Routers", "#Links"]);
+const loadTable = new FilteredTable(getElement("loads"), "Busiest links", ["Link", "#Load", "#Utilization"]);
 const routerTable = new FilteredTable(getElement("region-routers"), "Routers", ["Router", "State", "Worker"]);
 const linkTable = new FilteredTable(getElement("region-links"), "Links", [
   "Link",
@@ -23,6 +25,8 @@ const linkTable = new FilteredTable(getElement("region-links"), "Links", [
 
 /** @type {import("./map.js").RegionMap | undefined} */
 let map;
+/** @type {LinkLoad[]} */
+let loads = [];
 /** Cancels the requests for the region that was selected before. */
 let selection = new AbortController();
 
@@ -34,9 +38,24 @@ export function initializeRegions() {
   });
 }
 
-/** @param {import("./map.js").RegionMap} newMap */
-export function showRegions(newMap) {
-  map = newMap;
+/**
+ * @param {import("./map.js").RegionMap} newMap
+ * @param {Loads} newLoads
+ */
+export function showRegions(newMap, { links, notice }) {
+  setContent(getElement("load-state"), notice);
+  if (links !== loads) {
+    loadTable.showRows(
+      links
+        .slice(0, MAX_LINK_COUNT)
+        .map(({ router, neighbor, load_mbps, utilization }) => [
+          `${router} → ${neighbor}`,
+          formatRate(load_mbps),
+          createUtilization(utilization),
+        ]),
+    );
+  }
+  [map, loads] = [newMap, links];
   const regions = map.regions.toSorted(
     (left, right) => TONES_WORST_FIRST.indexOf(left.tone) - TONES_WORST_FIRST.indexOf(right.tone),
   );
@@ -51,7 +70,7 @@ export function showRegions(newMap) {
   showSelection();
 }
 
-/** Shows the region that the URL names. Its loads follow later, because they need a simulation. */
+/** Shows the region that the URL names. */
 async function showSelection() {
   selection.abort();
   const { signal } = (selection = new AbortController());
@@ -63,8 +82,8 @@ async function showSelection() {
   if (name === undefined) return;
   const region = map.regions.find((region) => region.name === name);
   setContent(getElement("region-detail"), region && describeRegion(region));
-  const notice = setContent(getElement("load-state"), "Computing the loads…");
-  const showError = (/** @type {unknown} */ error) => void (signal.aborted || setContent(notice, describeError(error)));
+  const showError = (/** @type {unknown} */ error) =>
+    void (signal.aborted || setContent(getElement("region-detail"), createErrorNotice(error, showSelection)));
   /** @type {RegionDetail | undefined} */
   const detail = await requestJson(formatUrl("region", { name }), undefined, signal).catch(showError);
   if (!detail) return;
@@ -76,15 +95,11 @@ async function showSelection() {
       worker,
     ]),
   );
-  showLinks(detail.links, []);
-  requestJson("loads", undefined, signal).then((/** @type {LinkLoad[]} */ loads) => {
-    setContent(notice, !loads.length && "No link carries traffic. Loads need a demands.csv in the inventory.");
-    showLinks(detail.links, loads);
-  }, showError);
+  showLinks(detail.links);
 }
 
-/** Lists the links that are down first, then the busiest. @type {(links: RouterLink[], loads: LinkLoad[]) => void} */
-const showLinks = (links, loads) => {
+/** Lists the links that are down first, then the busiest. @type {(links: RouterLink[]) => void} */
+const showLinks = (links) => {
   const loadsByDirection = Map.groupBy(loads, (load) => `${load.router}\n${load.neighbor}`);
   const rows = links.map(({ router, neighbor, link_count, up_count }) => {
     const directions = [`${router}\n${neighbor}`, `${neighbor}\n${router}`].map(

@@ -2,14 +2,12 @@
 
 import { describeMissingRight } from "./api.js";
 import { createElement, getControl, getElement, setContent } from "./dom.js";
-import { addDraftListener, getDraft, getNewestVersion, isEdited, isLocked, updateDraft } from "./draft.js";
+import { addDraftListener, describeOutdatedVerdict, getDraft, isEdited, isLocked, updateDraft } from "./draft.js";
 import { OverrideControls, confirmChange } from "./overrides.js";
 import { showSubmission, submitChange } from "./submission.js";
 
 const overrideControls = new OverrideControls(getElement("overrides"));
 let missingDeployRight = "";
-/** @type {string[]} */
-let eventsInForce = [];
 /** The submission on the page, or the notice that replaces it. @type {Submission | string} */
 let shownOutput = "";
 
@@ -28,23 +26,21 @@ export function initializeReview(identity) {
   getElement("roll-out").onclick = () => {
     const { message, overrides } = getDraft();
     if (confirmChange("Verify this change and deploy it to every router?", overrides))
-      submitDraft("rollouts", { message });
+      submitDraft("rollouts", { message, request_id: crypto.randomUUID() });
   };
   addDraftListener(showReview);
   showReview();
-}
-
-/** @param {string[]} events */
-export function setEventsInForce(events) {
-  eventsInForce = events;
-  showReview();
+  // A request with a known ID joins that rollout, so a draft that was restored in this state is not deployed twice.
+  const { rollout } = getDraft().submission;
+  if (rollout) submitDraft("rollouts", rollout);
 }
 
 /** @type {(path: "verify" | "rollouts", fields: object) => void} */
 const submitDraft = (path, fields) => {
   const { sources, base, overrides } = getDraft();
   const body = { policy: sources, base_version: base.version, ...overrides, ...fields };
-  submitChange(path, body, (submission) => updateDraft({ submission }));
+  const rollout = path === "rollouts" ? { ...overrides, ...fields } : undefined;
+  submitChange(path, body, (submission) => updateDraft({ submission: { ...submission, rollout } }));
 };
 
 function showReview() {
@@ -56,19 +52,9 @@ function showReview() {
   const disabledReason = missingDeployRight || (isEdited() ? "" : "The draft has no edits.");
   Object.assign(getElement("roll-out"), { disabled: Boolean(disabledReason), title: disabledReason });
 
-  const output = describeOutdatedVerdict(submission) ?? submission;
+  const output = describeOutdatedVerdict(submission.verdict) ?? submission;
   if (output === shownOutput) return;
   shownOutput = output;
   if (typeof output === "string") setContent(getElement("verdict"), createElement("p.notice.warning", output));
-  else showSubmission(output, getElement("verdict"));
-}
-
-/** Returns why a `passed` verdict no longer applies, if it does not. @param {Submission} submission */
-function describeOutdatedVerdict({ verdict }) {
-  if (verdict?.state !== "passed") return;
-  const { version } = getNewestVersion();
-  if (version > verdict.base_version) return `Version ${version} was committed after the verdict. Verify again.`;
-  if (verdict.events.join("\n") !== eventsInForce.join("\n")) {
-    return "The events in force changed after the verdict. Verify again.";
-  }
+  else showSubmission(output, getElement("verdict"), overrideControls);
 }

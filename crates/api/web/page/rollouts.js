@@ -1,31 +1,27 @@
-// The rollouts in progress, and those that were refused, until the user dismisses them.
+// The rollouts in progress, and those that were refused.
 
-import { ApiError, requestJson } from "./api.js";
 import {
   createBadge,
   createButton,
   createElement,
   createLink,
+  createScrollArea,
   createTableCard,
+  createTime,
   getElement,
   setContent,
 } from "./dom.js";
 import { formatUrl } from "./location.js";
+import { FilteredTable } from "./table.js";
 
-/** @typedef {{ request_id: string, author: string, message: string }} RolloutSummary */
+const DISMISSED_KEY = "metaroute-dismissed-refusals";
+/** An older refusal is listed only in the history. */
+const MAX_NOTICE_AGE_MS = 24 * 3600_000;
 
-const REFUSALS_KEY = "metaroute-refusals";
-const MAX_REFUSAL_COUNT = 20;
-const MAX_REASON_LENGTH = 300;
+const refusalTable = new FilteredTable(getElement("refusal-history"), "Refused rollouts", ["Newest first"]);
 
-/** @type {RolloutStatus[]} */
-let pendingRollouts = [];
-
-/** @returns {(RolloutSummary & { state: string, reason: string })[]} */
-const readRefusals = () => JSON.parse(sessionStorage.getItem(REFUSALS_KEY) ?? "[]");
-
-/** Shows `rollouts`, and fetches the outcome of each one that has ended. @param {RolloutStatus[]} rollouts */
-export async function showRollouts(rollouts) {
+/** @param {RolloutStatus[]} rollouts */
+export function showRollouts(rollouts) {
   const rows = rollouts.map(({ stage, version, author, message, pending_workers }) => [
     [createBadge(stage), stage === "activating" && [" ", createBadge("committed", `committed as v${version}`)]],
     author,
@@ -36,43 +32,41 @@ export async function showRollouts(rollouts) {
     getElement("rollouts"),
     createTableCard("Rollouts in progress", ["Stage", "Author", "Message", "Waiting for"], rows),
   );
-  for (const rollout of pendingRollouts) {
-    const { request_id } = rollout;
-    if (rollouts.some((other) => other.request_id === request_id)) continue;
-    const verdict = await requestJson(formatUrl("verdict", { request_id })).catch((error) => {
-      if (error instanceof ApiError && error.kind === "bad_input") return { state: "unknown", reason: error.message };
-      throw error;
-    });
-    recordOutcome(rollout, verdict);
-  }
-  pendingRollouts = rollouts;
-  showRefusals(readRefusals());
 }
 
-/** @type {(rollout: RolloutSummary, verdict: Verdict) => void} */
-export const recordOutcome = ({ request_id, author, message }, { state, reason }) => {
-  const refusals = readRefusals();
-  if (["deployed", "committed"].includes(state) || refusals.some((other) => other.request_id === request_id)) return;
-  reason ??= "";
-  if (reason.length > MAX_REASON_LENGTH) reason = `${reason.slice(0, MAX_REASON_LENGTH)}…`;
-  showRefusals([{ request_id, author, message, state, reason }, ...refusals].slice(0, MAX_REFUSAL_COUNT));
-};
-
-/** @param {ReturnType<typeof readRefusals>} refusals */
-function showRefusals(refusals) {
-  sessionStorage.setItem(REFUSALS_KEY, JSON.stringify(refusals));
-  const rows = refusals.map(({ request_id, author, message, state, reason }, index) => [
-    createBadge(state),
-    author,
-    createElement("p.message", message && createElement("strong", message, ": "), reason),
+/** @param {Refusal} refusal */
+const createRefusal = ({ request_id, state, author, time, message, reason }) =>
+  createElement(
+    "div.refusal",
     createElement(
-      "div.actions",
+      "div.row",
+      createBadge(state),
+      createElement("strong", author),
+      time && createTime(time),
+      createElement("span.message", message),
       createLink(formatUrl("#history", { verdict: request_id }), "Verdict"),
-      createButton("Dismiss", () => showRefusals(refusals.toSpliced(index, 1))),
     ),
-  ]);
+    createElement("p.message", reason),
+  );
+
+/** Lists `refusals` in the history, and the recent ones on every view until they are dismissed. @param {Refusal[]} refusals */
+export function showRefusals(refusals) {
+  refusalTable.showRows(refusals.map((refusal) => [createRefusal(refusal)]));
+  const dismissedIds = JSON.parse(sessionStorage.getItem(DISMISSED_KEY) ?? "[]");
+  const recent = refusals.filter(
+    ({ request_id, time }) =>
+      !dismissedIds.includes(request_id) && !(time && Date.now() - Date.parse(time) > MAX_NOTICE_AGE_MS),
+  );
+  const dismissRefusals = () => {
+    sessionStorage.setItem(DISMISSED_KEY, JSON.stringify(refusals.map((refusal) => refusal.request_id)));
+    showRefusals(refusals);
+  };
+  const title = `Refused in the last day: ${recent.length}`;
   setContent(
     getElement("refusals"),
-    createTableCard("Rollouts that were not deployed", ["Outcome", "Author", "Reason", ""], rows),
+    recent.length > 0 && [
+      createElement("div.row", createElement("h2.grow", title), createButton("Dismiss", dismissRefusals)),
+      createScrollArea(title, recent.map(createRefusal)),
+    ],
   );
 }

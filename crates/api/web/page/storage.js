@@ -2,11 +2,20 @@
 
 import { fetchVersion } from "./api.js";
 import { getElement } from "./dom.js";
-import { addDraftListener, getDraft, isEdited, setNewestVersion, startDraft } from "./draft.js";
+import {
+  addDraftListener,
+  getDraft,
+  getNewestVersion,
+  isEdited,
+  isLocked,
+  setNewestVersion,
+  startDraft,
+  updateDraft,
+} from "./draft.js";
 
 /**
- * A file is null if it equals that of the base.
- * @typedef {{ version: number, root: string, files: [string, string | null][], message: string }} StoredDraft
+ * A file is null if it equals that of the base. `rollout` is that of a submission whose outcome is outstanding.
+ * @typedef {{ version: number, root: string, files: [string, string | null][], message: string, rollout?: object }} StoredDraft
  */
 
 const SAVE_DELAY_MS = 1000;
@@ -28,8 +37,6 @@ export function initializeStorage() {
 /** Replaces the draft by the stored one of `identity`, or else by the newest version. @param {Identity} identity */
 export async function restoreDraft(identity) {
   const key = `metaroute-draft:${identity.name}`;
-  if (key === storageKey) return;
-  saveDraft();
   /** @type {StoredDraft | null} */
   const stored = JSON.parse(sessionStorage.getItem(key) ?? "null");
   const [newest, storedBase] = await Promise.all([fetchVersion(), stored && fetchVersion(stored.version)]);
@@ -41,11 +48,21 @@ export async function restoreDraft(identity) {
   const base = storedBase ?? newest;
   const files = Object.fromEntries(stored.files.map(([name, text]) => [name, text ?? base.source.files[name] ?? ""]));
   startDraft(base, { root: stored.root, files }, stored.message);
+  updateDraft({ submission: { rollout: stored.rollout } });
+}
+
+/** Stores the draft for its user's next session, and removes it from the page. */
+export function closeDraft() {
+  updateDraft({ submission: {} });
+  saveDraft();
+  storageKey = "";
+  startDraft(getNewestVersion());
 }
 
 function saveDraft() {
   if (!storageKey) return;
-  const { base, sources, message } = getDraft();
+  const { base, sources, message, submission } = getDraft();
+  const rollout = isLocked() ? submission.rollout : undefined;
   getElement("storage-warning").hidden = true;
   if (!isEdited() && !message) return sessionStorage.removeItem(storageKey);
   const files = Object.entries(sources.files).map(([name, text]) => [
@@ -53,7 +70,10 @@ function saveDraft() {
     text === base.source.files[name] ? null : text,
   ]);
   try {
-    sessionStorage.setItem(storageKey, JSON.stringify({ version: base.version, root: sources.root, files, message }));
+    sessionStorage.setItem(
+      storageKey,
+      JSON.stringify({ version: base.version, root: sources.root, files, message, rollout }),
+    );
   } catch {
     getElement("storage-warning").hidden = false;
   }

@@ -14,11 +14,14 @@ export const formatRate = (mbps) =>
 /** @param {number} microseconds */
 const formatDelay = (microseconds) => `${formatCount(microseconds / 1000)} ms`;
 
+/** @param {number} utilization */
+export const formatUtilization = (utilization) => `${(100 * utilization).toFixed(1)}%`;
+
 /** @param {number | null} utilization 1 is full. */
 export const createUtilization = (utilization) =>
   utilization === null
     ? createElement("span", "unknown")
-    : createElement(utilization > 1 ? "span.badge.bad" : "span", `${(100 * utilization).toFixed(1)}%`);
+    : createElement(utilization > 1 ? "span.badge.bad" : "span", formatUtilization(utilization));
 
 /** @type {(change: TrafficChange, maxUtilization: number | null) => Content} */
 export const createTrafficChange = (change, maxUtilization) => {
@@ -55,12 +58,27 @@ export const createTrafficChange = (change, maxUtilization) => {
 };
 
 /** @param {LatencyChange} change */
-export function createLatencyChange({ distribution, mean_change_us, worst_increases }) {
+export function describeLatency({ distribution, mean_change_us }) {
+  if (!distribution.length) return "Latency is unchanged";
+  const direction = mean_change_us < 0 ? "falls" : "rises";
+  return `Latency ${direction} by ${formatDelay(Math.abs(mean_change_us))} on average, on the paths where it changes`;
+}
+
+/** Describes a range of changes that have one sign. Its bounds are inclusive, or null. @type {(min: number | null, max: number | null) => Content} */
+const createLatencyRange = (min, max) => {
+  const isFaster = max !== null && max <= 0;
+  const [near, far] = (isFaster ? [max, min] : [min, max]).map(
+    (bound) => bound && Math.abs(bound) > 1 && formatDelay(Number(Math.abs(bound).toPrecision(2))),
+  );
+  const range = near && far ? `${near} to ${far}` : near ? `over ${near}` : `up to ${far}`;
+  return [isFaster ? createBadge("gained", "faster") : createBadge("warning", "slower"), ` by ${range}`];
+};
+
+/** @param {LatencyChange} change */
+export function createLatencyChange(change) {
+  const { distribution, worst_increases } = change;
   const buckets = distribution.map(({ min_change_us, max_change_us, path_count, mbps }) => [
-    [
-      min_change_us !== null && `from ${formatDelay(min_change_us)} `,
-      max_change_us !== null && `up to ${formatDelay(max_change_us)}`,
-    ],
+    createLatencyRange(min_change_us, max_change_us),
     path_count,
     mbps !== null && formatRate(mbps),
   ]);
@@ -71,37 +89,57 @@ export function createLatencyChange({ distribution, mean_change_us, worst_increa
   ]);
   return createElement(
     "div.cards",
-    createTableCard(
-      `Latency changes by ${formatDelay(mean_change_us)} on average`,
-      ["Change", "#Paths", "#Traffic"],
-      buckets,
-    ),
+    createTableCard(describeLatency(change), ["Change", "#Paths", "#Traffic"], buckets),
     createTableCard("Largest increases of latency", ["Regions", "#Delay", "Route"], increases),
   );
 }
 
+/** Returns the dropped and the excess traffic that the change adds to a failure, in Mb/s. @param {FailureImpact} failure */
+const compareTraffic = ({ traffic, base_traffic }) =>
+  /** @type {const} */ (["dropped_mbps", "overload_mbps"]).map(
+    (field) => Math.round(1000 * ((traffic?.[field] ?? 0) - (base_traffic?.[field] ?? 0))) / 1000,
+  );
+
+/** A failure is worse if the change adds any harm to it, whatever else it prevents. @param {SweepReport} report */
+const groupFailures = ({ failures }) =>
+  Object.groupBy(failures, (failure) =>
+    [failure.lost_count, failure.broken_assertions.length, ...compareTraffic(failure)].some((harm) => harm > 0)
+      ? "worse"
+      : "better",
+  );
+
 /** @param {SweepReport} report A comparison with the base. */
-export function createFailureComparison({ failure_count, failures }) {
-  const rows = failures
-    .slice(0, MAX_FAILURE_COUNT)
-    .map((failure) => [
+export function describeFailures(report) {
+  const { worse = [], better = [] } = groupFailures(report);
+  return [
+    "Of ",
+    report.failure_count,
+    " failures, the change makes ",
+    worse.length,
+    " worse and ",
+    better.length,
+    " better.",
+  ];
+}
+
+/** @param {SweepReport} report A comparison with the base. */
+export function createFailureComparison(report) {
+  const groups = groupFailures(report);
+  const headers = ["Failure", "#Newly lost routes", "#Newly kept routes", "#Drops", "#Overload", "Assertions"];
+  return /** @type {const} */ (["worse", "better"]).map((direction) => {
+    const failures = groups[direction] ?? [];
+    const rows = failures.slice(0, MAX_FAILURE_COUNT).map((failure) => [
       [createBadge(failure.kind), " ", failure.name],
       failure.lost_count,
       failure.kept_count,
-      .../** @type {const} */ (["dropped_mbps", "overload_mbps"]).map(
-        (field) => failure.traffic && formatRate(failure.traffic[field] - (failure.base_traffic?.[field] ?? 0)),
+      ...compareTraffic(failure).map((mbps) => mbps !== 0 && `${mbps > 0 ? "+" : ""}${formatRate(mbps)}`),
+      createElement(
+        "p.message",
+        failure.broken_assertions.map(({ text }) => ["Breaks ", createElement("code", text), ". "]),
+        failure.prevented_violation_count > 0 && ["Violations prevented: ", failure.prevented_violation_count],
       ),
-      failure.broken_assertions.map(({ text }) => createElement("p", createElement("code", text))),
     ]);
-  const title = `The change alters the effect of ${formatCount(failures.length)} of ${formatCount(failure_count)} failures`;
-  const headers = [
-    "Failure",
-    "#Newly lost routes",
-    "#Newly kept routes",
-    "#Added drops",
-    "#Added overload",
-    "Broken assertions",
-  ];
-  const suffix = failures.length > rows.length ? `; these are the worst ${rows.length}` : "";
-  return createTableCard(title + suffix, headers, rows) || createElement("p.notice.good", `${title}.`);
+    const suffix = failures.length > rows.length ? `: the first ${rows.length} of ${formatCount(failures.length)}` : "";
+    return createTableCard(`Failures that the change makes ${direction}${suffix}`, headers, rows);
+  });
 }

@@ -1,18 +1,43 @@
 // The gate's answer to a change.
 
+import { createDiagnostic } from "./diagnostic.js";
 import { createInventoryDiff, createRouteDiff, createSourceDiff } from "./diff.js";
-import { createBadge, createElement, createLink, createPath, createTableCard, getTone } from "./dom.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createLink,
+  createPath,
+  createTableCard,
+  createTime,
+  getTone,
+} from "./dom.js";
+import { describeOutdatedVerdict } from "./draft.js";
 import { formatUrl } from "./location.js";
 import { formatOverrides } from "./overrides.js";
-import { createFailureComparison, createLatencyChange, createTrafficChange } from "./traffic.js";
+import {
+  createFailureComparison,
+  createLatencyChange,
+  createTrafficChange,
+  describeFailures,
+  describeLatency,
+} from "./traffic.js";
 
-/** @type {(verdict: Verdict) => Content} */
-export const createVerdict = (verdict) => [
-  createSummary(verdict),
+/** @typedef {(allowance: string) => void} AllowanceHandler */
+
+/** The length of each unit in seconds, longest first. @type {[Intl.RelativeTimeFormatUnit, number][]} */
+const AGE_UNITS = [
+  ["day", 86400],
+  ["hour", 3600],
+  ["minute", 60],
+];
+
+/** With `onAllow`, each refused finding has a button that enters its override. @type {(verdict: Verdict, onAllow?: AllowanceHandler) => Content} */
+export const createVerdict = (verdict, onAllow) => [
+  createSummary(verdict, onAllow),
   verdict.warnings.map((warning) => createElement("p.notice.warning", warning)),
   verdict.source_diff && createSourceDiff(verdict.source_diff),
   verdict.inventory_diff && createInventoryDiff(verdict.inventory_diff),
-  createFindings(verdict.findings),
   createStates(verdict.comparisons),
   createAssertions(verdict.assertions),
   createTableCard(
@@ -27,24 +52,53 @@ export const createVerdict = (verdict) => [
   verdict.diff && createRouteDiff(verdict.diff),
 ];
 
-/** @param {Verdict} verdict */
-function createSummary(verdict) {
+/** @param {string} time */
+function formatAge(time) {
+  const seconds = (Date.now() - Date.parse(time)) / 1000;
+  const unit = AGE_UNITS.find(([, length]) => seconds >= length);
+  return unit
+    ? new Intl.RelativeTimeFormat("en").format(-Math.floor(seconds / unit[1]), unit[0])
+    : "under a minute ago";
+}
+
+/**
+ * @param {Verdict} verdict
+ * @param {AllowanceHandler} [onAllow]
+ */
+function createSummary(verdict, onAllow) {
+  const outdatedReason = describeOutdatedVerdict(verdict);
   const [phase] = verdict.phases;
   const overrides = formatOverrides(verdict.overrides);
   const title = [
-    createBadge(verdict.state),
+    createBadge(outdatedReason ? "warning" : verdict.state, outdatedReason ? "passed, outdated" : verdict.state),
     ` ${verdict.policy_name}`,
     verdict.version && ` as version ${verdict.version}`,
   ];
   return createElement(
-    `div.notice.${getTone(verdict.state)}`,
+    `div.notice.${outdatedReason ? "warning" : getTone(verdict.state)}`,
     createElement("h2", title, verdict.diff && `, compared with version ${verdict.base_version}`),
+    verdict.time &&
+      createElement(
+        "p",
+        `By ${verdict.author}, `,
+        createTime(verdict.time),
+        ` (${formatAge(verdict.time)})`,
+        verdict.message && `: ${verdict.message}`,
+      ),
+    outdatedReason && createElement("p", createElement("strong", outdatedReason)),
     verdict.merge_base_version &&
+      verdict.diff &&
       createElement(
         "p",
         `The edits of version ${verdict.merge_base_version} were merged into version ${verdict.base_version}.`,
       ),
-    verdict.reason && createElement("pre", verdict.reason),
+    verdict.reversals.map((reversal) => createElement("p", createElement("strong", `It undoes ${reversal}`))),
+    verdict.reason && createDiagnostic(verdict.reason),
+    verdict.findings.map((finding) => createFinding(finding, onAllow)),
+    verdict.sweep && createElement("p", createElement("strong", describeFailures(verdict.sweep))),
+    verdict.diff?.latency && createElement("p", `${describeLatency(verdict.diff.latency)}.`),
+    verdict.undecided_assertions.length > 0 &&
+      createElement("p", "Assertions not checked in full: ", verdict.undecided_assertions.length, "."),
     overrides && createElement("p", "Overrides: ", createElement("code", overrides)),
     phase &&
       createElement(
@@ -69,15 +123,14 @@ const createExample = (example) =>
     createPath(example.path),
   ];
 
-/** @param {Finding[]} findings */
-function createFindings(findings) {
-  const rows = findings.map(({ is_allowed, description, allowance }) => [
-    createBadge(is_allowed ? "allowed" : "refused"),
-    description,
-    allowance && createElement("code", allowance),
-  ]);
-  return createTableCard("Findings", ["Decision", "Finding", "Override that accepts it"], rows);
-}
+/** The verdict's reason describes a refused finding. @type {(finding: Finding, onAllow?: AllowanceHandler) => Content} */
+const createFinding = ({ kind, is_allowed, description, allowance }, onAllow) =>
+  createElement(
+    "div.row.finding",
+    createBadge(is_allowed ? "warning" : "refused", `${kind}: ${is_allowed ? "allowed" : "refused"}`),
+    allowance ? createElement("code", allowance) : description,
+    allowance && onAllow && createButton(`Allow this ${kind}`, () => onAllow(allowance)),
+  );
 
 /** Lists the states of the network in which the change does harm. @param {StateComparison[]} states */
 function createStates(states) {

@@ -8,6 +8,7 @@ import {
   createElement,
   createErrorNotice,
   createLink,
+  createTime,
   getElement,
   setContent,
 } from "./dom.js";
@@ -64,18 +65,24 @@ const createByline = (record) =>
     "div.row",
     createVersionLink(record.version),
     createElement("strong", record.author),
-    createElement("span.muted", new Date(record.time).toLocaleString()),
+    createElement("span.muted", createTime(record.time)),
     createVersionNotes(record),
   );
+
+/** @param {string} text */
+function parseVersion(text = "") {
+  if (/^0*[1-9]\d{0,14}$/.test(text)) return Number(text);
+  throw new ApiError({ kind: "bad_input", message: `"${text}" is not a version. Versions are numbered from 1.` });
+}
 
 /** @param {Record<string, string | undefined>} parameters */
 async function fetchDetail({ verdict, version, base }) {
   if (verdict) return createVerdict(await requestJson(formatUrl("verdict", { request_id: verdict })));
   if (base) {
-    const comparison = await fetchComparison(Number(base), Number(version));
+    const comparison = await fetchComparison(parseVersion(base), parseVersion(version));
     return createCard(`From version ${base} to version ${version}`, createElement("div.stack", comparison));
   }
-  const [record] = await fetchRecords(Number(version), 1);
+  const [record] = await fetchRecords(parseVersion(version), 1);
   if (record?.version !== Number(version))
     throw new ApiError({ kind: "bad_input", message: `Version ${version} does not exist.` });
   return [createCard(`Version ${version}`, createByline(record)), createVerdict(record.verdict)];
@@ -86,7 +93,7 @@ export async function showHistoryDetail() {
   const output = setContent(getElement("history-detail"));
   if (view !== "history" || !(parameters.verdict || parameters.version)) return;
   setContent(output, createCard("Loading…", createElement("progress")));
-  const content = await fetchDetail(parameters).catch(createErrorNotice);
+  const content = await fetchDetail(parameters).catch((error) => createErrorNotice(error, showHistoryDetail));
   if (hash !== location.hash) return;
   setContent(output, content).focus({ preventScroll: true });
   output.firstElementChild?.scrollIntoView({ block: "nearest" });

@@ -9,9 +9,11 @@ import {
   openPage,
   openView,
   page,
+  readSource,
   saveScreenshot,
   signIn,
   waitForText,
+  writeSource,
 } from "./browser.js";
 
 const FILES = {
@@ -62,7 +64,7 @@ const waitForVersion = (version) => locateVersion(version).waitFor({ state: "att
 /** @param {string} label */
 const locateOverride = (label) => page.locator("section:visible").getByLabel(label);
 /** @param {Edit} edit */
-const editDraft = async (edit) => page.fill("#source", edit(await page.inputValue("#source")));
+const editDraft = async (edit) => writeSource(edit(await readSource()));
 
 /** Applies `edit` to the newest version in the editor. @param {Edit} edit */
 async function startDraft(edit) {
@@ -99,7 +101,7 @@ test("a colleague's rollout survives Verify and Roll out", async () => {
   const { text, message } = await readNewestVersion();
   assert.match(text, /max = 21[^]*172\.16/);
   await waitForText("#draft-state", /^Based on version 3$/);
-  assert.match(await page.inputValue("#source"), /max = 21[^]*172\.16/);
+  assert.match(await readSource(), /max = 21[^]*172\.16/);
   assert.deepEqual([message, await page.inputValue("#message")], ["Raise the limit", ""]);
 });
 
@@ -108,8 +110,9 @@ test("a conflict names the version and author, and keeps the draft", async () =>
   const version = await deployAsColleague(setMaximum(23));
   for (const button of ["Verify", "Roll out"]) await submitDraft(button, "refused");
   await waitForText("#verdict pre", new RegExp(`version ${version}[^]*admin`));
+  assert.doesNotMatch(await page.innerText("#verdict"), /were merged/);
   await saveScreenshot("conflict");
-  assert.match(await page.inputValue("#source"), /max = 22/);
+  assert.match(await readSource(), /max = 22/);
   assert.match((await readNewestVersion()).text, /max = 23/);
 });
 
@@ -174,7 +177,7 @@ test("each reason of the gate needs its own override, which the history records"
 test("the last verdict is removed when the editor follows a newer version", async () => {
   await waitForText("#verdict h2", "deployed");
   await deployAsColleague(setMaximum(27));
-  assert.match(await page.inputValue("#source"), /max = 27/);
+  assert.match(await readSource(), /max = 27/);
   assert.equal(await page.textContent("#verdict"), "");
 });
 
@@ -195,16 +198,24 @@ test("an override holds for one rollback", async () => {
   await locateOverride("Allow lost routes").check();
   await locateVersion(1).getByRole("button", { name: "Roll back" }).click();
   await waitForText("#versions td", "Roll back to version 1");
+  await waitForText("#history-verdict .notice", /It undoes version \d+ by/);
   await locateVersion(version).getByRole("button", { name: "Roll back" }).click();
   await waitForText("#history-verdict .notice.bad", "--allow 'loss");
 });
 
-test("a split is named on every view", async () => {
+test("a split, a mismatch and an unconfirmed version are named on every view", async () => {
   // Processes on one loopback interface cannot be partitioned, so the test edits the status.
   const outage = { workers: [], routers: [], links: [["core", "transit"]], partitions: [["worker-1"], ["worker-2"]] };
-  const json = { ...(await cluster.runCommand("status")), converged: false, outage };
+  const json = {
+    ...(await cluster.runCommand("status")),
+    converged: false,
+    outage,
+    mismatch: "3 routes differ",
+    is_version_confirmed: false,
+  };
   await page.route("**/v1/status", (route) => route.fulfill({ json }));
-  await waitForText("#summary", "incomplete split");
+  await waitForText("#summary", "mismatch incomplete split version unconfirmed");
+  await waitForText("#outage .bad", "may have wrong routes: 3 routes differ");
   await waitForText("#outage", "worker-1 | worker-2");
   await page.unroute("**/v1/status");
 });

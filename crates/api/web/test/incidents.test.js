@@ -4,8 +4,10 @@ import assert from "node:assert/strict";
 import { before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import {
+  browser,
   clickButton,
   cluster,
+  controllerUrls,
   explainRoute,
   openPage,
   openView,
@@ -17,12 +19,16 @@ import {
 
 const REGIONS = ["ap-southeast-1", "ap-southeast-2", "eu-central-1", "us-east-1"];
 const PREFIXES = Array.from({ length: 32 }, (_, index) => `10.0.${index}.0/24`);
-/** Each region has a core and an edge router, and the cores form a ring. */
+/** Each region has a core and an edge router, and the cores form a ring with one small and one doubled link. */
 const FILES = {
   "routers.csv": ["name,region", ...REGIONS.flatMap((name, index) => [`core${index},${name}`, `edge${index},${name}`])],
   "links.csv": [
     "router,neighbor,bandwidth_mbps",
-    ...REGIONS.flatMap((_, index) => [`core${index},edge${index},1000`, `core${index},core${(index + 1) % 4},1000`]),
+    ...REGIONS.flatMap((_, index) => [
+      `core${index},edge${index},1000`,
+      `core${index},core${(index + 1) % 4},${index === 2 ? 120 : 1000}`,
+    ]),
+    "core0,core3,1000",
   ],
   "destinations.csv": ["prefix,router", ...PREFIXES.map((prefix) => `${prefix},edge1`)],
   "demands.csv": ["router,destination,mbps", "edge0,10.0.0.0/24,250"],
@@ -46,7 +52,7 @@ before(async () => {
   await signIn("alice", "deploy");
 });
 
-test("a region opens by keyboard over HTTPS, with its routers, links and loads", async () => {
+test("after a sign-in over HTTPS, a region opens by keyboard with its routers, links and loads", async () => {
   assert.match(page.url(), /^https:/);
   await page.locator("#network-map a", { hasText: REGIONS[0] }).press("Enter");
   await waitForText("#region-routers tr", /^edge0up/);
@@ -93,27 +99,77 @@ test("an isolated region and one without internal links are red, and all 32 even
   await openView("Network");
   await waitForText("#network-map .region.bad", "us-east-1isolated");
   await waitForText("#network-map .region.bad", "eu-central-1no links");
-  assert.equal(await page.locator("#network-map .region.good").count(), 2);
+  assert.deepEqual(await page.locator("#network-map .region.good .name").allTextContents(), [REGIONS[1]]);
   const events = await page.locator("#events td").allTextContents();
   assert.deepEqual([events.length, events[0]], [32, "isolate region=us-east-1"]);
   await cluster.runCommand("inject", "--reset");
 });
 
-test("a colleague's refused rollout stays visible until it is dismissed", async () => {
-  cluster.signalNode("worker-1", "SIGSTOP");
-  writePolicy("prefix in [172.16.0.0/12]");
-  await assert.rejects(cluster.runCommand("rollout", "policy.mr", "--base-version=1", "--timeout=5"));
-  cluster.signalNode("worker-1", "SIGCONT");
-  await waitForText("#refusals tr", /^refusedadmin.*worker/);
-  await page.reload();
-  await waitForText("#refusals tr", /^refusedadmin.*worker/);
+test("an overloaded link is a warning on every view, and heads the busiest links", async () => {
+  await openView("History");
+  await cluster.injectEvents("link-down core0 core1");
+  await waitForText("#outage .warning", "core3 → core2, at 208.3%");
+  assert.equal(await page.locator("#summary .good").count(), 0);
+  await openView("Network");
+  assert.match(await page.innerText("#loads tr:nth-child(2)"), /^core3 → core2.*208\.3%/);
+  await waitForText("#network-map .region.warning", "us-east-1overload");
+  await saveScreenshot("overload");
+  await cluster.runCommand("inject", "--reset");
+  await waitForText("#summary .good", "converged");
+});
+
+test("a region that has lost most of its external links is degraded", async () => {
+  await cluster.injectEvents("link-down core0 core3");
+  await waitForText("#regions tr", "us-east-1degraded2/22/4");
+  await cluster.runCommand("inject", "--reset");
+});
+
+test("the summary of a lookup names a withdrawal, a crash and a failed link", async () => {
+  await cluster.injectEvents("withdraw 10.0.2.0/24 edge1\nrouter-crash edge2\nlink-down core0 core3");
+  for (const [router, prefix, state, cause] of [
+    ["edge0", "10.0.2.0/24", "withdrawn", "withdraw 10.0.2.0/24 edge1"],
+    ["edge2", "10.0.3.0/24", "router crashed", "edge2 has crashed"],
+    ["edge3", "10.0.1.0/24", "unreachable", "core3 from core0: the link is down"],
+  ]) {
+    await explainRoute(router, prefix);
+    await waitForText("#explanation h2", `${prefix} at ${router} ${state}`);
+    await waitForText("#explanation h2 + .notice", cause);
+  }
+  await cluster.runCommand("inject", "--reset");
+});
+
+test("every refusal has its reason, author and time, on each controller and in a new tab", async () => {
+  writePolicy("prefix in [10.0.5.0/24]");
+  const startTime = Date.now();
+  for (const option of ["--base-version=1", "--expect-version=9", "--base-version=1"])
+    await assert.rejects(cluster.runCommand("rollout", "policy.mr", option, "--message=Too broad"));
+  const { token } = await cluster.runCommand("token", "create", "observer", "--right=read");
+  const tab = await browser.newPage({ ignoreHTTPSErrors: true });
+  for (const url of controllerUrls) {
+    await tab.goto(url);
+    await tab.getByLabel("Token").fill(token);
+    await tab.keyboard.press("Enter");
+    for (const refusals of [page, tab].map((window) => window.locator("#refusals .refusal"))) {
+      await refusals.nth(2).waitFor();
+      const [loss, outdated] = await refusals.allTextContents();
+      assert.match(loss, /^refusedadmin.*Too broad.*loses \d+ routes/);
+      assert.match(outdated, /^refusedadmin.*expected 9/);
+      const time = Date.parse((await refusals.locator("time").first().textContent()) ?? "");
+      assert.ok(startTime - 1000 <= time && time <= Date.now());
+    }
+  }
+  await tab.close();
   await saveScreenshot("refusal");
   await clickButton("Dismiss");
+  await page.reload();
+  await openView("History");
+  await waitForText("#refusal-history h2", "(3)");
   assert.equal(await page.textContent("#refusals"), "");
 });
 
 test("a rollout that stays committed is not shown as deployed", async () => {
   await waitForText("#summary", "converged");
+  writePolicy("prefix in [172.16.0.0/12]");
   // A signal cannot stop a worker exactly between the commit and the activation, so the test edits the responses.
   const reason = "the version lacks the acknowledgment of worker-2";
   const status = await cluster.runCommand("status");
@@ -128,7 +184,7 @@ test("a rollout that stays committed is not shown as deployed", async () => {
     await route.fulfill({ body: `${JSON.stringify({ result: { ...verdict, state: "committed", reason } })}\n` });
   });
   await openView("Policy");
-  await page.press("#source", "Space");
+  await page.press(".cm-content", "Space");
   await clickButton("Roll out");
   await waitForText("#draft-state", /^Based on version [2-9]$/);
   await waitForText("#verdict .notice.warning", new RegExp(`^committed.*${reason}`));
@@ -140,7 +196,34 @@ test("a rollout that stays committed is not shown as deployed", async () => {
   assert.equal(await page.textContent("#refusals"), "");
 });
 
-test("the convergence history survives the leader", async () => {
+test("a lookup and a check that fail in an outage are repeated after it", async () => {
+  await page.context().setOffline(true);
+  await explainRoute("edge0", "10.0.4.1");
+  await waitForText("#explanation .bad", "does not answer");
+  await openView("Policy");
+  for (const key of ["End", "Space"]) await page.press(".cm-content", key);
+  await waitForText("#diagnostics .bad", "does not answer");
+  await openView("Routes");
+  await page.context().setOffline(false);
+  await waitForText("#explanation h2", "routed");
+  await openView("Policy");
+  await waitForText("#proof h2", "accepted");
+  assert.equal(await page.locator("#diagnostics .bad").count(), 0);
+});
+
+test("without the serving controller, the page links only to controllers that can answer", async () => {
+  const serving = (await listNodes()).find((node) => node.api_url === controllerUrls[0])?.id ?? "";
+  cluster.signalNode(serving, "SIGSTOP");
+  try {
+    await waitForText("#alert", `1 of 3 controllers are down or cut off: ${serving}`);
+    assert.deepEqual((await page.locator("#alert a").allTextContents()).sort(), controllerUrls.slice(1).sort());
+  } finally {
+    cluster.signalNode(serving, "SIGCONT");
+  }
+  await waitForText("#summary .good", "converged");
+});
+
+test("the convergence history and the refusals survive the leader, whose death is a warning", async () => {
   await openView("Network");
   const rows = page.locator("#convergences tr", { hasText: "events" });
   const expected = await rows.allTextContents();
@@ -152,6 +235,9 @@ test("the convergence history survives the leader", async () => {
   await page.reload();
   await waitForText("#nodes tr", `${leader}unreachable`);
   assert.deepEqual(await rows.allTextContents(), expected);
+  assert.equal(await page.locator("#refusal-history .refusal").count(), 3);
+  await waitForText("#summary .warning", "1 of 3 controllers down");
+  assert.equal(await page.locator("#summary .good").count(), 0);
 });
 
 test("without workers the header counts the routers, there are no routes, and a lookup says why", async () => {
@@ -160,22 +246,23 @@ test("without workers the header counts the routers, there are no routes, and a 
   await explainRoute("edge0", "10.0.0.1");
   await waitForText("#summary", "8 routers down");
   await waitForText("#explanation", "No worker is up");
-  assert.doesNotMatch(await page.innerText("#summary"), /converged/);
+  await waitForText("#summary .bad", "outage");
+  assert.doesNotMatch(await page.innerText("#summary"), /converg/);
 });
 
-test("without a quorum or the serving controller, the page gives the cause, the age and other addresses", async () => {
+test("without a quorum or the serving controller, the page gives the cause, the remedy and the age", async () => {
   await openView("Network");
   const controllers = (await listNodes()).filter((node) => node.role === "controller");
   const isServing = (/** @type {NodeStatus} */ node) => node.api_url === new URL(page.url()).origin;
   const others = controllers.filter((node) => !isServing(node));
   for (const { id } of others) cluster.signalNode(id, "SIGKILL");
   await waitForText("#alert", /majority of the controllers.*\d+ s ago/);
+  await waitForText("#alert", new RegExp(`2 of 3 controllers are down.*${others[0].id}.*${others[1].id}.*at least 1`));
+  assert.equal(await page.locator("#alert a").count(), 0);
   assert.match(await page.locator("section:visible").evaluate((view) => getComputedStyle(view).filter), /grayscale/);
   await saveScreenshot("no-quorum");
   cluster.signalNode(controllers.find(isServing)?.id ?? "", "SIGKILL");
   await waitForText("#alert", /serves this page does not answer.*\d+ s ago/);
-  assert.deepEqual(
-    await page.locator("#alert a").allTextContents(),
-    others.map((node) => node.api_url),
-  );
+  await waitForText("#alert", /3 of 3 controllers.*at least 2/);
+  assert.equal(await page.locator("#alert a").count(), 0);
 });

@@ -10,9 +10,11 @@ import {
   openPage,
   openView,
   page,
+  readEditor,
   saveScreenshot,
   signIn,
   waitForText,
+  writeSource,
 } from "./browser.js";
 import { getPolicyPath } from "./cluster.js";
 
@@ -40,27 +42,22 @@ test("the overview agrees with the audit", async () => {
 test("the editor shows a syntax error, and selects the culprit of a rejection", async () => {
   await openView("Policy");
   await waitForText("#proof h2", "accepted");
-  await page.fill("#source", "policy broken = lex(");
+  await writeSource("policy broken = lex(");
   await waitForText("#diagnostics .notice.bad", "error");
-  await page.fill("#source", readPolicy("rejected/no-hop-count"));
+  await writeSource(readPolicy("rejected/no-hop-count"));
   await waitForText("#proof tr", /= lexholdsfails/);
   await page.click("#diagnostics .notice.bad");
-  const selection = await page
-    .locator("#source")
-    .evaluate((/** @type {HTMLTextAreaElement} */ source) =>
-      source.value.slice(source.selectionStart, source.selectionEnd),
-    );
-  assert.equal(selection, "add link.delay_us");
+  assert.equal((await readEditor()).selection, "add link.delay_us");
   await saveScreenshot("rejected");
 });
 
 test("an overbroad filter is refused, and the explorer finds its rule", async () => {
   const rule = 'deny router.region == "r11"';
-  await page.fill("#source", readPolicy("accepted/rasmark").replace(/= (lex\(.*\))/, `= filter($1) { ${rule} }`));
+  await writeSource(readPolicy("accepted/rasmark").replace(/= (lex\(.*\))/, `= filter($1) { ${rule} }`));
   await clickButton("Roll out");
   await waitForText("#verdict h2", "refused");
   await waitForText("#verdict td", rule);
-  await waitForText("#refusals tr", /^refused.*--allow 'loss/);
+  await waitForText("#refusals .refusal", /^refused.*--allow 'loss/);
   await saveScreenshot("refused");
   await clickButton("Dismiss");
   await openView("Routes");
@@ -85,13 +82,13 @@ test("the explorer draws the path that the command line gives", async () => {
 test("a verified policy rolls out, and its message stays text", async () => {
   const { diff } = await cluster.runCommand("verify", getPolicyPath("accepted/delay-first"));
   await openView("Policy");
-  await page.fill("#source", readPolicy("accepted/delay-first"));
+  await writeSource(readPolicy("accepted/delay-first"));
   await clickButton("Verify");
   await waitForText("#verdict .tile", diff.changed_count.toLocaleString("en-US"));
   await waitForText("#verdict td", diff.traffic.links[0].link.router + diff.traffic.links[0].link.neighbor);
   await waitForText(
     "#verdict h2",
-    `Latency changes by ${(diff.latency.mean_change_us / 1000).toLocaleString("en-US")} ms`,
+    `Latency falls by ${(-diff.latency.mean_change_us / 1000).toLocaleString("en-US")} ms`,
   );
   await saveScreenshot("verdict");
   await page.fill("#message", MARKUP);
@@ -143,5 +140,8 @@ test("a read token cannot submit, and a revoked one ends the session", async () 
   assert.deepEqual([await page.isDisabled("#verify"), await page.isDisabled("#roll-out")], [true, true]);
   await waitForText("#editor-rights", /Verify needs .* "verify". Roll out needs .* "deploy"/);
   await cluster.runCommand("token", "revoke", "bob");
-  await page.getByLabel("Token").waitFor();
+  await waitForText("#alert", "revoked");
+  assert.doesNotMatch((await page.textContent("body")) ?? "", /bob|r03/);
+  await signIn("carol", "deploy");
+  assert.deepEqual([await page.innerText("#identity"), await page.isDisabled("#verify")], ["carol (deploy)", false]);
 });

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { before, test } from "node:test";
 import {
+  assertInViewport,
   clickButton,
   cluster,
   dismissNextDialog,
@@ -10,9 +11,12 @@ import {
   openPage,
   openView,
   page,
+  readEditor,
+  readSource,
   saveScreenshot,
   signIn,
   waitForText,
+  writeSource,
 } from "./browser.js";
 
 const FILES = {
@@ -33,19 +37,12 @@ const deployMaximum = async (maxHopCount, message) => {
 };
 
 /** @type {(file: string, oldText: string, newText: string) => Promise<void>} */
-const editFile = async (file, oldText, newText) =>
-  page.fill("#source", (await readFile(file)).replace(oldText, newText));
+const editFile = async (file, oldText, newText) => writeSource((await readFile(file)).replace(oldText, newText));
 
 /** @param {string} file */
 async function readFile(file) {
   await page.selectOption("#file", file);
-  return page.inputValue("#source");
-}
-
-/** @param {string} selector */
-async function assertInViewport(selector) {
-  const box = await page.locator(selector).first().boundingBox();
-  assert.ok(box && box.y >= 0 && box.y + box.height <= (page.viewportSize()?.height ?? 0), JSON.stringify(box));
+  return readSource();
 }
 
 before(async () => {
@@ -60,9 +57,9 @@ test("each file has its own undo history", async () => {
   await editFile("policy.mr", "10.0.0.0/8", "11.0.0.0/8");
   await editFile("hops.mr", "20", "21");
   await readFile("policy.mr");
-  await page.press("#source", "Control+z");
+  await page.press(".cm-content", "Control+z");
   assert.equal(await readFile("policy.mr"), FILES["policy.mr"]);
-  await page.press("#source", "Control+Shift+z");
+  await page.press(".cm-content", "Control+Shift+z");
   assert.match(await readFile("policy.mr"), /11\.0/);
   assert.match(await readFile("hops.mr"), /max = 21/);
 });
@@ -71,7 +68,7 @@ test("search continues in the next file", async () => {
   await page.fill("#search-text", "FILTER(hops");
   await page.keyboard.press("Enter");
   assert.equal(await page.inputValue("#file"), "policy.mr");
-  assert.equal(await page.evaluate(() => String(getSelection())), "filter(hops");
+  assert.equal((await readEditor()).selection, "filter(hops");
 });
 
 test("a reload restores the draft, its base and its message", async () => {
@@ -100,7 +97,7 @@ test("a conflict can be resolved in favor of the draft", async () => {
   await editFile("hops.mr", "30", "31");
   await deployMaximum(32, LONG_URL);
   await clickButton("Merge into the draft");
-  await clickButton("Merge, and keep mine at each conflict");
+  await clickButton("Keep mine at each conflict");
   await waitForText("#draft-state", "Based on version 3, edited");
   assert.match(await readFile("hops.mr"), /max = 31/);
 });
@@ -123,7 +120,7 @@ test("a verdict shows new fragility, and its URL opens it", async () => {
   await openView("Link to this verdict");
   await page.reload();
   await waitForText("#history-detail h2", "passed");
-  await waitForText("#history-detail h2", "1 of 3 failures");
+  await waitForText("#history-detail .notice", "Of 3 failures, the change makes 1 worse and 0 better");
   await waitForText("#history-detail tr", /^link edge owner1/);
   await saveScreenshot("fragility");
   await page.goBack();

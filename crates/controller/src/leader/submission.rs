@@ -101,6 +101,7 @@ impl Leader {
             sources: submission.get_policy_id(),
             sources_patch: patch.map(|patch| patch.reference),
             needs_check: policy.is_some() && submission.check.is_none(),
+            time: Some(self.options.environment.get_timestamp().to_string()),
             policy_name: check.policy_name.clone(),
             properties: check.properties.clone(),
             inventory: inventory.as_ref().map(Blob::id),
@@ -126,6 +127,9 @@ impl Leader {
         let policies = self.intent.as_ref().zip(policy.as_ref().map(|policy| policy.load_sources()).transpose()?);
         let verdict = encode_json(&Verdict {
             request_id: Some(rollout.request_id.clone()),
+            author: rollout.author,
+            message: rollout.message,
+            time: rollout.time,
             base_version: newest,
             source_diff: policies.map(|(intent, policy)| SourceDiff::compute(&intent.policy, &policy)),
             inventory_diff: (inventory.is_none() && !request.rollback_inventory).then(InventoryDiff::default),

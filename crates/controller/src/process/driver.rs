@@ -156,9 +156,10 @@ impl Driver {
     fn handle_output(&mut self, output: Output) {
         let (controller, term) = (self.controller.clone(), self.term);
         match output {
-            Output::Propose(command) => {
+            Output::Propose(mut command) => {
                 super::command_log::log_command(&command);
                 self.tasks.spawn(async move {
+                    super::refusals::index_refusals(&mut command);
                     controller.consensus.propose_command(term, &command).await.err()?;
                     // The leader proposes again at once.
                     tokio::time::sleep(ELECTION_POLL_INTERVAL).await;

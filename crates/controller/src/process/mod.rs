@@ -7,6 +7,7 @@ mod history;
 mod jobs;
 mod metrics;
 mod reads;
+mod refusals;
 mod rollout_ages;
 mod samples;
 mod service;

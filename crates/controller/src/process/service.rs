@@ -223,6 +223,16 @@ impl ControlPlane for Service {
         self.0.collect_samples().await
     }
 
+    async fn list_refusals(&self) -> ApiResult<Vec<Refusal>> {
+        // Not `run_computation`: every open page polls this, and `Busy` would look like an outage.
+        let controller = self.0.clone();
+        tokio::task::spawn_blocking(move || controller.read_refusals()).await.map_err(ApiError::internal)?
+    }
+
+    fn list_controllers(&self) -> Vec<NodeStatus> {
+        self.0.consensus.list_controllers()
+    }
+
     async fn list_link_loads(
         &self,
         caller: Caller,

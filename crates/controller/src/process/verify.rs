@@ -6,7 +6,7 @@ use crate::resolution::Edit;
 use crate::state::{Change, Command, compress_verdict};
 use metaroute_api::{ApiError, ApiResult, Caller, Validate, check_policy, run_computation};
 use metaroute_policy::{Timings, time_stage};
-use metaroute_protocol::{Verdict, VerdictState, VerifyRequest, generate_request_id};
+use metaroute_protocol::{Timestamp, Verdict, VerdictState, VerifyRequest, generate_request_id};
 use std::{sync::Arc, time::Instant};
 
 impl Controller {
@@ -14,8 +14,13 @@ impl Controller {
     pub(super) async fn verify_policy(self: &Arc<Self>, caller: &Caller, request: VerifyRequest) -> ApiResult<Verdict> {
         request.validate()?;
         let (request_id, has_timings) = (generate_request_id(), request.timings);
-        let mut verdict =
-            Verdict { request_id: Some(request_id.clone()), ..self.compute_verdict(caller, request).await? };
+        let (author, time) = (caller.name.clone(), Some(Timestamp::now().to_string()));
+        let mut verdict = Verdict {
+            request_id: Some(request_id.clone()),
+            author,
+            time,
+            ..self.compute_verdict(caller, request).await?
+        };
         let (start, mut timings) = (Instant::now(), std::mem::take(&mut verdict.timings));
         // Not `run_computation`: `Busy` would discard a finished dry run.
         let compression = tokio::task::spawn_blocking(|| (compress_verdict(&verdict), verdict));

@@ -27,6 +27,8 @@ use crate::history::{EditRecord, HistoryReader};
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Edit {
     pub(crate) author: String,
+    pub(crate) message: String,
+    pub(crate) time: Option<String>,
     pub(crate) request_id: Option<String>,
     pub(crate) policy: Option<Content<Sources>>,
     /// The result of checking `policy`, if that was done.
@@ -88,6 +90,9 @@ impl Edit {
             inventory_diff: Some(diff_inventories(old_inventory.as_ref(), inventory.content.as_ref())?),
             rollback_version: self.rollback_version,
             request_id: self.request_id.clone(),
+            author: self.author.clone(),
+            message: self.message.clone(),
+            time: self.time.clone(),
             ..Verdict::default()
         };
         summary.report.warnings.extend(policy.warning.into_iter().chain(inventory.warning));

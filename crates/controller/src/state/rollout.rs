@@ -15,6 +15,8 @@ pub struct Rollout {
     pub request_id: String,
     pub author: String,
     pub message: String,
+    /// The time of the submission, in RFC 3339.
+    pub time: Option<String>,
     /// The submitted `Sources`, before any merge.
     pub sources: Option<BlobId>,
     /// If set, the state has this patch of a committed policy instead of `sources`.

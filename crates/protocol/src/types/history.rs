@@ -1,6 +1,6 @@
 //! Committed versions and stored verdicts.
 
-use super::{Checkout, Verdict};
+use super::{Checkout, Verdict, VerdictState};
 use metaroute_network::NetworkFiles;
 use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,20 @@ use utoipa::{IntoParams, ToSchema};
 pub struct VerdictQuery {
     /// The `request_id` in the verdict of a dry run or rollout.
     pub request_id: String,
+}
+
+/// The summary of the verdict of a rollout that was refused or rejected. `message` and `reason` are abbreviated.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Refusal {
+    pub request_id: String,
+    pub state: VerdictState,
+    #[serde(default)]
+    pub author: String,
+    #[serde(default)]
+    pub message: String,
+    #[schema(format = DateTime)]
+    pub time: Option<String>,
+    pub reason: String,
 }
 
 /// A page of the history.

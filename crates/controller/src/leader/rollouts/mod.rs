@@ -161,6 +161,8 @@ impl Rollout {
 
     pub(crate) fn create_verdict(&self) -> Verdict {
         let (policy_name, properties) = (self.policy_name.clone(), self.properties.clone());
-        Verdict { policy_name, properties, request_id: Some(self.request_id.clone()), ..Verdict::default() }
+        let (author, message, time) = (self.author.clone(), self.message.clone(), self.time.clone());
+        let request_id = Some(self.request_id.clone());
+        Verdict { policy_name, properties, request_id, author, message, time, ..Verdict::default() }
     }
 }

@@ -59,6 +59,8 @@ impl ResolveTask {
         let is_checked = rollout.sources.is_some() && !rollout.needs_check;
         let edit = Edit {
             author: rollout.author.clone(),
+            message: rollout.message.clone(),
+            time: rollout.time.clone(),
             request_id: Some(rollout.request_id.clone()),
             policy: read_submitted_policy(history, rollout)?,
             check: is_checked.then(|| Verdict { state: VerdictState::Passed, ..rollout.create_verdict() }),

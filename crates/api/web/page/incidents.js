@@ -1,0 +1,77 @@
+// The header's summary of the network, and the notices of every incident, which appear on all views.
+
+import { createBadge, createElement, createLink, formatCount, getElement, getTone, setContent } from "./dom.js";
+import { formatUtilization } from "./traffic.js";
+
+/** The state that gives the color, the label in the header, and the notice. @typedef {[string, string, string]} Incident */
+
+/** @param {Status} status */
+export const hasWorkers = ({ nodes }) => nodes.some((node) => node.role === "worker" && node.state === "up");
+
+/** @type {(status: Status, overloads: LinkLoad[]) => Incident[]} */
+const listIncidents = (status, overloads) => {
+  const { workers, routers, links, partitions } = status.outage;
+  const controllers = status.nodes.filter((node) => node.role === "controller");
+  const downIds = controllers.filter((node) => node.state !== "up").map((node) => node.id);
+  const [busiest] = overloads;
+  /** @type {(Incident | false | "" | null)[]} */
+  const incidents = [
+    !hasWorkers(status) && ["error", "outage", "No worker is up, so the network has no routes. Start the workers."],
+    status.mismatch && ["error", "mismatch", `The running network may have wrong routes: ${status.mismatch}`],
+    routers.length > 0 && [
+      "error",
+      `incomplete: ${formatCount(routers.length)} routers down`,
+      `${formatCount(routers.length)} routers are down, because these workers host no routes: ${workers.join(", ")}.`,
+    ],
+    links.length > 0 && [
+      "error",
+      "incomplete",
+      `${formatCount(links.length)} links are down, because their workers cannot reach each other.`,
+    ],
+    partitions.length > 0 && [
+      "error",
+      "split",
+      `The network is split: ${partitions.map((side) => side.join(", ")).join(" | ")}.`,
+    ],
+    busiest && [
+      "warning",
+      `overloaded links: ${formatCount(overloads.length)}`,
+      `Link directions over their capacity: ${formatCount(overloads.length)}. ` +
+        `The busiest is ${busiest.router} → ${busiest.neighbor}, at ${formatUtilization(busiest.utilization ?? 0)}.`,
+    ],
+    downIds.length > 0 && [
+      "warning",
+      `${downIds.length} of ${controllers.length} controllers down`,
+      `These controllers are not up: ${downIds.join(", ")}. Start them: without a majority, no change is possible.`,
+    ],
+    !status.is_version_confirmed && [
+      "warning",
+      "version unconfirmed",
+      "No majority of the controllers has confirmed this version, so a newer one may exist.",
+    ],
+  ];
+  for (const { id, error } of status.nodes) incidents.push(error && ["warning", `fault on ${id}`, `${id}: ${error}`]);
+  return incidents.filter((incident) => Array.isArray(incident));
+};
+
+/** `overloads` has the busiest link first. @type {(status: Status, overloads: LinkLoad[]) => void} */
+export const showIncidents = (status, overloads) => {
+  const incidents = listIncidents(status, overloads);
+  setContent(
+    getElement("summary"),
+    [
+      `${status.policy_name} v${status.committed_version}`,
+      // During an incident, no color may suggest health.
+      status.converged && createBadge(incidents.length ? "" : "converged", "converged"),
+      !status.is_quiescent && hasWorkers(status) && createBadge("converging"),
+      ...incidents.map(([state, label]) => createBadge(state, label)),
+      status.committed_version > status.deployed_version &&
+        createBadge("committed", `committed, v${status.deployed_version} deployed`),
+      status.events.length > 0 && createLink("#network", `events in force: ${formatCount(status.events.length)}`),
+    ].map((item) => item && [item, " "]),
+  );
+  setContent(
+    getElement("outage"),
+    incidents.map(([state, , text]) => createElement(`p.notice.${getTone(state)}`, text)),
+  );
+};
