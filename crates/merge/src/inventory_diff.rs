@@ -94,7 +94,7 @@ impl InventoryDiff {
     /// Compares `new` with `old`. The order of rows and columns is ignored, except among parallel links.
     pub fn compute(old: &Network, new: &Network) -> Self {
         let demands = TableDiff::compare_demands(old, new);
-        let (old, new) = (old.to_tables(), new.to_tables());
+        let (old, new) = (old.to_differing_tables(new), new.to_differing_tables(old));
         let [routers, links, destinations] = std::array::from_fn(|index| TableDiff::compute(&old[index], &new[index]));
         Self { routers, links, destinations, demands }
     }

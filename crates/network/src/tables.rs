@@ -3,7 +3,7 @@
 use crate::attributes::Attributes;
 use crate::files::{DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
 use crate::links::mirror_value;
-use crate::{ArcId, Network, NetworkFiles, ProfileId};
+use crate::{ArcId, DestinationId, Network, NetworkFiles, Origination, ProfileId};
 use itertools::Itertools;
 use std::{borrow::Cow, fmt};
 
@@ -88,6 +88,37 @@ impl Network {
 
     /// Returns the tables of routers, links and destinations. Only links keep their order.
     pub fn to_tables(&self) -> [Table<'_>; 3] {
+        self.build_tables(self.list_destinations())
+    }
+
+    /// As [`Self::to_tables`], but may omit the rows of a prefix that has the same rows in `other`.
+    pub fn to_differing_tables(&self, other: &Self) -> [Table<'_>; 3] {
+        let has_same_columns = self.origins.attributes.columns() == other.origins.attributes.columns();
+        let is_same = |(own, others): (&Origination, &Origination)| {
+            self.get_router_name(own.router) == other.get_router_name(others.router)
+                && self
+                    .origins
+                    .attributes
+                    .list_texts(own.profile)
+                    .eq(other.origins.attributes.list_texts(others.profile))
+        };
+        // For each origin set, one of `other` that is known to be equal.
+        let mut equal_sets = vec![None; self.origin_set_count()];
+        let mut find_equal_set = |destination: DestinationId| {
+            let prefix = self.get_prefix(destination);
+            let has_same_id = other.prefixes().get(destination as usize) == Some(&prefix);
+            let counterpart = if has_same_id { destination } else { other.find_destination(&prefix)? };
+            let (own, others) = (self.get_originations(destination), other.get_originations(counterpart));
+            let (known, set) =
+                (&mut equal_sets[self.get_origin_set(destination) as usize], other.get_origin_set(counterpart));
+            let is_equal = *known == Some(set)
+                || has_same_columns && own.len() == others.len() && own.iter().zip(others).all(is_same);
+            is_equal.then(|| *known.insert(set))
+        };
+        self.build_tables(self.list_destinations().filter(|&destination| find_equal_set(destination).is_none()))
+    }
+
+    fn build_tables(&self, destinations: impl Iterator<Item = DestinationId>) -> [Table<'_>; 3] {
         let (routers, arcs, origins) = (&self.routers.attributes, &self.arcs.attributes, &self.origins.attributes);
         let router_rows = (0..).zip(&self.routers.profiles).map(|(router, &profile)| {
             InventoryRow::new(self.get_router_name(router).to_owned(), list_cells(routers, profile).skip(1))
@@ -104,7 +135,7 @@ impl Network {
                     .map(|(_, (column, reverse))| (format!("reverse_{column}").into(), reverse));
                 InventoryRow::new(key, list_cells(arcs, forward).chain(reverse_cells))
             });
-        let origin_rows = self.list_destinations().flat_map(|destination| {
+        let origin_rows = destinations.flat_map(|destination| {
             self.get_originations(destination).iter().map(move |origination| {
                 let key = format!("{} {}", self.get_prefix(destination), self.get_router_name(origination.router));
                 InventoryRow::new(key, list_cells(origins, origination.profile))
