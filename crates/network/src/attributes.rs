@@ -50,7 +50,12 @@ impl Attributes {
     }
 
     pub(crate) fn find_column(&self, name: &str) -> Option<usize> {
-        self.columns.iter().position(|column| column.chars().eq(name.chars().flat_map(char::to_lowercase)))
+        match name.is_ascii() {
+            true => self.columns.iter().position(|column| column.eq_ignore_ascii_case(name)),
+            false => {
+                self.columns.iter().position(|column| column.chars().eq(name.chars().flat_map(char::to_lowercase)))
+            }
+        }
     }
 
     pub(crate) fn require_column(&self, name: &str) -> Result<usize, Problem> {

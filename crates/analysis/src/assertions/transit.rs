@@ -10,8 +10,12 @@ use std::sync::{Arc, OnceLock};
 /// Following one path costs as much as testing about this many exits.
 const EXITS_PER_PATH: usize = 4;
 
+/// A longer list of routers is sorted through a bit set.
+const MAX_COMPARISON_SORT_LENGTH: usize = 32;
+
 pub(super) struct AvoidedSet {
     pub(super) is_inside: Arc<[bool]>,
+    member_count: usize,
     /// The arcs over which a router outside learns from one inside, each with that receiver.
     exits: Vec<(ArcId, RouterId)>,
     valley_triggers: Arc<[Triggers]>,
@@ -28,7 +32,13 @@ impl AvoidedSet {
         let arcs = members.iter().flat_map(|&router| network.get_incoming_arcs(router));
         let exits =
             arcs.map(|&arc| (arc ^ 1, network.get_sender(arc))).filter(|&(_, receiver)| !is_inside[receiver as usize]);
-        Self { exits: exits.collect(), is_inside, valley_triggers, alternatives: OnceLock::new() }
+        Self {
+            exits: exits.collect(),
+            is_inside,
+            member_count: members.len(),
+            valley_triggers,
+            alternatives: OnceLock::new(),
+        }
     }
 
     pub(super) fn load_alternatives(&self, network: &Network) -> &AlternativeGraph {
@@ -38,16 +48,20 @@ impl AvoidedSet {
     /// Returns 1 if the path of a loaded router enters the set after its origin, and 2 if it also leaves it again.
     #[inline]
     pub(super) fn measure_path(&self, forest: &PathForest, router: RouterId) -> u8 {
-        let (mut was_inside, mut has_left) = (self.is_inside[router as usize], false);
+        let (mut was_inside, mut has_left, mut has_entered) = (self.is_inside[router as usize], false, false);
+        let mut visited_count = usize::from(was_inside);
         for sender in forest.list_senders(router) {
             let is_inside = self.is_inside[sender as usize];
             if was_inside && !is_inside {
-                // A path that ends inside the set can still have crossed it nearer to the origin.
-                return if has_left { 2 } else { self.measure_path(forest, sender).max(1) };
+                if has_left || visited_count == self.member_count {
+                    return 1 + u8::from(has_left);
+                }
+                has_entered = true;
             }
+            visited_count += usize::from(is_inside);
             (has_left, was_inside) = (has_left || (is_inside && !was_inside), is_inside);
         }
-        0
+        has_entered.into()
     }
 
     /// Returns those of `routers`, which are loaded and sorted, whose path crosses the set. It may add other routers.
@@ -55,14 +69,20 @@ impl AvoidedSet {
         if routers.len() * EXITS_PER_PATH < self.exits.len() {
             return routers.iter().copied().filter(|&router| self.measure_path(forest, router) == 2).collect();
         }
-        let mut crossing = FixedBitSet::new();
+        let mut crossing = Vec::new();
         for &(arc, receiver) in &self.exits {
             // The first exit after an entry has all later violations in its subtree.
             if forest.find_sender(receiver, arc).is_some_and(|sender| self.measure_path(forest, sender) == 1) {
-                crossing.grow(self.is_inside.len());
-                forest.visit_subtree(receiver, |router| crossing.insert(router as usize));
+                forest.visit_subtree(receiver, |router| crossing.push(router));
             }
         }
-        crossing.ones().map(|router| router as RouterId).collect()
+        if crossing.len() <= MAX_COMPARISON_SORT_LENGTH {
+            crossing.sort_unstable();
+        } else {
+            let mut set = FixedBitSet::with_capacity(self.is_inside.len());
+            crossing.iter().for_each(|&router| set.insert(router as usize));
+            crossing.iter_mut().zip(set.ones()).for_each(|(entry, router)| *entry = router as RouterId);
+        }
+        crossing
     }
 }

@@ -2,12 +2,12 @@
 
 use super::side::Side;
 use crate::Assertions;
-use crate::cache::get_or_compute;
-use crate::error::Result;
+use crate::cache::{get_or_compute, lock_computation};
+use crate::error::{Result, check_cancellation};
 use metaroute_engine::{Progress, Simulation};
 use metaroute_network::DestinationId;
 use quick_cache::sync::Cache;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// The number of assertions files whose results a base keeps.
 const CACHE_ENTRY_COUNT: usize = 3;
@@ -17,27 +17,32 @@ const CACHE_ENTRY_COUNT: usize = 3;
 pub struct Base {
     pub(crate) simulation: Simulation,
     sides: Arc<Cache<SideKey, Arc<Side>>>,
+    /// The sides of the base from which this one was derived, until this one has its own.
+    ancestors: Arc<Mutex<Vec<Ancestor>>>,
 }
+
+/// A side with the hash of its assertions.
+type Ancestor = (u64, Arc<Side>);
 
 /// The hash of the assertions, and the extra destinations.
 type SideKey = (u64, Vec<DestinationId>);
 
 impl Base {
     pub fn new(simulation: Simulation) -> Self {
-        Self { simulation, sides: Arc::new(Cache::new(CACHE_ENTRY_COUNT)) }
+        Self { simulation, sides: Arc::new(Cache::new(CACHE_ENTRY_COUNT)), ancestors: Arc::default() }
     }
 
-    /// Returns the base of `simulation`. If only the policy differs, it keeps the cached results that still hold.
+    /// Returns the base of `simulation`. It keeps the cached results that still hold.
     pub fn derive(&self, simulation: Simulation) -> Self {
-        let base = Self::new(simulation);
-        if self.differs_only_in_policy(&base.simulation) {
-            for (key, old) in self.sides.iter().collect::<Vec<_>>() {
-                let side = old.apply_policy(&base.simulation, &key.1, &Progress::default());
-                side.inherit_summaries(&old);
-                base.sides.insert(key, Arc::new(side));
-            }
-        }
-        base
+        Self { ancestors: Arc::new(self.list_ancestors().into()), ..Self::new(simulation) }
+    }
+
+    fn list_ancestors(&self) -> Vec<Ancestor> {
+        self.sides.iter().map(|((hash, _), side)| (hash, side)).chain(self.lock_ancestors().clone()).collect()
+    }
+
+    fn lock_ancestors(&self) -> MutexGuard<'_, Vec<Ancestor>> {
+        self.ancestors.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(super) fn differs_only_in_policy(&self, other: &Simulation) -> bool {
@@ -54,8 +59,18 @@ impl Base {
         extra_destinations: &[DestinationId],
         progress: &Progress,
     ) -> Result<Arc<Side>> {
+        let _lock = lock_computation(Arc::as_ptr(&self.sides));
         get_or_compute(&self.sides, (assertions.text_hash, extra_destinations.to_vec()), || {
-            Ok(Arc::new(Side::new(&self.simulation, assertions, None, extra_destinations, progress)))
+            let (simulation, mut ancestors) = (&self.simulation, self.list_ancestors().into_iter());
+            let ancestor = ancestors.find(|&(hash, _)| hash == assertions.text_hash).map(|(_, side)| side);
+            let side = match &ancestor {
+                Some(ancestor) => ancestor.derive(simulation, assertions, extra_destinations, progress),
+                None => Side::new(simulation, assertions, None, extra_destinations, progress),
+            };
+            // The covering routes of a cancelled job are incomplete.
+            check_cancellation(progress)?;
+            self.lock_ancestors().clear();
+            Ok(Arc::new(side))
         })
     }
 }

@@ -128,7 +128,7 @@ fn load_sides(
     let changed = pair.simulations[NEW];
     if base.differs_only_in_policy(changed) {
         let old = base.load_side(assertions, &[], progress)?;
-        let new = old.apply_policy(changed, &[], progress);
+        let new = old.apply_policy(changed, progress);
         let prefixes = new.list_relevant_prefixes(&old);
         return Ok((old, new, prefixes));
     }

@@ -4,7 +4,7 @@ use super::group::list_heads;
 use super::latency::list_region_ids;
 use crate::assertions::CheckDifference;
 use crate::assertions::{AssertionOutputs, Checks, Margins, Violation};
-use crate::diff::{NEW, PrefixPair, SimulationPair};
+use crate::diff::{NEW, OLD, PrefixPair, SimulationPair, match_destination};
 use crate::forwarding::{PacketClassId, PacketClasses, PathForest, Zones};
 use crate::gate::{Exemptions, PairSet};
 use crate::groups::Groups;
@@ -33,6 +33,13 @@ pub(super) struct ClassSummary {
     /// Sorted by check.
     pub(super) violations: Vec<ViolationSummary>,
     pub(super) margins: Margins,
+}
+
+impl ClassSummary {
+    /// Returns whether links that no path uses matter to the summary.
+    pub(super) fn reads_topology(&self, checks: &Checks) -> bool {
+        self.violations.iter().any(|violations| checks.items[violations.check_index].reads_topology())
+    }
 }
 
 /// What depends on the network and the assertions, and not on the policy.
@@ -75,13 +82,29 @@ impl Side {
     }
 
     /// Returns the side of `simulation`, which has another policy on the same network and destinations.
-    pub(super) fn apply_policy(
+    pub(super) fn apply_policy(&self, simulation: &Simulation, progress: &Progress) -> Self {
+        Self::from_state(simulation, self.state.clone(), Some(self), &[], progress)
+    }
+
+    /// Returns the result of [`Self::new`] with no base, and with the summaries of this side that still hold. The
+    /// policy, the events and the destinations may differ, and `assertions` may not.
+    pub(super) fn derive(
         &self,
         simulation: &Simulation,
+        assertions: &Assertions,
         extra_destinations: &[DestinationId],
         progress: &Progress,
     ) -> Self {
-        Self::from_state(simulation, self.state.clone(), Some(self), extra_destinations, progress)
+        let network = simulation.model().network();
+        let state = match network.shares_state_with(self.classes.network()) {
+            true => self.state.clone(),
+            false => Arc::new(BoundState::new(assertions, network, None)),
+        };
+        let side = Self::from_state(simulation, state, Some(self), extra_destinations, progress);
+        if network.has_same_topology(self.classes.network()) {
+            side.inherit_summaries(self);
+        }
+        side
     }
 
     fn from_state(
@@ -128,10 +151,11 @@ impl Side {
             .get_or_init(|| self.summarize_routers(destination, &self.all_routers, forest))
     }
 
-    /// Returns the destinations that have the same routes as `destination`.
-    fn get_route_class(&self, destination: DestinationId) -> &[DestinationId] {
+    /// Returns the checks of the destinations that have the same routes as `destination`.
+    fn select_class_checks(&self, destination: DestinationId) -> FixedBitSet {
         let classes = self.classes.simulations[0].classes();
-        classes.get_class(destination).map_or(&[], |id| classes.get_destinations(id))
+        let members = classes.get_class(destination).map_or(&[][..], |id| classes.get_destinations(id));
+        self.state.checks.select_checks(members.iter().copied())
     }
 
     fn summarize_routers(
@@ -140,7 +164,7 @@ impl Side {
         routers: &[RouterId],
         forest: &mut PathForest,
     ) -> ClassSummary {
-        let selected = self.state.checks.select_checks(self.get_route_class(destination).iter().copied());
+        let selected = self.select_class_checks(destination);
         let forwarding = self.classes.get_forwarding(Some(self.get_class(destination)), true);
         forest.load_paths(&forwarding, routers);
         let results = self.state.checks.find_violations(&forwarding, forest, routers, |index| selected.contains(index));
@@ -171,13 +195,15 @@ impl Side {
         prefixes
     }
 
-    /// Copies the summaries of `old` that still hold. This side must be a result of its [`Self::apply_policy`].
-    pub(super) fn inherit_summaries(&self, old: &Self) {
+    /// Copies the summaries of `old`, which has the same topology, that still hold.
+    fn inherit_summaries(&self, old: &Self) {
         let (network, pair) =
             (self.classes.network(), SimulationPair::new(&old.classes.simulations[0], &self.classes.simulations[0]));
+        let Some(difference) = CheckDifference::new(&pair, [&old.state.checks, &self.state.checks]) else { return };
         let create_buffers = || (PathForest::new(network), Zones::new(network));
         self.group_destinations().par_iter().for_each_init(create_buffers, |buffers, group| {
-            if let Some(summary) = self.update_summary(old, &pair, group[0], buffers) {
+            poll_cancellation();
+            if let Some(summary) = self.update_summary(old, (&pair, &difference), group[0], buffers) {
                 self.summaries[self.get_class(group[0]) as usize].get_or_init(|| summary);
             }
         });
@@ -187,15 +213,23 @@ impl Side {
     fn update_summary(
         &self,
         old: &Self,
-        pair: &SimulationPair,
+        (pair, difference): (&SimulationPair, &CheckDifference),
         destination: DestinationId,
         (forest, zones): &mut (PathForest, Zones),
     ) -> Option<ClassSummary> {
-        let summary = old.summaries[old.get_class(destination) as usize]
-            .get()
-            .filter(|_| self.get_route_class(destination) == old.get_route_class(destination))?;
-        let forwardings = [old, self].map(|side| side.classes.get_forwarding(Some(side.get_class(destination)), true));
-        let heads = list_heads(pair, &CheckDifference::default(), &forwardings)?;
+        let sides = [
+            (old, match_destination(self.classes.network(), destination, old.classes.network())?),
+            (self, destination),
+        ];
+        let summary = old.summaries[old.classes.get_class(sides[OLD].1)? as usize].get()?;
+        let [old_checks, checks] = sides.map(|(side, destination)| side.select_class_checks(destination));
+        if !checks.is_subset(&old_checks)
+            || (difference.has_other_topology && summary.reads_topology(&self.state.checks))
+        {
+            return None;
+        }
+        let forwardings = sides.map(|(side, id)| side.classes.get_forwarding(Some(side.get_class(id)), true));
+        let heads = list_heads(pair, difference, &forwardings)?;
         if heads.is_empty() || !summary.violations.is_empty() {
             return heads.is_empty().then(|| summary.clone());
         }

@@ -188,7 +188,7 @@ impl<'a> SliceRun<'a> {
                 }
                 let new_base = self.derive_base(previous, &base_scenario, &scenario.network);
                 let new_base = self.record_error(Some(index), "the base policy does not fit", new_base)?;
-                base = new_base.map(|new_base| (base_scenario, new_base));
+                base = new_base.map(|new_base| (base_scenario, old_base.derive(new_base)));
             }
             if let Some((_, base)) = base.as_ref().filter(|_| !Arc::ptr_eq(&judged_policy, &scenario.policy)) {
                 judged_policy = scenario.policy.clone();
@@ -203,10 +203,10 @@ impl<'a> SliceRun<'a> {
         Ok(simulation)
     }
 
-    fn derive_base(&self, previous: &Simulation, scenario: &Scenario, changed_network: &Network) -> Result<Base> {
+    fn derive_base(&self, previous: &Simulation, scenario: &Scenario, changed_network: &Network) -> Result<Simulation> {
         let model = derive_model(previous.model(), &scenario.policy, &scenario.network)?;
         let destinations = list_base_destinations(&scenario.network, changed_network, &self.destinations, self.slice);
-        Ok(Base::new(derive_simulation(Some(previous), model, &destinations, self.inputs.progress).0))
+        Ok(derive_simulation(Some(previous), model, &destinations, self.inputs.progress).0)
     }
 
     fn record_phase(&mut self, totals: Totals, version: u64, start: Instant, network: &Network) -> Result<()> {

@@ -73,6 +73,8 @@ pub(crate) struct PathForest {
     first_children: Vec<RouterId>,
     next_siblings: Vec<RouterId>,
     has_children: bool,
+    /// Whether `edges` and `has_route` hold the loaded forwarding for every router.
+    is_decoded: bool,
 }
 
 impl PathForest {
@@ -89,6 +91,7 @@ impl PathForest {
             first_children: vec![NOT_LOADED; router_count],
             next_siblings: vec![NOT_LOADED; router_count],
             has_children: false,
+            is_decoded: false,
         }
     }
 
@@ -105,12 +108,18 @@ impl PathForest {
             return self.order_hint.copy_from_slice(&self.order);
         }
         self.order.drain(..).for_each(|router| self.endpoints[router as usize] = NOT_LOADED);
+        self.is_decoded = false;
         self.add_paths(forwarding, routers);
     }
 
     /// Loads the paths of `routers` too. `forwarding` must be that of the loaded paths.
     pub(crate) fn add_paths(&mut self, forwarding: &Forwarding, routers: &[RouterId]) {
         self.has_children = false;
+        if self.is_decoded {
+            return sort_routers(forwarding, routers, &mut self.endpoints, &mut self.order, |router| {
+                self.edges[router as usize]
+            });
+        }
         sort_routers(forwarding, routers, &mut self.endpoints, &mut self.order, |router| {
             let (selection, has_route) = forwarding.find_match(router);
             self.has_route[router as usize] = has_route;
@@ -130,6 +139,7 @@ impl PathForest {
     /// Sets `edges` and `has_route` for every router.
     fn decode_table(&mut self, forwarding: &Forwarding) {
         let (network, view) = (forwarding.network, &forwarding.tables[0]);
+        self.is_decoded = true;
         let decoder = self.decoder.get_or_insert_with(|| SlotDecoder::new(network));
         let bytes = view.table.slot_words().iter().map(|word| word.to_le_bytes()).collect_vec();
         let slots = &bytes.as_flattened()[..self.edges.len()];
@@ -140,9 +150,17 @@ impl PathForest {
             *has_route = (slot != 0) & forwarding.is_destination;
         }
         let covered_slots = if forwarding.tables.len() > 1 { slots } else { &[] };
-        let covered = covered_slots.iter().positions(|&slot| slot == 0).map(|router| router as RouterId);
-        let overridden = view.overrides.iter().map(|&(router, _)| router);
-        for router in covered.chain(overridden).chain(decoder.hubs.iter().copied()) {
+        let mut unmatched = covered_slots.iter().positions(|&slot| slot == 0).collect_vec();
+        for view in &forwarding.tables[1..] {
+            let words = view.table.slot_words();
+            unmatched.retain(|&router| {
+                let slot = words[router / 8].to_le_bytes()[router % 8];
+                self.edges[router] = decoder.edges[decoder.offsets[router] as usize + usize::from(slot)];
+                slot == 0
+            });
+        }
+        let overridden = forwarding.tables.iter().flat_map(|view| view.overrides).map(|&(router, _)| router);
+        for router in overridden.chain(decoder.hubs.iter().copied()) {
             let (selection, has_route) = forwarding.find_match(router);
             self.has_route[router as usize] = has_route;
             self.edges[router as usize] = Edge::new(network, router, selection);

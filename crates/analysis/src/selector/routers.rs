@@ -59,17 +59,11 @@ fn parse_condition(text: &str) -> Result<Condition, String> {
 pub(crate) fn select_routers(selector: &RouterSelector, network: &Network) -> (Vec<bool>, Option<String>) {
     let (mut is_selected, mut error) = (vec![true; network.router_count()], None);
     for Condition { column, is_negated, values } in &selector.0 {
-        let mut is_found: foldhash::HashMap<_, _> =
-            values.iter().map(|value| (normalize_unicode(value), false)).collect();
-        for (router, is_selected) in is_selected.iter_mut().enumerate() {
-            let cell = network.get_router_attribute(router as RouterId, column);
-            let has_value = cell
-                .and_then(|cell| is_found.get_mut(&*normalize_unicode(cell)))
-                .map(|is_found| *is_found = true)
-                .is_some();
-            *is_selected &= has_value != *is_negated;
-        }
-        let unknown_value = values.iter().find(|value| !is_found[&*normalize_unicode(value)]);
+        let (has_value, unknown_value) = match_column(network, column, values);
+        is_selected
+            .iter_mut()
+            .zip(has_value)
+            .for_each(|(is_selected, has_value)| *is_selected &= has_value != *is_negated);
         error = error.or(unknown_value.map(|value| format!("no router has {column} `{value}`")));
     }
     if selector.0.len() > 1 && !is_selected.contains(&true) {
@@ -77,6 +71,22 @@ pub(crate) fn select_routers(selector: &RouterSelector, network: &Network) -> (V
         error = error.or(Some(format!("no router satisfies all conditions on {columns}")));
     }
     (is_selected, error)
+}
+
+/// Returns whether each router has one of `values` in `column`, and the first value that none has.
+fn match_column<'a>(network: &Network, column: &str, values: &'a [String]) -> (Vec<bool>, Option<&'a String>) {
+    let mut has_value = vec![false; network.router_count()];
+    let mut is_found: foldhash::HashMap<_, _> = values.iter().map(|value| (normalize_unicode(value), false)).collect();
+    let named: Option<Vec<_>> =
+        is_found.keys().map(|name| network.find_router(name).filter(|_| column == "name")).collect();
+    for router in named.unwrap_or_else(|| (0..network.router_count() as RouterId).collect()) {
+        if let Some(is_found) =
+            network.get_router_attribute(router, column).and_then(|cell| is_found.get_mut(&*normalize_unicode(cell)))
+        {
+            (*is_found, has_value[router as usize]) = (true, true);
+        }
+    }
+    (has_value, values.iter().find(|value| !is_found[&*normalize_unicode(value)]))
 }
 
 /// Which versions must match a router that both have. The rule keeps a change from exempting itself.

@@ -44,7 +44,8 @@ fn cached_base_follows_events_versions_and_network_updates() {
     for (epoch, network) in (0..).zip(networks) {
         let state = NetworkState { epoch, network };
         for (base, slice_count) in [("rasmark", 3), ("avoid-region", 2), ("rasmark", 1), ("delay-first", 1)] {
-            let job = create_dry_run(&load_example("delay-first"), Some(&load_example(base)), "", "");
+            let assertions = "max hops 6\nreachable to 0.0.0.0/0\navoid region=r03 to ::/0";
+            let job = create_dry_run(&load_example("delay-first"), Some(&load_example(base)), "", assertions);
             let report = normalize_dry_run(run_slices(&executor, &state, &job, slice_count).unwrap());
             assert_eq!(report, run_dry_run(&state.network, &job, 1), "epoch {epoch}, base {base}");
         }

@@ -73,10 +73,10 @@ impl GroupComparison<'_> {
     /// Returns `None`, and counts nothing, if all routers need a visit.
     pub(super) fn compare_zones(&self, summary: &ClassSummary, accumulator: &mut Accumulator) -> Option<()> {
         let (pair, checks) = (self.context.pair, &self.context.sides[NEW].state.checks);
-        let reads_topology = |violations: &ViolationSummary| checks.items[violations.check_index].reads_topology();
+
         let difference = self.context.check_difference.as_ref().filter(|difference| {
             self.members.iter().all(|member| self.context.has_same_checks(member))
-                && !(difference.has_other_topology && summary.violations.iter().any(reads_topology))
+                && !(difference.has_other_topology && summary.reads_topology(checks))
         })?;
         let heads = list_heads(pair, difference, &self.forwardings)?;
         let shifts = self.find_shifts(&heads, difference, &summary.margins, accumulator);
@@ -158,7 +158,8 @@ impl GroupComparison<'_> {
             for entry in &mut shifts {
                 let Some(shift) = entry else { continue };
                 let values @ [old, new] = [OLD, NEW].map(|side| forests[side].get_value(shift.ids[side]));
-                let is_within_bounds = index != Checks::LEAK_INDEX
+                // A valley is no sum, but a lower value at the head gives no higher one in the zone.
+                let is_within_bounds = (index != Checks::LEAK_INDEX || new < old)
                     && Some(new.saturating_sub(old)) <= margin
                     && !limits.iter().any(|limit| limit.is_exceeded(values));
                 if is_delay {
