@@ -1,6 +1,7 @@
 //! Threads for reading and parsing large sources.
 
 use std::panic::resume_unwind;
+use std::thread::available_parallelism;
 
 use rayon::ThreadPoolBuilder;
 
@@ -8,15 +9,17 @@ use crate::Cancellation;
 
 /// Less text than this is parsed faster than threads are started.
 pub(crate) const MIN_PARALLEL_BYTES: usize = 256 << 10;
+const MAX_THREAD_COUNT: usize = 8;
 
 /// Runs `operation` in a thread pool of its own, which has one thread unless `is_large`.
 ///
 /// A shared pool could deadlock: a thread that waits in it takes other tasks, and one of those may wait for the entry of
 /// [`crate::memo`] that the same thread is computing. For the same reason, the caller waits outside any pool.
 pub(crate) fn run_in_pool<T: Send>(is_large: bool, operation: impl FnOnce() -> T + Send) -> T {
+    let thread_count = if is_large { available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT) } else { 1 };
     let cancellation = Cancellation::get_current();
     let run = move || {
-        let builder = ThreadPoolBuilder::new().num_threads(usize::from(!is_large));
+        let builder = ThreadPoolBuilder::new().num_threads(thread_count);
         let pool = builder.start_handler(move |_| drop(cancellation.set_current())).build();
         pool.expect("threads can be started").install(operation)
     };

@@ -125,7 +125,7 @@ pub(crate) fn prefetch_files(files: &FileTable) {
 
 /// Only the policy's use of a file determines its kind. A wrong guess costs time.
 fn guess_file_kind(path: &str, text: &str) -> FileKind {
-    if has_extension(path, ".csv") || text.starts_with("{\"roas\"") {
+    if has_extension(path, ".csv") || (is_json(path) && text.starts_with("{\"roas\"")) {
         FileKind::Vrps
     } else if has_extension(path, ".txt") || is_json(path) {
         FileKind::PrefixList

@@ -65,17 +65,22 @@ impl<'a> Checker<'a> {
         is_literal: impl Fn(&Self, &str) -> bool,
     ) -> Option<Term<'a>> {
         match term.kind() {
-            ExprKind::Name(_) | ExprKind::Call(_) => self.expand_with_aliases(term, is_literal).map(|(term, _)| term),
+            ExprKind::Name(_) | ExprKind::Call(_) => self.expand_names(term, is_literal, drop),
             _ => self.charge_size(1, term.span()).map(|()| term),
         }
     }
 
-    pub(super) fn expand_with_aliases(
+    pub(super) fn expand_with_aliases(&mut self, term: Term<'a>) -> Option<(Term<'a>, SmallVec<[Alias<'a>; 2]>)> {
+        let mut aliases = SmallVec::new();
+        Some((self.expand_names(term, |_, _| false, |alias| aliases.push(alias))?, aliases))
+    }
+
+    fn expand_names(
         &mut self,
         mut term: Term<'a>,
         is_literal: impl Fn(&Self, &str) -> bool,
-    ) -> Option<(Term<'a>, SmallVec<[Alias<'a>; 2]>)> {
-        let mut aliases = SmallVec::new();
+        mut visit_alias: impl FnMut(Alias<'a>),
+    ) -> Option<Term<'a>> {
         for _ in 0..MAX_NESTING_DEPTH {
             self.charge_size(1, term.span())?;
             term = match term.kind() {
@@ -84,19 +89,19 @@ impl<'a> Checker<'a> {
                     match (argument, argument.map_or_else(|| self.definitions.get(name.as_str()), |_| None)) {
                         (Some(argument), _) => argument,
                         (None, Some(&definition)) if !is_literal(self, name) => {
-                            aliases.push((definition, term.span()));
+                            visit_alias((definition, term.span()));
                             self.expand_name(term, definition)?
                         }
-                        _ => return Some((term, aliases)),
+                        _ => return Some(term),
                     }
                 }
                 ExprKind::Call(call) => match self.definitions.get(call.callee.text.as_str()) {
                     Some(definition) if !super::declaration::is_builtin(&call.callee.text) => {
                         self.expand_call(term, call, definition)?
                     }
-                    _ => return Some((term, aliases)),
+                    _ => return Some(term),
                 },
-                _ => return Some((term, aliases)),
+                _ => return Some(term),
             };
         }
         self.abort_at_max_depth(term.span())

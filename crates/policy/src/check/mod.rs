@@ -45,6 +45,8 @@ use prefix::PrefixLists;
 
 /// An estimate of the memory of a program, for each unit of its expanded size.
 const BYTES_PER_EXPRESSION: usize = 24;
+/// A diagnostic can quote this much source text.
+const BYTES_PER_DIAGNOSTIC: usize = 4096;
 
 /// When an expression is evaluated, which determines what it may read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -120,7 +122,8 @@ pub(crate) fn check_modules(
     let policy = policy.filter(|_| errors.is_empty()).map(|policy| Policy { warnings, ..policy });
     let references = checker.references.into_iter().flatten().collect();
     let vrp_count: usize = checker.vrp_lists.values().map(|&id| checker.program.prefix_lists[id].ranges().len()).sum();
-    let byte_count = (checker.expanded_size + vrp_count) * BYTES_PER_EXPRESSION;
+    let byte_count = (checker.expanded_size + vrp_count) * BYTES_PER_EXPRESSION
+        + (errors.len() + submission_errors.len()) * BYTES_PER_DIAGNOSTIC;
     Compilation { analysis: Analysis { policy, errors, submission_errors, references }, byte_count }
 }
 

@@ -71,7 +71,7 @@ impl Outline<'_> {
 
 impl<'a> Checker<'a> {
     pub(super) fn outline_algebra(&mut self, term: Term<'a>) -> Option<Outline<'a>> {
-        let (term, aliases) = self.expand_with_aliases(term, |_, _| false)?;
+        let (term, aliases) = self.expand_with_aliases(term)?;
         aliases.iter().try_for_each(|&alias| self.check_single_use(alias))?;
         self.set_bindings(&aliases, BindingState::InProgress);
         let Some(mut outline) = self.check_nested(1, term.span(), |checker| checker.outline_call(term)) else {

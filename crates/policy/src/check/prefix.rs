@@ -66,7 +66,7 @@ fn concatenate_parts(parts: &[Part]) -> PrefixList {
 impl<'a> Checker<'a> {
     /// Checks the right side of `prefix in`.
     pub(super) fn check_prefix_list(&mut self, list: Term<'a>) -> Option<PrefixListId> {
-        let (term, aliases) = self.expand_with_aliases(list, |_, _| false)?;
+        let (term, aliases) = self.expand_with_aliases(list)?;
         let key = (term.span(), term.frame);
         let (id, bare_item) = match self.prefix_lists.by_term.get(&key) {
             Some(&cached) => cached,
