@@ -8,19 +8,20 @@ Only 0.5 MB of those files are rules. Hashing the rest takes about 2 ms, which i
 
 ## What was built
 
-Medians of `cargo bench -p metaroute-prover --bench check` on 8 cores with a load average of 20 to 30, so they are
-pessimistic and vary by a third. The cache, the parallel parser and the smaller changes in the checker were added
-together, and not measured one by one.
+Milliseconds from `cargo bench -p metaroute-prover --bench check` on an idle AMD EPYC with 32 cores: medians of three
+alternating runs. The worst run was within 15% of each, except for the cold VRP compile (157 ms), the BGP edit's compile
+(13 ms) and the old 31 MB proof (23 ms). The cache, the parallel parser and the smaller changes in the checker were added together, and not measured one
+by one. An RPKI refresh costs the cold compile of its export.
 
-| policy | compile, before | after an edit | proof, before | after an edit | after a comment |
-|---|---|---|---|---|---|
-| BGP, 1,850 files | 152 ms | 22 ms | 350 ms | 0.4 ms | 0.5 ms |
-| the same as one `lex` | 147 ms | 20 ms | 340 ms | 3.5 ms | 2.3 ms |
-| regional, 575 files | 53 ms | 28 ms | 14 ms | 0.8 ms | 0.8 ms |
-| one file of 31 MB | 461 ms | 100 ms | 24 ms | 3.4 ms | 4.0 ms |
-| 50,000 rules in 10,000 files, with parameters | 632 ms | 214 ms | 753 ms | 140 ms | 40 ms |
-| 50,000 rules in `else if` chains of one file | 296 ms | 246 ms | 370 ms | 82 ms | 21 ms |
-| 800,000 VRPs | not measured | 0.02 ms | | | |
+| policy | compile, before | cold | after an edit | proof, before | after an edit | after a comment | cold load |
+|---|---|---|---|---|---|---|---|
+| BGP as one `lex`, 1,850 files | 114 | 64 | 11 | 306 | 2.5 | 1.0 | 27 |
+| one file of 31 MB | 412 | 418 | 100 | 20 | 3.8 | 4.1 | 10 |
+| 50,000 rules in 10,000 files, with parameters | 403 | 215 | 170 | 400 | 61 | 16 | 19 |
+| 800,000 IPv4 VRPs | 219 | 119 | 0.02 | 0 | 0 | 0 | 92 |
+
+50,000 rules in the `else if` chains of one file gain least, because that file is parsed again: 296 ms before and 246 ms
+after, on a loaded machine.
 
 - A cache by file or by definition does nothing for one huge file, whose one definition is most of it. Its bytes are
   prefixes, so the parser looks up the text from a list's first prefix to the next `]`.
@@ -33,7 +34,7 @@ together, and not measured one by one.
 
 ## Not built: reusing checked rules
 
-Checking is still linear in the rules, at 4 to 9 µs each. Its profile is flat.
+Checking is still linear in the rules, at 3 to 4 µs each. Its profile is flat.
 A checked rule holds spans, and the indexes of symbols and lists in order of first use. An edit shifts all three.
 
 | option | why not |
