@@ -219,6 +219,10 @@ impl EditSequence {
                 self.sections[section].retain(|rule| !rule.starts_with(&key));
                 format!("{key} {},", amount % 5)
             }
+            3 if amount % 3 == 0 => format!("if not ({condition}) then keep else add {amount},"),
+            3 if amount % 6 == 1 => {
+                format!("if {condition} then add 2 else if {} then add 1 else keep,", self.generate_term(false))
+            }
             3 => format!("if route.communities has {community} and {condition} then add {amount} else keep,"),
             4 => format!("if {condition} then add {amount} else"),
             5 => format!("if {condition} then {{{community}, {amount}}} else"),

@@ -8,12 +8,15 @@ use metaroute_policy::ir::{Member, OriginAs, Predicate, Rank};
 impl Layout {
     pub(crate) fn lower_predicate(&self, predicate: &Predicate, prefix_tests: &mut PrefixTests) -> Test {
         let (fields, stage) = (&self.fields, Stage::Source);
-        let mut lower = |operand| self.lower_predicate(operand, prefix_tests);
         match *predicate {
             Predicate::Constant(value) => Test::from_bool(value),
-            Predicate::Not(ref operand) => lower(operand).negate(),
-            Predicate::All(ref operands) => Test::all(operands.iter().map(lower)),
-            Predicate::Any(ref operands) => Test::any(operands.iter().map(lower)),
+            Predicate::Not(ref operand) => self.lower_predicate(operand, prefix_tests).negate(),
+            Predicate::All(ref operands) | Predicate::Any(ref operands) => {
+                prefix_tests.load_junction(predicate, |prefix_tests| {
+                    let tests = operands.iter().map(|operand| self.lower_predicate(operand, prefix_tests));
+                    if matches!(predicate, Predicate::All(_)) { Test::all(tests) } else { Test::any(tests) }
+                })
+            }
             Predicate::PrefixIn(ref list) => prefix_tests.insert_fact(Fact { list: list.key(), origin: None }),
             Predicate::Authorizes(ref table, OriginAs::Constant(asn)) => {
                 prefix_tests.insert_fact(Fact { list: table.key(), origin: Some(asn) })

@@ -28,7 +28,7 @@ pub(crate) struct Usage {
 struct Visitor<'a> {
     usage: Usage,
     lists: HashSet<&'a RuleList>,
-    predicates: HashSet<&'a Shared<Predicate>>,
+    junctions: HashSet<&'a Shared<Vec<Predicate>>>,
 }
 
 impl Usage {
@@ -67,18 +67,6 @@ impl Usage {
             Update::Map(_) | Update::Scale { .. } => {}
         }
     }
-
-    fn add_predicate(&mut self, predicate: &Predicate) {
-        match predicate {
-            Predicate::Not(operand) => self.add_predicate(operand),
-            Predicate::All(operands) | Predicate::Any(operands) => {
-                operands.iter().for_each(|operand| self.add_predicate(operand))
-            }
-            Predicate::Has { register, member } => _ = self.tested.insert((*register, Some(member.clone()))),
-            Predicate::Authorizes(_, OriginAs::Member(register)) => _ = self.tested.insert((*register, None)),
-            _ => {}
-        }
-    }
 }
 
 impl<'a> Visitor<'a> {
@@ -96,12 +84,22 @@ impl<'a> Visitor<'a> {
         }
     }
 
+    fn visit_predicate(&mut self, predicate: &'a Predicate) {
+        match predicate {
+            Predicate::Not(operand) => self.visit_predicate(operand),
+            Predicate::All(operands) | Predicate::Any(operands) if self.junctions.insert(operands) => {
+                operands.iter().for_each(|operand| self.visit_predicate(operand))
+            }
+            Predicate::Has { register, member } => _ = self.usage.tested.insert((*register, Some(member.clone()))),
+            Predicate::Authorizes(_, OriginAs::Member(register)) => _ = self.usage.tested.insert((*register, None)),
+            _ => {}
+        }
+    }
+
     fn visit_lists(&mut self, lists: &'a [RuleList]) {
         for list in lists {
             for rule in if self.lists.insert(list) { list.as_slice() } else { &[] } {
-                if self.predicates.insert(&rule.predicate) {
-                    self.usage.add_predicate(&rule.predicate);
-                }
+                self.visit_predicate(&rule.predicate);
                 self.visit_statement(&rule.statement);
             }
         }

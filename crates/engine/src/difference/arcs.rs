@@ -84,8 +84,10 @@ impl GuardBuilder<'_> {
         if let Some(&id) = self.ids.get(&ids) {
             return Some(id);
         }
-        let (layout, predicate) =
-            (&self.model.layout, Predicate::any(ids.iter().map(|&id| self.specializer.build_predicate(id))));
+        let (layout, predicate) = (
+            &self.model.layout,
+            Predicate::any(ids.iter().map(|&id| Predicate::clone(&self.specializer.load_predicate(id)))),
+        );
         budget.charge_nodes(predicate.count_nodes())?;
         let test = match predicate.count_nodes() <= MAX_ROUTE_TEST_SIZE {
             true => layout.lower_predicate(&layout.weaken_predicate(&predicate, true), &mut self.prefix_tests),

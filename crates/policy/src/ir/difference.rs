@@ -17,6 +17,9 @@ use super::term_builder::Terms;
 use super::{Shared, Translator};
 use crate::{Fact, Operand, Operation, PrefixList, Value, poll_cancellation};
 
+/// The guard of a changed default excludes the rules before it, unless there are more than this.
+const MAX_NEGATED_RULE_COUNT: usize = 4;
+
 /// The difference of two programs that have the same registers.
 pub struct ProgramDifference {
     /// For the `extend` action of each component, then for the `deny` rules.
@@ -118,6 +121,11 @@ struct Differ {
     table_changes: HashMap<[PrefixList; 2], ConditionTerm>,
 }
 
+/// Returns a condition that holds wherever two actions differ.
+pub(super) fn compare_actions(old: &ActionTerm, new: &ActionTerm) -> ConditionTerm {
+    Differ::default().compare_actions(old, new)
+}
+
 impl Differ {
     fn compare_terms<T>(
         &mut self,
@@ -150,7 +158,16 @@ impl Differ {
             }
             let ((old_rules, old), (new_rules, new)) =
                 (chains[0].unwrap_or((&[], old)), chains[1].unwrap_or((&[], new)));
-            disjoin([differ.compare_rules(old_rules, new_rules, None), differ.compare_actions(old, new)])
+            // A version that is one operation runs it in place of every rule.
+            let replacement = [(old_rules, old), (new_rules, new)]
+                .into_iter()
+                .find(|(rules, action)| rules.is_empty() && matches!(action.kind, ActionKind::Apply(_)));
+            // Where a rule of either version matches, the comparison of the rules decides.
+            let rules =
+                [old_rules, new_rules].into_iter().filter(|rules| rules.len() <= MAX_NEGATED_RULE_COUNT).flatten();
+            let negations = rules.map(|rule| Shared::new(ConditionKind::Not(rule.0.clone()).into()));
+            let defaults = conjoin([differ.compare_actions(old, new)].into_iter().chain(negations));
+            disjoin([differ.compare_rules(old_rules, new_rules, replacement.map(|(_, action)| action)), defaults])
         })
     }
 
@@ -252,7 +269,7 @@ fn have_similar_sizes(old: &PrefixList, new: &PrefixList) -> bool {
 /// Returns the rules and the default of a first-match chain.
 fn get_chain(action: &ActionTerm) -> Option<(&[Rule], &ActionTerm)> {
     match &action.kind {
-        ActionKind::Rules { order, rules, otherwise } if *order != RuleOrder::Every => Some((&rules.items, otherwise)),
+        ActionKind::Rules { order, rules, otherwise } if order.stops_at_match() => Some((&rules.items, otherwise)),
         _ => None,
     }
 }
@@ -260,7 +277,9 @@ fn get_chain(action: &ActionTerm) -> Option<(&[Rule], &ActionTerm)> {
 /// Returns `action` as steps, each with the condition under which it runs.
 fn list_steps(action: &ActionTerm) -> Vec<Rule> {
     match &action.kind {
-        ActionKind::Sequence(steps) => steps.iter().flat_map(list_steps).collect(),
+        ActionKind::Rules { order: RuleOrder::Steps, rules, .. } => {
+            rules.items.iter().flat_map(|rule| list_steps(&rule.1)).collect()
+        }
         ActionKind::Rules { order, rules, otherwise }
             if otherwise.kind.is_keep() && (*order == RuleOrder::Every || rules.items.len() == 1) =>
         {

@@ -1,6 +1,6 @@
 //! Conditions of the core IR.
 
-use super::{Member, Rank};
+use super::{Member, Rank, Shared};
 use crate::{ComponentId, PrefixList};
 
 /// A condition on the prefix and on the route before extension.
@@ -8,8 +8,8 @@ use crate::{ComponentId, PrefixList};
 pub enum Predicate {
     Constant(bool),
     Not(Box<Predicate>),
-    All(Vec<Predicate>),
-    Any(Vec<Predicate>),
+    All(Shared<Vec<Predicate>>),
+    Any(Shared<Vec<Predicate>>),
     PrefixIn(PrefixList),
     /// Whether the VRP table lets the AS originate the prefix.
     Authorizes(PrefixList, OriginAs),
@@ -95,7 +95,11 @@ impl Predicate {
         Self::fold_operands(operands, false, Self::Any)
     }
 
-    fn fold_operands(operands: impl IntoIterator<Item = Self>, identity: bool, combine: fn(Vec<Self>) -> Self) -> Self {
+    fn fold_operands(
+        operands: impl IntoIterator<Item = Self>,
+        identity: bool,
+        combine: fn(Shared<Vec<Self>>) -> Self,
+    ) -> Self {
         let mut remaining = Vec::new();
         for operand in operands {
             match operand {
@@ -104,7 +108,11 @@ impl Predicate {
                 _ => remaining.push(operand),
             }
         }
-        if remaining.len() > 1 { combine(remaining) } else { remaining.pop().unwrap_or(Self::Constant(identity)) }
+        if remaining.len() > 1 {
+            combine(Shared::new(remaining))
+        } else {
+            remaining.pop().unwrap_or(Self::Constant(identity))
+        }
     }
 
     pub fn count_nodes(&self) -> usize {

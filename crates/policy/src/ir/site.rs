@@ -100,7 +100,6 @@ impl<'a, R: Fn(Operand) -> Value> Site<'a, R> {
                 let rule = self.find_item(rules, true, |rule| self.decide_condition(&rule.0) == Some(true));
                 self.select_operation(rule.map_or(otherwise, |rule| &rule.1))
             }
-            ActionKind::Sequence(_) => unreachable!("the type checker rejects `do` in `originate`"),
         }
     }
 }

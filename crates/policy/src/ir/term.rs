@@ -6,7 +6,8 @@
 use std::hash::{Hash, Hasher};
 use std::sync::OnceLock;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, fast::RandomState};
+use indexmap::IndexMap;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
@@ -15,7 +16,9 @@ use crate::rule_index::{BucketId, Form, Input, MIN_INDEXED_COUNT, RuleIndex};
 use crate::{Comparison, ComponentId, Operand, Operation, PrefixList, Source, Value};
 
 /// The most rules in one section of an ordered list.
-const SECTION_LENGTH: u32 = 1024;
+const SECTION_LENGTH: u64 = 1024;
+/// The most rules in one section that apply to many links and read more than their key. Each can add a variant of it.
+const MAX_VARYING_COUNT: u64 = 64;
 /// The rules of a smaller bucket are specialized one by one.
 const MIN_GROUPED_COUNT: usize = 4;
 /// A junction with more operands gives no keys to the index of a list around it. Its own index suffices.
@@ -75,7 +78,6 @@ pub(super) enum ConditionKind {
 #[derive(Debug, Hash)]
 pub(super) enum ActionKind {
     Apply(Operation),
-    Sequence(Vec<ActionTerm>),
     Rules { order: RuleOrder, rules: List<(ConditionTerm, ActionTerm)>, otherwise: ActionTerm },
 }
 
@@ -87,6 +89,14 @@ pub(super) enum RuleOrder {
     Every,
     /// All rules have the same action.
     Any,
+    /// Every action runs. A condition only says where its action can differ from `keep`, which is `otherwise`.
+    Steps,
+}
+
+impl RuleOrder {
+    pub(super) fn stops_at_match(self) -> bool {
+        matches!(self, Self::First | Self::Any)
+    }
 }
 
 /// Conditions or rules, with indexes that are built on first use.
@@ -101,6 +111,7 @@ pub(super) struct List<T> {
 struct Indexes {
     /// Without and with keys for the prefix.
     by_input: [OnceLock<RuleIndex>; 2],
+    sections: OnceLock<Vec<u64>>,
     groups: OnceLock<HashMap<BucketId, Vec<Group>>>,
 }
 
@@ -173,16 +184,37 @@ impl<T: Item> List<T> {
         Some(self.indexes.as_ref()?.by_input[usize::from(knows_prefix)].get_or_init(build_index))
     }
 
-    /// Returns the *section* of an item. Links share each section in which their rules are the same.
-    pub(super) fn get_section(&self, index: u32, order: RuleOrder) -> u64 {
-        if order == RuleOrder::Any { self.items[index as usize].inputs() } else { (index / SECTION_LENGTH).into() }
+    /// Returns the *section* of each item of a list that has `index`. Links share each section in which their rules are the same.
+    pub(super) fn load_sections(&self, index: &RuleIndex, order: RuleOrder) -> &[u64] {
+        let assign_sections = || {
+            let (mut varies, mut counts) = (vec![false; self.items.len()], IndexMap::<_, u64, RandomState>::default());
+            for (id, bucket) in
+                index.buckets.iter().enumerate().filter(|(_, bucket)| bucket.len() as u64 > MAX_VARYING_COUNT)
+            {
+                for &position in bucket {
+                    varies[position as usize] =
+                        self.items[position as usize].inputs().count_ones() > u32::from(id != 0);
+                }
+            }
+            let assign_section = |(position, item): (u32, &T)| {
+                let entry = counts.entry(if order == RuleOrder::Any { item.inputs() } else { 0 });
+                let major =
+                    if order == RuleOrder::Any { entry.index() as u64 } else { u64::from(position) / SECTION_LENGTH };
+                let count = entry.or_default();
+                *count += u64::from(varies[position as usize]);
+                major << 32 | (*count / MAX_VARYING_COUNT)
+            };
+            (0..).zip(&self.items).map(assign_section).collect()
+        };
+        self.indexes.as_ref().map_or(&[], |indexes| indexes.sections.get_or_init(assign_sections))
     }
 
     /// Returns the groups of `bucket` in `index`, which has no keys for the prefix, unless the bucket is small.
     #[inline]
     pub(super) fn load_groups(&self, index: &RuleIndex, bucket: BucketId, order: RuleOrder) -> Option<&[Group]> {
         let build_groups = |bucket: BucketId, indexes: &[u32]| {
-            let get_key = |&index: &u32| (self.get_section(index, order), self.items[index as usize].inputs());
+            let sections = self.load_sections(index, order);
+            let get_key = |&index: &u32| (sections[index as usize], self.items[index as usize].inputs());
             let sorted = indexes.iter().copied().sorted_by_key(get_key).chunk_by(get_key);
             let groups = (u64::from(bucket) << 32..).zip(&sorted);
             groups.map(|(id, ((_, inputs), indexes))| Group { id, inputs, indexes: indexes.collect() }).collect()
@@ -222,7 +254,6 @@ impl From<ActionKind> for Term<ActionKind> {
                 operation.collect_operands(&mut operands);
                 operands.into_iter().fold(0, |inputs, operand| inputs | get_input_bit(operand))
             }
-            ActionKind::Sequence(steps) => steps.iter().fold(0, |inputs, step| inputs | step.inputs),
             ActionKind::Rules { rules, otherwise, .. } => rules.inputs() | otherwise.inputs,
         };
         Self { kind, inputs, shape: 0 }

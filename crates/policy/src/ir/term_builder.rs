@@ -7,6 +7,7 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::Shared;
+use super::difference::compare_actions;
 use super::shared::{Fingerprint, compute_fingerprint};
 use super::term::{ActionKind, ActionTerm, ConditionKind, ConditionTerm, List, RuleOrder, Term};
 use crate::rule_index::MIN_INDEXED_COUNT;
@@ -242,8 +243,12 @@ impl TermBuilder<'_> {
                 flatten_steps(action, &mut steps);
                 let runs =
                     steps.chunk_by(|left, right| get_optional_step(left).and(get_optional_step(right)).is_some());
-                let steps = runs.map(|run| self.build_steps(run)).collect();
-                self.intern_action(ActionKind::Sequence(steps))
+                let (steps, keep) =
+                    (runs.map(|run| self.build_steps(run)).collect_vec(), self.build_operation(&Operation::Keep));
+                let always =
+                    (steps.len() < MIN_INDEXED_COUNT).then(|| self.intern_condition(ConditionKind::Constant(true)));
+                let create_rule = |step| (always.clone().unwrap_or_else(|| compare_actions(&keep, &step)), step);
+                self.intern_rules(RuleOrder::Steps, steps.into_iter().map(create_rule).collect(), keep)
             }
             Action::Apply(operation, _) => self.build_operation(operation),
         }

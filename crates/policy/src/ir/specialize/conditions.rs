@@ -17,6 +17,9 @@ pub type PredicateId = u32;
 pub(super) const FALSE: PredicateId = 0;
 pub(super) const TRUE: PredicateId = 1;
 
+/// A junction with more operands stays one operand of a junction of its kind, so that links share it.
+const MAX_COPIED_COUNT: usize = 64;
+
 type PredicateIds = SmallVec<[PredicateId; 8]>;
 
 /// A predicate whose operands are ids, so that a link whose result is not new allocates nothing.
@@ -188,23 +191,29 @@ impl ConditionSpecializer {
         }
     }
 
-    pub fn build_predicate(&self, id: PredicateId) -> Predicate {
-        match self.residuals[id as usize] {
-            Residual::Atom(ref predicate) => predicate.clone(),
-            Residual::Not(id) => self.build_predicate(id).negate(),
-            Residual::Junction(is_conjunction, _) => {
-                let mut ids = Vec::new();
-                self.append_operands(id, is_conjunction, &mut ids);
-                let operands = ids.into_iter().map(|id| self.build_predicate(id)).collect();
-                if is_conjunction { Predicate::All(operands) } else { Predicate::Any(operands) }
-            }
+    /// Returns the predicate of `id`. Predicates share their common operands.
+    pub fn load_predicate(&mut self, id: PredicateId) -> Shared<Predicate> {
+        if let Some(predicate) = self.predicates.get(&id) {
+            return predicate.clone();
         }
-    }
-
-    pub(super) fn load_predicate(&mut self, id: PredicateId) -> Shared<Predicate> {
-        self.predicates.get(&id).cloned().unwrap_or_else(|| {
-            let predicate = Shared::new(self.build_predicate(id));
-            self.predicates.entry(id).or_insert(predicate).clone()
-        })
+        let predicate = match self.residuals[id as usize] {
+            Residual::Atom(ref predicate) => predicate.clone(),
+            Residual::Not(id) => Predicate::clone(&self.load_predicate(id)).negate(),
+            Residual::Junction(is_conjunction, ref ids) => {
+                let mut operands = Vec::new();
+                for id in ids.clone() {
+                    match (&*self.load_predicate(id), is_conjunction) {
+                        (Predicate::All(nested), true) | (Predicate::Any(nested), false)
+                            if nested.len() <= MAX_COPIED_COUNT =>
+                        {
+                            operands.extend_from_slice(nested)
+                        }
+                        (operand, _) => operands.push(operand.clone()),
+                    }
+                }
+                if is_conjunction { Predicate::all(operands) } else { Predicate::any(operands) }
+            }
+        };
+        self.predicates.entry(id).or_insert(Shared::new(predicate)).clone()
     }
 }

@@ -114,7 +114,18 @@ impl<'a> Specializer<'a> {
         })
     }
 
+    #[inline]
     fn specialize_action(&mut self, term: &ActionTerm, site: &Site<impl Fn(Operand) -> Value>) -> StatementId {
+        match term.kind {
+            ActionKind::Rules { .. } if term.inputs == 0 => self
+                .get_or_compute(site.compute_key(term.fingerprint(), None, self.implicit_inputs), |this| {
+                    this.compute_action(term, site)
+                }),
+            _ => self.compute_action(term, site),
+        }
+    }
+
+    fn compute_action(&mut self, term: &ActionTerm, site: &Site<impl Fn(Operand) -> Value>) -> StatementId {
         let read = |operand| site.read_value(operand);
         match term.kind {
             ActionKind::Apply(Operation::Keep) => Self::KEEP,
@@ -125,10 +136,6 @@ impl<'a> Specializer<'a> {
                     let ids = statements.into_iter().map(|statement| this.intern_statement(statement)).collect();
                     this.intern_sequence(ids)
                 })
-            }
-            ActionKind::Sequence(ref steps) => {
-                let ids = steps.iter().map(|step| self.specialize_action(step, site)).collect();
-                self.intern_sequence(ids)
             }
             ActionKind::Rules { order, ref rules, ref otherwise } => {
                 let (fragments, last) = self.specialize_list(term.fingerprint(), order, rules, site);
@@ -153,7 +160,7 @@ impl<'a> Specializer<'a> {
         let mut fragments = SmallVec::new();
         let Some(index) = rules.load_index(true, false) else {
             let mut fragment = self.specialize_rules(order, &rules.items, 0..rules.items.len() as u32, site);
-            let last = fragment.last().filter(|rule| rule.1 == TRUE && order != RuleOrder::Every).map(|rule| rule.2);
+            let last = fragment.last().filter(|rule| rule.1 == TRUE && order.stops_at_match()).map(|rule| rule.2);
             fragment.truncate(fragment.len() - usize::from(last.is_some()));
             fragments.extend((!fragment.is_empty()).then(|| (0, self.intern_fragment(fragment))));
             return (fragments, last);
@@ -162,8 +169,9 @@ impl<'a> Specializer<'a> {
             let fragment = this.specialize_rules(order, &rules.items, indexes.iter().copied(), site);
             this.intern_fragment(fragment)
         };
+        let sections = rules.load_sections(index, order);
         let mut add_fragment =
-            |index, id| fragments.extend((id != EMPTY_FRAGMENT).then(|| (rules.get_section(index, order), id)));
+            |index: u32, id| fragments.extend((id != EMPTY_FRAGMENT).then(|| (sections[index as usize], id)));
         for bucket in index.list_buckets(|input| site.list_values(input)) {
             let Some(groups) = rules.load_groups(index, bucket, order) else {
                 index.buckets[bucket as usize]
@@ -194,11 +202,13 @@ impl<'a> Specializer<'a> {
         let mut fragment = Fragment::new();
         for index in indexes {
             let (condition, action) = &rules[index as usize];
-            let predicate = self.conditions.specialize_condition(condition, site);
-            if predicate != FALSE {
-                fragment.push((index, predicate, self.specialize_action(action, site)));
+            let predicate =
+                if order == RuleOrder::Steps { TRUE } else { self.conditions.specialize_condition(condition, site) };
+            let id = (predicate != FALSE).then(|| self.specialize_action(action, site));
+            if let Some(id) = id.filter(|&id| id != Self::KEEP || order.stops_at_match()) {
+                fragment.push((index, predicate, id));
             }
-            if predicate == TRUE && order != RuleOrder::Every {
+            if predicate == TRUE && order.stops_at_match() {
                 break;
             }
         }
@@ -211,12 +221,16 @@ impl<'a> Specializer<'a> {
         mut fragments: SmallVec<[SectionFragment; 8]>,
         mut otherwise: StatementId,
     ) -> StatementId {
+        if order == RuleOrder::Steps {
+            let entries = fragments.iter().flat_map(|&(_, id)| &self.fragments[id as usize]).sorted().dedup();
+            return self.intern_sequence(entries.map(|&(.., id)| id).collect());
+        }
         let mut lists = Vec::new();
         fragments.sort_unstable();
         for section in fragments.chunk_by(|left, right| left.0 == right.0) {
             let key = compute_fingerprint(&(order, section));
             let (list, last) = self.sections.get(&key).cloned().unwrap_or_else(|| {
-                let result = self.build_section(order != RuleOrder::Every, section);
+                let result = self.build_section(order.stops_at_match(), section);
                 self.sections.entry(key).or_insert(result).clone()
             });
             lists.extend(list);
