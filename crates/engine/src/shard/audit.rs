@@ -108,7 +108,14 @@ impl Auditor {
                 && findings.iter().all(|findings| findings.violations.is_empty())
         };
         let stored = previous.filter(is_unchanged).unwrap_or_else(|| {
-            Arc::new(StoredBlock { border: context.setup.border.clone(), selections, imported, exported, findings })
+            Arc::new(StoredBlock {
+                border: context.setup.border.clone(),
+                selections,
+                imported,
+                exported,
+                findings,
+                scan: None.into(),
+            })
         });
         let (updated, mut bytes) = ([&open.exports.updated, &open.imports.updated], Vec::new());
         let checksums = self.compute_checksums(context, open, |hasher, (direction, index), router, lanes| {

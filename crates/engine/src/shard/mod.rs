@@ -26,6 +26,7 @@ mod path_merger;
 mod plan;
 mod route_changes;
 mod run;
+mod scan;
 mod seeds;
 mod setup;
 mod sparse_masks;
@@ -43,13 +44,9 @@ pub use setup::ShardSetup;
 
 use crate::Selection;
 use crate::table::PROHIBITED_SLOT;
-use audit::Auditor;
-use context::{Context, Pool};
+use context::Context;
 use metaroute_network::{DestinationId, RouterId};
-use open_block::OpenBlock;
-use rayon::prelude::*;
 use std::sync::Arc;
-use stored_block::StoredBlock;
 
 /// Identifies a shard in a placement.
 pub type WorkerIndex = u32;
@@ -70,23 +67,6 @@ impl Shard {
     /// The audit that ended the run. It covers the advertisements and the route changes of that run.
     pub fn closing_audit(&self) -> &ShardAudit {
         &self.audit
-    }
-
-    /// Audits every stored route and advertisement, with weights that are recomputed from the paths.
-    pub fn run_audit(&self) -> ShardAudit {
-        let (context, open_blocks, auditors) = (&*self.context, Pool::default(), Pool::default());
-        let audit_block = |(index, stored): (usize, &Option<Arc<StoredBlock>>)| {
-            let stored = stored.as_ref().expect("a stable state has every block");
-            let mut open = OpenBlock::new(context, &open_blocks, index, Some(stored));
-            let result = Auditor::with_pooled(context, &auditors, |auditor| {
-                auditor.audit_stored_block(context, &mut open, stored)
-            });
-            open_blocks.return_value(open);
-            result
-        };
-        let (findings, checksums): (Vec<_>, Vec<_>) =
-            self.checkpoint.blocks.par_iter().enumerate().map(audit_block).unzip();
-        ShardAudit::new(context, findings.iter(), checksums.iter(), self.audit.totals.route_change_count)
     }
 
     /// Returns the selection of a local router.

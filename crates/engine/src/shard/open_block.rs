@@ -22,7 +22,7 @@ pub(super) struct OpenBlock {
     pub(super) phase: usize,
     stale_paths: StalePaths,
     /// The lanes in which other shards may have routes of hosted routers that this block has never had.
-    unknown_lanes: LaneMask,
+    pub(super) unknown_lanes: LaneMask,
     /// The peers whose first updates must arrive before any router selects.
     awaited_peers: Vec<usize>,
 }
@@ -77,8 +77,7 @@ impl OpenBlock {
     }
 
     /// Makes the next step offer or withdraw every route to each peer that `is_unsynchronized`. Such a peer does the same.
-    /// Until then its earlier advertisements stay in use, so those that it repeats change nothing. Any two shards may be
-    /// in that state, so every router inspects the path that it selects.
+    /// Until then its earlier advertisements stay in use, so those that it repeats change nothing.
     pub(super) fn resynchronize_peers(
         &mut self,
         context: &Context,
@@ -89,7 +88,7 @@ impl OpenBlock {
         for export in context.border().exports.iter().positions(|export| is_unsynchronized[export.peer]) {
             (self.exports.advertised[export], self.exports.outdated[export]) = (lanes, lanes);
         }
-        (self.unknown_lanes, self.awaited_peers) = (lanes, awaited_peers);
+        self.awaited_peers = awaited_peers;
     }
 
     /// Applies `sections`, each given with its peer, converges, and returns the updates for each peer.

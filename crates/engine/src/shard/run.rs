@@ -27,6 +27,7 @@ pub struct ShardRun {
     plan: ShardPlan,
     /// By peer. It is empty if all blocks of all shards have one base.
     peer_bases: Vec<BlockBases>,
+    has_mixed_bases: bool,
     /// The blocks to converge. Consecutive ones form the groups.
     blocks: Vec<usize>,
     group_size: usize,
@@ -51,12 +52,23 @@ impl ShardRun {
     /// then the others.
     pub const PHASE_COUNT: usize = 2;
 
-    /// Converges every block. `peer_bases` has [`ShardPlan::list_bases`] of each connected peer.
-    pub fn new(id: CheckpointId, plan: ShardPlan, mut peer_bases: BTreeMap<WorkerIndex, BlockBases>) -> Self {
+    /// Converges every block. `peer_bases` has [`ShardPlan::list_bases`] of each connected peer. `has_mixed_bases` is false only if all connected
+    /// shards continue from one complete checkpoint, or all start with no routes.
+    pub fn new(
+        id: CheckpointId,
+        plan: ShardPlan,
+        mut peer_bases: BTreeMap<WorkerIndex, BlockBases>,
+        has_mixed_bases: bool,
+    ) -> Self {
         let peers = plan.context.border().peers.iter();
         let (peer_bases, blocks) =
             (peers.map(|peer| peer_bases.remove(peer).unwrap_or_default()).collect(), 0..plan.bases.len());
-        Self { peer_bases, blocks: blocks.collect(), ..Self::with_workload(id, plan, &Workload::default()) }
+        Self {
+            peer_bases,
+            has_mixed_bases,
+            blocks: blocks.collect(),
+            ..Self::with_workload(id, plan, &Workload::default())
+        }
     }
 
     /// Converges `workload`, which is the union of those of all connected shards. Their plans must continue from one
@@ -68,6 +80,7 @@ impl ShardRun {
         Self {
             id,
             peer_bases: Vec::new(),
+            has_mixed_bases: false,
             blocks: (0..plan.bases.len()).filter(|&block| workload.contains(block)).collect(),
             group_size: group_bytes.div_ceil(block_bytes).min(MAX_BLOCKS_PER_GROUP),
             groups: plan.bases.iter().map(|_| Mutex::default()).collect(),
@@ -140,7 +153,8 @@ impl ShardRun {
         }
         let mut open = OpenBlock::new(context, &self.plan.pool, index, base.map(|base| &base.routes));
         base.inspect(|base| open.apply_seeds(context, &base.seeds));
-        if !self.peer_bases.is_empty() {
+        open.unknown_lanes = if self.has_mixed_bases { open.block.used_lanes() } else { 0 };
+        if is_unsynchronized.contains(&true) {
             // A block with no routes first hears from all peers that have some, so its first selections are mostly final.
             let is_awaited = |&peer: &usize| base.is_none() && self.peer_bases[peer].get_base(index).is_some();
             let awaited_peers = is_unsynchronized.iter().positions(|&flag| flag).filter(is_awaited).collect();

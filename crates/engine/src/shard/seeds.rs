@@ -8,6 +8,7 @@ use super::Checkpoint;
 use super::context::{Context, Pool};
 use super::open_block::OpenBlock;
 use super::stored_block::StoredBlock;
+use crate::ClassId;
 use crate::block::Candidate;
 use crate::difference::{ArcChange, Difference};
 use crate::graph::NodeIndex;
@@ -17,6 +18,9 @@ use crate::translation::Translation;
 use itertools::Itertools;
 use metaroute_network::RouterId;
 use std::sync::Arc;
+
+/// A new policy starts from empty tables if it changes more than one arc in this many, even under a guard.
+const MAX_CHANGED_FRACTION: usize = 4;
 
 /// What has changed between a checkpoint and a context.
 pub(super) struct Transition<'a> {
@@ -50,7 +54,8 @@ impl<'a> Transition<'a> {
         if !Arc::ptr_eq(old, model) {
             let representatives = context.setup.classes.iter().map(|destinations| destinations[0]).collect_vec();
             let is_repairable = |difference: &Difference| {
-                Arc::ptr_eq(old.policy(), model.policy()) || difference.is_small(network.arc_count())
+                Arc::ptr_eq(old.policy(), model.policy())
+                    || is_narrow(difference, representatives.len(), network.arc_count())
             };
             let translation = Translation::new(old.network(), network);
             difference = Some(Difference::new(old, model, &translation, &representatives).filter(is_repairable)?);
@@ -115,6 +120,13 @@ impl<'a> Transition<'a> {
         pool.return_value(open);
         seeds
     }
+}
+
+/// Whether so few arcs have changed for the average class that a repair costs less than a run from empty tables.
+fn is_narrow(difference: &Difference, class_count: usize, arc_count: usize) -> bool {
+    let changed_count: u64 = (0..class_count as ClassId).map(|class| difference.count_changed_arcs(class)).sum();
+    difference.is_small(arc_count)
+        && changed_count <= (class_count * (arc_count / MAX_CHANGED_FRACTION + MAX_CHANGED_FRACTION)) as u64
 }
 
 impl Seeds {

@@ -6,13 +6,14 @@
 
 use super::border::Border;
 use super::path::Hop;
+use super::scan::Scan;
 use super::sparse_masks::{SparseMasks, SparseMasksBuilder};
 use crate::block::{SlotLanes, SlotTable};
 use crate::simd::LaneMask;
 use crate::table::{Findings, PROHIBITED_SLOT};
 use itertools::Itertools;
 use metaroute_network::RouterId;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 pub(super) struct StoredBlock {
     pub(super) border: Arc<Border>,
@@ -23,6 +24,8 @@ pub(super) struct StoredBlock {
     pub(super) exported: SparseMasks,
     /// By lane, for the hosted routers.
     pub(super) findings: Vec<Findings>,
+    /// The last scan of this block, by any stable state that shares it.
+    pub(super) scan: Mutex<Option<Scan>>,
 }
 
 /// The routes of one class.
@@ -56,6 +59,7 @@ impl StoredBlock {
             imported: gather_masks(border.imports.len(), |block| &block.imported),
             exported: gather_masks(border.exports.len(), |block| &block.exported),
             findings: sources.iter().map(get_findings).map(Option::unwrap_or_default).collect(),
+            scan: Mutex::default(),
         })
     }
 

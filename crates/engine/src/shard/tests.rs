@@ -17,7 +17,7 @@ fn start_runs() -> [ShardRun; 3] {
     let model = Arc::new(Model::new(Arc::new(compile_policy(source)), network).unwrap());
     [0, 1, 2].map(|local| {
         let setup = Arc::new(ShardSetup::new(model.clone(), &[0, 1, 2, 2], local, None));
-        ShardRun::new(CheckpointId::default(), ShardPlan::new(setup, MissingSessions::default(), []), [].into())
+        ShardRun::new(CheckpointId::default(), ShardPlan::new(setup, MissingSessions::default(), []), [].into(), false)
     })
 }
 

@@ -88,6 +88,13 @@ impl ShardDriver {
         let id = CheckpointId([self.run_count; 3]);
         let missing_sessions =
             self.cuts.iter().copied().filter(|cut| cut.iter().any(|worker| members.contains(worker))).collect();
+        let get_history = |&worker: &WorkerIndex| match &self.shards[worker as usize] {
+            Some(state) => {
+                state.checkpoints.is_empty().then(|| state.stable.as_ref().map(|shard| shard.checkpoint().id()))
+            }
+            None => Some(None),
+        };
+        let has_mixed_bases = !matches!(members.iter().map(get_history).all_equal_value(), Ok(Some(_)));
         let (plans, bases): (Vec<_>, Vec<_>) =
             members.iter().map(|&worker| self.plan_run(worker, &missing_sessions)).unzip();
         let merge_workload = |mut workload: Workload, plan: &ShardPlan| {
@@ -100,7 +107,7 @@ impl ShardDriver {
             return plans.into_iter().map(|plan| ShardRun::with_workload(id, plan, &workload)).collect();
         }
         let peer_bases: BTreeMap<_, _> = members.iter().copied().zip(plans.iter().map(ShardPlan::list_bases)).collect();
-        plans.into_iter().map(|plan| ShardRun::new(id, plan, peer_bases.clone())).collect()
+        plans.into_iter().map(|plan| ShardRun::new(id, plan, peer_bases.clone(), has_mixed_bases)).collect()
     }
 
     /// Returns the quiescent runs.

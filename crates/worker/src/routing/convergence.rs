@@ -58,7 +58,10 @@ enum Stage {
     Proposed,
     Starting(Start),
     /// Waits for the bases of the peers.
-    Synchronizing(ShardPlan),
+    Synchronizing {
+        plan: ShardPlan,
+        has_mixed_bases: bool,
+    },
     /// Has no routers, and waits for the children that do.
     Relaying,
     Running(Box<ShardRun>),
@@ -91,7 +94,7 @@ pub(super) struct ViewConvergence {
 impl ViewConvergence {
     /// Returns true from the decision until the stable state.
     pub(super) fn is_running(&self) -> bool {
-        matches!(self.stage, Stage::Synchronizing(_) | Stage::Relaying | Stage::Running(_) | Stage::Comparing(_))
+        matches!(self.stage, Stage::Synchronizing { .. } | Stage::Relaying | Stage::Running(_) | Stage::Comparing(_))
     }
 
     /// Returns to the first stage, for another view. Returns the blocks that have been closed.
@@ -132,16 +135,19 @@ impl ViewConvergence {
     }
 
     fn start_run(&mut self, decision: Start, inputs: &Inputs, (view, sessions): (&View, &mut PeerSessions)) -> Stage {
-        let (Start { missing_sessions, base, .. }, planned) = (decision, self.planned.take());
+        let (Start { missing_sessions, base, has_routes, .. }, planned) = (decision, self.planned.take());
+        let has_mixed_bases = has_routes && base.is_none();
         if let Some(base) = base.filter(|base| base.missing_sessions == missing_sessions) {
             let create_run = |(plan, _)| ShardRun::with_workload(view.header.to_checkpoint_id(), plan, &base.workload);
             return planned.map_or(Stage::Relaying, |planned| Stage::Running(Box::new(create_run(planned))));
         }
         let checkpoints = inputs.partial_checkpoints.iter().chain(inputs.complete_checkpoints.iter().copied());
-        let plan = inputs.setup.map(|setup| ShardPlan::new(setup.clone(), missing_sessions, checkpoints));
+        let plan = inputs
+            .setup
+            .map(|setup| ShardPlan::new(setup.clone(), missing_sessions, checkpoints.filter(|_| has_routes)));
         let bases = plan.as_ref().map(ShardPlan::list_bases).unwrap_or_default();
         view.peers.iter().for_each(|&peer| sessions.send_message(peer, view.header, Body::Bases(bases.clone())));
-        plan.map_or(Stage::Relaying, Stage::Synchronizing)
+        plan.map_or(Stage::Relaying, |plan| Stage::Synchronizing { plan, has_mixed_bases })
     }
 
     pub(super) fn run_step(
@@ -151,11 +157,15 @@ impl ViewConvergence {
     ) -> Result<Progress, UpdateError> {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Ended) {
             Stage::Joining if view.collect_children(sessions) => Stage::Planning,
-            Stage::Planning => Stage::Proposing(Start {
-                missing_sessions: view.missing_peers.iter().map(|&peer| [sessions.local, peer]).collect(),
-                has_routers: inputs.setup.is_some(),
-                base: self.propose_base(inputs),
-            }),
+            Stage::Planning => {
+                let base = self.propose_base(inputs);
+                Stage::Proposing(Start {
+                    missing_sessions: view.missing_peers.iter().map(|&peer| [sessions.local, peer]).collect(),
+                    has_routers: inputs.setup.is_some(),
+                    has_routes: base.is_some() || !inputs.partial_checkpoints.is_empty(),
+                    base,
+                })
+            }
             Stage::Proposing(own) if self.proposals.len() == view.get_children().len() => {
                 let proposal = self.proposals.drain(..).fold(own, Start::merge);
                 match view.parent {
@@ -172,9 +182,14 @@ impl ViewConvergence {
                 Stage::Starting(decision)
             }
             Stage::Starting(decision) => self.start_run(decision, inputs, (view, sessions)),
-            Stage::Synchronizing(plan) if self.peer_bases.len() == view.peers.len() => {
+            Stage::Synchronizing { plan, has_mixed_bases } if self.peer_bases.len() == view.peers.len() => {
                 let peer_bases = std::mem::take(&mut self.peer_bases);
-                Stage::Running(Box::new(ShardRun::new(view.header.to_checkpoint_id(), plan, peer_bases)))
+                Stage::Running(Box::new(ShardRun::new(
+                    view.header.to_checkpoint_id(),
+                    plan,
+                    peer_bases,
+                    has_mixed_bases,
+                )))
             }
             Stage::Relaying if self.groups.children.iter().all(|child| self.checksums.contains_key(child)) => {
                 view.peers.iter().for_each(|&peer| sessions.send_message(peer, view.header, Body::Checksum(0)));

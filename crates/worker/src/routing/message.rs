@@ -62,6 +62,8 @@ pub(super) struct Join {
 pub(super) struct Start {
     pub(super) missing_sessions: MissingSessions,
     pub(super) has_routers: bool,
+    /// Whether some have routes that they may continue from.
+    pub(super) has_routes: bool,
     /// Present if all that host routers have the same one.
     pub(super) base: Option<Base>,
 }
@@ -78,6 +80,7 @@ pub(super) struct Base {
 impl Start {
     pub(super) fn merge(mut self, other: Self) -> Self {
         self.missing_sessions.merge(other.missing_sessions);
+        self.has_routes |= other.has_routes;
         let base = match (self.base, other.base) {
             (Some(mut base), Some(other)) => {
                 base.workload.merge(&other.workload);

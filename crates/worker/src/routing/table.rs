@@ -56,7 +56,9 @@ impl VersionTable {
         if placement.owners.contains(&local) {
             let policy = match own {
                 Some(setup) => setup.model().policy().clone(),
-                None => Arc::new(compile(&blobs.decode(configuration.sources)?).map_err(|error| anyhow!("{error}"))?),
+                None => {
+                    Arc::new(compile(&blobs.decode_shared(configuration.sources)?).map_err(|error| anyhow!("{error}"))?)
+                }
             };
             let model = match base {
                 Some(base) => base.model().derive(policy, network.clone())?,
