@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use metaroute_api::ApiResult;
-use metaroute_controller::leader::{Environment, Input, Leader, LeaderOptions, Output, Request, RequestId, Response};
+use metaroute_api::{ApiError, ApiResult, ErrorKind};
+use metaroute_controller::leader::{
+    Environment, Input, Leader, LeaderOptions, Output, Request, RequestId, Response, Write,
+};
 use metaroute_controller::state::{Change, Command, State};
 use metaroute_protocol::{
     Bytes, Configuration, ControllerId, ControllerMessage, JobRequest, LogPosition, Timestamp, WorkerId, WorkerMessage,
@@ -159,6 +161,13 @@ impl Cluster {
         }
     }
 
+    fn is_injection(&self, id: RequestId) -> bool {
+        self.leader
+            .clients
+            .get(&id)
+            .is_some_and(|client| matches!((client.create_request)(), Request::Write(Write::Inject(_))))
+    }
+
     fn send_request(&mut self, id: RequestId) {
         let request = (self.leader.clients[&id].create_request)();
         self.drive_leader(self.leader.term, Some(Input::Request(id, request)));
@@ -198,6 +207,15 @@ impl Cluster {
                 self.schedule_step(move |cluster| _ = cluster.drive_leader(term, Some(input)));
             }
             Output::FenceWorker { id, boot_id } => self.fence_worker(term, id, boot_id),
+            Output::Response(id, result)
+                if matches!(*result, Err(ApiError { kind: ErrorKind::Busy, .. })) && self.is_injection(id) =>
+            {
+                self.schedule_step(move |cluster| {
+                    if cluster.is_injection(id) {
+                        cluster.send_request(id);
+                    }
+                });
+            }
             Output::Response(id, result) => {
                 if let Some(client) = self.leader.clients.remove(&id) {
                     self.schedule_step(move |cluster| (client.handle_response)(cluster, *result));

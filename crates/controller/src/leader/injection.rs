@@ -18,8 +18,6 @@ use crate::state::{Change, Fingerprint, format_injection_key};
 const MAX_BATCH_COUNT: usize = 16;
 /// A batch that has this many events takes no further request.
 const MAX_BATCH_LENGTH: usize = 10_000;
-/// Each event restarts the verification of a rollout. Events wait at most this long for one that has restarted before.
-const MAX_HOLD_TIME: Duration = Duration::from_secs(30);
 
 /// Injections that share one log entry, so that a backlog costs one write.
 #[derive(Default)]
@@ -41,7 +39,13 @@ impl Leader {
     ) -> ApiResult<Step> {
         let timeout = request.timeout.to_duration();
         match self.read_record::<u64>(&format_injection_key(&request.request_id))? {
-            None if elapsed < MAX_HOLD_TIME.min(timeout / 2) && self.is_repeating_rollout() => Ok(Step::Wait),
+            None if !self.is_proposing && self.is_repeating_rollout() => match elapsed < timeout / 2 {
+                true => Ok(Step::Wait),
+                false => Err(ApiError::busy(format!(
+                    "the events were not stored: they wait for rollout {}, which earlier events have restarted",
+                    self.state.rollouts[0].request_id
+                ))),
+            },
             None if !self.is_proposing => self.extend_batch(batch, request, fingerprint).map(|()| Step::Wait),
             Some(epoch) if epoch <= self.state.epoch => {
                 Ok(self.report_injection(request.wait, epoch, elapsed >= timeout))
@@ -50,7 +54,7 @@ impl Leader {
         }
     }
 
-    /// Returns true while the first rollout repeats its steps and can commit, so that events should let it finish.
+    /// Returns true while the first rollout repeats its steps and can commit. Any event would restart it again.
     fn is_repeating_rollout(&self) -> bool {
         self.rollouts.is_repeating(&self.state) && check_health(&self.list_workers()).is_ok()
     }
