@@ -219,9 +219,10 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
                         RestoreStep::Extend(index) => {
                             let incoming = &self.graph.incoming;
                             let [row, source] = self.borrow_old_rows(overlay, [node, incoming.edges[index].node]);
-                            let offer =
-                                self.extend(incoming, index, source, lanes & self.find_routed_lanes(source), scratch);
-                            self.accept_offer(row, &offer);
+                            let routed = lanes & self.find_routed_lanes(source);
+                            if routed != 0 {
+                                self.accept_offer(row, &self.extend(incoming, index, source, routed, scratch));
+                            }
                         }
                         RestoreStep::Import(path_node) => {
                             let [row, source] = self.borrow_old_rows(overlay, [node, path_node]);

@@ -14,10 +14,11 @@ use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-/// The memory for the weights of one open group, on the shard that has the most nodes.
-const GROUP_BYTES: usize = 6 << 20;
-/// Beyond this many shards, groups grow with their number, because each turn costs a message for each peer.
-const MAX_SMALL_SHARD_COUNT: usize = 24;
+/// The memory for the weights of one open group, on the shard that has the most nodes. It grows with the number of shards,
+/// because each turn costs a message for each peer.
+const GROUP_BYTES_PER_SHARD: usize = 768 << 10;
+const MIN_GROUP_BYTES: usize = 6 << 20;
+const MAX_GROUP_BYTES: usize = 24 << 20;
 /// Bounds the messages of shards that have few routers and many peers.
 const MAX_BLOCKS_PER_GROUP: usize = 32;
 
@@ -76,7 +77,7 @@ impl ShardRun {
     pub fn with_workload(id: CheckpointId, plan: ShardPlan, workload: &Workload) -> Self {
         let border = plan.context.border();
         let block_bytes = plan.context.model().layout.word_count * size_of::<Word>() * border.max_node_count;
-        let group_bytes = GROUP_BYTES.max(GROUP_BYTES * border.shard_count / MAX_SMALL_SHARD_COUNT);
+        let group_bytes = (GROUP_BYTES_PER_SHARD * border.shard_count).clamp(MIN_GROUP_BYTES, MAX_GROUP_BYTES);
         Self {
             id,
             peer_bases: Vec::new(),

@@ -1,7 +1,7 @@
 //! Drives shards as workers do, but in one thread, and in a random order among all that the protocol permits.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use itertools::{Itertools, iproduct};
 use metaroute_engine::{
@@ -110,19 +110,35 @@ impl ShardDriver {
         plans.into_iter().map(|plan| ShardRun::new(id, plan, peer_bases.clone(), has_mixed_bases)).collect()
     }
 
-    /// Returns the quiescent runs.
-    fn run_component(&mut self, rng: &mut TestRng, members: &[WorkerIndex]) -> BTreeMap<WorkerIndex, ShardRun> {
+    /// Returns the quiescent runs, in which each shard has closed each group with `closing_probability`.
+    fn run_component(
+        &mut self,
+        rng: &mut TestRng,
+        members: &[WorkerIndex],
+        closing_probability: f64,
+    ) -> BTreeMap<WorkerIndex, ShardRun> {
         let runs: BTreeMap<_, _> = members.iter().copied().zip(self.start_runs(members)).collect();
         self.group_count = runs[&members[0]].group_count();
-        (0..ShardRun::PHASE_COUNT).for_each(|phase| self.run_phase(rng, &runs, phase));
+        // The second half reuses the memory of the blocks that the first has closed.
+        for groups in [0..self.group_count / 2, self.group_count / 2..self.group_count] {
+            (0..ShardRun::PHASE_COUNT).for_each(|phase| self.run_phase(rng, &runs, groups.clone(), phase));
+            let closed = iproduct!(runs.values(), groups).filter(|_| rng.random_bool(closing_probability));
+            closed.for_each(|(run, group)| run.close_group(group));
+        }
         runs
     }
 
     /// Each step gives one group of one shard some of the messages that wait for it.
-    fn run_phase(&mut self, rng: &mut TestRng, runs: &BTreeMap<WorkerIndex, ShardRun>, phase: usize) {
+    fn run_phase(
+        &mut self,
+        rng: &mut TestRng,
+        runs: &BTreeMap<WorkerIndex, ShardRun>,
+        groups: Range<usize>,
+        phase: usize,
+    ) {
         let members = runs.keys().copied().collect_vec();
         let mut inboxes: BTreeMap<_, BTreeMap<WorkerIndex, VecDeque<Vec<u8>>>> =
-            iproduct!(0..self.group_count, members.iter().copied()).map(|task| (task, BTreeMap::new())).collect();
+            iproduct!(groups, members.iter().copied()).map(|task| (task, BTreeMap::new())).collect();
         for step_index in 0.. {
             let Some(&(group, worker)) = inboxes.keys().choose(rng) else { break };
             assert!(step_index < 100_000, "the component {members:?} does not quiesce");
@@ -139,19 +155,16 @@ impl ShardDriver {
         }
     }
 
-    fn run_components(&mut self, rng: &mut TestRng) -> Vec<(WorkerIndex, ShardRun)> {
+    fn run_components(&mut self, rng: &mut TestRng, closing_probability: f64) -> Vec<(WorkerIndex, ShardRun)> {
         self.byte_count = 0;
         let components =
             (0..self.shards.len() as WorkerIndex).map(|worker| self.list_component(worker)).unique().collect_vec();
-        components.iter().flat_map(|members| self.run_component(rng, members)).collect()
+        components.iter().flat_map(|members| self.run_component(rng, members, closing_probability)).collect()
     }
 
     /// Starts a run, and abandons it once each shard has closed each group with `closing_probability`.
     pub(crate) fn abandon_run(&mut self, rng: &mut TestRng, closing_probability: f64) {
-        for (worker, run) in self.run_components(rng) {
-            (0..run.group_count())
-                .filter(|_| rng.random_bool(closing_probability))
-                .for_each(|group| run.close_group(group));
+        for (worker, run) in self.run_components(rng, closing_probability) {
             run.create_checkpoint().prepend_to(&mut self.shards[worker as usize].as_mut().unwrap().checkpoints);
         }
     }
@@ -159,8 +172,7 @@ impl ShardDriver {
     /// Converges each connected component. Returns the totals, with the route changes since the last call.
     pub(crate) fn converge_shards(&mut self, rng: &mut TestRng) -> Totals {
         let (mut closing_audit, mut new_audit) = (ShardAudit::default(), ShardAudit::default());
-        for (worker, run) in self.run_components(rng) {
-            (0..run.group_count()).for_each(|group| run.close_group(group));
+        for (worker, run) in self.run_components(rng, 1.0) {
             let state = self.shards[worker as usize].as_mut().unwrap();
             let shard = run.finish(state.stable.as_ref());
             closing_audit.merge(shard.closing_audit());

@@ -107,15 +107,18 @@ fn the_loss_and_the_return_of_a_shard_cost_a_fraction_of_a_run_from_empty_tables
 
 /// Paths leave and reenter each shard, and most routers on them have no weights while a block is repaired.
 #[test]
-fn interleaved_shards_match_the_oracle_after_the_loss_of_each() {
-    let rng = &mut create_rng(0);
-    let (mut driver, _) = converge_regions(rng);
-    driver.owners = driver.owners.iter().map(|_| [0, 0, 0, 0, 0, 1, 1, 1, 2, 3][rng.random_range(0..10)]).collect();
+fn interleaved_shards_pass_their_audits_after_the_loss_of_each() {
+    let network = generate_network(GeneratorOptions { destination_count: 12_000, ..GeneratorOptions::SMALL });
+    let (network, rng) = (network.unwrap().files.parse().unwrap(), &mut create_rng(0));
+    let owners = (0..network.router_count()).map(|_| [0, 0, 0, 0, 0, 1, 1, 1, 2, 3][rng.random_range(0..10)]).collect();
+    let mut driver = ShardDriver::new(create_model(&Arc::new(compile_policy(RASMARK)), &network), owners, 4);
+    let digest = driver.converge_shards(rng).digest;
     for lost in [2, 3] {
+        driver.cuts.extend((0..4).map(|peer| [lost, peer]));
+        assert_eq!(driver.converge_shards(rng).violation_count, 0);
+        assert!(driver.group_count > 1);
         driver.cuts.clear();
-        driver.converge_shards(rng);
-        driver.cuts.extend((0..12).map(|peer| [lost, peer]));
-        driver.assert_convergence(rng);
+        assert_eq!(driver.converge_shards(rng).digest, digest);
     }
 }
 

@@ -72,6 +72,32 @@ fn a_fast_flap_leaves_no_orphan_and_changes_no_route() {
 }
 
 #[test]
+fn a_worker_that_keeps_crashing_does_not_keep_the_others_from_converging() {
+    let mut cluster = Cluster::start_converged();
+    for channel in (2..=4).flat_map(|sender| (2..=4).map(move |receiver| (sender, receiver))) {
+        cluster.message_durations.extend((channel.0 != channel.1).then_some((channel, Duration::from_millis(100))));
+    }
+    cluster.withdraw_prefix(0);
+    (1..=4).for_each(|worker| cluster.send_directive(worker));
+    let epoch = cluster.leader.get_active().epoch;
+    let has_converged = |cluster: &Cluster| {
+        cluster.convergences.values().flat_map(|tables| tables.values()).any(|table| table.epoch == epoch)
+    };
+    for crash_count in 1..=10 {
+        cluster.kill_worker(1);
+        (2..=4).for_each(|worker| cluster.send_input(worker, Input::PeerUnreachable(1)));
+        cluster.run_for(Duration::from_millis(1_200));
+        assert!(crash_count > 1 || !has_converged(&cluster), "a convergence must outlast the time between restarts");
+        cluster.start_worker(1);
+        cluster.run_for(Duration::from_millis(300));
+    }
+    assert!(has_converged(&cluster));
+    cluster.message_durations.clear();
+    cluster.run_seconds(5);
+    cluster.assert_converged();
+}
+
+#[test]
 fn a_one_way_cut_takes_the_links_down_on_both_ends() {
     let mut cluster = Cluster::start_converged();
     let neighbor = cluster.find_neighbor(1);
