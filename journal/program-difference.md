@@ -44,3 +44,39 @@ CPU time on one thread of a loaded machine, after compilation.
 A wrong guess: the budget of a repair was thought to bound its cost. It counted only expanded edges. `deny route.hops > 5` on
 every link assessed and audited all arcs in both attempts and then started again: 2,307 ms, against 729 ms from empty tables.
 Hence the limit on changed arcs.
+
+## A model that costs what the edit changes
+
+Each stage was timed for the BGP policy of 3,000 rules on 6,000 routers, in CPU milliseconds on one thread of a loaded machine.
+The figures are single runs, which vary by about a third. The roofline is one pass over the stage's input at memory speed.
+
+| stage | roofline | before | after | change |
+|---|--:|--:|--:|---|
+| Attribute values | 0.3 | 7 | 2 | Integer and enum columns are shared with the base. |
+| Terms | 1 | 7 | 6 | One hash and one lookup for each rule. With 30,000 rules, 65 became 24. |
+| Diff of a prefix file | 0.01 | 1.9 | 0.1 | A term stores its shape. With 30,000 rules, 39 became 0.1. |
+| Specialization of one rule | 0.3 | 2 | 2 | 25 to 39 for a VRP or bogon file, which every importing link reads. |
+| Lowering | 0.3 | 90 | 0.1 to 3 | Only changed arcs are lowered, into lists that versions share. 17 to 24 for a VRP or bogon file. |
+| Graph | 1 | 9 | 9 | Shared if no arc changes. An inventory edit keeps the schedule. |
+| Classes and difference | 0.5 | 2 to 9 | 1 to 10 | |
+
+A derived model takes 0.8 to 11 MB, where a new one takes 41. A rule that tests a new member changes the layout, and all arcs are
+then lowered again (107 ms). Numbering members by history would avoid that, but workers must agree on the layout.
+
+A guard that tests a member which no link adds, or a register which no link changes, is decided for each class from its originations.
+
+Merging classes whose originations give equal weights was dropped: 14,713 sets of origin routers bound the gain on about 20,000 classes.
+
+## Other ways to write 2,000 rules
+
+Ten small generators found what three realistic ones had not. The figures are those of a new model.
+
+| form | first | now | change |
+|---|--:|--:|---|
+| `deny route.path has router.asn and (2,000 prefixes)` | 2.0 s, 1,105 MB | 0.07 s, 18 MB | Predicates share operands. A long disjunction is stored once, and resolved for each block. |
+| `deny route.path has N and neighbor.asn != N` | 21 s, 288 MB | 0.6 s, 24 MB | A section has at most 64 rules that can vary between links. |
+| A `do` of `match` steps or chains | 2.6 to 3.9 s | 0.1 s | A step is indexed by its difference from `keep`. |
+| `link.delay_us > N`, or ranges of AS numbers | 0.8 to 1.6 s | 1.1 to 2.2 s | None. The index has no keys for ranges, so each distinct value visits each rule. An edit takes a few milliseconds. |
+| `if prefix in P then (if router.name == R ...)` | 1.1 s, 100 MB | 1.4 s, 27 MB | Sections only. An edit of such a chain costs a new model. |
+
+A wrong guess: memoizing every action that reads at most two attributes. On the last form it inserted 12 million entries and took 10 s.
