@@ -19,7 +19,7 @@ let nextRequestTime = 0;
  */
 export function pollLoads(key, isAvailable) {
   if (!isAvailable) result = { links: [], key };
-  if (key !== result.key && performance.now() >= nextRequestTime) fetchLoads(key);
+  if (key !== result.key && !document.hidden && performance.now() >= nextRequestTime) fetchLoads(key);
   const { links, error } = result;
   const notice = error ? `The loads are unknown: ${error}` : key === result.key ? "" : "Updating the loads…";
   return { links, overloads: links.filter((link) => (link.utilization ?? 0) > 1), key: result.key, notice };

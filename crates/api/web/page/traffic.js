@@ -60,6 +60,7 @@ export const createTrafficChange = (change, maxUtilization) => {
 /** @param {LatencyChange} change */
 export function describeLatency({ distribution, mean_change_us }) {
   if (!distribution.length) return "Latency is unchanged";
+  if (!mean_change_us) return "Latency changes on some paths, but not on average";
   const direction = mean_change_us < 0 ? "falls" : "rises";
   return `Latency ${direction} by ${formatDelay(Math.abs(mean_change_us))} on average, on the paths where it changes`;
 }
@@ -68,7 +69,7 @@ export function describeLatency({ distribution, mean_change_us }) {
 const createLatencyRange = (min, max) => {
   const isFaster = max !== null && max <= 0;
   const [near, far] = (isFaster ? [max, min] : [min, max]).map(
-    (bound) => bound && Math.abs(bound) > 1 && formatDelay(Number(Math.abs(bound).toPrecision(2))),
+    (bound) => bound && Math.abs(bound) > 1 && formatDelay(Number(Math.abs(bound).toPrecision(1))),
   );
   const range = near && far ? `${near} to ${far}` : near ? `over ${near}` : `up to ${far}`;
   return [isFaster ? createBadge("gained", "faster") : createBadge("warning", "slower"), ` by ${range}`];
