@@ -19,8 +19,10 @@ use quick_cache::sync::Cache;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-/// The number of compiled policies, of models and of slice layouts that are kept.
+/// The number of compiled policies and of slice layouts that are kept.
 const CACHE_ENTRY_COUNT: usize = 4;
+/// Besides those of the bases. Only the further slices of a job need its model again.
+const CACHED_MODEL_COUNT: usize = 2;
 
 /// A network with its identity.
 #[derive(Clone, Debug)]
@@ -59,7 +61,7 @@ impl Executor {
     pub fn new() -> Self {
         Self {
             policies: Cache::new(CACHE_ENTRY_COUNT),
-            models: Cache::new(CACHE_ENTRY_COUNT),
+            models: Cache::new(CACHED_MODEL_COUNT),
             layouts: Cache::new(CACHE_ENTRY_COUNT),
             bases: BaseCache::default(),
         }
@@ -83,6 +85,9 @@ impl Executor {
         if slice.index >= slice.count {
             return Err(AnalysisError::Internal(format!("{slice:?} is out of range")));
         }
+        if job.task == Task::Compile {
+            return self.load_policy(&job.policy).map(|_| JobOutput(TaskOutput::Compile.into(), Timings::default()));
+        }
         let model = time_stage("worker: specialize for the links", || self.load_model(state, &job.policy))?;
         let output = match &job.task {
             Task::DryRun { version, base, events, assertions, overrides, sweep } => {
@@ -101,6 +106,7 @@ impl Executor {
                 output.sweep = sweep.map(Box::new);
                 TaskOutput::DryRun(output)
             }
+            Task::Compile => unreachable!("it needs no model"),
             Task::Recheck => self.recheck_slice(state, model, slice, progress).map(TaskOutput::Recheck)?,
             Task::Explain(query) => TaskOutput::Explain(explain_route(&model, query, progress)?),
             Task::Sweep { query, base, assertions } => {

@@ -45,13 +45,17 @@ pub enum Task {
     FullDiff { base: Arc<Sources>, filter: DiffFilter },
     /// Converges from empty tables. Fails, and discards the executor's caches, if a cached base differs.
     Recheck,
+    /// Only compiles the policy, which need not be proved yet, for a dry run that follows.
+    Compile,
 }
 
 impl Job {
     /// Divides the job. A dry run has one slice for each worker; a sweep or a full diff has many short ones.
     pub fn plan_slices(&self, network: &Network, worker_count: u32) -> Vec<Slice> {
         let count = match &self.task {
-            Task::DryRun { .. } | Task::Recheck => DryRunLayout::new(network, worker_count).slice_count as usize,
+            Task::DryRun { .. } | Task::Recheck | Task::Compile => {
+                DryRunLayout::new(network, worker_count).slice_count as usize
+            }
             Task::Explain(_) => 1,
             Task::Sweep { query, .. } => count_sweep_slices(network, query),
             Task::FullDiff { filter, .. } => {
@@ -67,7 +71,7 @@ impl Job {
         std::iter::once(&mut self.policy).chain(match &mut self.task {
             Task::DryRun { base, .. } | Task::Sweep { base, .. } => base.as_mut(),
             Task::FullDiff { base, .. } => Some(base),
-            Task::Explain(_) | Task::Recheck => None,
+            Task::Explain(_) | Task::Recheck | Task::Compile => None,
         })
     }
 }
@@ -84,6 +88,7 @@ pub(crate) enum TaskOutput {
     FullDiff(DiffRows),
     /// The digest of the slice's routes.
     Recheck(u64),
+    Compile,
 }
 
 /// The result of a whole job.
@@ -124,6 +129,7 @@ impl JobOutput {
             (TaskOutput::DryRun(output), TaskOutput::DryRun(other)) => output.merge(other),
             (TaskOutput::Sweep(output), TaskOutput::Sweep(other)) => output.merge(*other),
             (TaskOutput::FullDiff(output), TaskOutput::FullDiff(other)) => output.merge(other),
+            (TaskOutput::Compile, TaskOutput::Compile) => {}
             _ => return Err(AnalysisError::Internal("the outputs are not slices of one job".into())),
         }
         Ok(())

@@ -2,8 +2,11 @@
 
 use crate::{ApiError, ApiResult};
 use metaroute_policy::{CancelOnDrop, Cancellation, Cancelled};
-use metaroute_protocol::get_time_slice;
-use std::{sync::Arc, time::Duration};
+use metaroute_protocol::TimeSlicer;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::sync::{Semaphore, watch};
 
 /// The computations of one endpoint that run at the same time, besides long ones.
@@ -23,7 +26,7 @@ pub(crate) struct ComputationQueue {
     admitted: Arc<Semaphore>,
     running: Arc<Semaphore>,
     /// Has a receiver for each long computation.
-    long: watch::Sender<()>,
+    slicer: watch::Sender<TimeSlicer>,
 }
 
 impl Default for ComputationQueue {
@@ -31,7 +34,7 @@ impl Default for ComputationQueue {
         Self {
             admitted: Semaphore::new(MAX_ADMITTED_COUNT).into(),
             running: Semaphore::new(MAX_RUNNING_COUNT).into(),
-            long: watch::Sender::new(()),
+            slicer: watch::Sender::default(),
         }
     }
 }
@@ -60,12 +63,14 @@ pub async fn run_computation<T: Send + 'static>(
     let permit = queue.running.acquire_owned().await.map_err(ApiError::internal)?;
     let cancellation = Cancellation::default();
     let _guard = CancelOnDrop(cancellation.clone());
-    let mut task = tokio::task::spawn_blocking(move || cancellation.run(compute)?);
-    let time_slice = get_time_slice(queue.long.receiver_count());
+    let (start, slicer) = (Instant::now(), queue.slicer.clone());
+    let record_duration = move |_: &_| slicer.send_modify(|slicer| slicer.record_duration(start.elapsed()));
+    let mut task = tokio::task::spawn_blocking(move || cancellation.run(compute).inspect(record_duration)?);
+    let time_slice = queue.slicer.borrow().get_time_slice(queue.slicer.receiver_count());
     if let Ok(result) = tokio::time::timeout(time_slice, &mut task).await {
         return result.map_err(ApiError::internal)?;
     }
-    let _long = queue.long.subscribe();
+    let _long = queue.slicer.subscribe();
     drop(permit);
     let result = tokio::time::timeout(COMPUTATION_TIMEOUT, task).await.map_err(|_| {
         ApiError::timeout(format!("the request needs more than {COMPUTATION_TIMEOUT:?} of computation"))

@@ -27,5 +27,5 @@ pub use network_cache::NetworkCache;
 pub use placement::*;
 pub use relay_tree::{Relay, list_relays};
 pub use report::*;
-pub use time_slice::get_time_slice;
+pub use time_slice::TimeSlicer;
 pub use types::*;

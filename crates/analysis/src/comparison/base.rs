@@ -59,7 +59,7 @@ impl Base {
         extra_destinations: &[DestinationId],
         progress: &Progress,
     ) -> Result<Arc<Side>> {
-        let _lock = lock_computation(Arc::as_ptr(&self.sides));
+        let _lock = lock_computation((Arc::as_ptr(&self.sides), assertions.text_hash, extra_destinations));
         get_or_compute(&self.sides, (assertions.text_hash, extra_destinations.to_vec()), || {
             let (simulation, mut ancestors) = (&self.simulation, self.list_ancestors().into_iter());
             let ancestor = ancestors.find(|&(hash, _)| hash == assertions.text_hash).map(|(_, side)| side);

@@ -38,6 +38,7 @@ impl Controller {
         let VerifyRequest { policy, network, events, assertions, base, overrides, sweep, .. } = request;
         let (start, mut timings) = (Instant::now(), Timings::default());
         let (snapshot, author) = (self.fetch_snapshot().await?, caller.name.clone());
+        let _compile_job = self.start_compile_job(&snapshot.intent, policy.as_ref(), &base);
         let plan_dry_run = move || {
             let network = network.map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
             let (policy, inventory) =

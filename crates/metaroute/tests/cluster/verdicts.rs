@@ -57,7 +57,7 @@ fn edits_of_a_large_policy_arrive_intact_and_timings_are_not_stored() {
         let text = format!("{comments}{}", std::fs::read_to_string(get_policy(name)).unwrap());
         let path = cluster.write_file("large.mr", &text);
         let verdict = cluster.run_json(0, &[&"verify", &path, &"--timings"]);
-        assert_contains(&verdict["timings"], "worker: compile");
+        assert_contains(&verdict["timings"], "worker: compare");
         let stored = cluster.run_json(0, &[&"verdict", &verdict["request_id"].as_str().unwrap()]);
         assert_eq!(stored.get("timings"), None);
         cluster.run_json(0, &[&"rollout", &path, &"--expect-version", &version.to_string()]);

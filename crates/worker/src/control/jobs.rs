@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::{Pool, WorkerTask};
-use metaroute_protocol::{BlobId, BlobStore, ControllerId, JobId, JobPriority, JobRequest, get_time_slice};
+use metaroute_protocol::{BlobId, BlobStore, ControllerId, JobId, JobPriority, JobRequest, TimeSlicer};
 
 /// The most jobs of one priority that are queued or running. A burst of sweeps cannot displace a verdict.
 const MAX_JOB_COUNT: usize = 64;
@@ -20,12 +20,13 @@ struct QueuedJob {
     controller: ControllerId,
     request: JobRequest,
     state: JobState,
+    start_time: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum JobState {
     Queued,
-    Running { start_time: Duration },
+    Running,
     Long,
 }
 
@@ -45,13 +46,14 @@ pub(super) struct JobQueue {
     jobs: Vec<QueuedJob>,
     /// The blobs of the last job of each priority, which its next slice, its retry or a prepare needs.
     recent_blobs: BTreeMap<JobPriority, Vec<BlobId>>,
+    slicers: BTreeMap<Pool, TimeSlicer>,
 }
 
 impl JobQueue {
     /// Queues the job unless it is a duplicate. Returns false if the queue is full.
     pub(super) fn push_job(&mut self, controller: ControllerId, request: JobRequest) -> bool {
         self.recent_blobs.insert(request.priority, request.list_blobs().collect());
-        let job = QueuedJob { controller, request, state: JobState::Queued };
+        let job = QueuedJob { controller, request, state: JobState::Queued, start_time: Duration::ZERO };
         if self.jobs.iter().any(|other| other.get_task_id() == job.get_task_id()) {
             return true;
         }
@@ -66,8 +68,10 @@ impl JobQueue {
         self.jobs.iter().filter(|job| is_match(job.controller, job.request.id)).map(QueuedJob::get_task_id).collect()
     }
 
-    pub(super) fn finish_task(&mut self, id: TaskId) {
-        self.jobs.retain(|job| job.get_task_id() != id);
+    pub(super) fn finish_task(&mut self, now: Duration, id: TaskId) {
+        for job in self.jobs.extract_if(.., |job| job.get_task_id() == id) {
+            self.slicers.entry(job.get_pool()).or_default().record_duration(now - job.start_time);
+        }
     }
 
     /// Lists the jobs of `controller`: all of them, and the long ones.
@@ -89,9 +93,10 @@ impl JobQueue {
     pub(super) fn mark_long_jobs(&mut self, now: Duration) -> bool {
         let mut has_changed = false;
         for index in 0..self.jobs.len() {
-            if let JobState::Running { start_time } = self.jobs[index].state {
-                let long_count = self.list_started(self.jobs[index].get_pool()).count() - 1;
-                if now - start_time >= get_time_slice(long_count) {
+            if let QueuedJob { state: JobState::Running, start_time, .. } = self.jobs[index] {
+                let pool = self.jobs[index].get_pool();
+                let long_count = self.list_started(pool).count() - 1;
+                if now - start_time >= self.slicers.entry(pool).or_default().get_time_slice(long_count) {
                     (self.jobs[index].state, has_changed) = (JobState::Long, true);
                 }
             }
@@ -110,7 +115,7 @@ impl JobQueue {
         let candidates = self.jobs.iter().enumerate().filter(|(_, job)| can_start(job));
         let (index, _) = candidates.min_by_key(|(_, job)| job.request.priority)?;
         let job = &mut self.jobs[index];
-        job.state = JobState::Running { start_time: now };
+        (job.state, job.start_time) = (JobState::Running, now);
         let task = WorkerTask { request: job.request.clone(), blobs: blobs.select_blobs(job.request.list_blobs()) };
         Some((job.get_task_id(), task))
     }

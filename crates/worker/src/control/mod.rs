@@ -185,7 +185,7 @@ impl Worker {
             Input::Routing(RoutingOutput::Status(status)) => self.routing_status = *status,
             Input::Routing(RoutingOutput::Read(number, result)) => self.finish_read(number, result),
             Input::TaskFinished(task @ TaskId(controller, id), result) => {
-                self.jobs.finish_task(task);
+                self.jobs.finish_task(self.now, task);
                 self.outputs.push_back(Output::Controller(controller, WorkerMessage::JobResult { id, result }));
             }
             Input::LocalRead(id, request) => self.start_read(None, id, request),

@@ -4,6 +4,7 @@ mod activity;
 mod affinity;
 mod background;
 mod loads;
+mod long_shards;
 mod recheck;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,12 +50,20 @@ struct ScheduledJob {
     plan: JobPlan,
     /// Until then, `plan.slices` may be replaced by shards.
     has_started: bool,
+    /// The slices that the shards have replaced.
+    original_slices: Vec<Slice>,
     /// The slices that no responsive worker holds.
     pending_slices: Vec<Slice>,
     completed_indexes: BTreeSet<u32>,
     /// The longest time from an assignment to its result.
     max_duration: Option<Duration>,
     output: Option<JobOutput>,
+}
+
+impl ScheduledJob {
+    fn needs_slice(&self, slice: Slice) -> bool {
+        self.plan.slices[0].count == slice.count && !self.completed_indexes.contains(&slice.index)
+    }
 }
 
 #[derive(Clone)]
@@ -65,7 +74,8 @@ struct Assignment {
     is_hedged: bool,
     /// Whether the slice became pending again because the worker was unresponsive. The first result counts.
     is_replaced: bool,
-    is_long: bool,
+    /// When the worker first reported the slice as long.
+    long_time: Option<Duration>,
 }
 
 #[derive(Clone, Default)]
@@ -101,6 +111,7 @@ impl Scheduler {
             author: author.into(),
             plan,
             has_started: false,
+            original_slices: Vec::new(),
             pending_slices,
             completed_indexes: BTreeSet::new(),
             max_duration: None,
@@ -146,7 +157,7 @@ impl Scheduler {
         self.background.handle_held_jobs(worker, held);
         self.requeue_slices(worker, |id| held.is_lost(id));
         for &id in &held.long_ids {
-            self.assignments.entry((worker, id)).and_modify(|assignment| assignment.is_long = true);
+            self.assignments.entry((worker, id)).and_modify(|assignment| _ = assignment.long_time.get_or_insert(now));
         }
     }
 
@@ -236,7 +247,7 @@ impl Scheduler {
     /// keeps its slice, so that it does not start again if it was only slow.
     fn update_assignments(&mut self, responsive: &[WorkerId], outputs: &mut Vec<Output>) {
         self.assignments.retain(|&(worker, id), Assignment { rank, slice, is_replaced, .. }| {
-            let Some(job) = self.jobs.get_mut(rank).filter(|job| !job.completed_indexes.contains(&slice.index)) else {
+            let Some(job) = self.jobs.get_mut(rank).filter(|job| job.needs_slice(*slice)) else {
                 outputs.push(Output::Worker(worker, ControllerMessage::CancelJob(id)));
                 return false;
             };
@@ -261,10 +272,11 @@ impl Scheduler {
         responsive: &[WorkerId],
         outputs: &mut Vec<Output>,
     ) {
+        self.split_long_shards(now);
         self.update_assignments(responsive, outputs);
         let mut loads = Loads::default();
-        for (&(worker, _), Assignment { rank, is_long, .. }) in &self.assignments {
-            loads.add_slice(worker, rank.priority, &self.jobs[rank].author, *is_long);
+        for (&(worker, _), Assignment { rank, long_time, .. }) in &self.assignments {
+            loads.add_slice(worker, rank.priority, &self.jobs[rank].author, long_time.is_some());
         }
         let mut assigned = Vec::new();
         let ready_indexes = self.list_ready_indexes(rollouts);
@@ -277,7 +289,8 @@ impl Scheduler {
                     && matches!(job.owner, Owner::Request(_))
                     && let Some(shards) = affinity.list_cached_shards()
                 {
-                    (job.pending_slices, job.plan.slices) = (shards.clone(), shards);
+                    job.pending_slices = shards.clone();
+                    job.original_slices = std::mem::replace(&mut job.plan.slices, shards);
                 }
                 let is_ready = |slice: Slice| ready_indexes.get(&rank).is_none_or(|ready| ready.contains(&slice.index));
                 loads.assign_cached_slices(&mut job.pending_slices, is_ready, &job.author, &affinity)
@@ -321,7 +334,7 @@ impl Scheduler {
         self.next_number += 1;
         self.assignments.insert(
             (worker, self.next_number),
-            Assignment { rank, slice, time: now, is_hedged: false, is_replaced: false, is_long: false },
+            Assignment { rank, slice, time: now, is_hedged: false, is_replaced: false, long_time: None },
         );
         self.jobs[&rank].plan.create_request(worker, self.next_number, rank.priority, slice)
     }
@@ -345,7 +358,7 @@ impl JobPlan {
 fn get_priority(plan: &JobPlan) -> JobPriority {
     match plan.job.task {
         Task::Recheck => JobPriority::Background,
-        Task::Explain(_) => JobPriority::Read,
+        Task::Explain(_) | Task::Compile => JobPriority::Read,
         Task::DryRun { .. } => JobPriority::Verdict,
         Task::Sweep { .. } | Task::FullDiff { .. } => JobPriority::Sweep,
     }

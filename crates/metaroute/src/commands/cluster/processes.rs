@@ -122,6 +122,8 @@ impl Launcher {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["node", "--id", &id.to_string(), "--config"]).arg(&self.config.path);
         command.arg("--data-dir").arg(data_directory).args(self.is_temporary.then_some("--exit-on-eof"));
+        // By default the allocator keeps freed memory for a second: see `journal/verdict-stages.md`.
+        command.env("MIMALLOC_PURGE_DELAY", "20");
         command.stdin(if self.is_temporary { Stdio::piped() } else { Stdio::null() });
         // Its own process group keeps the terminal's signals from the node.
         let child = command.stdout(Stdio::null()).stderr(log).current_dir("/").process_group(0).spawn()?;
