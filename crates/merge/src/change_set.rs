@@ -61,7 +61,7 @@ impl Comparison {
     pub fn from_sources(old: &Sources, new: &Sources) -> Self {
         let mut comparison = Self::default();
         for FileVersions { name, texts } in align_files([old, new]).filter(|file| file.texts[0] != file.texts[1]) {
-            let ChangedRegion { texts, skipped_line_count } = ChangedRegion::find(texts.map(Option::unwrap_or_default));
+            let ChangedRegion { texts, skipped_line_count } = ChangedRegion::find(texts);
             if texts.iter().any(|text| count_lines(text) > MAX_LINE_COUNT) {
                 comparison.is_truncated = true;
                 continue;
@@ -81,7 +81,7 @@ impl Comparison {
 
     pub fn from_inventories(old: &Network, new: &Network) -> Self {
         let mut comparison = Self::default();
-        for (old, new) in old.to_tables().iter().zip(&new.to_tables()) {
+        for (old, new) in old.to_differing_tables(new).iter().zip(&new.to_differing_tables(old)) {
             for sides in align_rows([old, new]).into_iter().filter(|[old, new]| old != new) {
                 for (row, sign) in
                     sides.into_iter().zip(SIGNS).flat_map(|(rows, sign)| rows.into_iter().map(move |row| (row, sign)))

@@ -2,7 +2,7 @@
 
 use imara_diff::{Algorithm, Diff, InternedInput};
 use itertools::Itertools;
-use metaroute_policy::Sources;
+use metaroute_policy::{SourceText, Sources};
 use serde::{Deserialize, Serialize};
 use std::{hash::Hash, ops::Range};
 use utoipa::ToSchema;
@@ -31,16 +31,16 @@ pub struct SourceDiff {
 pub(crate) struct FileVersions<'a, const N: usize> {
     /// `None` for the root.
     pub(crate) name: Option<&'a str>,
-    pub(crate) texts: [Option<&'a str>; N],
+    pub(crate) texts: [Option<&'a SourceText>; N],
 }
 
 /// Lists every file of `policies`, the root first.
 pub(crate) fn align_files<const N: usize>(policies: [&Sources; N]) -> impl Iterator<Item = FileVersions<'_, N>> {
-    let texts = policies.map(|policy| policy.files.get(&policy.root).map(|text| text.as_str()));
+    let texts = policies.map(|policy| policy.files.get(&policy.root));
     let names = policies.into_iter().map(|policy| policy.files.keys().filter(move |name| **name != policy.root));
     let others = names.kmerge().dedup().map(move |name| FileVersions {
         name: Some(name.as_str()),
-        texts: policies.map(|policy| policy.files.get(name).filter(|_| *name != policy.root).map(|text| text.as_str())),
+        texts: policies.map(|policy| policy.files.get(name).filter(|_| *name != policy.root)),
     });
     std::iter::once(FileVersions { name: None, texts }).chain(others)
 }
@@ -66,7 +66,7 @@ impl SourceDiff {
         let mut result = Self::default();
         for FileVersions { name, texts } in files.filter(|file| file.texts[0] != file.texts[1]) {
             result.changed_file_count += 1;
-            let region = ChangedRegion::find(texts.map(Option::unwrap_or_default));
+            let region = ChangedRegion::find(texts);
             let [old_count, new_count] = region.texts.map(count_lines);
             if old_count.max(new_count) > MAX_LINE_COUNT {
                 result.removed_line_count += old_count as u32;
@@ -132,8 +132,9 @@ pub(crate) struct ChangedRegion<'a> {
 }
 
 impl<'a> ChangedRegion<'a> {
-    pub(crate) fn find(texts: [&'a str; 2]) -> Self {
+    pub(crate) fn find(texts: [Option<&'a SourceText>; 2]) -> Self {
         const BLOCK_BYTES: usize = 256;
+        let texts = texts.map(|text| text.map_or("", SourceText::as_str));
         let [old, new] = texts.map(str::as_bytes);
         let count_equal = |(left, right): (&[u8], &[u8])| (left == right).then_some(left.len());
         let prefix: usize = old.chunks(BLOCK_BYTES).zip(new.chunks(BLOCK_BYTES)).map_while(count_equal).sum();

@@ -84,11 +84,16 @@ pub(super) async fn roll_out(
     indexes: Extension<ChunkIndexes>,
     mut request: Input<RolloutRequest>,
 ) -> ApiResult<Response> {
+    static EXPANSIONS: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(2);
+    let is_limited = request.0.policy_patch.is_some() && request.0.is_proved_after_merge();
+    let expansion_permit = if is_limited { EXPANSIONS.acquire().await.ok().map(Into::into) } else { None };
     expand_patch(&plane, indexes.0, request.0.policy_patch.take(), &mut request.0.policy).await?;
     authorize_overrides(&request.0.overrides, &identity, is_undo(&request.0))?;
     operation.override_request_id(&mut request.0.request_id);
     request.0.validate()?;
-    Ok(operation.respond_with(|caller| async move { plane.roll_out(caller, request.0).await }).await)
+    Ok(operation
+        .respond_with(|caller| async move { plane.roll_out(Caller { expansion_permit, ..caller }, request.0).await })
+        .await)
 }
 
 /// The stored verdict of a dry run or rollout

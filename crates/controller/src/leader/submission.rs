@@ -41,11 +41,8 @@ impl Submission {
         // A request without `rollback_inventory` keeps the hash that database formats 1 and 2 stored.
         let content_id =
             if request.rollback_inventory { Blob::encode(&(content, true)) } else { Blob::encode(&content) }.id();
-        // A merge may change the policy, and one proof is enough.
-        let needs_early_check = request.network.is_some()
-            || (request.base.base_version.is_none() && request.base.policy_checkout.is_none());
         let (policy, check) =
-            request.policy.as_ref().filter(|_| needs_early_check).map(check_policy).transpose()?.unzip();
+            request.policy.as_ref().filter(|_| !request.is_proved_after_merge()).map(check_policy).transpose()?.unzip();
         let network = request.network.take().map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
         if let Some((network, policy)) = network.as_ref().zip(policy) {
             network.bind(&policy.program).map_err(ApiError::bad_input)?;

@@ -112,9 +112,10 @@ impl ControlPlane for Service {
         limit_time(request.timeout.to_duration() * phase_count, self.0.verify_policy(&caller, request)).await
     }
 
-    async fn roll_out(&self, caller: Caller, request: RolloutRequest) -> ApiResult<Verdict> {
+    async fn roll_out(&self, mut caller: Caller, request: RolloutRequest) -> ApiResult<Verdict> {
         let (author, committed) = (caller.name.clone(), self.0.get_state().get_committed_policy());
         let write = Write::RollOut(run_computation(|| Submission::prepare(author, request, committed)).await?.into());
+        caller.expansion_permit = None;
         expect_variant!(Response::Verdict, self.write_state(&caller, write).await?)
     }
 

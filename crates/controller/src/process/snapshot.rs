@@ -32,7 +32,7 @@ impl Snapshot {
     pub(super) fn resolve_edit(&self, edit: Edit) -> ApiResult<ResolvedEdit> {
         let history = HistoryReader { environment: &self.controller, state: &self.state };
         let merged = edit.merge_into(history, self.intent.version)?;
-        let verdict = merged.prove_policy(history, None)?;
+        let verdict = merged.prove_policy(history)?;
         Ok(ResolvedEdit { policy: merged.policy.load_value()?.clone(), inventory: merged.inventory, verdict })
     }
 }

@@ -9,7 +9,7 @@ use metaroute_merge::SourceDiff;
 use metaroute_policy::Sources;
 use metaroute_protocol::{Blob, BlobId, Bytes, Verdict, VerdictState};
 
-use super::{Content, Edit, QueuedPolicy};
+use super::{Content, Edit};
 use crate::history::{EditRecord, HistoryReader, format_edit_key, format_inventory_key};
 use crate::state::encode_json;
 
@@ -59,25 +59,22 @@ impl Resolution {
 
 impl MergedEdit {
     /// Returns the verdict before the dry run. It fails with `BadInput` if the submitted policy does not compile.
-    pub(crate) fn prove_policy(&self, history: HistoryReader, queued: Option<&QueuedPolicy>) -> ApiResult<Verdict> {
+    pub(crate) fn prove_policy(&self, history: HistoryReader) -> ApiResult<Verdict> {
         let policy = self.policy.load_value()?;
-        let Verdict { state, reason, policy_name, properties, culprit, witness, .. } =
-            self.check_result(history, queued)?;
+        let Verdict { state, reason, policy_name, properties, culprit, witness, .. } = self.check_result(history)?;
         let source_diff = Some(SourceDiff::compute(&self.old_policy, policy));
         let mut verdict =
             Verdict { state, reason, policy_name, properties, culprit, witness, source_diff, ..self.summary.clone() };
         if verdict.base_version > 0 && state == VerdictState::Passed {
-            // Once both policies are proved, the comparison compiles neither again.
-            self.edit.queued_policy.as_ref().map(|parent| parent.check_policy());
             verdict.incompatibility = describe_incompatibility(policy, &self.old_policy)?;
             verdict.is_compatible = verdict.incompatibility.is_none();
         }
         Ok(verdict)
     }
 
-    /// As [`Self::prove_policy`] for a rollout, whose merged policy is `queued`.
-    pub(crate) fn prove_rollout(&self, history: HistoryReader, queued: &QueuedPolicy) -> ApiResult<Resolution> {
-        let (verdict, is_bad_input) = match self.prove_policy(history, Some(queued)) {
+    /// As [`Self::prove_policy`] for a rollout.
+    pub(crate) fn prove_rollout(&self, history: HistoryReader) -> ApiResult<Resolution> {
+        let (verdict, is_bad_input) = match self.prove_policy(history) {
             Err(error) if error.kind == ErrorKind::BadInput => {
                 (Verdict { reason: Some(error.message), ..self.summary.clone() }, true)
             }
@@ -108,9 +105,9 @@ impl MergedEdit {
     }
 
     /// Proves the merged policy. Only after a failure is the submitted one checked too, since its errors come first.
-    fn check_result(&self, history: HistoryReader, queued: Option<&QueuedPolicy>) -> ApiResult<Verdict> {
+    fn check_result(&self, history: HistoryReader) -> ApiResult<Verdict> {
         let (policy, newest) = (self.policy.load_value()?, self.summary.base_version);
-        let check_merged = || queued.map_or_else(|| Ok(check_policy(policy)?.1), QueuedPolicy::check_policy);
+        let check_merged = || check_policy(policy).map(|(_, verdict)| verdict);
         let merged = match (self.is_merged && self.refusal.is_none()).then(check_merged) {
             Some(Ok(verdict)) if verdict.state == VerdictState::Passed => return Ok(verdict),
             merged => merged,

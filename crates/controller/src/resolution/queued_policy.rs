@@ -1,10 +1,10 @@
 //! The policy of a rollout in progress.
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 
-use metaroute_api::{ApiError, ApiResult, check_policy};
+use metaroute_api::{ApiError, ApiResult};
 use metaroute_policy::Sources;
-use metaroute_protocol::{Blob, BlobId, BlobPatch, Bytes, Verdict};
+use metaroute_protocol::{Blob, BlobId, BlobPatch, Bytes};
 
 use super::Content;
 use crate::history::decode_blob;
@@ -18,7 +18,6 @@ pub(crate) struct QueuedPolicy {
     pub(crate) patch: Option<BlobPatch>,
     /// Set while anything else holds the decoded policy.
     sources: Weak<Sources>,
-    check: OnceLock<ApiResult<Verdict>>,
 }
 
 impl QueuedPolicy {
@@ -29,7 +28,7 @@ impl QueuedPolicy {
     }
 
     pub(crate) fn from_patch(blob: Blob, patch: Option<BlobPatch>) -> Self {
-        Self { blob, patch, sources: Weak::new(), check: OnceLock::new() }
+        Self { blob, patch, sources: Weak::new() }
     }
 
     pub(crate) fn id(&self) -> BlobId {
@@ -37,11 +36,17 @@ impl QueuedPolicy {
     }
 
     pub(crate) fn load_sources(&self) -> ApiResult<Arc<Sources>> {
-        match (self.sources.upgrade(), &self.patch) {
-            (Some(sources), _) => Ok(sources),
-            (None, Some(patch)) => postcard::from_bytes(&self.apply_patch(patch)?).map_err(ApiError::internal),
-            (None, None) => decode_blob::<Sources>(&self.blob).map(Arc::new),
+        if let Some(sources) = self.sources.upgrade() {
+            return Ok(sources);
         }
+        let committed: Sources = decode_blob(&self.blob)?;
+        let Some(patch) = &self.patch else { return Ok(committed.into()) };
+        let mut sources: Sources = postcard::from_bytes(&self.apply_patch(patch)?).map_err(ApiError::internal)?;
+        // A shared text is compared and compiled in constant time.
+        for (name, text) in &mut sources.files {
+            committed.files.get(name).filter(|shared| *shared == text).inspect(|shared| text.clone_from(shared));
+        }
+        Ok(sources.into())
     }
 
     pub(crate) fn load_blob(&self, state: &State) -> ApiResult<Blob> {
@@ -58,11 +63,6 @@ impl QueuedPolicy {
             Some(BlobPatch { reference, blob }) => Some(Change::PatchBlob { reference, patch: blob }),
             None => Some(Change::InsertBlob(self.load_blob(state)?)),
         })
-    }
-
-    /// Compiles and proves the policy once. A concurrent call waits for that.
-    pub(super) fn check_policy(&self) -> ApiResult<Verdict> {
-        self.check.get_or_init(|| Ok(check_policy(&*self.load_sources()?)?.1)).clone()
     }
 
     fn apply_patch(&self, patch: &BlobPatch) -> ApiResult<Bytes> {

@@ -23,7 +23,7 @@ use elision::Elision;
 use exclusion::Definitions;
 use itertools::Itertools;
 use merger::{BASE, DEPLOYED, LOCAL, Merger, Output};
-use metaroute_policy::Sources;
+use metaroute_policy::{SourceText, Sources};
 use std::collections::BTreeMap;
 use tree::Tree;
 
@@ -75,23 +75,25 @@ pub fn merge_sources(base: &Sources, local: &Sources, deployed: &Sources) -> Mer
         let text = match (merge_value(texts), texts) {
             (Some(None), _) => None,
             (_, [Some(base), Some(local), Some(deployed)]) if base != local && base != deployed => {
-                Some(merger.merge_file(file, kind, [base, local, deployed]).unwrap_or_else(|conflict| {
-                    merger.conflicts.extend((local != deployed).then_some(conflict));
-                    local.to_owned()
-                }))
+                Some(merger.merge_file(file, kind, [base, local, deployed]).map(SourceText::from).unwrap_or_else(
+                    |conflict| {
+                        merger.conflicts.extend((local != deployed).then_some(conflict));
+                        local.clone()
+                    },
+                ))
             }
-            (Some(text), _) if !files.contains_key(file) => text.map(str::to_owned),
+            (Some(text), _) if !files.contains_key(file) => text.cloned(),
             _ => {
                 let [_, local, deployed] = texts.map(|text| Some(Excerpt::from_offset(text?, 0)));
                 merger.conflicts.push(Conflict { file: file.to_owned(), local, deployed });
-                texts[LOCAL].map(str::to_owned)
+                texts[LOCAL].cloned()
             }
         };
         files.extend(text.map(|text| (file.to_owned(), text)));
     }
     merger.report_moved_removals(&versions, &local.root);
     merger.conflicts.truncate(MAX_CONFLICT_COUNT);
-    Merge { result: Sources::new(&local.root, files), conflicts: merger.conflicts }
+    Merge { result: Sources::from_texts(&local.root, files), conflicts: merger.conflicts }
 }
 
 impl PolicyMerger<'_> {

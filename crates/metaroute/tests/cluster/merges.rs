@@ -1,7 +1,7 @@
 //! Concurrent edits: `pull`, bases, merges, conflicts, and stored inventories.
 
 use crate::common::Arguments;
-use crate::fixture::{TestCluster, assert_contains, send_request};
+use crate::fixture::{TestCluster, assert_contains, kill_nodes, send_request};
 use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -259,4 +259,22 @@ fn the_api_normalizes_line_ends_and_refuses_an_edit_of_an_unused_file() {
     assert_eq!(roll_out("first", "a::/16")["state"], "deployed");
     assert_eq!(read_newest(&cluster), POLICY);
     assert_contains(&roll_out("second", "b::/16")["reason"], "no longer uses unused.txt");
+}
+
+#[test]
+fn edits_of_a_large_policy_keep_their_errors_and_survive_a_restart() {
+    let cluster = start_cluster();
+    let padding: String = (0..8000).map(|index| format!("let constant_{index} = {index}\n")).collect();
+    cluster.run_json(0, &[&"rollout", &cluster.write_file("p.mr", &format!("{POLICY}{padding}"))]);
+    let [ada, bob] = ["ada", "bob"].map(|name| Engineer::new(&cluster, name));
+    ada.roll_out_edit(0, "policy p", "let first = 1\npolicy p");
+    // The position is that in the author's file, not in the merged one.
+    assert_contains(bob.roll_out_edit(2, "add 1", "add missing"), "p.mr:1:");
+    assert_eq!(bob.roll_out_edit(1, "add missing", "keep")["culprit"]["line"], 1);
+    bob.roll_out_edit(0, "keep", "add 2");
+
+    kill_nodes(&cluster.list_nodes());
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    ada.roll_out_edit(0, "= 4000", "= 1");
+    assert_eq!(read_newest(&cluster), fs::read_to_string(&ada.policy).unwrap().replace("add 1", "add 2"));
 }

@@ -128,6 +128,13 @@ pub struct RolloutRequest {
     pub timeout: Timeout,
 }
 
+impl RolloutRequest {
+    /// Whether the policy is queued without a proof, because a merge may change it and one proof is enough.
+    pub fn is_proved_after_merge(&self) -> bool {
+        self.network.is_none() && (self.base.base_version.is_some() || self.base.policy_checkout.is_some())
+    }
+}
+
 /// Events to apply to the running network, durably and all or none.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]

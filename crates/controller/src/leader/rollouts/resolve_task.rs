@@ -47,7 +47,7 @@ impl ResolveTask {
         let history = HistoryReader { environment, state: &self.state };
         let result = match self.merge.clone() {
             Some(Merge { edit, policy }) => {
-                edit.prove_rollout(history, &policy).map(|resolution| ResolveOutput::Proved(policy, resolution.into()))
+                edit.prove_rollout(history).map(|resolution| ResolveOutput::Proved(policy, resolution.into()))
             }
             None => self.merge_edit(history).map(ResolveOutput::Merged),
         };
