@@ -15,6 +15,26 @@ Each edit of a burst was verified twice (when queued, and at its turn), and then
 
 A version number names one policy. A member that times out changes the policies behind it, so the batch takes new numbers.
 
+## Bursts that cost one pass
+
+Twenty concurrent edits of a policy of 2,700 rules on `transit` took 24 s with 8 workers on 8 cores. One of them reranks every
+route. Each figure is one run, and other parts got faster between them, so the gains are not separate.
+
+| cause | change |
+|---|---|
+| Each edit was proved when submitted and again after its merge, and the next merge waited for that proof. | The merge and the proof are two tasks. The submitted text is checked only if the merged one fails, so errors keep the author's line numbers. |
+| Each policy entered the log whole, twice, and the leader held two copies for each queued edit. | Submissions, reservations and queued policies are patches of a committed policy. |
+| Two jobs ran at once on a worker, on shards that four workers shared, and a warm-up reset the base. Each derived the previous edit's result again. | Each slice runs the chain in order, and warm-ups wait. |
+| The first verified edit was prepared at once, and its prepare slowed the dry runs behind it. | A batch waits while the chain grows. |
+
+The burst then took 10.3 s in two batches, of which 6.4 s was the prepare of the reranking. One edit took 0.24 to 0.46 s instead
+of 0.8 to 1.0 s. One job for the whole chain was not built: it would save a round trip for each edit, but a refusal would
+discard the rest of the job, and no dry run could start before the last proof.
+
+Wrong guess: that a queued policy can be a patch of the newest version. In a long chain that base was gone at the reservation,
+so whole policies of 31 MB entered the log again, and each queued edit kept another version in memory. The leader reached
+2.2 GiB. The outline of a large root file was also rebuilt for each edit whose file had another name.
+
 ## Checks
 
 The model of three edits with three independent workers did not finish in 6 minutes on a busy machine. With only one worker's

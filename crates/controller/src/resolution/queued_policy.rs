@@ -58,11 +58,18 @@ impl QueuedPolicy {
 
     /// Returns the change that adds the policy to the blobs of `state`, unless they have it.
     pub(crate) fn plan_insertion(&self, state: &State) -> ApiResult<Option<Change>> {
-        Ok(match self.patch.clone().filter(|patch| state.blobs.contains(patch.reference.old)) {
-            _ if state.blobs.contains(self.id()) => None,
-            Some(BlobPatch { reference, blob }) => Some(Change::PatchBlob { reference, patch: blob }),
-            None => Some(Change::InsertBlob(self.load_blob(state)?)),
-        })
+        let patch = match &self.patch {
+            _ if state.blobs.contains(self.id()) => return Ok(None),
+            Some(patch) if !state.blobs.contains(patch.reference.old) => {
+                let blob = self.load_blob(state)?;
+                state.get_committed_policy().and_then(|committed| BlobPatch::compute(&committed, &blob))
+            }
+            patch => patch.clone(),
+        };
+        Ok(Some(match patch {
+            Some(BlobPatch { reference, blob }) => Change::PatchBlob { reference, patch: blob },
+            None => Change::InsertBlob(self.load_blob(state)?),
+        }))
     }
 
     fn apply_patch(&self, patch: &BlobPatch) -> ApiResult<Bytes> {

@@ -9,11 +9,16 @@ use metaroute_policy::syntax::{self, TokenKind};
 impl<'a> Tree<'a> {
     /// Returns `None` if `text` has a syntax error.
     pub(super) fn parse(text: &'a str, is_prefix_file: bool) -> Option<Self> {
+        Self::parse_large_nodes(text, is_prefix_file, 0)
+    }
+
+    pub(super) fn parse_large_nodes(text: &'a str, is_prefix_file: bool, min_parent_bytes: usize) -> Option<Self> {
         let module = match is_prefix_file {
             true => syntax::parse_prefix_file(text).map(|_| None),
             false => syntax::parse_module(text).map(Some),
         }?;
-        let mut tree = Self { text, tokens: syntax::list_tokens(text).collect(), root: Node::default() };
+        let mut tree =
+            Self { text, tokens: syntax::list_tokens(text).collect(), root: Node::default(), min_parent_bytes };
         let mut root = module.map_or_else(|| tree.build_prefix_file(), |module| tree.build_module(&module));
         tree.attach_comments(&mut root);
         tree.root = root;
@@ -60,6 +65,7 @@ impl<'a> Tree<'a> {
             build_bracketed(ListKind::Set, self.find_token(start.., "{"), rows.collect())
         };
         let children = match &expression.kind {
+            _ if expression.span.range().len() < self.min_parent_bytes => Vec::new(),
             ExprKind::Error
             | ExprKind::Integer(_)
             | ExprKind::Symbol(_)

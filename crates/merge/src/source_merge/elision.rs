@@ -4,9 +4,9 @@
 //! between its first and its last are replaced by a comment. The grammar is context-free, so if those two still parse as
 //! neighbors in the same kind of list, the elided items belong between them.
 
+use super::FileKind;
 use super::tree::{Kind, Node, Tree};
-use super::{FileKind, parse_file};
-use crate::source_diff::count_lines;
+use crate::source_diff::{MAX_LINE_COUNT, count_lines};
 use itertools::Itertools;
 use memchr::memmem;
 use quick_cache::sync::Cache;
@@ -17,6 +17,8 @@ use std::sync::{Arc, LazyLock};
 /// The size of a run. Tests use short ones.
 const RUN_BYTES: usize = if cfg!(test) { 64 } else { 4 << 10 };
 const MIN_FILE_BYTES: usize = 8 * RUN_BYTES;
+/// A larger item has runs of its own.
+const MAX_ITEM_BYTES: usize = 32 * RUN_BYTES;
 /// A run is found by this many of its first bytes.
 const SEARCH_KEY_BYTES: usize = 128;
 /// The search for runs ends once it has read each version this many times.
@@ -24,7 +26,7 @@ const MAX_SCAN_COUNT: usize = 64;
 /// How far a run is searched for beyond the position that the previous run implies.
 const MAX_SHIFT_BYTES: usize = 1 << 20;
 
-/// By file name.
+/// By file name, which is empty for the root.
 static OUTLINES: LazyLock<Cache<String, Arc<Outline>>> = LazyLock::new(|| Cache::new(4));
 
 /// Some version of a file, with its runs in order. Consecutive runs of one list share an item.
@@ -55,7 +57,7 @@ pub(super) struct Elision {
 impl Elision {
     /// Returns `None` if the file is small or has a syntax error.
     pub(super) fn compute(name: &str, kind: FileKind, texts: [&str; 3]) -> Option<Self> {
-        let base = Some(texts[0]).filter(|base| base.len() >= MIN_FILE_BYTES)?;
+        let base = Some(texts[0]).filter(|base| base.len() >= MIN_FILE_BYTES && count_lines(base) <= MAX_LINE_COUNT)?;
         let load_outline =
             || OUTLINES.get_or_insert_with(name, || Outline::build(kind, base).map(Arc::new).ok_or(())).ok();
         let elision = Self::from_outline(load_outline()?, texts);
@@ -137,7 +139,8 @@ impl Run {
 
 impl Outline {
     fn build(kind: FileKind, text: &str) -> Option<Self> {
-        let (tree, mut runs) = (parse_file(kind, text)?, Vec::new());
+        let (tree, mut runs) =
+            (Tree::parse_large_nodes(text, kind == FileKind::PrefixFile, MAX_ITEM_BYTES)?, Vec::new());
         collect_runs(&tree, &tree.root, &mut runs);
         let (mut offset, mut line) = (0, 0);
         let mut find_line = |next_offset| {
@@ -173,7 +176,7 @@ fn collect_runs(tree: &Tree, node: &Node, runs: &mut Vec<Run>) {
     let get_start = |index: usize| tree.get_offset(node.children[index].tokens.start);
     let mut first = 0;
     for (index, child) in node.children.iter().enumerate() {
-        if !node.is_list() || tree.get_text(&child.tokens).len() >= 4 * MIN_FILE_BYTES {
+        if !node.is_list() || tree.get_text(&child.tokens).len() >= MAX_ITEM_BYTES {
             collect_runs(tree, child, runs);
             first = index + 1;
         } else if index >= first + 2 && get_start(index) - get_start(first) >= RUN_BYTES {

@@ -60,6 +60,7 @@ struct FileMerge {
 }
 
 struct PolicyMerger<'a> {
+    root: &'a str,
     definitions: Definitions<'a>,
     conflicts: Vec<Conflict>,
     common_removals: Vec<String>,
@@ -68,7 +69,8 @@ struct PolicyMerger<'a> {
 /// Applies the edit from `base` to `local` to `deployed`. The root file has the name that it has in `local`.
 pub fn merge_sources(base: &Sources, local: &Sources, deployed: &Sources) -> Merge<Sources> {
     let definitions = Definitions::new([local, deployed]);
-    let mut merger = PolicyMerger { definitions, conflicts: Vec::new(), common_removals: Vec::new() };
+    let mut merger =
+        PolicyMerger { root: &local.root, definitions, conflicts: Vec::new(), common_removals: Vec::new() };
     let (versions, mut files) = (align_files([base, local, deployed]).collect_vec(), BTreeMap::new());
     for &FileVersions { name, texts } in &versions {
         let (file, kind) = (name.unwrap_or(&local.root), name.map_or(FileKind::Module, classify_file));
@@ -91,7 +93,7 @@ pub fn merge_sources(base: &Sources, local: &Sources, deployed: &Sources) -> Mer
         };
         files.extend(text.map(|text| (file.to_owned(), text)));
     }
-    merger.report_moved_removals(&versions, &local.root);
+    merger.report_moved_removals(&versions);
     merger.conflicts.truncate(MAX_CONFLICT_COUNT);
     Merge { result: Sources::from_texts(&local.root, files), conflicts: merger.conflicts }
 }
@@ -111,7 +113,9 @@ impl PolicyMerger<'_> {
             let merge = elision.is_valid(&trees).then(|| self.merge_trees(file, kind, &trees))??;
             Some(FileMerge { text: elision.restore_runs(&merge.text)?, ..merge })
         };
-        let merge = match Elision::compute(file, kind, texts).and_then(merge_shortened) {
+        let merge = match Elision::compute(if file == self.root { "" } else { file }, kind, texts)
+            .and_then(merge_shortened)
+        {
             Some(merge) => merge,
             None => {
                 let trees = parse_versions(kind, texts).ok_or_else(|| {
@@ -145,7 +149,8 @@ impl PolicyMerger<'_> {
     }
 
     /// Reports each item that both sides removed from a list, and that a side inserted into another, in any file.
-    fn report_moved_removals(&mut self, versions: &[FileVersions<3>], root: &str) {
+    fn report_moved_removals(&mut self, versions: &[FileVersions<3>]) {
+        let root = self.root;
         if self.common_removals.is_empty() || versions.iter().all(|file| file.texts[LOCAL] == file.texts[DEPLOYED]) {
             return;
         }

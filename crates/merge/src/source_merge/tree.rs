@@ -13,6 +13,8 @@ pub(super) struct Tree<'a> {
     /// Includes comments. The white space before a token belongs to it.
     pub(super) tokens: Vec<Token>,
     pub(super) root: Node,
+    /// A shorter expression has no children.
+    pub(super) min_parent_bytes: usize,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -73,7 +73,9 @@ impl ResolveTask {
             is_dry_run: false,
         };
         let edit = edit.merge_into(history, self.state.get_committed_version())?;
-        let policy = QueuedPolicy::new(&edit.policy, self.state.get_committed_policy())?;
+        // The state keeps the base of the submitted patch anyway, and a burst shares it.
+        let committed = rollout.sources_patch.and_then(|reference| self.state.blobs.get(reference.old));
+        let policy = QueuedPolicy::new(&edit.policy, committed.or(self.state.get_committed_policy()))?;
         Ok(Merge { edit: edit.into(), policy: policy.into() })
     }
 }
