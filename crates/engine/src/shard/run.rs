@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 /// because each turn costs a message for each peer.
 const GROUP_BYTES_PER_SHARD: usize = 768 << 10;
 const MIN_GROUP_BYTES: usize = 6 << 20;
-const MAX_GROUP_BYTES: usize = 24 << 20;
+const MAX_GROUP_BYTES: usize = 48 << 20;
 /// Bounds the messages of shards that have few routers and many peers.
 const MAX_BLOCKS_PER_GROUP: usize = 32;
 

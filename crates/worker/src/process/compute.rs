@@ -13,7 +13,8 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::mpsc;
 
 use super::metrics::METRICS;
-use crate::{Input, Pool, Routing, RoutingInput, TaskId, TaskRunner, WorkerOptions, WorkerTask};
+use super::pacing::MessagePacer;
+use crate::{Input, Pool, Routing, RoutingInput, RoutingOutput, TaskId, TaskRunner, WorkerOptions, WorkerTask};
 
 /// Workers on one machine together get this many threads for each core in a pool, because their loads are uneven.
 const THREADS_PER_CORE: usize = 2;
@@ -142,10 +143,11 @@ fn lower_thread_priority(increment: i32) {
 }
 
 fn run_routing(mut routing: Routing, mut inputs: mpsc::UnboundedReceiver<RoutingInput>, outputs: &mpsc::Sender<Input>) {
-    let start_time = Instant::now();
+    let (start_time, mut pacer) = (Instant::now(), MessagePacer::default());
     while let Some(input) = inputs.blocking_recv() {
         routing.handle_input(input);
         loop {
+            std::thread::sleep(pacer.get_delay(start_time.elapsed()));
             while let Ok(input) = inputs.try_recv() {
                 routing.handle_input(input);
             }
@@ -153,6 +155,9 @@ fn run_routing(mut routing: Routing, mut inputs: mpsc::UnboundedReceiver<Routing
                 break;
             }
             while let Some(output) = routing.poll_output() {
+                if let RoutingOutput::Message { peer, .. } = output {
+                    pacer.record_message(start_time.elapsed(), peer);
+                }
                 if outputs.blocking_send(Input::Routing(output)).is_err() {
                     return;
                 }

@@ -3,6 +3,7 @@
 mod compute;
 mod connections;
 mod metrics;
+mod pacing;
 mod reader;
 mod storage;
 
