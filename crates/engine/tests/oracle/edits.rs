@@ -106,6 +106,40 @@ fn each_edit_that_removes_the_last_test_of_a_tag_matches_the_oracle() {
     });
 }
 
+/// These rules overlap on most routes, which random ones seldom do. Tag 1 is originated, 2 is inserted, and 3 is removed.
+#[test]
+fn each_edit_between_two_orders_of_overlapping_rules_matches_the_oracle() {
+    let rules = [
+        "route.marks has 1 and link.cost > 5 then add 1",
+        "route.marks has 2 and link.cost > 2 then add 2",
+        "not route.marks has 3 then add 30",
+        "prefix in [10.0.0.0/8] and link.cost < 8 then add 20",
+    ];
+    let create_policy = |rules: Vec<&str>| {
+        let chain: String = rules.iter().map(|rule| format!("if {rule} else ")).collect();
+        Arc::new(compile_policy(&format!(
+            "attribute link.cost: 1..9
+            let marks = tags(0..9, rank = none) {{
+              originate {{1, 3}}  extend if link.cost < 3 then insert 2 else if link.cost < 5 then remove 3 else keep }}
+            policy marked = lex(distance(max = 9999) {{ originate 0  extend {chain} add link.cost }}, marks)"
+        )))
+    };
+    let policies = (0..3).flat_map(|length| rules.into_iter().permutations(length)).map(create_policy).collect_vec();
+    for_each_seed(4, |seed| {
+        let (rng, routers) = (&mut create_rng(seed), (0..16).map(|router| format!("n{router}")).join("\n"));
+        let format_link = |(router, step)| format!("n{router},n{},{}", (router + step) % 16, rng.random_range(1..=9));
+        let links = itertools::iproduct!(0..16, [1, 5]).map(format_link).join("\n");
+        let files = [format!("name\n{routers}"), format!("router,neighbor,cost\n{links}")];
+        let network = Network::from_csv(&files[0], &files[1], "prefix,router\n10.0.0.0/8,n0\n11.0.0.0/8,n7").unwrap();
+        for old in &policies {
+            let before = converge_simulation(old, &network);
+            for new in &policies {
+                assert_stable_state(&apply_model(&before, derive_model(&before, new, &network)));
+            }
+        }
+    });
+}
+
 fn apply_denial(simulation: &Simulation, condition: &str) -> Simulation {
     let source =
         RASMARK.replace("policy rasmark = ", "policy rasmark = filter(") + &format!(") {{ deny {condition} }}");
