@@ -27,6 +27,7 @@ not the aim:
 A lost worker is not in the model, so its paths cannot be recognized in that way. The workers then start from empty tables.
 The earlier repair had cost about as much (6.4 against 5.9 core-seconds on `carrier`), and dropping it removed the
 resynchronization of sessions. A convergence is now a transaction: an abandoned view leaves the last stable state as it was.
+That broke P2 at the target size, and was replaced: see [shard-repair.md](shard-repair.md).
 
 ## Asynchronous exchange against lockstep rounds
 

@@ -1,0 +1,74 @@
+# Recovery as a repair
+
+## Problem
+
+At the target size, `audit` answered 113 s after a worker was killed, where P2 allows 90 s. A lost worker was not in the model,
+so all workers started from empty tables, and did so again when it returned or when another failed. Any other change restored
+and audited a worker's whole partition in each block that it touched: one backbone link cost three times a whole `simulate`.
+
+## Design
+
+| question | choice | rejected |
+|---|---|---|
+| Who knows which paths a lost worker has broken? | Everyone. The missing sessions are merged along the spanning tree, and count as failed links. | Only its neighbors. The others would explore stale paths until the withdrawals arrive. |
+| What survives a view? | Each closed block, tagged with its run. Peers exchange the tags, and advertise a block again where they differ. | One agreed state for all. A close that is in transit when a worker fails makes that impossible. |
+| What happens to the routes of a restarted peer? | They stay until its first message replaces them, and it listens to all peers before it selects. | Dropping them at once, which pays for a failure and a return. |
+| Which classes share a block? | A function of the classes and the placement, cut into segments by content. | The learned order of a simulation. It depends on history, and one new class shifts every later lane. |
+| How is a block stored? | For each selected candidate, the mask of its lanes. | A table for each class, which costs 32 searches for each router that a repair reads. |
+
+Sending only slots, and recomputing all weights at the receiver, was estimated on paper. Each of 95 sessions would repeat the
+backbone, so it would save no bytes with many workers, and would cost three times the processor time.
+
+A comparison of weight layouts between workers was built and deleted. A derived model now has the layout of a new one.
+
+## Roofline
+
+For `transit` with 2,700 rules and 8 workers, from empty tables. It has 17,600 classes in 560 blocks, and 35,000 link directions.
+
+| | floor | measured |
+|---|---|---|
+| core-seconds | 8.2, those of `simulate` | 36; 60 before |
+| link extensions for each block | 3.3 passes, as in `simulate` | 3.9 passes |
+| bytes | each final advertisement once: at most 1,150 exports for each worker and class, of which the policy passes a small part | 1.0 GB: 2,200 advertisements for each class, at 26 bytes |
+| messages | one for each ordered pair of workers and turn. A window of open blocks needs about 50 turns: two phases, each with the longest path in workers and its acknowledgments. That is 50,000. | 62,000 |
+
+At the target size with 16 workers, `simulate` takes 200 core-seconds, and the workers send 10 GB.
+
+The processor time is far above its floor although the passes are not. The profile is flat: the protocol has about a third, and
+the export filter, encoding, the path checks and the checksums have 2 to 5% each. A worker also visits a block 35 times, and
+its rows have left the cache each time.
+
+Messages cost more than bytes. On 96 one-core virtual machines, a packet took about 100 µs. With a message for each group, peer
+and acknowledgment, packets of 1.2 KB took 87% of each core, and the first version was not prepared in 100 s. So groups now grow
+with the number of workers, a turn sends one message to each peer, and a worker with many peers limits its rate.
+
+## Steps
+
+`cargo run --release --example benchmark_convergence`, on one block in 16 of that network. The counts are thousands of link
+extensions, without those that learn the schedule. Times were too noisy to compare, on a machine with a load of 30.
+
+| | from empty tables | a worker is lost | it returns |
+|---|---|---|---|
+| one phase | 7,860 + 570 reselections; 73 MB | 1,560 + 660; 10 MB | 2,490 + 300; 26 MB |
+| **the transit routers first** | 4,840 + 50; 59 MB | 1,060 + 500; 8 MB | 1,950 + 210; 25 MB |
+
+One message for each turn took the messages from 5,500 to 3,900, with one phase. The second phase added 300.
+
+## Wrong guesses
+
+- That a repair would cost in proportion to its routes. The loss of one worker in 8 sends a seventh of the bytes of a run from
+  empty tables, but takes 32 of its 36 core-seconds. Some lane changes at most routers of each block, a router costs the same
+  for one lane as for 32, and all its neighbors must be restored and checked. A drain takes a sixth of that, and a link's metric
+  under a twentieth.
+- That random tests covered the lazy repair. The check for stale paths read the weight of an advertisement that had not been
+  restored. A new block has no routes there, which is harmless, and the test driver never reused a block. The audit found it in the
+  first run at full size. The driver now reuses them.
+- That priorities alone let events starve a rollout. An event also waited only for half of its own timeout, and then restarted
+  the dry run. It now fails instead, without being stored.
+
+## Left
+
+- A change that touches one lane in many blocks is not packed into full blocks.
+- Heartbeats to 95 peers are about 760 packets a second each way, even on an idle worker.
+- Acknowledgments are not delayed to join later updates.
+- Other routers or links in the inventory, and another placement, still start from empty tables.
