@@ -16,7 +16,7 @@ type State = (usize, u64, u64);
 /// The links that are up, with each link that has no trigger contracted. A node is typically a region.
 pub(super) struct AlternativeGraph {
     /// The node of each router.
-    nodes: Vec<usize>,
+    nodes: Vec<u32>,
     /// For each node: the nodes that learn from it, with the transit triggers and the valley triggers.
     edges: Vec<Vec<(usize, [Triggers; 2])>>,
     /// For the nodes with the most edges, by the values of the two sequences: the nodes that paths from there reach.
@@ -57,15 +57,20 @@ impl AlternativeGraph {
             edges[sender].push((receiver, triggers));
         }
         let hubs = (0..node_count).k_largest_by_key(HUB_COUNT, |&node| edges[node].len());
-        Self { hubs: hubs.map(|node| (node, Default::default())).collect(), nodes, edges }
+        Self {
+            hubs: hubs.map(|node| (node, Default::default())).collect(),
+            nodes: nodes.iter().map(|&node| node as u32).collect(),
+            edges,
+        }
     }
 
     /// Returns a predicate: whether a router has a path to one of `origins` with neither forbidden sequence.
     pub(super) fn find_alternatives(&self, origins: &[Origin]) -> impl Fn(RouterId) -> bool {
-        let starts =
-            origins.iter().map(|origin| (self.nodes[origin.router as usize], 0, u64::from(origin.is_upstream)));
+        let starts = origins
+            .iter()
+            .map(|origin| (self.nodes[origin.router as usize] as usize, 0, u64::from(origin.is_upstream)));
         let reached = self.find_reachable_nodes(starts.collect(), true);
-        move |router| reached.contains(self.nodes[router as usize])
+        move |router| reached.contains(self.nodes[router as usize] as usize)
     }
 
     fn find_reachable_nodes(&self, mut stack: Vec<State>, uses_hubs: bool) -> FixedBitSet {

@@ -15,6 +15,8 @@ pub(crate) struct CheckDifference {
     pub(crate) routers: FixedBitSet,
     /// The arcs of the changed network that are new, or that a measure reads differently.
     pub(crate) arcs: FixedBitSet,
+    /// `routers` and the receivers of `arcs`.
+    pub(crate) candidates: Vec<RouterId>,
     /// Whether the two networks differ in more than their destinations.
     pub(crate) has_other_topology: bool,
 }
@@ -56,7 +58,9 @@ impl CheckDifference {
             })
             .map(|arc| arc as usize)
             .collect();
-        Some(Self { has_other_topology: !(pair.has_same_ids && routers.is_clear() && arcs.is_clear()), routers, arcs })
+        let receivers = arcs.ones().map(|arc| network.get_receiver(arc as ArcId));
+        let candidates = routers.ones().map(|router| router as RouterId).chain(receivers).unique().collect_vec();
+        Some(Self { has_other_topology: !pair.has_same_ids || !candidates.is_empty(), routers, arcs, candidates })
     }
 }
 

@@ -15,6 +15,9 @@ const DROPPED_BIT: RouterId = 1 << (RouterId::BITS - 1);
 const PROHIBITED: ArcId = ArcId::MAX;
 const ORIGINATED: ArcId = ArcId::MAX - 1;
 
+/// Looking up the path of one router costs as much as decoding about this many routers of a whole table.
+const DECODED_ROUTERS_PER_LOOKUP: usize = 32;
+
 /// A selection with its sender, which is the router itself if the selection is not learned.
 #[derive(Clone, Copy, Default)]
 struct Edge {
@@ -109,6 +112,9 @@ impl PathForest {
         }
         self.order.drain(..).for_each(|router| self.endpoints[router as usize] = NOT_LOADED);
         self.is_decoded = false;
+        if routers.len() > self.endpoints.len().div_ceil(DECODED_ROUTERS_PER_LOOKUP) && !forwarding.tables.is_empty() {
+            self.decode_table(forwarding);
+        }
         self.add_paths(forwarding, routers);
     }
 

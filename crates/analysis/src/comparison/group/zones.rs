@@ -13,7 +13,7 @@ use crate::forwarding::{Forwarding, Origin};
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use metaroute_engine::Selection;
-use metaroute_network::{ArcId, RouterId};
+use metaroute_network::RouterId;
 
 /// Visiting all routers is cheaper than visiting more than one in this many.
 const MAX_VISITED_FRACTION: usize = 3;
@@ -44,8 +44,7 @@ pub(in crate::comparison) fn list_heads(
     if !has_same_origins(old.owner, new.owner) || !has_same_origins(old.candidates, new.candidates) {
         return None;
     }
-    let receivers = difference.arcs.ones().map(|arc| new.network.get_receiver(arc as ArcId));
-    let mut routers = difference.routers.ones().map(|router| router as RouterId).chain(receivers).collect_vec();
+    let mut routers = difference.candidates.clone();
     for views in old.tables.iter().zip_longest(&new.tables) {
         let (old_view, view) = views.both().filter(|(old, new)| has_same_origins(old.origins, new.origins))?;
         pair.append_changed_routers([old_view.table, view.table], &mut routers);
@@ -55,7 +54,12 @@ pub(in crate::comparison) fn list_heads(
     }
     routers.sort_unstable();
     routers.dedup();
+    // With one table and the same ids, each router that is listed has another selection.
+    let is_exact = pair.has_same_ids && new.tables.len() == 1 && !difference.has_other_topology;
     routers.retain(|&router| {
+        if is_exact {
+            return true;
+        }
         let (selection, has_route) = new.find_match(router);
         let old_selection = match selection {
             Selection::Learned(arc) => {
