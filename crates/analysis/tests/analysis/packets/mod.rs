@@ -7,6 +7,7 @@ mod properties;
 mod random;
 mod traffic;
 mod walker;
+mod zones;
 
 use crate::support::run_job;
 use ipnet::IpNet;

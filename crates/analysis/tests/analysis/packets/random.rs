@@ -71,6 +71,14 @@ impl Configuration {
         self.links.insert((router, rng.random_range(0..router)), format!("{relation},{}", rng.random_range(1..6)));
     }
 
+    /// Adds routers with two links each, so that an edit reroutes large subtrees instead of cutting them off.
+    pub(super) fn add_dual_homed_routers(&mut self, rng: &mut TestRng, count: usize) {
+        (self.router_count..self.router_count + count)
+            .flat_map(|router| [router; 2])
+            .for_each(|router| self.add_link(rng, router));
+        self.router_count += count;
+    }
+
     fn add_originations(&mut self, rng: &mut TestRng) {
         let prefix = self.generate_prefix(rng, 32);
         for _ in 0..rng.random_range(1..=2) {
