@@ -35,6 +35,7 @@ mod parallel_run;
 mod progress;
 mod recheck;
 mod schedule;
+mod set_lanes;
 mod shard;
 mod simd;
 mod simulation;

@@ -97,6 +97,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
                 scratch,
                 #[inline(always)]
                 |index, edge, offer| {
+                    self.prefetch_edges(routes, index);
                     if offer.lanes == 0 {
                         return;
                     }

@@ -6,12 +6,15 @@ use super::offer::Offer;
 use crate::adjacency::{Adjacency, Edge};
 use crate::compile::{ExtensionId, Extensions, Insertion, MAX_KEY_WORD_COUNT, PROHIBITED_KEY};
 use crate::graph::NodeIndex;
-use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
+use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, prefetch_slice};
 use crate::table::ORIGINATED_SLOT;
 use std::ops::Range;
 
 /// A first key that loses even to a prohibited route, whatever its slot.
 const NO_OFFERS: Word = Word([PROHIBITED_KEY + (1 << u32::BITS); LANE_COUNT]);
+/// In edges, and in bytes.
+const PREFETCH_DISTANCE: usize = 2;
+const PREFETCHED_CODE_LENGTH: usize = 128;
 static FULL_OPERAND_MASKS: [Word; MAX_KEY_WORD_COUNT] = [Word([u64::MAX; LANE_COUNT]); MAX_KEY_WORD_COUNT];
 static NO_OPERANDS: [u64; MAX_KEY_WORD_COUNT] = [0; MAX_KEY_WORD_COUNT];
 
@@ -39,21 +42,36 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
                 while let Some(edge) = get_edge(index) {
                     let mut offer = Offer { is_isotonic: false, ..offer };
                     self.complete_offer(&mut offer, adjacency, index);
+
                     visit(index, edge, &offer);
                     index += 1;
                 }
             }
             while let Some(edge) = get_edge(index) {
                 self.set_operands(&mut offer, adjacency, index, edge);
+
                 visit(index, edge, &offer);
                 index += 1;
             }
         }
     }
 
+    /// Loads what an outgoing edge after `index` needs. Wide rows do not fit the cache, and evict the steps too.
+    #[inline(always)]
+    pub(super) fn prefetch_edges(self, routes: &[Word], index: usize) {
+        if let Some(edge) = self.graph.outgoing.edges.get(index + PREFETCH_DISTANCE).filter(|_| V::WORDS == 0) {
+            prefetch_slice(&self.model.extensions.code.instructions[edge.extension as usize..], PREFETCHED_CODE_LENGTH);
+            for word in self.get_row(routes, edge.node) {
+                prefetch_slice(&word.0, usize::MAX);
+            }
+        }
+    }
+
     #[inline(always)]
     fn has_insertion(self, extension: ExtensionId) -> bool {
-        self.word_count() > self.key_word_count() && self.model.extensions.has_insertion[extension as usize]
+        self.word_count() > self.key_word_count()
+            && extension != Extensions::ADDITIVE
+            && self.model.extensions.code.get_extension(extension).1
     }
 
     /// Extends `lanes` of `source`, which must be routed, over edge `index` of `adjacency`.
@@ -94,16 +112,16 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
         scratch: &'a mut [Word],
     ) -> Offer<'a> {
         let is_additive = extension == Extensions::ADDITIVE;
-        let mut steps = if is_additive { &[] } else { &self.model.extensions.steps[extension as usize][..] };
-        let lanes = self.create_interpreter(source).run_leading_filters(&mut steps, lanes);
-        let (words, operand_masks, lanes): (&[Word], &[Word], _) = match steps {
+        let mut instructions = if is_additive { &[] } else { self.model.extensions.code.get_extension(extension).0 };
+        let lanes = self.create_interpreter(source).run_leading_filters(&mut instructions, lanes);
+        let (words, operand_masks, lanes): (&[Word], &[Word], _) = match instructions {
             [] => (source, &FULL_OPERAND_MASKS, lanes),
             _ => {
                 scratch[..self.word_count()].copy_from_slice(source);
                 if !V::ONLY_ADDS {
                     scratch[self.word_count()..][..self.key_word_count()].fill(FULL_OPERAND_MASKS[0]);
                 }
-                let lanes = self.create_interpreter(source).run_steps(steps, scratch, lanes);
+                let lanes = self.create_interpreter(source).run_instructions(instructions, scratch, lanes);
                 (scratch, &scratch[self.word_count()..], lanes)
             }
         };
@@ -113,7 +131,7 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     #[inline(always)]
     pub(super) fn create_interpreter(self, source: &'a [Word]) -> Interpreter<'a, S> {
         let (simd, inputs, rule_lists) = (self.simd, self.inputs, &self.model.extensions.rule_lists);
-        Interpreter { simd, rule_lists, inputs, prefixes: &inputs.prefixes, source }
+        Interpreter { simd, model: self.model, rule_lists, inputs, prefixes: &inputs.prefixes, source }
     }
 
     #[inline(always)]

@@ -1,8 +1,9 @@
 //! What the classes of a block determine: their prefix lists, rules and originations.
 
 use super::{Block, NO_ROUTES};
-use crate::compile::{ActiveRules, PrefixInputs, SetTable};
+use crate::compile::{ActiveRules, PrefixInputs};
 use crate::graph::Graph;
+use crate::set_lanes::SetLanes;
 use crate::simd::Word;
 use crate::{ClassId, Classes, Model};
 use std::sync::{Mutex, MutexGuard};
@@ -13,7 +14,7 @@ pub(super) struct Inputs {
     pub(super) prefixes: PrefixInputs,
     pub(super) active_rules: ActiveRules,
     /// Steps add to it while the rest is borrowed. The lock is never contended.
-    sets: Mutex<SetTable>,
+    sets: Mutex<SetLanes>,
     /// The row of `originations` for each node. Row 0 has no routes.
     pub(super) origination_rows: Vec<u32>,
     pub(super) originations: Vec<Word>,
@@ -25,14 +26,14 @@ impl Inputs {
             classes: Vec::new(),
             prefixes: PrefixInputs::default(),
             active_rules: ActiveRules::default(),
-            sets: Mutex::new(model.layout.constant_sets.clone()),
+            sets: Mutex::new(SetLanes::new(model.layout.constant_sets.clone())),
             origination_rows: vec![0; graph.node_count],
             originations: Vec::new(),
         }
     }
 
     #[inline]
-    pub(super) fn lock_sets(&self) -> MutexGuard<'_, SetTable> {
+    pub(super) fn lock_sets(&self) -> MutexGuard<'_, SetLanes> {
         self.sets.lock().expect("no thread panics with the lock")
     }
 }

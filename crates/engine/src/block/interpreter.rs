@@ -1,12 +1,16 @@
 //! Runs the steps of an extension on a row of routes.
 
 use super::Inputs;
-use crate::compile::{Bits, EntryAction, PrefixInputs, RuleListId, RuleLists, SetTable, Stage, Step, Test, TestKind};
+use crate::Model;
+use crate::compile::{
+    Bits, EntryAction, Instruction, PrefixInputs, RuleListId, RuleLists, Stage, Step, Test, TestKind,
+};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
 
 /// What steps read, besides the offer that they build.
 pub(super) struct Interpreter<'a, S> {
     pub(super) simd: S,
+    pub(super) model: &'a Model,
     pub(super) rule_lists: &'a RuleLists,
     pub(super) inputs: &'a Inputs,
     pub(super) prefixes: &'a PrefixInputs,
@@ -22,10 +26,50 @@ struct RuleLanes {
 }
 
 impl<S: Simd> Interpreter<'_, S> {
-    /// Runs `steps` on `lanes` of `offer`, and returns the lanes that are not prohibited. Like the other recursive
-    /// methods, it cannot be inlined and so enables the instruction set again.
+    /// Runs `instructions` on `lanes` of `offer`, and returns the lanes that are not prohibited. Like each method that is
+    /// not inlined, it enables the instruction set again.
     #[inline(never)]
-    pub(super) fn run_steps(&self, steps: &[Step], offer: &mut [Word], mut lanes: LaneMask) -> LaneMask {
+    pub(super) fn run_instructions(
+        &self,
+        instructions: &[Instruction],
+        offer: &mut [Word],
+        lanes: LaneMask,
+    ) -> LaneMask {
+        self.simd.vectorize(
+            #[inline(always)]
+            || {
+                let mut lanes = lanes;
+                for &instruction in instructions {
+                    match instruction {
+                        _ if lanes == 0 => break,
+                        Instruction::Header { .. } => {}
+                        Instruction::Run(index) => lanes = self.run_step(self.get_step(index), offer, lanes),
+                        Instruction::ProhibitMember { set, stage, member } => {
+                            let row = if stage == Stage::Source { self.source } else { &*offer };
+                            lanes &= !self.find_member_lanes(row, self.get_set_bits(set), &[member], lanes);
+                        }
+                        Instruction::ChangeSet { set, is_member, member } => {
+                            self.change_sets(offer, self.get_set_bits(set), (member, is_member), lanes)
+                        }
+                    }
+                }
+                lanes
+            },
+        )
+    }
+
+    #[inline(always)]
+    fn get_step(&self, index: u32) -> &Step {
+        &self.model.extensions.code.steps[index as usize]
+    }
+
+    #[inline(always)]
+    fn get_set_bits(&self, set: u8) -> Bits {
+        self.model.layout.dynamic_sets[usize::from(set)]
+    }
+
+    #[inline(never)]
+    fn run_steps(&self, steps: &[Step], offer: &mut [Word], mut lanes: LaneMask) -> LaneMask {
         self.simd.vectorize(
             #[inline(always)]
             || {
@@ -71,19 +115,7 @@ impl<S: Simd> Interpreter<'_, S> {
                 }
                 simd.copy_lanes(&mut offer[bits.word], lanes, &products);
             }
-            Step::ChangeSet { bits, member, is_member } => {
-                let old = offer[bits.word];
-                self.for_each_set(
-                    &old,
-                    bits,
-                    lanes,
-                    #[inline(always)]
-                    |sets, set, lanes| {
-                        let addend = u64::from(sets.set_membership(set, member, is_member)) << bits.shift();
-                        self.update_lanes(offer, lanes, bits, addend);
-                    },
-                );
-            }
+            Step::ChangeSet { bits, member, is_member } => self.change_sets(offer, bits, (member, is_member), lanes),
             Step::If { ref test, ref then, ref otherwise } => {
                 let passed = self.run_test(test, offer, lanes);
                 return self.run_branch(then, offer, passed) | self.run_branch(otherwise, offer, lanes & !passed);
@@ -91,6 +123,9 @@ impl<S: Simd> Interpreter<'_, S> {
             Step::Rules { ref lists, ref otherwise } => {
                 let mut rule_lanes = RuleLanes { pending: lanes, finished: 0, is_first_match: otherwise.is_some() };
                 for &list in lists {
+                    if rule_lanes.pending == 0 {
+                        break;
+                    }
                     let indexes = self.rule_lists.get_active_indexes(list, &self.inputs.active_rules);
                     if !indexes.is_empty() {
                         self.run_entries((list, indexes), offer, LaneMask::MAX, &mut rule_lanes);
@@ -137,24 +172,35 @@ impl<S: Simd> Interpreter<'_, S> {
         )
     }
 
-    /// Runs the first of `steps` until one may change a route, and removes them. Returns the lanes that are not prohibited.
-    /// Most rules match no lane, and the offer then needs no copy of the route.
+    /// Runs the first of `instructions` until one may change a route, and removes them. Returns the lanes that are not
+    /// prohibited. Most rules match no lane or only prohibit, and the offer then needs no copy of the route.
     #[inline(always)]
-    pub(super) fn run_leading_filters(&self, steps: &mut &[Step], mut lanes: LaneMask) -> LaneMask {
-        while let [step, rest @ ..] = *steps {
-            match step {
-                Step::Prohibit(test) => lanes &= !self.run_test(test, self.source, lanes),
-                Step::Rules { lists, otherwise }
-                    if otherwise.as_ref().is_none_or(Vec::is_empty) && !self.can_match(lists, lanes) => {}
+    pub(super) fn run_leading_filters(&self, instructions: &mut &[Instruction], mut lanes: LaneMask) -> LaneMask {
+        while let [instruction, rest @ ..] = *instructions {
+            lanes &= match *instruction {
+                Instruction::ProhibitMember { set, member, .. } => {
+                    !self.find_member_lanes(self.source, self.get_set_bits(set), &[member], lanes)
+                }
+                Instruction::Run(index) => match self.get_step(index) {
+                    Step::Prohibit(test) => !self.run_test(test, self.source, lanes),
+                    Step::Rules { lists, otherwise }
+                        if otherwise.as_ref().is_none_or(Vec::is_empty)
+                            && let Some(permitted) = self.run_prohibitions(lists, lanes) =>
+                    {
+                        permitted
+                    }
+                    _ => break,
+                },
                 _ => break,
-            }
-            *steps = rest;
+            };
+            *instructions = if lanes == 0 { &[] } else { rest };
         }
         lanes
     }
 
+    /// Returns those of `lanes` that match no rule, or `None` if a rule matches that does more than prohibit.
     #[inline(never)]
-    fn can_match(&self, lists: &[RuleListId], lanes: LaneMask) -> bool {
+    fn run_prohibitions(&self, lists: &[RuleListId], mut lanes: LaneMask) -> Option<LaneMask> {
         self.simd.vectorize(
             #[inline(always)]
             || {
@@ -162,15 +208,25 @@ impl<S: Simd> Interpreter<'_, S> {
                     let mut indexes = self.rule_lists.get_active_indexes(list, &self.inputs.active_rules);
                     while let Some(&index) = indexes.split_off_first() {
                         let (test, action) = self.rule_lists.get_entry(list, index);
-                        if self.run_test(test, self.source, lanes) != 0 {
-                            return true;
-                        }
-                        if let EntryAction::SkipTo(end) = action {
-                            indexes = &indexes[indexes.partition_point(|&next| next < end)..];
+                        match (self.run_test(test, self.source, lanes), action) {
+                            (0, EntryAction::SkipTo(end)) => {
+                                indexes = &indexes[indexes.partition_point(|&next| next < end)..]
+                            }
+                            (0, _) | (_, EntryAction::SkipTo(_)) => {}
+                            (
+                                passed,
+                                EntryAction::Run([Step::Prohibit(Test { kind: TestKind::Always, is_negated: false })]),
+                            ) => {
+                                lanes &= !passed;
+                                if lanes == 0 {
+                                    return Some(0);
+                                }
+                            }
+                            _ => return None,
                         }
                     }
                 }
-                false
+                Some(lanes)
             },
         )
     }
@@ -215,7 +271,7 @@ impl<S: Simd> Interpreter<'_, S> {
             }
             TestKind::HasBit { stage, bits } => !simd.match_bits(get_word(stage, bits), bits.mask, 0),
             TestKind::HasMember { stage, bits, ref members } => {
-                self.find_member_lanes(get_word(stage, bits), bits, members, lanes)
+                self.find_member_lanes(if stage == Stage::Source { source } else { offer }, bits, members, lanes)
             }
             TestKind::Any(ref tests) => self.run_alternatives(tests, offer, lanes),
         };
@@ -257,39 +313,19 @@ impl<S: Simd> Interpreter<'_, S> {
 
     /// Returns those of `lanes` whose interned set has any of `members`.
     #[inline(never)]
-    fn find_member_lanes(&self, word: &Word, bits: Bits, members: &[u32], lanes: LaneMask) -> LaneMask {
+    fn find_member_lanes(&self, row: &[Word], bits: Bits, members: &[u32], lanes: LaneMask) -> LaneMask {
         self.simd.vectorize(
             #[inline(always)]
-            || {
-                let (mut passed, nonempty) = (0, lanes & !self.simd.match_bits(word, bits.mask, 0));
-                self.for_each_set(word, bits, nonempty, |sets, set, lanes| {
-                    if sets.list_members(set).any(|member| members.binary_search(&member).is_ok()) {
-                        passed |= lanes;
-                    }
-                });
-                passed
-            },
+            || self.inputs.lock_sets().find_member_lanes(self.simd, (&row[bits.word], bits), members, lanes),
         )
     }
 
-    /// Calls `visit` with each distinct interned set in `lanes` of `word`, and the lanes that have it.
-    #[inline(always)]
-    fn for_each_set(
-        &self,
-        word: &Word,
-        bits: Bits,
-        mut lanes: LaneMask,
-        mut visit: impl FnMut(&mut SetTable, u32, LaneMask),
-    ) {
-        if lanes == 0 {
-            return;
-        }
-        let mut sets = self.inputs.lock_sets();
-        while lanes != 0 {
-            let code = word.0[lanes.trailing_zeros() as usize] & bits.mask;
-            let matching = lanes & self.simd.match_bits(word, bits.mask, code);
-            visit(&mut sets, (code >> bits.shift()) as u32, matching);
-            lanes &= !matching;
-        }
+    /// Inserts a member into the interned sets in `lanes`, or removes it.
+    #[inline(never)]
+    fn change_sets(&self, offer: &mut [Word], bits: Bits, membership: (u32, bool), lanes: LaneMask) {
+        self.simd.vectorize(
+            #[inline(always)]
+            || self.inputs.lock_sets().set_membership(self.simd, (&mut offer[bits.word], bits), membership, lanes),
+        )
     }
 }

@@ -39,28 +39,25 @@ pub(super) struct Kernel<'a, S, V> {
 }
 
 /// Evaluates `$body` with `$kernel` bound to the [`Kernel`] for `$block`, and with its instruction set enabled.
-/// Debug builds have only the variant for any width, because the others take minutes to compile. Tests have all.
+/// Debug builds and rare instruction sets have only the most general variant, because the others take minutes to compile.
 macro_rules! dispatch_kernel {
     ($block:expr, $model:expr, $graph:expr, |$kernel:ident| $body:expr) => {
         $crate::simd::dispatch_simd!($block.instruction_set, |simd| {
-            match ($model.layout.key_word_count, $model.layout.word_count, $model.extensions.only_adds) {
-                #[cfg(not(debug_assertions))]
-                (1, 1, true) => dispatch_kernel!(@run <1, 1, true>, simd, $block, $model, $graph, $kernel, $body),
-                #[cfg(not(debug_assertions))]
-                (1, 1, false) => dispatch_kernel!(@run <1, 1, false>, simd, $block, $model, $graph, $kernel, $body),
-                #[cfg(not(debug_assertions))]
-                (1, 2, true) => dispatch_kernel!(@run <1, 2, true>, simd, $block, $model, $graph, $kernel, $body),
-                #[cfg(not(debug_assertions))]
-                (1, 2, false) => dispatch_kernel!(@run <1, 2, false>, simd, $block, $model, $graph, $kernel, $body),
-                #[cfg(not(debug_assertions))]
-                (1, 3, true) => dispatch_kernel!(@run <1, 3, true>, simd, $block, $model, $graph, $kernel, $body),
-                #[cfg(not(debug_assertions))]
-                (1, 3, false) => dispatch_kernel!(@run <1, 3, false>, simd, $block, $model, $graph, $kernel, $body),
-                #[cfg(not(debug_assertions))]
-                (2, 2, true) => dispatch_kernel!(@run <2, 2, true>, simd, $block, $model, $graph, $kernel, $body),
-                #[cfg(not(debug_assertions))]
-                (2, 2, false) => dispatch_kernel!(@run <2, 2, false>, simd, $block, $model, $graph, $kernel, $body),
-                _ => dispatch_kernel!(@run <0, 0, false>, simd, $block, $model, $graph, $kernel, $body),
+            if const { _IS_COMMON && !cfg!(debug_assertions) } {
+                match ($model.layout.key_word_count, $model.layout.word_count, $model.extensions.only_adds) {
+                    (1, 1, true) => dispatch_kernel!(@run <1, 1, true>, simd, $block, $model, $graph, $kernel, $body),
+                    (1, 1, false) => dispatch_kernel!(@run <1, 1, false>, simd, $block, $model, $graph, $kernel, $body),
+                    (1, 2, true) => dispatch_kernel!(@run <1, 2, true>, simd, $block, $model, $graph, $kernel, $body),
+                    (1, 2, false) => dispatch_kernel!(@run <1, 2, false>, simd, $block, $model, $graph, $kernel, $body),
+                    (1, 3, true) => dispatch_kernel!(@run <1, 3, true>, simd, $block, $model, $graph, $kernel, $body),
+                    (1, 3, false) => dispatch_kernel!(@run <1, 3, false>, simd, $block, $model, $graph, $kernel, $body),
+                    (2, 2, true) => dispatch_kernel!(@run <2, 2, true>, simd, $block, $model, $graph, $kernel, $body),
+                    (2, 2, false) => dispatch_kernel!(@run <2, 2, false>, simd, $block, $model, $graph, $kernel, $body),
+                    (_, _, true) => dispatch_kernel!(@run <0, 0, true>, simd, $block, $model, $graph, $kernel, $body),
+                    (_, _, false) => dispatch_kernel!(@run <0, 0, false>, simd, $block, $model, $graph, $kernel, $body),
+                }
+            } else {
+                dispatch_kernel!(@run <0, 0, false>, simd, $block, $model, $graph, $kernel, $body)
             }
         })
     };

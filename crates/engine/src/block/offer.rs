@@ -22,44 +22,60 @@ pub(super) struct Offer<'a> {
     pub(super) is_isotonic: bool,
 }
 
+/// How to compute one word of an [`Offer`].
+#[derive(Clone, Copy)]
+struct OfferedWord<'a> {
+    word: &'a Word,
+    kept_bits: u64,
+    addend: u64,
+    /// The bits of `addend` and `minimum` that apply in each lane, if not all do.
+    operand_mask: Option<&'a Word>,
+    /// The field that is raised to `minimum`.
+    raised_bits: u64,
+    minimum: u64,
+}
+
+/// A mask for each register of a word, at the index of its first lane.
+type Masks<S> = [<S as Simd>::Mask; LANE_COUNT];
+
 impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     /// Selects `offer` in the lanes of `row` that do not rank before it, and returns those lanes. An equal key means that
     /// the next hop's payload or path has changed.
     #[inline(always)]
     pub(super) fn accept_offer(self, row: &mut [Word], offer: &Offer) -> LaneMask {
-        let (simd, mut refused) = (self.simd, 0);
-        for lane in S::list_first_lanes() {
-            let is_refused = self.compare_keys(row, offer, lane, false);
-            let refused_here = simd.pack_mask(is_refused);
-            refused |= refused_here << lane;
-            // For a short route, stores that change nothing cost less than a mispredicted branch.
-            if V::WORDS != 0 || refused_here.count_ones() as usize != S::WIDTH {
-                for (index, word) in row[..self.word_count()].iter_mut().enumerate() {
-                    let selected = simd.blend(is_refused, simd.load(word, lane), self.load_offer(offer, index, lane));
+        let (simd, is_refused) = (self.simd, self.compare_keys(row, offer, false));
+        let accepted = !self.pack_masks(&is_refused);
+        // For a short route, stores that change nothing cost less than a mispredicted branch.
+        if V::WORDS != 0 || accepted != 0 {
+            for (index, word) in row[..self.word_count()].iter_mut().enumerate() {
+                let offered = self.get_offered_word(offer, index);
+                for lane in S::list_first_lanes() {
+                    let selected = simd.blend(is_refused[lane], simd.load(word, lane), self.load_offer(offered, lane));
                     simd.store(word, lane, selected);
                 }
             }
         }
-        !refused
+        accepted
     }
 
     /// Returns the lanes in which `offer` ranks before `row`, and those in which `row` holds exactly `offer`. It adds
     /// `hash` to the latter lanes of `hash_sums`.
     #[inline(always)]
     pub(super) fn check_offer(self, row: &[Word], offer: &Offer, hash: u64, hash_sums: &mut Word) -> [LaneMask; 2] {
-        let (simd, mut better, mut equal) = (self.simd, 0, 0);
-        for lane in S::list_first_lanes() {
-            better |= simd.pack_mask(self.compare_keys(row, offer, lane, true)) << lane;
-            let mut is_equal = simd.is_equal(simd.load(&row[0], lane), self.load_offer(offer, 0, lane));
-            for (index, word) in (1..).zip(&row[1..self.word_count()]) {
-                let is_word_equal = simd.is_equal(simd.load(word, lane), self.load_offer(offer, index, lane));
-                is_equal = simd.and_masks(is_equal, is_word_equal);
+        let (simd, better) = (self.simd, self.pack_masks(&self.compare_keys(row, offer, true)));
+        let mut is_equal: Masks<S> = [simd.unpack_mask(LaneMask::MAX); LANE_COUNT];
+        for (index, word) in row[..self.word_count()].iter().enumerate() {
+            let offered = self.get_offered_word(offer, index);
+            for lane in S::list_first_lanes() {
+                let is_word_equal = simd.is_equal(simd.load(word, lane), self.load_offer(offered, lane));
+                is_equal[lane] = simd.and_masks(is_equal[lane], is_word_equal);
             }
-            equal |= simd.pack_mask(is_equal) << lane;
-            let hashes = simd.blend(is_equal, simd.broadcast(hash), simd.broadcast(0));
+        }
+        for lane in S::list_first_lanes() {
+            let hashes = simd.blend(is_equal[lane], simd.broadcast(hash), simd.broadcast(0));
             simd.store(hash_sums, lane, simd.add(simd.load(hash_sums, lane), hashes));
         }
-        [better, equal]
+        [better, self.pack_masks(&is_equal)]
     }
 
     /// Returns the lanes in which the operands take a field of `offer` over its maximum.
@@ -67,14 +83,15 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     pub(super) fn find_overflow_lanes(self, offer: &Offer) -> LaneMask {
         let (simd, zero) = (self.simd, self.simd.broadcast(0));
         let (mut carries, mut any_carries) = (Word([0; LANE_COUNT]), zero);
-        for lane in S::list_first_lanes() {
-            let mut register = zero;
-            for index in 0..self.key_word_count() {
-                let carry_mask = simd.broadcast(self.get_key_masks(index).carries);
-                register = simd.or(register, simd.and(self.load_offer(offer, index, lane), carry_mask));
+        for index in 0..self.key_word_count() {
+            let offered = self.get_offered_word(offer, index);
+            let carry_mask = simd.broadcast(self.get_key_masks(index).carries);
+            for lane in S::list_first_lanes() {
+                let register = simd.and(self.load_offer(offered, lane), carry_mask);
+                let union = simd.or(simd.load(&carries, lane), register);
+                simd.store(&mut carries, lane, union);
+                any_carries = simd.or(any_carries, register);
             }
-            simd.store(&mut carries, lane, register);
-            any_carries = simd.or(any_carries, register);
         }
         match simd.pack_mask(simd.is_less(zero, any_carries)) {
             0 => 0,
@@ -84,36 +101,57 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
 
     /// Returns where the key of `row` is less than that of `offer`, or greater if `is_reversed`.
     #[inline(always)]
-    fn compare_keys(self, row: &[Word], offer: &Offer, lane: usize, is_reversed: bool) -> S::Mask {
-        let (simd, mut is_less) = (self.simd, self.simd.unpack_mask(0));
+    fn compare_keys(self, row: &[Word], offer: &Offer, is_reversed: bool) -> Masks<S> {
+        let (simd, mut is_less) = (self.simd, [self.simd.unpack_mask(0); LANE_COUNT]);
         for index in (0..self.key_word_count()).rev() {
-            let (current, offered) = (simd.load(&row[index], lane), self.load_offer(offer, index, lane));
-            let (left, right) = if is_reversed { (offered, current) } else { (current, offered) };
-            // The result of the later words decides a tie, like the borrow of a subtraction.
-            is_less = simd.is_less(simd.blend(is_less, simd.add(left, simd.broadcast(u64::MAX)), left), right);
+            let offered = self.get_offered_word(offer, index);
+            for lane in S::list_first_lanes() {
+                let (current, offered) = (simd.load(&row[index], lane), self.load_offer(offered, lane));
+                let (left, right) = if is_reversed { (offered, current) } else { (current, offered) };
+                // The result of the later words decides a tie, like the borrow of a subtraction.
+                let left = simd.blend(is_less[lane], simd.add(left, simd.broadcast(u64::MAX)), left);
+                is_less[lane] = simd.is_less(left, right);
+            }
         }
         is_less
     }
 
-    /// Returns one register of word `index` of `offer`.
     #[inline(always)]
-    fn load_offer(self, offer: &Offer, index: usize, lane: usize) -> S::Register {
-        let (simd, last_index) = (self.simd, self.last_key_index());
-        let word = if index == 0 { simd.load(&offer.first_keys, lane) } else { simd.load(&offer.words[index], lane) };
-        let (word, operand) = match index {
-            _ if index == last_index + 1 => return simd.or(word, simd.broadcast(offer.inserted_bits)),
-            _ if index > last_index => return word,
-            _ if index < last_index => (word, offer.leading_operands[index]),
-            0 => (word, offer.last_operand),
-            _ => (simd.and(word, simd.broadcast(!self.slot_mask)), offer.last_operand),
-        };
-        if V::ONLY_ADDS {
-            return simd.add(word, simd.broadcast(operand));
+    fn pack_masks(self, masks: &Masks<S>) -> LaneMask {
+        let mut lanes = 0;
+        for lane in S::list_first_lanes() {
+            lanes |= self.simd.pack_mask(masks[lane]) << lane;
         }
-        let raised_mask = self.get_key_masks(index).raised;
-        let operand_mask = simd.load(&offer.operand_masks[index], lane);
-        let minimum = simd.and(simd.broadcast(operand & raised_mask), operand_mask);
-        let addend = simd.and(simd.broadcast(operand & !raised_mask), operand_mask);
-        simd.add(simd.raise_register(word, raised_mask, minimum), addend)
+        lanes
+    }
+
+    #[inline(always)]
+    fn get_offered_word<'a>(self, offer: &'a Offer, index: usize) -> OfferedWord<'a> {
+        let word = if index == 0 { &offer.first_keys } else { &offer.words[index] };
+        let last_index = self.last_key_index();
+        let (kept_bits, operand) = match index {
+            _ if index == last_index + 1 => (!offer.inserted_bits, offer.inserted_bits),
+            _ if index > last_index => (u64::MAX, 0),
+            _ if index < last_index => (u64::MAX, offer.leading_operands[index]),
+            0 => (u64::MAX, offer.last_operand),
+            _ => (!self.slot_mask, offer.last_operand),
+        };
+        let (operand_mask, raised_bits) = match V::ONLY_ADDS || index > last_index {
+            true => (None, 0),
+            false => (Some(&offer.operand_masks[index]), self.get_key_masks(index).raised),
+        };
+        let (addend, minimum) = (operand & !raised_bits, operand & raised_bits);
+        OfferedWord { word, kept_bits, addend, operand_mask, raised_bits, minimum }
+    }
+
+    /// Returns one register of `offered`.
+    #[inline(always)]
+    fn load_offer(self, offered: OfferedWord, lane: usize) -> S::Register {
+        let (simd, addend) = (self.simd, self.simd.broadcast(offered.addend));
+        let word = simd.and(simd.load(offered.word, lane), simd.broadcast(offered.kept_bits));
+        let Some(operand_mask) = offered.operand_mask else { return simd.add(word, addend) };
+        let operand_mask = simd.load(operand_mask, lane);
+        let minimum = simd.and(simd.broadcast(offered.minimum), operand_mask);
+        simd.add(simd.raise_register(word, offered.raised_bits, minimum), simd.and(addend, operand_mask))
     }
 }

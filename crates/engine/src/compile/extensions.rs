@@ -3,12 +3,10 @@
 
 use super::functions::Functions;
 use super::lower::{Lowering, RuleIds, Target};
-use super::{Layout, PrefixTests, RuleLists, Step};
+use super::{Code, ExtensionId, Instruction, Layout, PrefixTests, RuleLists, Step};
 use crate::model::Change;
-use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_network::ArcId;
-use metaroute_policy::ir::{Fingerprint, Shared, compute_fingerprint};
 use metaroute_policy::poll_cancellation;
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -19,13 +17,8 @@ const MASKING_SAMPLE_SIZE: usize = 1024;
 /// A model is lowered from the start if more than one arc in this many has changed.
 const MAX_REPLACED_FRACTION: usize = 4;
 
-/// Identifies the steps of an arc.
-pub(crate) type ExtensionId = u32;
-
 pub(crate) struct Extensions {
-    /// The steps of each [`ExtensionId`], and whether its arcs have an insertion.
-    pub(crate) steps: Vec<Arc<[Step]>>,
-    pub(crate) has_insertion: Vec<bool>,
+    pub(crate) code: Code,
     pub(crate) rule_lists: RuleLists,
     pub(crate) prefix_tests: PrefixTests,
     /// The extension of each arc.
@@ -39,8 +32,6 @@ pub(crate) struct Extensions {
     pub(crate) operand_bounds: Vec<u64>,
     /// Whether every operand is an addend, and no step masks one.
     pub(crate) only_adds: bool,
-    /// By the steps of each part, and whether there is an insertion.
-    ids_by_content: HashMap<Fingerprint, ExtensionId>,
     rule_ids: RuleIds,
     choices: PartChoices,
     /// The number of arcs that have been lowered again since the first model, whose earlier steps are still stored.
@@ -66,8 +57,7 @@ pub(crate) struct Insertion {
 
 /// A lowered statement.
 struct Fragment {
-    /// `None` if there are none.
-    steps: Option<Shared<Vec<Step>>>,
+    instructions: SmallVec<[Instruction; 4]>,
     operand: Option<u64>,
     insertion: Option<Insertion>,
     masks_operand: bool,
@@ -76,7 +66,9 @@ struct Fragment {
 /// Lowers each statement when the first arc needs it.
 struct Fragments<'a> {
     functions: &'a Functions,
+    layout: &'a Layout,
     lowering: Lowering<'a>,
+    code: Code,
     choices: PartChoices,
     /// By part and statement, an index into `lowered`.
     indexes: Vec<Vec<Option<u32>>>,
@@ -105,7 +97,7 @@ impl Fragments<'_> {
         let (register, statement) = (self.get_register(part), &self.functions.parts[part].statements[id]);
         let insertion = self.lowering.find_insertion(register, statement);
         if insertion.is_some() && *self.choices.inserting_part.get_or_insert(part) == part {
-            return Fragment { steps: None, operand: None, insertion, masks_operand: false };
+            return Fragment { instructions: SmallVec::new(), operand: None, insertion, masks_operand: false };
         }
         let operand = self.lowering.find_operand(register, statement).filter(|_| has_operand);
         let steps = self.lowering.lower_statement(statement, Target { register, operand });
@@ -113,7 +105,8 @@ impl Fragments<'_> {
         if masks_operand && !self.choices.may_mask[part] {
             return self.lower_fragment(part, id, false);
         }
-        Fragment { steps: (!steps.is_empty()).then(|| Shared::new(steps)), operand, insertion: None, masks_operand }
+        let instructions = steps.into_iter().map(|step| self.code.intern_step(self.layout, step)).collect();
+        Fragment { instructions, operand, insertion: None, masks_operand }
     }
 
     /// Decides from a sample of the arcs which parts may mask operands.
@@ -169,26 +162,26 @@ impl Extensions {
         let (arc_count, key_word_count, part_count) =
             (functions.parts[0].ids.len(), layout.key_word_count, functions.parts.len());
         let rules = base.map(|(old, _)| (old.prefix_tests.clone(), old.rule_lists.clone(), old.rule_ids.clone()));
+        let mut code = base.map(|(old, _)| old.code.clone()).unwrap_or_default();
+        let prohibition = code.intern_step(layout, Step::PROHIBIT);
+        assert_eq!(code.intern_extension(&[], false), Self::ADDITIVE);
+        assert_eq!(code.intern_extension(&[prohibition], false), Self::CLOSED);
         let mut fragments = Fragments {
+            layout,
+            code,
             functions,
             lowering: Lowering::new(layout, rules.unwrap_or_default()),
             choices: PartChoices { may_mask: vec![true; part_count], inserting_part: None },
             indexes: functions.parts.iter().map(|part| vec![None; part.statements.len()]).collect(),
             lowered: Vec::new(),
         };
-        let (mut steps, mut has_insertion, mut ids_by_content) = match base {
-            Some((old, _)) => {
-                fragments.choices = old.choices.clone();
-                (old.steps.clone(), old.has_insertion.clone(), old.ids_by_content.clone())
-            }
-            None => {
-                fragments.choose_masking(arc_count);
-                (vec![[].into(), [Step::PROHIBIT].into()], vec![false; 2], HashMap::default())
-            }
-        };
+        match base {
+            Some((old, _)) => fragments.choices = old.choices.clone(),
+            None => fragments.choose_masking(arc_count),
+        }
         let (mut operands, mut insertions) =
             (vec![0; arc_count * key_word_count], vec![Insertion::default(); arc_count]);
-        let prohibition = Shared::new(vec![Step::PROHIBIT]);
+        let mut instructions = Vec::new();
         let lower_arc = |(arc, (operands, insertion)): (usize, (&mut [u64], &mut Insertion))| {
             if let Some((old, old_arc)) = base.and_then(|(old, kept_arcs)| Some((old, kept_arcs[arc]?))) {
                 operands.copy_from_slice(old.get_operands(old_arc));
@@ -198,42 +191,35 @@ impl Extensions {
             // The `deny` rules run first.
             let parts = [part_count - 1].into_iter().chain(0..part_count - 1);
             let indexes: SmallVec<[_; 8]> = parts.map(|part| (part, fragments.load_fragment(part, arc))).collect();
-            let mut lists = SmallVec::<[_; 8]>::new();
+            instructions.clear();
             for (part, index) in indexes {
                 let fragment = &fragments.lowered[index];
-                lists.extend(&fragment.steps);
+                instructions.extend_from_slice(&fragment.instructions);
                 *insertion = fragment.insertion.unwrap_or(*insertion);
                 operands[layout.fields[fragments.get_register(part)].word] |= fragment.operand.unwrap_or(0);
             }
-            if lists.contains(&&prohibition) {
-                return Self::CLOSED;
-            } else if lists.is_empty() && insertion.bit == 0 {
-                return Self::ADDITIVE;
+            match instructions[..] {
+                [] if insertion.bit == 0 => Self::ADDITIVE,
+                _ if instructions.contains(&prohibition) => Self::CLOSED,
+                _ => fragments.code.intern_extension(&instructions, insertion.bit != 0),
             }
-            *ids_by_content.entry(compute_fingerprint(&(&lists, insertion.bit != 0))).or_insert_with(|| {
-                poll_cancellation();
-                steps.push(lists.iter().flat_map(|list| list.iter()).cloned().collect());
-                has_insertion.push(insertion.bit != 0);
-                steps.len() as ExtensionId - 1
-            })
         };
         let ids = operands.chunks_mut(key_word_count).zip(&mut insertions).enumerate().map(lower_arc).collect();
         let combine_operands =
             |word| operands.iter().skip(word).step_by(key_word_count).fold(0, |bound, operand| bound | operand);
-        let Fragments { lowering: Lowering { prefix_tests, rule_lists, ids: rule_ids, .. }, choices, .. } = fragments;
+        let Fragments { lowering: Lowering { prefix_tests, rule_lists, ids: rule_ids, .. }, choices, code, .. } =
+            fragments;
         Self {
             operand_bounds: (0..key_word_count).map(combine_operands).collect(),
             only_adds: layout.key_masks.iter().all(|masks| masks.raised == 0) && !choices.may_mask.contains(&true),
             replaced_count: 0,
-            steps,
-            has_insertion,
+            code,
             rule_lists,
             prefix_tests,
             ids,
             operands,
             insertions,
             key_word_count,
-            ids_by_content,
             rule_ids,
             choices,
         }

@@ -1,5 +1,6 @@
 //! Compilation of a policy for one network: the core IR of each arc, the packed layout, and the steps.
 
+mod code;
 mod extensions;
 mod field;
 mod functions;
@@ -14,7 +15,8 @@ mod steps;
 mod update;
 mod usage;
 
-pub(crate) use extensions::{ExtensionId, Extensions, Insertion};
+pub(crate) use code::{Code, ExtensionId, Instruction};
+pub(crate) use extensions::{Extensions, Insertion};
 pub(crate) use functions::Functions;
 pub(crate) use layout::{KeyMasks, Layout, MAX_KEY_WORD_COUNT, PROHIBITED_KEY};
 pub(crate) use prefix_tests::{PrefixInputs, PrefixTests};

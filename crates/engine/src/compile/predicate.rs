@@ -74,7 +74,7 @@ impl Field {
             SetEncoding::Bitset(first_bit) => {
                 TestKind::HasBit { stage, bits: Bits::from_index(first_bit + index as usize) }
             }
-            SetEncoding::Interned(bits) => TestKind::HasMember { stage, bits, members: vec![index] },
+            SetEncoding::Interned(bits) => TestKind::HasMember { stage, bits, members: smallvec::smallvec![index] },
         })
     }
 }

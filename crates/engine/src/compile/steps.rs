@@ -4,6 +4,7 @@ use super::rule_lists::RuleListId;
 use super::set_table::MemberIndex;
 use crate::simd::Word;
 use itertools::Itertools;
+use smallvec::SmallVec;
 use std::sync::Arc;
 
 /// Which route a test reads.
@@ -52,7 +53,7 @@ pub(crate) enum TestKind {
     HasMember {
         stage: Stage,
         bits: Bits,
-        members: Vec<MemberIndex>,
+        members: SmallVec<[MemberIndex; 4]>,
     },
     Any(Vec<Test>),
 }
@@ -206,7 +207,13 @@ impl Step {
             _ if test == Test::ALWAYS || then == otherwise => then,
             _ if test == Test::NEVER => otherwise,
             ([], _) => Self::branch(test.negate(), otherwise, then),
-            ([step], _) if *step == Self::PROHIBIT => [Self::Prohibit(test)].into_iter().chain(otherwise).collect(),
+            ([step], _) if *step == Self::PROHIBIT => {
+                let tests = match test {
+                    Test { kind: TestKind::Any(tests), is_negated: false } => tests,
+                    test => vec![test],
+                };
+                tests.into_iter().map(Self::Prohibit).chain(otherwise).collect()
+            }
             (&[Self::Update { test: ref inner, cleared, addend }], []) if *inner == Test::ALWAYS => {
                 vec![Self::Update { test, cleared, addend }]
             }

@@ -29,6 +29,19 @@ pub(crate) fn iterate_lanes(mut mask: LaneMask) -> impl Iterator<Item = usize> {
     })
 }
 
+/// Asks the processor to load the first `max_length` bytes of `values` into its cache.
+#[inline(always)]
+pub(crate) fn prefetch_slice<T>(values: &[T], max_length: usize) {
+    for offset in (0..size_of_val(values).min(max_length)).step_by(align_of::<Word>()) {
+        let _address = values.as_ptr().cast::<i8>().wrapping_add(offset);
+        // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
+        #[cfg(target_arch = "x86_64")]
+        unsafe {
+            std::arch::x86_64::_mm_prefetch(_address, std::arch::x86_64::_MM_HINT_T0)
+        };
+    }
+}
+
 /// Evaluates `$body` for the first lane of each register, and collects the registers or masks that it yields.
 /// Unlike a closure, it is certain to be inlined.
 macro_rules! collect {
@@ -161,15 +174,25 @@ impl InstructionSet {
     }
 }
 
-/// Evaluates `$body` with `$simd` bound to the [`Simd`] value inside `$instruction_set`.
+/// Evaluates `$body` with `$simd` bound to the [`Simd`] value inside `$instruction_set`. The constant `_IS_COMMON` says
+/// whether it is the fastest one on some current processors.
 macro_rules! dispatch_simd {
     ($instruction_set:expr, |$simd:ident| $body:expr) => {
         match $instruction_set {
             #[cfg(target_arch = "x86_64")]
-            $crate::simd::InstructionSet::Avx512($simd) => $body,
+            $crate::simd::InstructionSet::Avx512($simd) => {
+                const _IS_COMMON: bool = true;
+                $body
+            }
             #[cfg(target_arch = "x86_64")]
-            $crate::simd::InstructionSet::Avx2($simd) => $body,
-            $crate::simd::InstructionSet::Portable($simd) => $body,
+            $crate::simd::InstructionSet::Avx2($simd) => {
+                const _IS_COMMON: bool = true;
+                $body
+            }
+            $crate::simd::InstructionSet::Portable($simd) => {
+                const _IS_COMMON: bool = !cfg!(target_arch = "x86_64");
+                $body
+            }
         }
     };
 }
