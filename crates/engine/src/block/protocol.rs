@@ -6,7 +6,8 @@ use super::{Block, State};
 use crate::Model;
 use crate::adjacency::Reach;
 use crate::graph::{Graph, NodeIndex};
-use crate::simd::{LaneMask, Simd};
+use crate::simd::{LaneMask, Simd, Word};
+use std::ops::Range;
 
 impl Block {
     /// Runs the protocol until no hosted router has anything to send.
@@ -94,23 +95,65 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         let offered = &mut state.offered_lanes[sender as usize][reach as usize];
         let repeated = lanes & std::mem::replace(offered, *offered | lanes);
         let change_counts = &mut state.change_counts;
-        self.for_each_offer(
-            (sender, self.graph.outgoing.get_part(sender, reach)),
-            source,
-            lanes,
-            scratch,
-            #[inline(always)]
-            |_, edge, offer| {
-                let row = self.get_row_mut(routes, edge.node);
-                let accepted = if offer.lanes == 0 { 0 } else { self.accept_offer(row, offer) };
-                let worsened = match offer.is_isotonic || repeated == 0 {
-                    true => 0,
-                    false => repeated & !accepted & self.find_slot_lanes(row, edge.get_slot(self.slot_mask)),
-                };
-                worklist.record_offer(edge.node, accepted, worsened);
-                change_counts.add_lanes(accepted);
-            },
-        );
+        let mut remaining = self.graph.outgoing.get_part(sender, reach);
+        while let Some((indexes, lanes)) = self.split_off_edges(&mut remaining, (source, routes), lanes) {
+            self.for_each_offer(
+                (sender, indexes),
+                source,
+                lanes,
+                scratch,
+                #[inline(always)]
+                |index, edge, offer| {
+                    self.prefetch_edges(routes, index);
+                    let row = self.get_row_mut(routes, edge.node);
+                    let accepted = if offer.lanes == 0 { 0 } else { self.accept_offer(row, offer) };
+                    let worsened = match offer.is_isotonic || repeated == 0 {
+                        true => 0,
+                        false => repeated & !accepted & self.find_slot_lanes(row, edge.get_slot(self.slot_mask)),
+                    };
+                    worklist.record_offer(edge.node, accepted, worsened);
+                    change_counts.add_lanes(accepted);
+                },
+            );
+        }
+    }
+
+    /// Removes some of the outgoing edges `remaining`, and returns them with those of `lanes` in which their offers
+    /// can matter.
+    #[inline(always)]
+    fn split_off_edges(
+        self,
+        remaining: &mut Range<usize>,
+        (source, routes): (&[Word], &[Word]),
+        lanes: LaneMask,
+    ) -> Option<(Range<usize>, LaneMask)> {
+        if !self.compares_first() {
+            return Some((std::mem::take(remaining), lanes)).filter(|(indexes, _)| !indexes.is_empty());
+        }
+        for edges in
+            self.graph.outgoing.edges[remaining.clone()].chunk_by(|left, right| left.extension == right.extension)
+        {
+            remaining.start += edges.len();
+            let mut candidates = 0;
+            for edge in edges {
+                candidates |= lanes & self.compare_ranks(source, self.get_row(routes, edge.node));
+                if candidates == lanes {
+                    break;
+                }
+            }
+            if candidates != 0 {
+                return Some((remaining.start - edges.len()..remaining.start, candidates));
+            }
+            self.prefetch_edges(routes, remaining.start - 1);
+        }
+        None
+    }
+
+    /// Whether a route is extended only where it ranks before the receiver's, since its extension ranks after it. That
+    /// costs less than it saves if steps look up sets.
+    #[inline(always)]
+    fn compares_first(self) -> bool {
+        V::WORDS != 1 && !self.model.layout.dynamic_sets.is_empty()
     }
 
     /// Removes `lanes` of the routes of `node`, and tells the neighbors whose next hop it is.
@@ -148,9 +191,11 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
             let [immediate, deferred] = &mut state.offered_lanes[sender as usize];
             if lanes & *immediate != 0 {
                 let source = self.get_row(&state.routes, sender);
-                let offered = lanes & *immediate & self.find_routed_lanes(source);
-                let offer = self.extend(&self.graph.incoming, index, source, offered, scratch);
-                *deferred |= self.accept_offer(best, &offer);
+                let offered = lanes & *immediate & self.compare_ranks(source, best);
+                if offered != 0 {
+                    let offer = self.extend(&self.graph.incoming, index, source, offered, scratch);
+                    *deferred |= self.accept_offer(best, &offer);
+                }
             }
         }
         let mut unchanged = LaneMask::MAX;
