@@ -26,6 +26,7 @@ struct Recheck<'a> {
 
 impl Recheck<'_> {
     fn find_violation(&mut self, router: RouterId) -> Option<ViolationKind> {
+        metaroute_policy::poll_cancellation();
         let network = self.model.network();
         let mut best = self.originate(router).map(|weight| (weight, Selection::Originated));
         for &arc in network.get_incoming_arcs(router) {

@@ -57,6 +57,7 @@ impl Simulation {
 
         let results = results.into_iter().flat_map(|result| result.or_else(|| computed.next())).collect_vec();
         let count_changes = |(class, (table, change_count)): (usize, ClassResult)| {
+            metaroute_policy::poll_cancellation();
             let destinations = classes.get_destinations(class as ClassId);
             let change_count = match find_old_table(destinations[0]) {
                 Some(old) if is_rollout => old.count_switches(&table),

@@ -79,6 +79,7 @@ impl<'a> Translation<'a> {
     /// Returns `table` in `format`, which is that of the new network. A route over a removed link becomes prohibited.
     pub(crate) fn translate_table(&self, table: &Arc<Table>, format: &Arc<TableFormat>) -> OutdatedTable {
         let Some(maps) = &self.maps else { return OutdatedTable { table: table.clone(), changed_slots: Vec::new() } };
+        metaroute_policy::poll_cancellation();
         let (mut findings, mut patch, mut changed_slots) = (table.findings.clone(), Vec::new(), Vec::new());
         for &old_router in &maps.irregular_routers {
             let (router, old_slot) = (maps.routers[old_router as usize], table.get_slot(old_router as usize));

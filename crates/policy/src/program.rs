@@ -251,17 +251,25 @@ impl Comparison {
 impl Operation {
     /// Appends the operands that the operation reads.
     pub(crate) fn collect_operands(&self, operands: &mut Vec<Operand>) {
+        self.clone().for_each_operand(|operand, _| operands.push(*operand));
+    }
+
+    /// Calls `visit` with each operand, and with whether it is a count instead of a value of the component.
+    pub(crate) fn for_each_operand(&mut self, mut visit: impl FnMut(&mut Operand, bool)) {
         use Operation::*;
-        match *self {
+        match self {
             Set(operand)
             | Add { operand, .. }
             | Minimum(operand)
             | Maximum(operand)
             | Multiply { operand, .. }
             | Insert(operand)
-            | Remove(operand) => operands.push(operand),
-            Prepend { operand, count } => operands.extend([operand, count]),
-            SetMembers(ref members) => operands.extend(members),
+            | Remove(operand) => visit(operand, false),
+            Prepend { operand, count } => {
+                visit(operand, false);
+                visit(count, true);
+            }
+            SetMembers(members) => members.iter_mut().for_each(|member| visit(member, false)),
             Keep | Prohibit | Clear | Map(_) => {}
         }
     }

@@ -277,26 +277,11 @@ impl TermBuilder<'_> {
     }
 
     fn build_operation(&mut self, operation: &Operation) -> ActionTerm {
-        use Operation::*;
         let mut operation = operation.clone();
-        let map = |operand: &mut Operand| *operand = self.map_operand(*operand, self.has_symbols);
-        match &mut operation {
-            Set(operand)
-            | Add { operand, .. }
-            | Minimum(operand)
-            | Maximum(operand)
-            | Multiply { operand, .. }
-            | Insert(operand)
-            | Remove(operand) => map(operand),
-            Prepend { operand, count } => {
-                map(operand);
-                *count = self.map_operand(*count, false);
-            }
-            SetMembers(operands) => operands.iter_mut().for_each(map),
-            Map(pairs) => {
-                pairs.iter_mut().for_each(|pair| *pair = (self.map_value(pair.0, true), self.map_value(pair.1, true)))
-            }
-            Keep | Prohibit | Clear => {}
+        operation
+            .for_each_operand(|operand, is_count| *operand = self.map_operand(*operand, self.has_symbols && !is_count));
+        if let Operation::Map(pairs) = &mut operation {
+            pairs.iter_mut().for_each(|pair| *pair = (self.map_value(pair.0, true), self.map_value(pair.1, true)));
         }
         self.intern_action(ActionKind::Apply(operation))
     }
