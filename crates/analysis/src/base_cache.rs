@@ -2,11 +2,12 @@
 
 use crate::cache::lock_computation;
 use crate::derivation::{build_model, derive_model, derive_simulation, is_model_of, is_simulation_of};
-use crate::error::{Result, check_cancellation};
+use crate::error::Result;
 use crate::slice::list_base_destinations;
 use crate::{Base, BaseVersion, Slice};
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{DestinationId, Network};
+use metaroute_policy::poll_cancellation;
 use quick_cache::{Weighter, sync::Cache};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -75,7 +76,7 @@ impl BaseCache {
             Some(nearest) => nearest.derive(simulation),
             None => Base::new(simulation),
         };
-        check_cancellation(progress)?;
+        poll_cancellation();
         // Another inventory divides the destinations differently, so the next verdict could not use its base.
         if network.shares_state_with(changed_network) {
             self.bases.insert(key, base.clone());

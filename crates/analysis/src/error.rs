@@ -7,8 +7,6 @@ pub enum AnalysisError {
     /// The job's input is invalid. A retry gives the same error.
     #[error("{0}")]
     Input(String),
-    #[error("the job was cancelled")]
-    Cancelled,
     /// Two computations of the same routes disagree.
     #[error("{0}; the caches were discarded")]
     Mismatch(String),
@@ -27,7 +25,3 @@ impl AnalysisError {
 }
 
 pub(crate) type Result<T, E = AnalysisError> = std::result::Result<T, E>;
-
-pub(crate) fn check_cancellation(progress: &metaroute_engine::Progress) -> Result<()> {
-    if progress.is_cancelled() { Err(AnalysisError::Cancelled) } else { Ok(()) }
-}

@@ -3,7 +3,7 @@
 use crate::base_cache::BaseCache;
 use crate::cache::get_or_compute;
 use crate::derivation::{build_model, derive_model, derive_simulation};
-use crate::error::{AnalysisError, Result, check_cancellation};
+use crate::error::{AnalysisError, Result};
 use crate::explain::explain_route;
 use crate::job::TaskOutput;
 use crate::recheck::find_mismatch;
@@ -14,7 +14,7 @@ use crate::{Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, Slice, SweepQue
 use ipnet::IpNet;
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{DestinationId, Network};
-use metaroute_policy::{Policy, Sources, Timings, compile, time_stage};
+use metaroute_policy::{Policy, Sources, Timings, compile, poll_cancellation, time_stage};
 use quick_cache::sync::Cache;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -81,7 +81,7 @@ impl Executor {
         slice: Slice,
         progress: &Progress,
     ) -> Result<JobOutput> {
-        check_cancellation(progress)?;
+        poll_cancellation();
         if slice.index >= slice.count {
             return Err(AnalysisError::Internal(format!("{slice:?} is out of range")));
         }
@@ -159,7 +159,7 @@ impl Executor {
         // `model` may have been derived from a cached one.
         let model = build_model(model.policy().clone(), model.network())?;
         let recomputed = Simulation::converge(model, &self.list_destinations(state, &[], slice)?, progress);
-        check_cancellation(progress)?;
+        poll_cancellation();
         let Some(mismatch) = find_mismatch(&recomputed, &cached) else { return Ok(recomputed.totals().digest) };
         self.bases.clear();
         self.models.clear();

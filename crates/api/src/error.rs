@@ -94,7 +94,6 @@ impl From<AnalysisError> for ApiError {
     fn from(error: AnalysisError) -> Self {
         match error {
             AnalysisError::Input(_) => Self::bad_input(error),
-            AnalysisError::Cancelled => Self::unavailable(error),
             AnalysisError::Internal(_) | AnalysisError::Mismatch(_) => Self::internal(error),
         }
     }

@@ -1,13 +1,12 @@
-//! Progress and cancellation of a computation, shared between threads.
+//! Progress of a computation, shared between threads.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// Counts the destination classes of one or more computations.
 #[derive(Debug, Default)]
 pub struct Progress {
     done_count: AtomicU64,
     total_count: AtomicU64,
-    is_cancelled: AtomicBool,
 }
 
 impl Progress {
@@ -24,14 +23,5 @@ impl Progress {
     pub fn add_done(&self, class_count: usize) {
         metaroute_policy::poll_cancellation();
         self.done_count.fetch_add(class_count as u64, Relaxed);
-    }
-
-    /// Asks the computation to stop. Its owner checks this between calls of the engine, which always complete.
-    pub fn cancel(&self) {
-        self.is_cancelled.store(true, Relaxed);
-    }
-
-    pub fn is_cancelled(&self) -> bool {
-        self.is_cancelled.load(Relaxed) || metaroute_policy::Cancellation::get_current().is_cancelled()
     }
 }

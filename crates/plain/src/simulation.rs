@@ -70,7 +70,7 @@ impl Simulation {
         &self.totals
     }
 
-    /// Whether every destination converged. If not, and there is no dispute wheel, the run timed out or was cancelled.
+    /// Whether every destination converged. If not, and there is no dispute wheel, the run timed out.
     pub fn is_converged(&self) -> bool {
         self.tables.iter().all(Option::is_some)
     }
@@ -153,7 +153,7 @@ impl<'a> Phase<'a> {
     }
 
     fn should_stop(&self) -> bool {
-        self.progress.is_cancelled() || self.options.timeout.is_some_and(|timeout| self.start_time.elapsed() >= timeout)
+        self.options.timeout.is_some_and(|timeout| self.start_time.elapsed() >= timeout)
     }
 
     fn converge_class(&self, destination: DestinationId) -> ClassResult {

@@ -47,12 +47,11 @@ impl TaskRunner {
         Self { networks, executor: Executor::new() }
     }
 
-    /// Blocks until `task` has finished or `progress` is cancelled.
+    /// Blocks until `task` has finished.
     pub fn run_task(&self, task: &WorkerTask, progress: &Progress) -> Result<Bytes, JobError> {
         let (output, timings) = Timings::record(|| time_stage("worker: other", || self.compute_output(task, progress)));
         output.map(|output| encode_value(&output.with_timings(timings))).map_err(|error| match error.downcast_ref() {
             Some(AnalysisError::Input(message)) => JobError::Input(message.clone()),
-            Some(AnalysisError::Cancelled) => JobError::Busy,
             Some(error @ AnalysisError::Mismatch(_)) => JobError::Mismatch(error.to_string()),
             _ => JobError::Failed(format!("{error:#}")),
         })

@@ -3,9 +3,10 @@
 use super::side::Side;
 use crate::Assertions;
 use crate::cache::{get_or_compute, lock_computation};
-use crate::error::{Result, check_cancellation};
+use crate::error::Result;
 use metaroute_engine::{Progress, Simulation};
 use metaroute_network::DestinationId;
+use metaroute_policy::poll_cancellation;
 use quick_cache::sync::Cache;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -67,8 +68,7 @@ impl Base {
                 Some(ancestor) => ancestor.derive(simulation, assertions, extra_destinations, progress),
                 None => Side::new(simulation, assertions, None, extra_destinations, progress),
             };
-            // The covering routes of a cancelled job are incomplete.
-            check_cancellation(progress)?;
+            poll_cancellation();
             self.lock_ancestors().clear();
             Ok(Arc::new(side))
         })

@@ -14,7 +14,7 @@ mod traffic;
 
 use crate::assertions::AssertionOutputs;
 use crate::diff::{NEW, OLD, PrefixPair, SimulationPair, count_changes};
-use crate::error::{AnalysisError, Result, check_cancellation};
+use crate::error::{AnalysisError, Result};
 use crate::gate::{Exemptions, count_rejected_originations, judge_inventory};
 use crate::prefix_tree::find_covering_destinations;
 use crate::sweep::check_survival;
@@ -23,6 +23,7 @@ pub use base::Base;
 use itertools::Itertools;
 use metaroute_engine::{Progress, Simulation};
 use metaroute_network::DestinationId;
+use metaroute_policy::poll_cancellation;
 pub use output::{Comparison, ComparisonOutput};
 use paths::PathComparison;
 use side::Side;
@@ -40,7 +41,7 @@ pub fn compare_simulations(
     overrides: &Overrides,
     progress: &Progress,
 ) -> Result<ComparisonOutput> {
-    check_cancellation(progress)?;
+    poll_cancellation();
     let (network, base_network) = (changed.model().network(), base.map(|base| base.simulation.model().network()));
     let exemptions = Exemptions::new(overrides, assertions, [base_network.unwrap_or(network), network])?;
     let mut output = match base {
@@ -85,7 +86,7 @@ fn compare_with_base(
     let pair = SimulationPair::new(&base.simulation, changed);
     let [base_network, network] = pair.networks;
     let (old, new, prefixes) = load_sides(base, &pair, assertions, progress)?;
-    check_cancellation(progress)?;
+    poll_cancellation();
     let comparison = PathComparison::new(&pair, [&old, &new], exemptions);
     let (mut counts, mut demand_changes) = comparison.compare_prefixes(&prefixes);
     counts.violations.merge(AssertionOutputs::new(assertions, network, &new.state.checks, Some(&old.state.checks)));

@@ -7,14 +7,14 @@ mod validation;
 use crate::base_cache::BaseCache;
 use crate::comparison::compare_simulations;
 use crate::derivation::{derive_model, derive_simulation};
-use crate::error::{AnalysisError, Result, check_cancellation};
+use crate::error::{AnalysisError, Result};
 use crate::gate::list_new_unknown_names;
 use crate::slice::list_base_destinations;
 use crate::{Assertions, Base, DryRunReport, Overrides, PhaseReport, Scenario, Slice};
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation, Totals};
 use metaroute_network::{DestinationId, EventScript, Network};
-use metaroute_policy::{Policy, time_stage};
+use metaroute_policy::{Policy, poll_cancellation, time_stage};
 pub(crate) use output::DryRunOutput;
 use output::{PhaseOutput, StateOutput};
 use rayon::prelude::*;
@@ -211,7 +211,7 @@ impl<'a> SliceRun<'a> {
 
     fn record_phase(&mut self, totals: Totals, version: u64, start: Instant, network: &Network) -> Result<()> {
         let [start, end] = [start, Instant::now()].map(|time| (time - self.start).as_secs_f64());
-        check_cancellation(self.inputs.progress)?;
+        poll_cancellation();
         (self.inputs.on_phase)(PhaseReport::from_totals(&totals, version, end - start, network));
         self.output.phases.push(PhaseOutput { version, intervals: vec![[start, end]], totals });
         Ok(())
@@ -226,7 +226,7 @@ impl<'a> SliceRun<'a> {
         phase_lost_count: u64,
     ) -> Result<()> {
         let DryRun { assertions, overrides, progress, .. } = *self.inputs;
-        check_cancellation(progress)?;
+        poll_cancellation();
         // A base that is missing from a later phase has already caused a refusal.
         if base.is_none() && (!self.inputs.needs_paths() || self.inputs.base.is_some()) {
             return Ok(());

@@ -9,9 +9,10 @@ use super::output::{FailureOutput, SweepOutput};
 use super::routes;
 use super::side::{BASE, CHANGE, FailedSide, Side, Version};
 use super::traffic::{BatchTraffic, TrafficInputs};
-use crate::error::{Result, check_cancellation};
+use crate::error::Result;
 use itertools::Itertools;
 use metaroute_network::{ArcId, DestinationId};
+use metaroute_policy::poll_cancellation;
 use rayon::prelude::*;
 
 pub(super) struct Sweep<'a> {
@@ -107,7 +108,7 @@ impl<'a> Sweep<'a> {
         }
         let mut checker = PathChecker::new(&self.sides, &self.path_checks);
         for index in indexes {
-            check_cancellation(self.plan.progress)?;
+            poll_cancellation();
             let results =
                 sides.iter_mut().zip(&self.plan.failures).map(|(side, failures)| side.set_failure(&failures[index]));
             if results.fold(false, |has_effect, other| has_effect | other) {

@@ -6,12 +6,13 @@ use super::routes::list_paths;
 use super::side::{BASE, CHANGE, FailedSide, Side, Version};
 use crate::assertions::{AssertionOutputs, Violation};
 use crate::derivation::is_model_of;
-use crate::error::{Result, check_cancellation};
+use crate::error::Result;
 use crate::gate::{Exemptions, FindingCounter, PairSet};
 use crate::{Assertions, FailureKind, FindingKind, Progress};
 use itertools::Itertools;
 use metaroute_engine::Failure;
 use metaroute_network::RouterId;
+use metaroute_policy::poll_cancellation;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 
@@ -57,11 +58,8 @@ pub(crate) fn check_survival(
         let sides = Side::create_sides(versions, &destinations, progress);
         let checker = SurvivalChecker::new(&sides, kinds, &check_indexes, exemptions);
         let batches = build_batches(&sides, destinations, &check_indexes);
-        let results: Vec<_> = batches
-            .par_iter()
-            .with_max_len(1)
-            .map(|batch| checker.check_batch(batch, progress))
-            .collect::<Result<_>>()?;
+        let results: Vec<_> =
+            batches.par_iter().with_max_len(1).map(|batch| checker.check_batch(batch)).collect::<Result<_>>()?;
         results.into_iter().for_each(|result| outputs.merge(result));
     }
     Ok(outputs)
@@ -90,14 +88,14 @@ impl<'a> SurvivalChecker<'a> {
         Self { sides, cases: pairs.0, current_case_count, base_failures: pairs.1, check_indexes, exemptions }
     }
 
-    fn check_batch(&self, batch: &[Group], progress: &Progress) -> Result<AssertionOutputs> {
+    fn check_batch(&self, batch: &[Group]) -> Result<AssertionOutputs> {
         let (mut side, mut base) = (
             load_batch(self.sides, CHANGE, batch, !batch.iter().all(|group| self.is_originated_by_owner(group))),
             None,
         );
         let mut outages = vec![BTreeMap::<RouterId, Outage>::new(); batch.len()];
         for (case_index, case) in self.cases.iter().enumerate() {
-            check_cancellation(progress)?;
+            poll_cancellation();
             if !side.set_failure(&case.failure) {
                 continue;
             }

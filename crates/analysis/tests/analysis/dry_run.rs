@@ -55,9 +55,11 @@ fn cached_base_follows_events_versions_and_network_updates() {
 #[test]
 fn cancelled_job_returns_no_output() {
     let (state, progress) = (NetworkState { epoch: 0, network: create_triangle() }, Progress::default());
-    progress.cancel();
+    let cancellation = metaroute_policy::Cancellation::default();
+    cancellation.cancel();
     let job = create_dry_run(&create_policy("delay, hops", ""), None, "", "");
-    assert_eq!(Executor::new().run_slice(&state, &job, Slice::WHOLE, &progress).unwrap_err(), AnalysisError::Cancelled);
+    assert!(cancellation.run(|| Executor::new().run_slice(&state, &job, Slice::WHOLE, &progress)).is_err());
+    assert_eq!(progress.get_counts(), (0, 0));
 }
 
 #[test]
