@@ -78,9 +78,7 @@ pub(super) fn read_value<T: DeserializeOwned>(transaction: &ReadTransaction, key
 }
 
 pub(super) fn write_value(transaction: &WriteTransaction, key: &str, value: &impl Serialize) -> anyhow::Result<()> {
-    // The state of a snapshot is too large for another copy.
-    let length = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())?;
-    postcard::to_slice(value, transaction.open_table(VALUES)?.insert_reserve(key, length)?.as_mut())?;
+    transaction.open_table(VALUES)?.insert(key, postcard::to_stdvec(value)?.as_slice())?;
     Ok(())
 }
 
