@@ -30,7 +30,7 @@ For `transit` with 2,700 rules and 8 workers, from empty tables. It has 17,600 c
 | core-seconds | 8.2, those of `simulate` | 36; 60 before |
 | link extensions for each block | 3.3 passes, as in `simulate` | 3.9 passes |
 | bytes | each final advertisement once: at most 1,150 exports for each worker and class, of which the policy passes a small part | 1.0 GB: 2,200 advertisements for each class, at 26 bytes |
-| messages | one for each ordered pair of workers and turn. A window of open blocks needs about 50 turns: two phases, each with the longest path in workers and its acknowledgments. That is 50,000. | 62,000 |
+| messages | one for each ordered pair of workers and turn. A window of open blocks needs about 25 turns: the longest path in workers, in each of two phases. That is 25,000. | about 53,000 |
 
 At the target size with 16 workers, `simulate` takes 200 core-seconds, and the workers send 10 GB.
 
@@ -54,12 +54,16 @@ extensions, without those that learn the schedule. Times were too noisy to compa
 
 One message for each turn took the messages from 5,500 to 3,900, with one phase. The second phase added 300.
 
+Quiescence is now detected by counters that are summed along the tree, instead of by an acknowledgment of each message. With 40
+workers and one block in 4, that took the messages from 93,000 to 54,000, and those after a lost worker from 34,000 to 30,000.
+With 8 workers it saved a fifth.
+
 ## Wrong guesses
 
 - That a repair would cost in proportion to its routes. The loss of one worker in 8 sends a seventh of the bytes of a run from
   empty tables, but takes 32 of its 36 core-seconds. Some lane changes at most routers of each block, a router costs the same
-  for one lane as for 32, and all its neighbors must be restored and checked. A drain takes a sixth of that, and a link's metric
-  under a twentieth.
+  for one lane as for 32, and all its neighbors must be restored and checked. A drain takes a fifth of that, and a link's metric
+  a twentieth.
 - That random tests covered the lazy repair. The check for stale paths read the weight of an advertisement that had not been
   restored. A new block has no routes there, which is harmless, and the test driver never reused a block. The audit found it in the
   first run at full size. The driver now reuses them.
@@ -70,5 +74,4 @@ One message for each turn took the messages from 5,500 to 3,900, with one phase.
 
 - A change that touches one lane in many blocks is not packed into full blocks.
 - Heartbeats to 95 peers are about 760 packets a second each way, even on an idle worker.
-- Acknowledgments are not delayed to join later updates.
 - Other routers or links in the inventory, and another placement, still start from empty tables.

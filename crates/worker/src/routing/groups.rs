@@ -1,9 +1,10 @@
 //! The exchange of updates within one view, and the detection of its end.
 //!
-//! A worker applies updates as they arrive. Quiescence is detected for each phase of each group by acknowledgments, as
-//! Dijkstra and Scholten describe: a worker withholds the acknowledgment of the message that *engaged* it, until all of its
-//! own are acknowledged. At first each worker is engaged by its parent in the spanning tree. When the root has every
-//! acknowledgment, no worker computes and no update is in transit.
+//! A worker applies updates as they arrive. Quiescence is detected for each phase of each group by Mattern's vector counters.
+//! The *balance* of a worker is the number of updates sent to it, minus those that it has applied. After applying updates and
+//! sending its own, a worker reports the changes of all balances up the spanning tree. When the root has a report of every
+//! worker and each balance is zero, no worker computes and no update is in transit: the first update to be applied after its
+//! receiver's last report would have been reported as sent, and nothing could have cancelled it in that balance.
 //!
 //! In one *turn* a worker advances all groups, and then sends each peer at most one message.
 
@@ -31,12 +32,12 @@ struct Group {
     is_starting: bool,
     inbox: Vec<(WorkerId, Bytes)>,
     inbox_phase: usize,
-    /// The acknowledgments that are due to each peer.
-    owed_counts: BTreeMap<WorkerId, u32>,
-    /// The acknowledgments that are due from peers.
+    /// The changes of balances that the parent does not have yet. The root has the balances themselves.
+    balances: BTreeMap<WorkerId, i32>,
+    /// The children that have not yet covered every worker of their subtree in this phase.
     awaited_count: i64,
-    /// Whose message engaged this worker. The root engages itself.
-    engaging_worker: Option<WorkerId>,
+    /// Whether the parent still awaits this subtree. The root awaits the end of the phase.
+    is_awaited: bool,
     outbox: Vec<(WorkerId, GroupMessage)>,
 }
 
@@ -69,13 +70,16 @@ impl Groups {
                 group.inbox_phase = phase;
                 group.inbox.push((peer, updates));
             }
-            GroupMessage::Acknowledgments(count) => group.awaited_count -= i64::from(count),
+            GroupMessage::Report { changes, completes_subtree } => {
+                changes.into_iter().for_each(|(worker, change)| group.change_balance(worker, change));
+                group.awaited_count -= i64::from(completes_subtree);
+            }
             GroupMessage::NextPhase => group.announced_phase += 1,
         }
     }
 
     /// Takes one turn, and returns false if it did nothing. A worker with no routers has no `run`: it only passes
-    /// acknowledgments up the tree, and the end of each phase down.
+    /// reports up the tree, and the end of each phase down.
     pub(super) fn run_turn(
         &mut self,
         run: Option<&ShardRun>,
@@ -91,7 +95,7 @@ impl Groups {
             self.groups.entry(self.opened_count).or_default().start_phase(position);
             self.opened_count += 1;
         }
-        let is_ready = |(_, group): &(_, &mut Group)| group.is_ready();
+        let is_ready = |(_, group): &(_, &mut Group)| group.is_ready(position);
         let mut ready: Vec<_> = self.groups.range_mut(..self.opened_count).filter(is_ready).collect();
         ready.par_iter_mut().try_for_each(|(index, group)| group.run_turn(**index, run, position))?;
         let (mut batches, has_progress) = (BTreeMap::<_, Vec<_>>::new(), !ready.is_empty());
@@ -105,21 +109,34 @@ impl Groups {
 }
 
 impl Group {
-    fn start_phase(&mut self, TreePosition { local, parent, children }: TreePosition) {
-        (self.is_starting, self.engaging_worker) = (true, Some(parent.unwrap_or(local)));
-        self.awaited_count += children.len() as i64;
+    fn start_phase(&mut self, position: TreePosition) {
+        (self.is_starting, self.is_awaited) = (true, true);
+        self.awaited_count += position.children.len() as i64;
+    }
+
+    fn change_balance(&mut self, worker: WorkerId, change: i32) {
+        let balance = self.balances.remove(&worker).unwrap_or(0) + change;
+        self.balances.extend((balance != 0).then_some((worker, balance)));
     }
 
     fn has_work(&self) -> bool {
         self.is_starting || !self.inbox.is_empty() && self.inbox_phase == self.phase
     }
 
-    fn can_disengage(&self) -> bool {
-        self.awaited_count == 0 && self.engaging_worker.is_some()
+    fn completes_subtree(&self) -> bool {
+        self.awaited_count == 0 && self.is_awaited
     }
 
-    fn is_ready(&self) -> bool {
-        self.has_work() || self.can_disengage() || self.announced_phase > self.phase
+    /// Whether there is a report for the parent, or the root has found the phase to be quiescent.
+    fn has_report(&self, position: TreePosition) -> bool {
+        match position.parent {
+            Some(_) => self.completes_subtree() || !self.balances.is_empty(),
+            None => self.completes_subtree() && self.balances.is_empty(),
+        }
+    }
+
+    fn is_ready(&self, position: TreePosition) -> bool {
+        self.has_work() || self.has_report(position) || self.announced_phase > self.phase
     }
 
     fn run_turn(&mut self, index: usize, run: Option<&ShardRun>, position: TreePosition) -> Result<(), UpdateError> {
@@ -135,19 +152,19 @@ impl Group {
             return Ok(());
         }
         if let Some(run) = run.filter(|_| self.has_work()) {
-            self.apply_updates(index, run)?;
+            self.apply_updates(index, run, position.local)?;
         }
         self.is_starting = false;
-        match self.can_disengage().then(|| self.engaging_worker.take()).flatten() {
-            Some(worker) if worker == position.local => {
+        if self.has_report(position) {
+            let (completes_subtree, changes) = (self.completes_subtree(), std::mem::take(&mut self.balances));
+            self.is_awaited &= !completes_subtree;
+            if let Some(parent) = position.parent {
+                self.outbox.push((parent, GroupMessage::Report { changes, completes_subtree }));
+            } else {
                 self.announced_phase += 1;
                 self.announce_phase(position);
             }
-            Some(peer) => *self.owed_counts.entry(peer).or_default() += 1,
-            None => {}
         }
-        let owed_counts = std::mem::take(&mut self.owed_counts).into_iter();
-        self.outbox.extend(owed_counts.map(|(peer, count)| (peer, GroupMessage::Acknowledgments(count))));
         Ok(())
     }
 
@@ -155,17 +172,12 @@ impl Group {
         self.outbox.extend(position.children.iter().map(|&child| (child, GroupMessage::NextPhase)));
     }
 
-    fn apply_updates(&mut self, index: usize, run: &ShardRun) -> Result<(), UpdateError> {
+    fn apply_updates(&mut self, index: usize, run: &ShardRun, local: WorkerId) -> Result<(), UpdateError> {
         let inbox = std::mem::take(&mut self.inbox);
-        for &(peer, _) in &inbox {
-            match self.engaging_worker {
-                None => self.engaging_worker = Some(peer),
-                Some(_) => *self.owed_counts.entry(peer).or_default() += 1,
-            }
-        }
+        self.change_balance(local, -(inbox.len() as i32));
         for (peer, updates) in run.run_group(index, self.phase, &inbox)? {
             self.outbox.push((peer, GroupMessage::Updates { phase: self.phase, updates: updates.into() }));
-            self.awaited_count += 1;
+            self.change_balance(peer, 1);
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! Messages between the tables of neighboring workers.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use metaroute_engine::{BlockBases, CheckpointId, MissingSessions, Workload};
 use metaroute_protocol::{BlobId, ComponentReport, Query, ViewId, WorkerId};
@@ -99,8 +101,11 @@ pub(super) enum GroupMessage {
         phase: usize,
         updates: Bytes,
     },
-    /// Of that many of the receiver's updates. A child acknowledges the start of each phase too.
-    Acknowledgments(u32),
+    /// To the parent. `completes_subtree` is set once in a phase, when every worker of the subtree has been reported.
+    Report {
+        changes: BTreeMap<WorkerId, i32>,
+        completes_subtree: bool,
+    },
     /// To the children: the group is quiescent in its phase.
     NextPhase,
 }
