@@ -5,10 +5,10 @@ use crate::compile::{ExtensionId, Insertion};
 use crate::graph::NodeIndex;
 use itertools::Itertools;
 use metaroute_network::ArcId;
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 /// An arc, seen from one of its ends.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Edge {
     /// The other end.
     pub(crate) node: NodeIndex,
@@ -34,16 +34,16 @@ pub(crate) enum Reach {
     Deferred,
 }
 
-/// The edges are sorted by node, then by [`Reach`].
+/// The edges are sorted by node, then by [`Reach`]. A clone shares each array until it changes.
 #[derive(Clone)]
 pub(crate) struct Adjacency {
-    offsets: Vec<u32>,
-    pub(crate) edges: Vec<Edge>,
+    offsets: Arc<[u32]>,
+    pub(crate) edges: Arc<[Edge]>,
     /// For each edge, the operands of the key words before the last.
-    pub(crate) leading_operands: Vec<u64>,
-    pub(crate) insertions: Vec<Insertion>,
+    pub(crate) leading_operands: Arc<[u64]>,
+    pub(crate) insertions: Arc<[Insertion]>,
     /// The arc of each edge.
-    pub(crate) arcs: Vec<ArcId>,
+    pub(crate) arcs: Arc<[ArcId]>,
 }
 
 impl Adjacency {
@@ -65,15 +65,15 @@ impl Adjacency {
         for (&start, &end) in offsets.iter().tuple_windows().filter(|_| sorts_by_extension) {
             sorted[start as usize..end as usize].sort_by_key(|(edge, _)| edge.extension);
         }
-        let (edges, arcs): (_, Vec<_>) = sorted.into_iter().unzip();
+        let (edges, arcs): (Vec<_>, Vec<_>) = sorted.into_iter().unzip();
         let get_leading_operands = |&arc| &model.get_operands(arc)[..model.layout.key_word_count - 1];
         let insertions = arcs.iter().map(|&arc| model.extensions.get_insertion(arc)).collect();
         Self {
-            offsets,
-            edges,
+            offsets: offsets.into(),
+            edges: edges.into(),
             insertions,
             leading_operands: arcs.iter().flat_map(get_leading_operands).copied().collect(),
-            arcs,
+            arcs: arcs.into(),
         }
     }
 
@@ -90,9 +90,32 @@ impl Adjacency {
         self.offsets[part] as usize..self.offsets[part + 1] as usize
     }
 
+    fn find_edge(&self, node: NodeIndex, arc: ArcId) -> Option<usize> {
+        self.get_range(node).find(|&index| self.arcs[index] == arc)
+    }
+
     pub(crate) fn set_extension(&mut self, node: NodeIndex, arc: ArcId, extension: ExtensionId) -> Option<Edge> {
-        let index = self.get_range(node).find(|&index| self.arcs[index] == arc)?;
-        self.edges[index].extension = extension;
+        let index = self.find_edge(node, arc)?;
+        Arc::make_mut(&mut self.edges)[index].extension = extension;
         Some(self.edges[index])
+    }
+
+    /// Gives the edge of `arc` at `node` its extension, operands and insertion in `model`, and returns it.
+    pub(crate) fn reload_edge(&mut self, model: &Model, node: NodeIndex, arc: ArcId) -> Option<Edge> {
+        let (index, (last_operand, leading_operands)) =
+            (self.find_edge(node, arc)?, model.get_operands(arc).split_last()?);
+        let last_operand = last_operand + u64::from(self.edges[index].get_slot(model.layout.slot_mask));
+        let edge = Edge { extension: model.get_extension(arc), last_operand, ..self.edges[index] };
+        write_items(&mut self.edges, index, &[edge]);
+        write_items(&mut self.leading_operands, index * leading_operands.len(), leading_operands);
+        write_items(&mut self.insertions, index, &[model.extensions.get_insertion(arc)]);
+        Some(edge)
+    }
+}
+
+/// Writes `items` from `start` on. A shared `array` is copied only if that changes it.
+fn write_items<T: Copy + PartialEq>(array: &mut Arc<[T]>, start: usize, items: &[T]) {
+    if !array[start..].starts_with(items) {
+        Arc::make_mut(array)[start..][..items.len()].copy_from_slice(items);
     }
 }

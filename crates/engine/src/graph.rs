@@ -13,6 +13,9 @@ use std::{ops::Range, sync::Arc};
 /// An index into [`Graph::routers`].
 pub(crate) type NodeIndex = u32;
 
+/// A graph is built again if more than one arc in this many has changed.
+const MAX_RELOADED_FRACTION: usize = 4;
+
 #[derive(Clone)]
 pub(crate) struct Graph {
     /// The hosted routers and their *remote* neighbors, in the order of the schedule. A remote node holds the route
@@ -29,10 +32,11 @@ pub(crate) struct Graph {
     pub(crate) live_count: u64,
     /// The edges of each node are sorted by slot.
     pub(crate) incoming: Adjacency,
-    /// The edges of each node and reach are sorted by extension, so that they share the result of its steps.
+    /// The edges of each node and reach are sorted by extension, so that they share the result of its steps. An edge
+    /// whose extension is replaced keeps its index.
     pub(crate) outgoing: Adjacency,
     /// The digest term of each outgoing edge, so that the audit reads them in sequence.
-    pub(crate) outgoing_hashes: Vec<u64>,
+    pub(crate) outgoing_hashes: Arc<[u64]>,
     pub(crate) format: Arc<TableFormat>,
     /// The node and shift of each byte of `format`.
     pub(crate) table_bytes: Vec<(NodeIndex, u32)>,
@@ -57,6 +61,30 @@ impl Graph {
     /// Builds the graph that hosts every router, without running the policy.
     pub(crate) fn new_unscheduled(model: &Model) -> Self {
         Self::build_full(model, vec![order_by_topology(model.network())])
+    }
+
+    /// Returns this full graph of `old` as one of `model`, unless the networks, the layouts, the usable arcs or many
+    /// extensions differ.
+    pub(crate) fn apply_extensions(&self, old: &Model, model: &Model) -> Option<Self> {
+        let network = model.network();
+        let mut graph =
+            (old.network().shares_state_with(network) && old.layout == model.layout).then(|| self.clone())?;
+        let is_changed = |&arc: &ArcId| {
+            let [old, new] = [old, model]
+                .map(|model| (model.get_extension(arc), model.extensions.get_insertion(arc), model.get_operands(arc)));
+            old != new
+        };
+        for (count, arc) in (0..network.arc_count() as ArcId).filter(is_changed).enumerate() {
+            let is_closed = [old, model].iter().any(|model| model.get_extension(arc) == Extensions::CLOSED);
+            if is_closed || count > network.arc_count() / MAX_RELOADED_FRACTION {
+                return None;
+            }
+            if let Some(edge) = graph.incoming.reload_edge(model, self.get_node(network.get_receiver(arc)), arc) {
+                graph.outgoing.reload_edge(model, edge.node, arc);
+                graph.properties[edge.node as usize].operand_bound |= edge.last_operand;
+            }
+        }
+        Some(graph)
     }
 
     /// Builds the graph that hosts some routers, with the schedule of `full_graph`. It lacks the arcs that `is_cut`.

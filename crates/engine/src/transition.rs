@@ -77,6 +77,8 @@ impl Simulation {
         let old = self.model();
         if Arc::ptr_eq(&old.extensions, &model.extensions) && old.network().shares_state_with(model.network()) {
             return self.graph.clone();
+        } else if let Some(graph) = self.graph.apply_extensions(old, model) {
+            return Arc::new(graph);
         }
         let old_groups = self.graph.groups.iter().map(|group| &self.graph.routers[group.clone()]);
         match translation.translate_groups(old_groups).filter(|_| old.layout.registers == model.layout.registers) {

@@ -54,6 +54,7 @@ impl Block {
         }
         let mut candidates = Vec::with_capacity(changes.len());
         for (change, lanes) in changes {
+            metaroute_policy::poll_cancellation();
             let node = graph.get_node(change.receiver);
             let [selected, better] = self.assess_change((model, graph), (difference, &prefixes), change, lanes);
             self.request_withdrawal(node, selected);

@@ -49,7 +49,7 @@ struct PartChoices {
 
 /// Sets `bit` of the first payload word, and adds `cost` to the first key word where it was clear. Without it, a router
 /// would run steps for each region that it has a neighbor in.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Insertion {
     pub(crate) bit: u64,
     pub(crate) cost: u64,
