@@ -1,5 +1,6 @@
 //! Tests of the leader and the workers together.
 
+mod batches;
 mod churn;
 mod long_jobs;
 mod mixed_versions;
