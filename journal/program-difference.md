@@ -57,10 +57,10 @@ The figures are single runs, which vary by about a third. The roofline is one pa
 | Diff of a prefix file | 0.01 | 1.9 | 0.1 | A term stores its shape. With 30,000 rules, 39 became 0.1. |
 | Specialization of one rule | 0.3 | 2 | 2 | 25 to 39 for a VRP or bogon file, which every importing link reads. |
 | Lowering | 0.3 | 90 | 0.1 to 3 | Only changed arcs are lowered, into lists that versions share. 17 to 24 for a VRP or bogon file. |
-| Graph | 1 | 9 | 9 | Shared if no arc changes. An inventory edit keeps the schedule. |
+| Graph | 0.3 | 9 | 1 to 3 | Changed edges are patched, and unchanged arrays shared. An inventory edit builds it again, with the old schedule. |
 | Classes and difference | 0.5 | 2 to 9 | 1 to 10 | |
 
-A derived model takes 0.8 to 11 MB, where a new one takes 41. A rule that tests a new member changes the layout, and all arcs are
+A derived model takes 0.8 to 11 MB, where a new one takes 23. A rule that tests a new member changes the layout, and all arcs are
 then lowered again (107 ms). Numbering members by history would avoid that, but workers must agree on the layout.
 
 A guard that tests a member which no link adds, or a register which no link changes, is decided for each class from its originations.
@@ -80,3 +80,9 @@ Ten small generators found what three realistic ones had not. The figures are th
 | `if prefix in P then (if router.name == R ...)` | 1.1 s, 100 MB | 1.4 s, 27 MB | Sections only. An edit of such a chain costs a new model. |
 
 A wrong guess: memoizing every action that reads at most two attributes. On the last form it inserted 12 million entries and took 10 s.
+
+## Planted bugs
+
+Of six bugs planted in the guards, the class filter and the table lookups, random edit sequences caught three. They missed a moved rule
+that counts as unchanged, an inserted tag that counts as only originated, and a guard on a tag that routes no longer carry, because random
+rules seldom overlap on a selected route. A test of every edit between 17 chains of overlapping rules catches each at its first seed.
