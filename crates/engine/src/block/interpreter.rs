@@ -260,7 +260,7 @@ impl<S: Simd> Interpreter<'_, S> {
         let passed = match test.kind {
             TestKind::Always => lanes,
             TestKind::PrefixIn(fact) => self.prefixes.lanes[fact],
-            TestKind::Authorizes(lookup) => self.run_origin_tests(&self.prefixes.origin_tests[lookup], lanes),
+            TestKind::Lookup(lookup) => self.run_lookup_tests(&self.prefixes.lookup_tests[lookup], lanes),
             TestKind::InRange { stage, bits, min, max } if min == max => {
                 simd.match_bits(get_word(stage, bits), bits.mask, min)
             }
@@ -298,7 +298,7 @@ impl<S: Simd> Interpreter<'_, S> {
 
     /// Returns those of `lanes` that pass one of `tests` that applies to them.
     #[inline(never)]
-    fn run_origin_tests(&self, tests: &[(Test, LaneMask)], lanes: LaneMask) -> LaneMask {
+    fn run_lookup_tests(&self, tests: &[(Test, LaneMask)], lanes: LaneMask) -> LaneMask {
         self.simd.vectorize(
             #[inline(always)]
             || {

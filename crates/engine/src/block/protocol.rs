@@ -40,6 +40,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
             {
                 (node, lanes & self.find_routed_lanes(self.get_row(&state.routes, node)), Reach::Deferred)
             } else if state.worklist.start_next_group(self.graph).is_some() {
+                metaroute_policy::poll_cancellation();
                 continue;
             } else {
                 return;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 /// A disjunction of more tests is stored once, and a block runs only those that its prefixes can pass.
 const MAX_INLINE_TEST_COUNT: usize = 16;
 
-/// What the indexes of [`TestKind::PrefixIn`] and [`TestKind::Authorizes`] refer to.
+/// What the indexes of [`TestKind::PrefixIn`] and [`TestKind::Lookup`] refer to.
 #[derive(Clone, Default)]
 pub(crate) struct PrefixTests {
     pub(crate) facts: IndexSet<Fact>,
@@ -36,7 +36,7 @@ pub(crate) struct PrefixInputs {
     /// The indexes of the facts that hold in some lane.
     pub(crate) active_facts: Vec<usize>,
     /// For each lookup, the tests that can pass, each with the lanes in which it can.
-    pub(crate) origin_tests: Vec<Vec<(Test, LaneMask)>>,
+    pub(crate) lookup_tests: Vec<Vec<(Test, LaneMask)>>,
 }
 
 impl PrefixTests {
@@ -49,7 +49,7 @@ impl PrefixTests {
             self.lookups.push(Arc::default());
             self.lookups.len() - 1
         });
-        TestKind::Authorizes(index).into()
+        TestKind::Lookup(index).into()
     }
 
     /// Returns a test that is equivalent to the result of `lower`, and cheap to copy.
@@ -81,7 +81,7 @@ impl PrefixTests {
             }
         }
         self.lookups.push(unconditional.into());
-        TestKind::Authorizes(index)
+        TestKind::Lookup(index)
     }
 }
 
@@ -95,8 +95,8 @@ impl PrefixInputs {
     ) {
         self.active_facts.drain(..).for_each(|index| self.lanes[index] = 0);
         self.lanes.resize(tests.facts.len(), 0);
-        self.origin_tests.resize(tests.lookups.len(), Vec::new());
-        for (entries, unconditional) in self.origin_tests.iter_mut().zip(&tests.lookups) {
+        self.lookup_tests.resize(tests.lookups.len(), Vec::new());
+        for (entries, unconditional) in self.lookup_tests.iter_mut().zip(&tests.lookups) {
             entries.truncate(unconditional.len());
             entries.extend(unconditional[entries.len()..].iter().map(|test| (test.clone(), LaneMask::MAX)));
         }
@@ -108,7 +108,7 @@ impl PrefixInputs {
             }
             let Some(asn) = fact.origin else { continue };
             for (&(_, origin), &index) in tests.origin_lookups.iter().filter(|(key, _)| key.0 == fact.list) {
-                let entries = &mut self.origin_tests[index];
+                let entries = &mut self.lookup_tests[index];
                 let test = layout.lower_predicate(&origin.test_origin(asn), &mut PrefixTests::default());
                 match entries.iter_mut().find(|(other, _)| *other == test) {
                     Some((_, lanes)) => *lanes |= 1 << lane,
@@ -118,7 +118,7 @@ impl PrefixInputs {
         }
         for &fact in &self.active_facts {
             for (index, test) in tests.dependents.get(&fact).into_iter().flatten() {
-                self.origin_tests[*index].push((Test::clone(test), self.lanes[fact]));
+                self.lookup_tests[*index].push((Test::clone(test), self.lanes[fact]));
             }
         }
     }

@@ -35,8 +35,8 @@ pub(crate) enum TestKind {
     Always,
     /// Whether a fact holds for the prefix. The index is into the [`super::PrefixTests`] that the test was lowered with.
     PrefixIn(usize),
-    /// Whether a VRP table authorizes the origin AS of the neighbor's route. The index is that of a lookup there.
-    Authorizes(usize),
+    /// Whether one of the tests passes that the block has resolved for this lookup of [`super::PrefixTests`].
+    Lookup(usize),
     /// Whether `min <= bits <= max` in a key word.
     InRange {
         stage: Stage,
