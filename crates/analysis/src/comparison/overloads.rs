@@ -14,7 +14,7 @@ pub(super) struct LinkJudge<'a> {
     pub(super) exemptions: &'a SenderExemptions,
 }
 
-/// Link directions by descending utilization.
+/// Link directions with the busiest first.
 type Links = Vec<(ArcId, LinkLoad)>;
 
 impl LinkJudge<'_> {
@@ -80,6 +80,13 @@ impl LinkJudge<'_> {
         findings.extend(self.list_findings(Subject::Overloads, &links, |count| {
             format!("the change overloads {}", format_count(count, "link"))
         }));
+        let unjudged = self.matrices.iter().flat_map(|matrix| matrix.list_unjudged_links());
+        let unjudged = unjudged.sorted_by(|(_, left), (_, right)| right.load_mbps.total_cmp(&left.load_mbps));
+        findings.extend(self.list_findings(
+            Subject::UnknownCapacities,
+            &unjudged.unique_by(|&(arc, _)| arc).collect(),
+            |count| format!("the change adds load to {} without `bandwidth_mbps`", format_count(count, "link")),
+        ));
         let error = match self.matrices.iter().find_map(|matrix| matrix.find_removed_capacity()) {
             _ if removes_demands => Some("the change removes all demands".to_owned()),
             link => link.map(|link| {

@@ -209,6 +209,15 @@ impl TrafficComparison<'_> {
         self.new.list_loaded_arcs().filter(|&arc| self.new.get_utilization(arc).is_none())
     }
 
+    /// Returns the links without a capacity whose load rises, unless no link has a capacity.
+    pub(super) fn list_unjudged_links(&self) -> impl Iterator<Item = (ArcId, LinkLoad)> {
+        let old = self.old.as_ref().filter(|_| self.output.new.capacities.iter().any(Option::is_some));
+        let has_risen = move |&arc: &ArcId| {
+            old.is_some_and(|old| self.new.get_mbps(arc) > old.get_mbps(arc) * (1.0 + UTILIZATION_TOLERANCE))
+        };
+        self.list_arcs_without_capacity().filter(has_risen).map(|arc| (arc, self.new.describe_link(self.network, arc)))
+    }
+
     pub(super) fn find_removed_capacity(&self) -> Option<LinkLoad> {
         let old = self.old.as_ref()?;
         let arc = self.list_arcs_without_capacity().find(|&arc| old.get_utilization(arc).is_some())?;

@@ -20,6 +20,7 @@ pub(crate) enum Subject {
     RemovedRelations,
     Leaks,
     Overloads,
+    UnknownCapacities,
     RemovedMeasurements,
     UnknownNames,
 }
@@ -31,7 +32,7 @@ impl Subject {
             Self::RemovedRouters | Self::LostRoutes | Self::DroppedPackets => FindingKind::Loss,
             Self::DivertedPackets => FindingKind::Diversion,
             Self::RemovedRelations | Self::Leaks => FindingKind::Leak,
-            Self::Overloads | Self::RemovedMeasurements => FindingKind::Overload,
+            Self::Overloads | Self::UnknownCapacities | Self::RemovedMeasurements => FindingKind::Overload,
             Self::UnknownNames => FindingKind::UnknownName,
         }
     }

@@ -29,7 +29,7 @@ struct Shift {
     has_other_endpoint: bool,
 }
 
-/// Returns, in ascending order, the routers of the changed network that have another match or that `difference` has.
+/// Returns, in ascending order, the routers of the changed network that may have another match or that `difference` has.
 /// Returns `None` if they are too many, or if the origins or the owners differ.
 pub(in crate::comparison) fn list_heads(
     pair: &SimulationPair,
@@ -65,7 +65,9 @@ pub(in crate::comparison) fn list_heads(
             Selection::Learned(arc) => {
                 pair.match_link(NEW, arc).filter(|_| !difference.arcs.contains(arc as usize)).map(Selection::Learned)
             }
-            selection => Some(selection),
+            // The router may now originate another match, with another owner.
+            Selection::Originated => None,
+            Selection::Prohibited => Some(selection),
         };
         let old_router = pair.match_router(NEW, router).filter(|_| !difference.routers.contains(router as usize));
         old_router.zip(old_selection).is_none_or(|(router, selection)| old.find_match(router) != (selection, has_route))

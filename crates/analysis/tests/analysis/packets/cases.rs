@@ -56,6 +56,18 @@ fn longer_prefixes_that_capture_a_destination_are_reported() {
 }
 
 #[test]
+fn packets_are_dropped_if_their_endpoint_originates_the_match_of_another_owner() {
+    let destinations = "prefix,router,origin_as\n10.0.0.0/8,owner,1\n10.7.0.0/16,owner,2\n10.7.7.0/24,other,2";
+    let network = Network::from_csv(ROUTERS, LINKS, destinations).unwrap();
+    let [base, policy] = [24, 16].map(|length| {
+        let text = format!("policy test = distance(max = 9) {{ originate if prefix in [10.0.0.0/8 ge {length}] then prohibit else 0  extend add 1 }}");
+        metaroute_policy::Sources::from_text("test.mr", text).into()
+    });
+    let comparison = compare_states(Some((&network, &base)), (&network, &policy), "reachable to 10.7.7.0/24", &[], 1);
+    assert_eq!(comparison.assertions[0].new_violation_count(), 5);
+}
+
+#[test]
 fn missing_destination_is_a_regression_only_in_the_change_that_removes_it() {
     let assertions = "reachable to 192.0.2.0/24\nreachable to 192.0.2.1\nmax hops 1 to 192.0.2.0/24";
     let [old, new] = ["192.0.2.0/24,edge", DEFLECTION].map(create_network);

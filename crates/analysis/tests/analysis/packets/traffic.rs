@@ -167,6 +167,23 @@ fn change_cannot_remove_what_the_test_for_overload_needs() {
 }
 
 #[test]
+fn more_load_on_a_link_without_a_capacity_is_refused_if_another_link_has_one() {
+    let policy = create_policy("delay, hops", "");
+    let job = create_dry_run(&policy, Some(&policy), "", "");
+    for (links, added, is_refused) in [
+        ("a,b,5,1000\nb,c,5,1000", "a,c,1,", true),
+        ("a,b,5,\nb,c,5,", "a,c,1,", false),
+        ("a,b,5,1000\nb,c,5,", "a,c,99,", false),
+    ] {
+        let reason = run_change([&create_network(links), &create_network(&format!("{links}\n{added}"))], &job, 2)
+            .find_refusal_reason();
+        let expected = "the change adds load to 1 link without `bandwidth_mbps`, such as a to c at 900 Mb/s \
+                        (--allow 'overload from name=a' accepts that)";
+        assert_eq!(reason.as_deref(), is_refused.then_some(expected), "{links}");
+    }
+}
+
+#[test]
 fn generated_demands_are_heavy_tailed_and_fit_the_links() {
     let options =
         GeneratorOptions { router_count: 3_000, destination_count: 400, demand_count: 30_000, ..Default::default() };
