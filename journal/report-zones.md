@@ -36,6 +36,10 @@ that looking up single selections would do for the heads. With 560 heads in a ta
 Of nine bugs planted in the zones, six passed the existing property tests, whose networks are too small to have a zone that
 is skipped. `packets/zones.rs` compares with a visit of every router and catches five of them. The sixth changes no result.
 
+Another wrong guess: that an equal selection means an equal outcome. A router that originates two covering prefixes for
+different origin ASes still originates when the longer one is prohibited, and the gate passed the dropped packets. The random
+policies never prohibit an origination. An originating router with any changed table is now always a head.
+
 ## Many assertions
 
 `avoid` was one fold over all routers for each assertion. It now tests the links that leave the avoided routers, and lists the
