@@ -58,6 +58,9 @@ Quiescence is now detected by counters that are summed along the tree, instead o
 workers and one block in 4, that took the messages from 93,000 to 54,000, and those after a lost worker from 34,000 to 30,000.
 With 8 workers it saved a fifth.
 
+Restoring all 32 lanes of a router at once saved 18% of the restored rows after a lost worker, and added 72% for a drain. The
+times differed by less than their noise, so it was not kept.
+
 ## Wrong guesses
 
 - That a repair would cost in proportion to its routes. The loss of one worker in 8 sends a seventh of the bytes of a run from
@@ -73,5 +76,5 @@ With 8 workers it saved a fifth.
 ## Left
 
 - A change that touches one lane in many blocks is not packed into full blocks.
-- Heartbeats to 95 peers are about 760 packets a second each way, even on an idle worker.
+- Heartbeats to 95 peers are still 190 messages a second each way, at half the usual rate.
 - Other routers or links in the inventory, and another placement, still start from empty tables.

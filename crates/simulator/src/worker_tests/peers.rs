@@ -5,6 +5,7 @@ use std::time::Duration;
 use metaroute_analysis::{Lookup, RouteStatus};
 use metaroute_protocol::*;
 use metaroute_worker::*;
+use rand::Rng;
 
 use super::*;
 
@@ -18,6 +19,23 @@ fn an_idle_cluster_keeps_its_view_and_sends_only_heartbeats() {
     let expected = (get_view(&cluster, 1), cluster.table_message_count);
     cluster.run_seconds(120);
     assert_eq!((get_view(&cluster, 1), cluster.table_message_count), expected);
+}
+
+#[test]
+fn workers_with_many_peers_keep_their_sessions_and_detect_a_pause() {
+    let mut cluster = Cluster::new(0, load_policy("rasmark"), create_network(600, 4), 36);
+    cluster.leader.commit_epoch(|Intent { network, placement, .. }| {
+        let rng = &mut metaroute_testing::create_rng(0);
+        *placement = place_routers(network, 1..=36, &Vec::from_iter((0..600).map(|_| rng.random_range(1..=36))));
+        assert!(placement.members.values().any(|member| member.neighbors.len() > 32));
+    });
+    cluster.run_seconds(2);
+    let view = get_view(&cluster, 1).unwrap();
+    cluster.run_seconds(6);
+    assert_eq!(get_view(&cluster, 1), Some(view));
+    cluster.pause_worker(2);
+    cluster.run_seconds(5);
+    cluster.assert_converged();
 }
 
 #[test]

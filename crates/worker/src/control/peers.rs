@@ -8,6 +8,11 @@ use super::session::{Disposition, Heartbeat, Payload, Session, Token};
 use crate::{Envelope, Output, PeerMessage, PeerState, RoutingInput, TableMessage, WorkerOptions};
 use metaroute_protocol::{BlobId, LogPosition, Manifest, WorkerId};
 
+/// With more peers than this, heartbeats take a large part of one core. Established sessions then get only
+/// [`MIN_HEARTBEATS_PER_TIMEOUT`].
+const MAX_SMALL_PEER_COUNT: usize = 32;
+const MIN_HEARTBEATS_PER_TIMEOUT: u32 = 8;
+
 #[derive(Debug)]
 struct Peer {
     address: Arc<str>,
@@ -29,6 +34,8 @@ struct Peer {
 pub(super) struct Peers {
     address: String,
     failure_timeout: Duration,
+    /// Established sessions get no periodic heartbeat before this time.
+    next_heartbeat_time: Duration,
     last_token: Token,
     /// The stored manifest, which is passed to peers that lag.
     manifest: Option<Manifest>,
@@ -49,6 +56,7 @@ impl Peers {
         Self {
             address: options.address.clone(),
             failure_timeout: options.failure_timeout,
+            next_heartbeat_time: Duration::ZERO,
             last_token: Token { boot_id: options.boot_id, counter: 0, is_serving: false },
             manifest: None,
             peers: BTreeMap::new(),
@@ -94,6 +102,7 @@ impl Peers {
         for (id, peer) in &mut self.peers {
             peer.is_neighbor = neighbors.contains_key(id);
         }
+        self.next_heartbeat_time = now;
         self.handle_tick(now);
     }
 
@@ -113,13 +122,20 @@ impl Peers {
 
     /// Expires sessions, removes those that neither end needs, and sends heartbeats.
     pub(super) fn handle_tick(&mut self, now: Duration) {
+        let is_due = now >= self.next_heartbeat_time;
+        if is_due && self.peers.len() > MAX_SMALL_PEER_COUNT {
+            self.next_heartbeat_time = now + self.failure_timeout / MIN_HEARTBEATS_PER_TIMEOUT;
+        }
         for id in self.list_ids() {
             if self.peers[&id].session.has_expired(now, self.failure_timeout) {
                 self.handle_unreachable(now, id);
                 self.outputs.push_back(Output::DisconnectPeer(id));
             }
-            self.send_heartbeat(id);
-            if !self.peers[&id].is_neighbor && !self.peers[&id].is_requested {
+            let is_unused = !self.peers[&id].is_neighbor && !self.peers[&id].is_requested;
+            if is_due || is_unused || !self.peers[&id].session.is_established() {
+                self.send_heartbeat(id);
+            }
+            if is_unused {
                 self.set_state(id, PeerState::Connecting);
                 self.peers.remove(&id);
                 self.outputs.push_back(Output::DisconnectPeer(id));
