@@ -50,8 +50,8 @@ pub use classes::{ClassId, Classes};
 pub use model::Model;
 pub use progress::Progress;
 pub use shard::{
-    BlockBases, Checkpoint, CheckpointId, MissingSessions, Shard, ShardAudit, ShardPlan, ShardRun, ShardSetup,
-    UpdateError, WorkerIndex, Workload,
+    BlockBases, Checkpoint, CheckpointId, InitialState, MissingSessions, Shard, ShardAudit, ShardPlan, ShardRun,
+    ShardSetup, UpdateError, WorkerIndex, Workload,
 };
 pub use simd::LANE_COUNT;
 pub use simulation::Simulation;

@@ -39,7 +39,7 @@ pub use audit::ShardAudit;
 pub use checkpoint::{Checkpoint, CheckpointId, MissingSessions};
 pub use message::UpdateError;
 pub use plan::{BlockBases, ShardPlan, Workload};
-pub use run::ShardRun;
+pub use run::{InitialState, ShardRun};
 pub use setup::ShardSetup;
 
 use crate::Selection;

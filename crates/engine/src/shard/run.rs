@@ -19,8 +19,18 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 const GROUP_BYTES_PER_SHARD: usize = 768 << 10;
 const MIN_GROUP_BYTES: usize = 6 << 20;
 const MAX_GROUP_BYTES: usize = 48 << 20;
-/// Bounds the messages of shards that have few routers and many peers.
-const MAX_BLOCKS_PER_GROUP: usize = 32;
+/// Bounds the memory of small shards, in which a block has more than weights. A repair also restores the paths of its imports.
+const MAX_BLOCKS_PER_GROUP: usize = 64;
+const MAX_REPAIRED_BLOCKS_PER_GROUP: usize = 32;
+
+/// What the connected shards start a run from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InitialState {
+    EmptyTables,
+    /// All have the same complete checkpoint.
+    CommonCheckpoint,
+    MixedCheckpoints,
+}
 
 /// Converges some blocks. All connected shards must run the same groups.
 pub struct ShardRun {
@@ -28,7 +38,7 @@ pub struct ShardRun {
     plan: ShardPlan,
     /// By peer. It is empty if all blocks of all shards have one base.
     peer_bases: Vec<BlockBases>,
-    has_mixed_bases: bool,
+    initial_state: InitialState,
     /// The blocks to converge. Consecutive ones form the groups.
     blocks: Vec<usize>,
     group_size: usize,
@@ -53,20 +63,20 @@ impl ShardRun {
     /// then the others.
     pub const PHASE_COUNT: usize = 2;
 
-    /// Converges every block. `peer_bases` has [`ShardPlan::list_bases`] of each connected peer. `has_mixed_bases` is false only if all connected
-    /// shards continue from one complete checkpoint, or all start with no routes.
+    /// Converges every block. `peer_bases` has [`ShardPlan::list_bases`] of each connected peer.
     pub fn new(
         id: CheckpointId,
         plan: ShardPlan,
         mut peer_bases: BTreeMap<WorkerIndex, BlockBases>,
-        has_mixed_bases: bool,
+        initial_state: InitialState,
     ) -> Self {
         let peers = plan.context.border().peers.iter();
         let (peer_bases, blocks) =
             (peers.map(|peer| peer_bases.remove(peer).unwrap_or_default()).collect(), 0..plan.bases.len());
         Self {
             peer_bases,
-            has_mixed_bases,
+            initial_state,
+            group_size: compute_group_size(&plan, initial_state),
             blocks: blocks.collect(),
             ..Self::with_workload(id, plan, &Workload::default())
         }
@@ -75,15 +85,12 @@ impl ShardRun {
     /// Converges `workload`, which is the union of those of all connected shards. Their plans must continue from one
     /// complete checkpoint, and have its sessions.
     pub fn with_workload(id: CheckpointId, plan: ShardPlan, workload: &Workload) -> Self {
-        let border = plan.context.border();
-        let block_bytes = plan.context.model().layout.word_count * size_of::<Word>() * border.max_node_count;
-        let group_bytes = (GROUP_BYTES_PER_SHARD * border.shard_count).clamp(MIN_GROUP_BYTES, MAX_GROUP_BYTES);
         Self {
             id,
             peer_bases: Vec::new(),
-            has_mixed_bases: false,
+            initial_state: InitialState::CommonCheckpoint,
             blocks: (0..plan.bases.len()).filter(|&block| workload.contains(block)).collect(),
-            group_size: group_bytes.div_ceil(block_bytes).min(MAX_BLOCKS_PER_GROUP),
+            group_size: compute_group_size(&plan, InitialState::CommonCheckpoint),
             groups: plan.bases.iter().map(|_| Mutex::default()).collect(),
             auditors: Pool::default(),
             results: plan.bases.iter().map(|_| OnceLock::new()).collect(),
@@ -154,7 +161,8 @@ impl ShardRun {
         }
         let mut open = OpenBlock::new(context, &self.plan.pool, index, base.map(|base| &base.routes));
         base.inspect(|base| open.apply_seeds(context, &base.seeds));
-        open.unknown_lanes = if self.has_mixed_bases { open.block.used_lanes() } else { 0 };
+        open.unknown_lanes =
+            if self.initial_state == InitialState::MixedCheckpoints { open.block.used_lanes() } else { 0 };
         if is_unsynchronized.contains(&true) {
             // A block with no routes first hears from all peers that have some, so its first selections are mostly final.
             let is_awaited = |&peer: &usize| base.is_none() && self.peer_bases[peer].get_base(index).is_some();
@@ -216,4 +224,12 @@ impl ShardRun {
         let audit = ShardAudit::new(&context, findings, checksums, route_change_count);
         Shard { checkpoint: self.create_checkpoint(), context, audit }
     }
+}
+
+fn compute_group_size(plan: &ShardPlan, initial_state: InitialState) -> usize {
+    let border = plan.context.border();
+    let block_bytes = plan.context.model().layout.word_count * size_of::<Word>() * border.max_node_count;
+    let group_bytes = (GROUP_BYTES_PER_SHARD * border.shard_count).clamp(MIN_GROUP_BYTES, MAX_GROUP_BYTES);
+    let is_repair = initial_state != InitialState::EmptyTables;
+    group_bytes.div_ceil(block_bytes).min(if is_repair { MAX_REPAIRED_BLOCKS_PER_GROUP } else { MAX_BLOCKS_PER_GROUP })
 }

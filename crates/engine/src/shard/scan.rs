@@ -64,7 +64,7 @@ impl Shard {
 
 #[cfg(test)]
 mod tests {
-    use crate::{CheckpointId, MissingSessions, Model, Shard, ShardPlan, ShardRun, ShardSetup};
+    use crate::{CheckpointId, InitialState, MissingSessions, Model, Shard, ShardPlan, ShardRun, ShardSetup};
     use metaroute_network::{Event, GeneratorOptions, Network, generate_network};
     use metaroute_testing::compile_policy;
     use std::sync::Arc;
@@ -74,7 +74,7 @@ mod tests {
         let model = Arc::new(Model::new(Arc::new(policy), network.clone()).unwrap());
         let setup = Arc::new(ShardSetup::new(model, &vec![0; network.router_count()], 0, None));
         let plan = ShardPlan::new(setup, MissingSessions::default(), previous.map(Shard::checkpoint));
-        let run = ShardRun::new(CheckpointId::default(), plan, [].into(), false);
+        let run = ShardRun::new(CheckpointId::default(), plan, [].into(), InitialState::MixedCheckpoints);
         for group in 0..run.group_count() {
             run.run_group(group, ShardRun::PHASE_COUNT - 1, &[] as &[(_, Vec<u8>)]).unwrap();
             run.close_group(group);

@@ -1,7 +1,7 @@
 //! The checks of advertisements, against messages that are lost, altered or stale.
 
 use super::message::{UpdateHeader, read_section, write_section};
-use super::{CheckpointId, MissingSessions, ShardAudit, ShardPlan, ShardRun, ShardSetup, UpdateError};
+use super::{CheckpointId, InitialState, MissingSessions, ShardAudit, ShardPlan, ShardRun, ShardSetup, UpdateError};
 use crate::{Model, Selection};
 use metaroute_network::Network;
 use metaroute_testing::compile_policy;
@@ -17,7 +17,12 @@ fn start_runs() -> [ShardRun; 3] {
     let model = Arc::new(Model::new(Arc::new(compile_policy(source)), network).unwrap());
     [0, 1, 2].map(|local| {
         let setup = Arc::new(ShardSetup::new(model.clone(), &[0, 1, 2, 2], local, None));
-        ShardRun::new(CheckpointId::default(), ShardPlan::new(setup, MissingSessions::default(), []), [].into(), false)
+        ShardRun::new(
+            CheckpointId::default(),
+            ShardPlan::new(setup, MissingSessions::default(), []),
+            [].into(),
+            InitialState::EmptyTables,
+        )
     })
 }
 

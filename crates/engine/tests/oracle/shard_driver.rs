@@ -5,8 +5,8 @@ use std::{ops::Range, sync::Arc};
 
 use itertools::{Itertools, iproduct};
 use metaroute_engine::{
-    Checkpoint, CheckpointId, MissingSessions, Model, Shard, ShardAudit, ShardPlan, ShardRun, ShardSetup, Totals,
-    WorkerIndex, Workload,
+    Checkpoint, CheckpointId, InitialState, MissingSessions, Model, Shard, ShardAudit, ShardPlan, ShardRun, ShardSetup,
+    Totals, WorkerIndex, Workload,
 };
 use metaroute_testing::{Oracle, TestRng};
 use rand::Rng;
@@ -94,7 +94,11 @@ impl ShardDriver {
             }
             None => Some(None),
         };
-        let has_mixed_bases = !matches!(members.iter().map(get_history).all_equal_value(), Ok(Some(_)));
+        let initial_state = match members.iter().map(get_history).all_equal_value() {
+            Ok(Some(None)) => InitialState::EmptyTables,
+            Ok(Some(Some(_))) => InitialState::CommonCheckpoint,
+            _ => InitialState::MixedCheckpoints,
+        };
         let (plans, bases): (Vec<_>, Vec<_>) =
             members.iter().map(|&worker| self.plan_run(worker, &missing_sessions)).unzip();
         let merge_workload = |mut workload: Workload, plan: &ShardPlan| {
@@ -107,7 +111,7 @@ impl ShardDriver {
             return plans.into_iter().map(|plan| ShardRun::with_workload(id, plan, &workload)).collect();
         }
         let peer_bases: BTreeMap<_, _> = members.iter().copied().zip(plans.iter().map(ShardPlan::list_bases)).collect();
-        plans.into_iter().map(|plan| ShardRun::new(id, plan, peer_bases.clone(), has_mixed_bases)).collect()
+        plans.into_iter().map(|plan| ShardRun::new(id, plan, peer_bases.clone(), initial_state)).collect()
     }
 
     /// Returns the quiescent runs, in which each shard has closed each group with `closing_probability`.

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_engine::{BlockBases, Checkpoint, Shard, ShardPlan, ShardRun, ShardSetup, Totals, UpdateError};
+use metaroute_engine::{
+    BlockBases, Checkpoint, InitialState, Shard, ShardPlan, ShardRun, ShardSetup, Totals, UpdateError,
+};
 use metaroute_network::Network;
 use metaroute_protocol::{BlobId, Placement, WorkerId};
 
@@ -60,7 +62,7 @@ enum Stage {
     /// Waits for the bases of the peers.
     Synchronizing {
         plan: ShardPlan,
-        has_mixed_bases: bool,
+        initial_state: InitialState,
     },
     /// Has no routers, and waits for the children that do.
     Relaying,
@@ -136,7 +138,11 @@ impl ViewConvergence {
 
     fn start_run(&mut self, decision: Start, inputs: &Inputs, (view, sessions): (&View, &mut PeerSessions)) -> Stage {
         let (Start { missing_sessions, base, has_routes, .. }, planned) = (decision, self.planned.take());
-        let has_mixed_bases = has_routes && base.is_none();
+        let initial_state = match base {
+            Some(_) => InitialState::CommonCheckpoint,
+            None if has_routes => InitialState::MixedCheckpoints,
+            None => InitialState::EmptyTables,
+        };
         if let Some(base) = base.filter(|base| base.missing_sessions == missing_sessions) {
             let create_run = |(plan, _)| ShardRun::with_workload(view.header.to_checkpoint_id(), plan, &base.workload);
             return planned.map_or(Stage::Relaying, |planned| Stage::Running(Box::new(create_run(planned))));
@@ -147,7 +153,7 @@ impl ViewConvergence {
             .map(|setup| ShardPlan::new(setup.clone(), missing_sessions, checkpoints.filter(|_| has_routes)));
         let bases = plan.as_ref().map(ShardPlan::list_bases).unwrap_or_default();
         view.peers.iter().for_each(|&peer| sessions.send_message(peer, view.header, Body::Bases(bases.clone())));
-        plan.map_or(Stage::Relaying, |plan| Stage::Synchronizing { plan, has_mixed_bases })
+        plan.map_or(Stage::Relaying, |plan| Stage::Synchronizing { plan, initial_state })
     }
 
     pub(super) fn run_step(
@@ -182,14 +188,9 @@ impl ViewConvergence {
                 Stage::Starting(decision)
             }
             Stage::Starting(decision) => self.start_run(decision, inputs, (view, sessions)),
-            Stage::Synchronizing { plan, has_mixed_bases } if self.peer_bases.len() == view.peers.len() => {
+            Stage::Synchronizing { plan, initial_state } if self.peer_bases.len() == view.peers.len() => {
                 let peer_bases = std::mem::take(&mut self.peer_bases);
-                Stage::Running(Box::new(ShardRun::new(
-                    view.header.to_checkpoint_id(),
-                    plan,
-                    peer_bases,
-                    has_mixed_bases,
-                )))
+                Stage::Running(Box::new(ShardRun::new(view.header.to_checkpoint_id(), plan, peer_bases, initial_state)))
             }
             Stage::Relaying if self.groups.children.iter().all(|child| self.checksums.contains_key(child)) => {
                 view.peers.iter().for_each(|&peer| sessions.send_message(peer, view.header, Body::Checksum(0)));
