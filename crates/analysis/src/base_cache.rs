@@ -7,7 +7,7 @@ use crate::slice::list_base_destinations;
 use crate::{Base, BaseVersion, Slice};
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{DestinationId, Network};
-use metaroute_policy::poll_cancellation;
+use metaroute_policy::{Policy, Sources, poll_cancellation};
 use quick_cache::{Weighter, sync::Cache};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -80,6 +80,9 @@ impl BaseCache {
         // Another inventory divides the destinations differently, so the next verdict could not use its base.
         if network.shares_state_with(changed_network) {
             self.bases.insert(key, base.clone());
+            // It would keep an old version in memory, and can be derived from `base`.
+            let sibling = Key { has_events: !key.has_events, ..key };
+            self.bases.remove_if(&sibling, |other| other.simulation.model().policy().sources != policy.sources);
         }
         Ok(base)
     }
@@ -97,6 +100,11 @@ impl BaseCache {
     pub(crate) fn find_model(&self, network: &Network) -> Option<Arc<Model>> {
         let models = self.bases.iter().map(|(_, base)| base.simulation.model().clone());
         models.max_by_key(|model| model.network().shares_attributes_with(network))
+    }
+
+    pub(crate) fn find_policy(&self, sources: &Sources) -> Option<Arc<Policy>> {
+        let simulations = self.bases.iter().map(|(_, base)| base.simulation).chain(self.lock_last_result().clone());
+        simulations.map(|simulation| simulation.model().policy().clone()).find(|policy| policy.sources == *sources)
     }
 
     pub(crate) fn set_last_result(&self, simulation: Simulation) {

@@ -19,8 +19,8 @@ use quick_cache::sync::Cache;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-/// The number of compiled policies and of slice layouts that are kept.
-const CACHE_ENTRY_COUNT: usize = 4;
+/// The number of slice layouts that are kept.
+const CACHED_LAYOUT_COUNT: usize = 4;
 /// Besides those of the bases. Only the further slices of a job need its model again.
 const CACHED_MODEL_COUNT: usize = 2;
 
@@ -34,7 +34,6 @@ pub struct NetworkState {
 
 /// Runs jobs on the current rayon pool. Several calls may run at once.
 pub struct Executor {
-    policies: Cache<SourcesKey, Arc<Policy>>,
     models: Cache<(u64, SourcesKey), Arc<Model>>,
     /// By epoch and prefix filter.
     layouts: Cache<(u64, Vec<IpNet>), Arc<SliceLayout>>,
@@ -60,9 +59,8 @@ impl Default for Executor {
 impl Executor {
     pub fn new() -> Self {
         Self {
-            policies: Cache::new(CACHE_ENTRY_COUNT),
             models: Cache::new(CACHED_MODEL_COUNT),
-            layouts: Cache::new(CACHE_ENTRY_COUNT),
+            layouts: Cache::new(CACHED_LAYOUT_COUNT),
             bases: BaseCache::default(),
         }
     }
@@ -163,7 +161,6 @@ impl Executor {
         let Some(mismatch) = find_mismatch(&recomputed, &cached) else { return Ok(recomputed.totals().digest) };
         self.bases.clear();
         self.models.clear();
-        self.policies.clear();
         Err(AnalysisError::Mismatch(mismatch))
     }
 
@@ -213,9 +210,10 @@ impl Executor {
     }
 
     fn load_policy(&self, sources: &Arc<Sources>) -> Result<Arc<Policy>> {
-        get_or_compute(&self.policies, SourcesKey(sources.clone()), || {
-            time_stage("worker: compile", || compile(sources)).map(Arc::new).map_err(AnalysisError::from_input)
-        })
+        if let Some(policy) = self.bases.find_policy(sources) {
+            return Ok(policy);
+        }
+        time_stage("worker: compile", || compile(sources)).map(Arc::new).map_err(AnalysisError::from_input)
     }
 
     /// Returns `slice` of the destinations that `blocks` cover, or of all destinations if `blocks` is empty.

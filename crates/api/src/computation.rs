@@ -4,13 +4,15 @@ use crate::{ApiError, ApiResult};
 use metaroute_policy::{CancelOnDrop, Cancellation, Cancelled};
 use metaroute_protocol::TimeSlicer;
 use std::{
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::{Duration, Instant},
 };
 use tokio::sync::{Semaphore, watch};
 
-/// The computations of one endpoint that run at the same time, besides long ones.
-const MAX_RUNNING_COUNT: usize = 4;
+/// The computations of one endpoint that run at the same time, besides long ones. More than one for each core
+/// would only add their memory.
+static MAX_RUNNING_COUNT: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).min(4));
 /// The computations of one endpoint that run or wait.
 const MAX_ADMITTED_COUNT: usize = 128;
 const COMPUTATION_TIMEOUT: Duration = Duration::from_secs(600);
@@ -33,7 +35,7 @@ impl Default for ComputationQueue {
     fn default() -> Self {
         Self {
             admitted: Semaphore::new(MAX_ADMITTED_COUNT).into(),
-            running: Semaphore::new(MAX_RUNNING_COUNT).into(),
+            running: Semaphore::new(*MAX_RUNNING_COUNT).into(),
             slicer: watch::Sender::default(),
         }
     }
@@ -109,7 +111,7 @@ mod tests {
     #[tokio::test]
     async fn long_computations_do_not_block_a_short_one() {
         let (queue, mut requests) = (ComputationQueue::default(), tokio::task::JoinSet::new());
-        for _ in 0..2 * MAX_RUNNING_COUNT {
+        for _ in 0..2 * *MAX_RUNNING_COUNT {
             requests.spawn(queue.clone().attach_to(run_computation(wait_for_cancellation)));
         }
         tokio::task::yield_now().await;
@@ -127,7 +129,7 @@ mod tests {
         assert_eq!(ComputationQueue::default().attach_to(run_computation(|| Ok(1))).await, Ok(1));
 
         requests.shutdown().await;
-        let all_permits = queue.running.acquire_many(MAX_RUNNING_COUNT as u32);
+        let all_permits = queue.running.acquire_many(*MAX_RUNNING_COUNT as u32);
         assert!(tokio::time::timeout(Duration::from_secs(60), all_permits).await.is_ok());
     }
 }

@@ -7,7 +7,7 @@ use foldhash::HashSet;
 use crate::check::check_modules;
 use crate::diagnostic::DiagnosticSink;
 use crate::load::{FileKind, FileTable};
-use crate::memo::{Memoized, get_or_compute};
+use crate::memo::{Memoized, end_generation, get_or_compute};
 use crate::parsed_files::{SyntaxFile, prefetch_files};
 use crate::syntax::SyntaxSize;
 use crate::syntax::ast::Module;
@@ -74,8 +74,11 @@ impl Memoized for Compilation {
 }
 
 fn compile_sources(sources: &Sources, is_submission: bool) -> Result<Policy, Diagnostics> {
-    let compilation =
-        get_or_compute(&(&sources.root, &sources.files, &sources.read_errors), || check_sources(sources, false));
+    let compilation = get_or_compute(&(&sources.root, &sources.files, &sources.read_errors), || {
+        let compilation = check_sources(sources, false);
+        end_generation();
+        compilation
+    });
     let Analysis { policy, errors, submission_errors, .. } = &compilation.analysis;
     let mut items: Vec<_> = errors.iter().chain(submission_errors.iter().filter(|_| is_submission)).cloned().collect();
     match policy {

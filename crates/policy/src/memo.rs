@@ -5,6 +5,7 @@
 
 use std::any::{Any, TypeId};
 use std::hash::Hash;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -20,13 +21,22 @@ const CAPACITY_BYTES: u64 = 384 << 20;
 const ENTRY_BYTES: u64 = 128;
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-type Entry = (Arc<dyn Any + Send + Sync>, usize);
+/// An entry of this size is evicted once `MAX_IDLE_GENERATIONS` compilations have not used it. Each edit leaves such
+/// entries behind, whereas the many small ones make the next edit cheap.
+const LARGE_ENTRY_BYTES: usize = 256 << 10;
+const MAX_IDLE_GENERATIONS: u64 = 3;
+
+/// The number of compilations that have ended.
+static GENERATION: AtomicU64 = AtomicU64::new(0);
+
+/// A value, its size, and the generation of its last use.
+type Entry = (Arc<dyn Any + Send + Sync>, usize, Arc<AtomicU64>);
 
 #[derive(Clone)]
 struct ByteWeighter;
 
 impl Weighter<u128, Entry> for ByteWeighter {
-    fn weight(&self, _: &u128, &(_, byte_count): &Entry) -> u64 {
+    fn weight(&self, _: &u128, &(_, byte_count, _): &Entry) -> u64 {
         ENTRY_BYTES + byte_count as u64
     }
 }
@@ -63,16 +73,27 @@ pub fn get_or_try_compute<T: Memoized>(input: &impl Hash, compute: impl FnOnce()
     let key = compute_key::<T>(input);
     loop {
         match CACHE.get_value_or_guard(&key, Some(CANCELLATION_POLL_INTERVAL)) {
-            GuardResult::Value((value, _)) => return Some(value.downcast().expect("the key includes the type")),
+            GuardResult::Value((value, _, generation)) => {
+                generation.store(GENERATION.load(Relaxed), Relaxed);
+                return Some(value.downcast().expect("the key includes the type"));
+            }
             GuardResult::Guard(guard) => {
                 let value = Arc::new(compute()?);
                 // This fails only if the cache was cleared meanwhile.
-                guard.insert((value.clone(), value.count_bytes())).ok();
+                guard.insert((value.clone(), value.count_bytes(), Arc::new(GENERATION.load(Relaxed).into()))).ok();
                 return Some(value);
             }
             GuardResult::Timeout => poll_cancellation(),
         }
     }
+}
+
+/// Counts a compilation, and evicts the large entries that the last ones have not used.
+pub(crate) fn end_generation() {
+    let current = GENERATION.fetch_add(1, Relaxed);
+    CACHE.retain(|_, (_, byte_count, generation)| {
+        *byte_count < LARGE_ENTRY_BYTES || generation.load(Relaxed) + MAX_IDLE_GENERATIONS > current
+    });
 }
 
 /// Whether [`get_or_compute`] would return at once.
