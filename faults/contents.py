@@ -23,12 +23,11 @@ def merge_values(base: dict[str, int], local: dict[str, int], newest: dict[str, 
 
 def has_undone_edit(request: Json, newest: Content) -> bool:
     """Returns whether `request` keeps a value that its directory deployed since the `pull`, and that was undone."""
-    return "pulled" in request and any(
-        request["base"][part].get(name) == value != request["pulled"][part].get(name)
-        for part, values in request["submitted"].items()
+    # All values but `variant` are serials, which only a rollback decreases.
+    return any(
+        name != "variant" and newest[part].get(name, 0) < value
+        for part, values in request.get("earlier_edits", {}).items()
         for name, value in values.items()
-        # The other values are serials, which only a rollback decreases.
-        if name != "variant" and newest[part].get(name, 0) < value
     )
 
 

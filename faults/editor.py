@@ -113,7 +113,15 @@ class Editor:
         base = {part: self._base[part] for part in edit}
         submitted = {part: base[part] | values for part, values in edit.items()}
         write_content(self._client, self._directory, submitted)
-        request = {"pulled": self._pulls[-1]["content"], "base": base, "submitted": submitted}
+        # A rollout of a pulled policy also includes the pulled inventory.
+        pulled, parts = self._pulls[-1]["content"], self._base if "policy" in edit else base
+        earlier_edits = {
+            part: {
+                name: value for name, value in values.items() - pulled[part].items() if name not in edit.get(part, {})
+            }
+            for part, values in parts.items()
+        }
+        request = {"earlier_edits": earlier_edits, "base": base, "submitted": submitted}
         policy, network = self._directory / "policy.mr", self._directory / "network"
         arguments: list[object] = (
             [policy, "--network", network] if len(edit) == 2 else [policy if "policy" in edit else network]

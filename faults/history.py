@@ -26,7 +26,9 @@ class Operation:
     reply: Json
 
     def __str__(self) -> str:
-        request = {key: value for key, value in self.request.items() if key not in ("pulled", "base", "submitted")}
+        request = {
+            key: value for key, value in self.request.items() if key not in ("earlier_edits", "base", "submitted")
+        }
         return f"{self.command} {json.dumps(request)} at {self.start:.2f}..{self.end:.2f} s"
 
 

@@ -89,6 +89,10 @@ for an old, unconfirmed version covers only a worker that the harness marked as 
 The first run reported 11 violations, all of one new and intended refusal: files that keep an edit after its rollback. Accepting
 that reason everywhere would have weakened the check. The model now predicts the refusal, and requires it. The second run
 reported one, in which the policy had an undone edit and the inventory a conflict. Either reason is right, so the model lists all.
+It also had to learn that a rollout of a pulled policy includes the pulled inventory.
+
+Requiring the refusal paid off within the hour. After a redesign of batches, an edit that was submitted while the rollback was
+still pending was deployed without the undone line, twice in 32 faults.
 
 ## The target size on separate machines
 
@@ -101,3 +105,13 @@ reported one, in which the policy had an undone edit and the inventory a conflic
 - Do 96 workers make a small change slower than 8?
 
 The smallest cluster that answers them has 3 controllers and 96 workers, of which about 200 routers each fit in 4 GiB.
+
+**The first run** found what loopback had hidden. The machines were virtual, and their network cost about 0.1 ms of a worker's
+only core for each packet.
+
+| build | observation |
+|---|---|
+| One write for each group, peer and acknowledgment | The first version was still being prepared after 100 s on 96 workers, and refused at 240 s on 16 and on 32. A worker exchanged 4,300 packets a second each way, of 1.2 KB, and its routing thread got 13% of the core. So fewer workers were no remedy. |
+| Writes batched for each peer | 2,300 packets a second, of 3 KB. The first rollout took 98 s. After the leader and a worker lost power, an audit answered in 38 s. The network was not quiescent 57 s after that worker's return. The leader reached 2.8 GiB and a worker 2.5 GiB. |
+
+That run had a burst every minute, four times the target rate.

@@ -5,6 +5,7 @@ import collections
 import itertools
 import json
 import math
+import signal
 import statistics
 import sys
 import tempfile
@@ -48,10 +49,14 @@ def record_clients(arguments: argparse.Namespace) -> int:
             sampler.record_content(client.run_command("status", {})[1]["committed_version"], Path(directory))
 
     record_newest_content()
+    end = threading.Event()
+    for signal_number in (signal.SIGALRM, signal.SIGTERM):
+        signal.signal(signal_number, lambda *_: end.set())
+    signal.setitimer(signal.ITIMER_REAL, arguments.duration)
     with ThreadPoolExecutor(1) as pool:
         sampling = pool.submit(sampler.run_until_stopped, stop)
         try:
-            run_load(client, workload, arguments.observers, arguments.duration, arguments.burst_interval)
+            run_load(client, workload, arguments.observers, arguments.burst_interval, end)
         finally:
             stop.set()
         sampler.record_edits()
@@ -121,7 +126,7 @@ def main() -> int:
     record.add_argument("--edits", type=Path, required=True, help="has edited copies of the policy's directory")
     record.add_argument("--first-edit", type=int, default=0, help="skip this many edits")
     record.add_argument("--observers", nargs="+", required=True, help="workers to audit: one on each side of any cut")
-    record.add_argument("--duration", type=float, default=3600, help="in seconds")
+    record.add_argument("--duration", type=float, default=3600, help="in seconds; SIGTERM ends it earlier")
     record.add_argument("--burst-interval", type=float, default=240, help="in seconds")
     record.set_defaults(run=record_clients)
     check = commands.add_parser("check", help="check a record against each promise")

@@ -3,7 +3,6 @@
 import itertools
 import random
 import threading
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -47,8 +46,10 @@ def submit_change(client: Client, workload: Workload, serial: int) -> Operation:
     return client.repeat_until_decided(lambda: client.run_command("rollout", request, *arguments)[0])
 
 
-def run_load(client: Client, workload: Workload, observers: list[str], duration: float, burst_interval: float) -> None:
-    """The audits of `observers` show when their components have converged."""
+def run_load(
+    client: Client, workload: Workload, observers: list[str], burst_interval: float, end: threading.Event
+) -> None:
+    """Submits bursts until `end` is set. The audits of `observers` show when their components have converged."""
 
     def create_loop(read: Callable[[], object], max_delay_seconds: float) -> RequestLoop:
         def send_request(_generator: random.Random) -> None:
@@ -68,11 +69,11 @@ def run_load(client: Client, workload: Workload, observers: list[str], duration:
     with ThreadPoolExecutor(len(loops) + len(workload.edits)) as pool:
         readers = [pool.submit(loop.run_until_stopped, str(index), stop) for index, loop in enumerate(loops)]
         try:
-            changes, deadline = [], time.monotonic() + duration
-            while (remaining_seconds := deadline - time.monotonic()) > 0:
+            changes = []
+            while not end.is_set():
                 burst = itertools.islice(serials, BURST_SIZE)
                 changes += [pool.submit(submit_change, client, workload, serial) for serial in burst]
-                time.sleep(min(burst_interval, remaining_seconds))
+                end.wait(burst_interval)
             for change in changes:
                 change.result()
         finally:

@@ -50,7 +50,7 @@ class EditTest(HistoryTest):
 
     def test_undone_edit_is_left_out(self) -> None:
         base = {"policy": {"variant": 1, "5": 5}}
-        self.edit.request |= {"pulled": {"policy": {"variant": 1}}, "base": base, "submitted": base}
+        self.edit.request |= {"earlier_edits": {"policy": {"5": 5}}, "base": base, "submitted": base}
         self.assert_violation(edits.check_merges, "still has an edit")
 
     def test_conflict_passes_a_dry_run(self) -> None:
