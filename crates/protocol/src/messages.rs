@@ -184,7 +184,7 @@ pub enum JobPriority {
     Read,
     Verdict,
     Sweep,
-    /// Runs beside the others, on otherwise idle cores.
+    /// Runs beside the others, on one thread.
     Background,
 }
 
@@ -193,6 +193,8 @@ pub enum JobPriority {
 pub struct JobRequest {
     pub id: JobId,
     pub priority: JobPriority,
+    /// Whether the job gets only otherwise idle cores. No verdict may wait for a part of its result.
+    pub is_idle: bool,
     pub network: NetworkReference,
     /// The network to compare with, if it is not `network`.
     pub base_network: Option<NetworkReference>,

@@ -18,7 +18,8 @@ fn submit_job(cluster: &mut Cluster, id: JobId, priority: JobPriority, destinati
         &mut Default::default(),
     );
     let network = cluster.leader.get_active().network.clone();
-    let request = JobRequest { id, priority, network, base_network: None, job, slice_index: 0, slice_count: 1 };
+    let request =
+        JobRequest { id, priority, is_idle: false, network, base_network: None, job, slice_index: 0, slice_count: 1 };
     cluster.send_input(1, Input::Controller(LEADER, ControllerMessage::RunJob(Box::new(request))));
 }
 

@@ -20,10 +20,11 @@ use crate::{Input, Pool, Routing, RoutingInput, RoutingOutput, TaskId, TaskRunne
 const THREADS_PER_CORE: usize = 2;
 /// Beside routing, a job gets almost half of a core, so that churn cannot starve verdicts.
 const JOB_NICE_INCREMENT: i32 = 1;
-const BACKGROUND_NICE_INCREMENT: i32 = 19;
+const BACKGROUND_NICE_INCREMENT: i32 = 5;
+const IDLE_NICE_INCREMENT: i32 = 19;
 
-/// A kind of threads, and their number.
-type PoolKey = (Pool, usize);
+/// A kind of threads, their number, and whether they run at idle priority.
+type PoolKey = (Pool, usize, bool);
 
 pub(super) struct Compute {
     routing_inputs: mpsc::UnboundedSender<RoutingInput>,
@@ -73,7 +74,7 @@ impl Compute {
     pub(super) fn start_task(&mut self, id: TaskId, task: Box<WorkerTask>) {
         let pool = task.request.priority.into();
         let job_thread_count = self.thread_count.max(self.max_thread_count / task.request.slice_count as usize);
-        let key = (pool, if pool == Pool::Job { job_thread_count } else { 1 });
+        let key = (pool, if pool == Pool::Job { job_thread_count } else { 1 }, task.request.is_idle);
         let threads = self.idle_threads.remove(&key).unwrap_or_else(|| Self::start_threads(key));
         let (runner, inputs, cancellation) = (self.runner.clone(), self.inputs.clone(), threads.cancellation.clone());
         threads.threads.spawn(move || {
@@ -105,10 +106,11 @@ impl Compute {
         self.idle_threads.extend(finished.filter(|(_, threads)| !threads.cancellation.is_cancelled()));
     }
 
-    fn start_threads((pool, thread_count): PoolKey) -> TaskThreads {
+    fn start_threads((pool, thread_count, is_idle): PoolKey) -> TaskThreads {
         let (name, nice_increment) = match pool {
             Pool::Read => ("read", 0),
             Pool::Job => ("job", JOB_NICE_INCREMENT),
+            Pool::Background if is_idle => ("idle", IDLE_NICE_INCREMENT),
             Pool::Background => ("background", BACKGROUND_NICE_INCREMENT),
         };
         let cancellation = Cancellation::default();

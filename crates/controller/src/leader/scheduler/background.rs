@@ -92,7 +92,8 @@ impl BackgroundJobs {
                     continue;
                 };
                 *last_id += 1;
-                outputs.push(plan.create_request(worker, *last_id, JobPriority::Background, slice));
+                let is_idle = progress.step != Step::WarmSlice;
+                outputs.push(plan.create_request(worker, *last_id, JobPriority::Background, is_idle, slice));
                 progress.job = Some(*last_id);
             }
         }

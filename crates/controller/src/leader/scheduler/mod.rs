@@ -336,15 +336,23 @@ impl Scheduler {
             (worker, self.next_number),
             Assignment { rank, slice, time: now, is_hedged: false, is_replaced: false, long_time: None },
         );
-        self.jobs[&rank].plan.create_request(worker, self.next_number, rank.priority, slice)
+        self.jobs[&rank].plan.create_request(worker, self.next_number, rank.priority, false, slice)
     }
 }
 
 impl JobPlan {
-    fn create_request(&self, worker: WorkerId, id: JobId, priority: JobPriority, slice: Slice) -> Output {
+    fn create_request(
+        &self,
+        worker: WorkerId,
+        id: JobId,
+        priority: JobPriority,
+        is_idle: bool,
+        slice: Slice,
+    ) -> Output {
         let request = JobRequest {
             id,
             priority,
+            is_idle,
             network: self.intent.reference.clone(),
             base_network: self.intent.base_reference.clone(),
             job: self.encoded_job.clone(),
