@@ -41,6 +41,6 @@ Changes to the compiler, the engine and the reports arrived in the same builds, 
 | Divide every verdict of a burst into shards. | Changed. One large edit took 4.7 s on its two workers, against 2.0 s on all. A long shard now gets more threads, or is split. |
 | Cache several slices on each worker instead of a shard, and let idle workers take them. | Not built. The 40 ms of a small repair would be paid for each slice. |
 | `MIMALLOC_PURGE_DELAY=20` instead of 1000. | Kept. The summed peak of `production` fell from 3,315 to 2,821 MiB, with no more CPU time. One run each. |
-| Bound the compiler's cache by bytes alone. | Changed. Every process grew with each verdict, the leader to 341 MiB after 60. Large entries now also expire. |
+| Bound the compiler's cache by bytes alone. | Changed. Every process grew with each verdict, the leader to 341 MiB after 60. Large entries now also expire. Over 40 edits of a 300 KB policy, a process then grew by 4 MiB instead of 72. |
 | `SCHED_IDLE` instead of nice 19 for warm-ups, set with `chrt`. | Not adopted. The median for `bgp` fell from 0.42 to 0.29 s in one run each, and bursts did not change. A recheck would get a fifth as much of a busy machine, which was not tested. |
 | Write a snapshot's state in place, with redb's `insert_reserve`. | Reverted: redb 3 deprecates it. A follower peaks at 230 MiB for `bgp`, and then holds 60. |
