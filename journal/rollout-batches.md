@@ -35,6 +35,10 @@ Wrong guess: that a queued policy can be a patch of the newest version. In a lon
 so whole policies of 31 MB entered the log again, and each queued edit kept another version in memory. The leader reached
 2.2 GiB. The outline of a large root file was also rebuilt for each edit whose file had another name.
 
+On `transit-growth` with ten times the rules, 16 workers on 16 cores, one edit took 3.0 s. A burst of 20 took 34 s for its first
+17 edits and 114 s for the last ones, which include a change of a region's cost; the two prepares took 16 and 74 s. The leader
+peaked at 1.4 GiB. Which allocations make up that peak was not measured.
+
 ## Checks
 
 The model of three edits with three independent workers did not finish in 6 minutes on a busy machine. With only one worker's
