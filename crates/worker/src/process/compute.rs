@@ -50,12 +50,15 @@ impl Compute {
         networks: Arc<NetworkCache>,
         inputs: mpsc::Sender<Input>,
     ) -> anyhow::Result<Self> {
-        let thread_count = choose_thread_count(config)?;
+        let thread_share = compute_thread_share(config)?;
+        let thread_count = config.settings.thread_count.map_or(thread_share, usize::from);
         let routing = Routing::new(options.id, options.boot_id, networks.clone());
         // The limit on open groups bounds this queue.
         let ((routing_inputs, receiver), outputs) = (mpsc::unbounded_channel(), inputs.clone());
         // rayon aborts the process if this panics, so a worker never sends heartbeats without routing.
-        configure_pool("routing", thread_count).build()?.spawn(move || run_routing(routing, receiver, &outputs));
+        configure_pool("routing", thread_count.min(thread_share))
+            .build()?
+            .spawn(move || run_routing(routing, receiver, &outputs));
         Ok(Self {
             routing_inputs,
             thread_count,
@@ -130,11 +133,11 @@ fn configure_pool(name: &'static str, thread_count: usize) -> ThreadPoolBuilder 
     ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |index| format!("{name}-{index}"))
 }
 
-fn choose_thread_count(config: &ClusterConfig) -> anyhow::Result<usize> {
+/// All workers converge at the same time, so routing threads beyond this share only add context switches.
+fn compute_thread_share(config: &ClusterConfig) -> anyhow::Result<usize> {
     let core_count = std::thread::available_parallelism()?.get();
     let local_worker_count = config.get_nodes(Role::Worker).filter(|node| node.data_directory.is_some()).count();
-    let share = (THREADS_PER_CORE * core_count / local_worker_count.max(1)).clamp(1, core_count);
-    Ok(config.settings.thread_count.map_or(share, usize::from))
+    Ok((THREADS_PER_CORE * core_count / local_worker_count.max(1)).clamp(1, core_count))
 }
 
 /// On Linux, each thread has its own nice value.
