@@ -151,10 +151,10 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     }
 
     /// Whether a route is extended only where it ranks before the receiver's, since its extension ranks after it. That
-    /// costs less than it saves if steps look up sets.
+    /// costs less than it saves if links change interned sets.
     #[inline(always)]
     fn compares_first(self) -> bool {
-        V::WORDS != 1 && !self.model.layout.dynamic_sets.is_empty()
+        V::WORDS != 1 && self.model.layout.changes_interned_sets
     }
 
     /// Removes `lanes` of the routes of `node`, and tells the neighbors whose next hop it is.

@@ -8,6 +8,7 @@ use super::field::{Field, SetEncoding, count_bits, list_selected_ranks};
 use super::functions::Functions;
 use super::members::Members;
 use super::{Bits, SetTable};
+use crate::LANE_COUNT;
 use crate::table::FIRST_ARC_SLOT;
 use itertools::{Itertools, izip};
 use metaroute_network::Network;
@@ -37,6 +38,8 @@ pub(crate) struct Layout {
     pub(crate) constant_sets: SetTable,
     /// The ids that may refer to other sets, and so are valid only in one block.
     pub(crate) dynamic_sets: Vec<Bits>,
+    /// Whether some link inserts a member into an interned set, or removes one.
+    pub(crate) changes_interned_sets: bool,
 }
 
 /// What an arc's operand does to one key word.
@@ -70,7 +73,7 @@ impl Layout {
         if layout.key_word_count > 1 {
             layout = std::cmp::min_by_key(layout, build_keys(true), |layout| layout.key_word_count);
         }
-        layout.pack_sets(&members, functions);
+        layout.pack_sets(&members, functions, network.router_count());
         layout
     }
 
@@ -102,29 +105,45 @@ impl Layout {
             fields,
             constant_sets: SetTable::default(),
             dynamic_sets: Vec::new(),
+            changes_interned_sets: false,
         }
     }
 
-    fn pack_sets(&mut self, members: &[Members], functions: &Functions) {
+    fn pack_sets(&mut self, members: &[Members], functions: &Functions, router_count: usize) {
         let fits_one_word = members.iter().map(|members| members.tracked.len()).sum::<usize>() <= 64;
-        let mut bit_index = 64 * self.key_word_count;
-        for (register, (field, members)) in self.fields.iter_mut().zip(members).enumerate() {
+        let is_interned = |members: &Members| {
             let max_bitset_size = MAX_BITSET_SIZES[usize::from(members.is_dynamic) + usize::from(members.is_path)];
-            if fits_one_word || field.members.len() <= max_bitset_size {
+            !fits_one_word && members.tracked.len() > max_bitset_size
+        };
+        // Unless links change sets, the table of a block has only constants and originations, with an id for each member.
+        let mut max_id = 0;
+        for register in members.iter().positions(is_interned) {
+            for (_, members) in functions.parts[register].usage.assignments.iter().sorted_unstable() {
+                self.constant_sets
+                    .intern_set(members.iter().filter_map(|member| self.fields[register].find_member(member)));
+            }
+            max_id += LANE_COUNT * router_count * functions.origin_ranges[register].max_set_size;
+            self.changes_interned_sets |= members[register].is_dynamic;
+        }
+        let min_id_bit_count = match self.changes_interned_sets {
+            true => SET_ID_BITS,
+            false => (count_bits((max_id + self.constant_sets.len()) as u64) as usize).clamp(1, SET_ID_BITS),
+        };
+        let mut bit_index = 64 * self.key_word_count;
+        for (field, members) in self.fields.iter_mut().zip(members) {
+            if !is_interned(members) {
                 field.set = SetEncoding::Bitset(bit_index);
                 bit_index += field.members.len();
                 continue;
             }
-            for (_, members) in functions.parts[register].usage.assignments.iter().sorted_unstable() {
-                self.constant_sets.intern_set(members.iter().filter_map(|member| field.find_member(member)));
-            }
-            if bit_index % 64 + SET_ID_BITS > 64 {
+            if bit_index % 64 + min_id_bit_count > 64 {
                 bit_index = bit_index.next_multiple_of(64);
             }
-            let bits = Bits { word: bit_index / 64, mask: ((1 << SET_ID_BITS) - 1) << (bit_index % 64) };
+            let bit_count = SET_ID_BITS.min(64 - bit_index % 64);
+            let bits = Bits { word: bit_index / 64, mask: ((1 << bit_count) - 1) << (bit_index % 64) };
             field.set = SetEncoding::Interned(bits);
             self.dynamic_sets.push(bits);
-            bit_index += SET_ID_BITS;
+            bit_index += bit_count;
         }
         self.word_count = bit_index.div_ceil(64);
     }

@@ -14,6 +14,8 @@ pub struct OriginRange {
     pub members: HashMap<Member, Option<u32>>,
     /// The ranks of a scalar. For a set, an upper bound of the rank of each assignment.
     pub ranks: HashSet<Rank>,
+    /// The most members of one assignment.
+    pub max_set_size: usize,
 }
 
 impl Translator {
@@ -91,6 +93,7 @@ impl Translator {
                 Operation::SetMembers(operands) => {
                     let max_cost = operands.iter().map(|&operand| add_operand(operand)).sum();
                     range.ranks.insert(max_cost);
+                    range.max_set_size = range.max_set_size.max(operands.len());
                 }
                 _ => {}
             }
