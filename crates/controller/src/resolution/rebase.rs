@@ -113,8 +113,13 @@ impl Edit {
             return Ok(None);
         };
         if *versions.start() > checkout.version
-            && let Some(reason) =
-                describe_rolled_back_edits::<P>(history, *versions.end(), checkout, P::compare_versions(local, merged))?
+            && let Some(reason) = describe_rolled_back_edits::<P>(
+                history,
+                *versions.end(),
+                checkout,
+                self.queued_policy.is_some(),
+                P::compare_versions(local, merged),
+            )?
         {
             return Ok(Some(reason));
         }

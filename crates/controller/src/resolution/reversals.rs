@@ -92,6 +92,7 @@ pub(super) fn describe_rolled_back_edits<P: Part>(
     history: HistoryReader,
     newest: u64,
     checkout: &Checkout,
+    has_queued_parent: bool,
     mut comparison: Comparison,
 ) -> ApiResult<Option<String>> {
     let (mut version, mut later_edits) = (newest, Vec::<(u64, PartEdit)>::new());
@@ -103,6 +104,10 @@ pub(super) fn describe_rolled_back_edits<P: Part>(
             continue;
         }
         let lines = comparison.take_reversals(&edit.changes, false);
+        if has_queued_parent && !lines.is_empty() {
+            // The history lacks a queued rollback. This refusal is not final: the merge is repeated after the commit.
+            return Ok(Some(format!("a queued rollout may undo the edit of version {version}")));
+        }
         for (later_version, later) in later_edits.iter().filter(|_| !lines.is_empty()) {
             // Any other version that touches the edit develops it further, which is an ordinary merge.
             let is_rollback = later.changes.reverses_all(&edit.changes)

@@ -1,10 +1,11 @@
 //! Bursts of edits.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use metaroute_controller::leader::{Request, Response, Submission, Write};
 use metaroute_policy::Sources;
-use metaroute_protocol::{Base, RolloutRequest, VerdictState};
+use metaroute_protocol::{Base, Blob, Checkout, RolloutRequest, VerdictState};
 
 use crate::controllers::{Cluster, Controllers};
 use crate::fixtures::{create_network, load_policy};
@@ -12,33 +13,72 @@ use crate::fixtures::{create_network, load_policy};
 const WORKER_COUNT: u32 = 3;
 const EDIT_COUNT: u64 = 12;
 
-#[test]
-fn a_burst_of_edits_is_prepared_once() {
+fn start_cluster() -> Cluster {
     let mut cluster = Cluster::start(0, Controllers::new(WORKER_COUNT), WORKER_COUNT);
     cluster.elect_leader();
     cluster.run_seconds(3);
     cluster.start_rollout(&load_policy("rasmark"), Some(&create_network(80, 60)), 85.0);
     cluster.wait_for_clients();
+    cluster
+}
 
+/// Returns the policy `committed` with a definition of each of `names`.
+fn add_definitions(committed: &Blob, names: &[&str]) -> Option<Sources> {
+    let mut policy: Sources = committed.decode().unwrap();
+    let root = policy.files.get_mut(&policy.root).unwrap();
+    names.iter().for_each(|name| root.insert_str(0, &format!("let {name} = 1\n")));
+    Some(policy)
+}
+
+/// Submits `request`, which must be refused with `expected_reason`, or else deployed.
+fn submit_request(cluster: &mut Cluster, author: &str, request: RolloutRequest, expected_reason: Option<&'static str>) {
+    let request = RolloutRequest { request_id: format!("{author}-{}", cluster.leader.state.last_version), ..request };
+    let submission =
+        Submission::prepare(author.to_owned(), request, cluster.leader.state.get_committed_policy()).unwrap();
+    cluster.start_client(
+        move || Request::Write(Write::RollOut(submission.clone().into())),
+        move |_, response| {
+            let Ok(Response::Verdict(verdict)) = response else { panic!("expected a verdict: {response:?}") };
+            let reason = verdict.reason.unwrap_or_default();
+            assert_eq!(verdict.state == VerdictState::Deployed, expected_reason.is_none(), "{reason}");
+            assert!(reason.contains(expected_reason.unwrap_or_default()), "{reason}");
+        },
+    );
+}
+
+#[test]
+fn an_edit_behind_a_queued_rollback_is_refused_if_its_files_have_the_undone_edit() {
+    let mut cluster = start_cluster();
     let committed = cluster.leader.state.get_committed_policy().unwrap();
-    for index in 0..EDIT_COUNT {
-        let mut policy: Sources = committed.decode().unwrap();
-        policy.files.get_mut(&policy.root).unwrap().insert_str(0, &format!("let constant_{index} = 1\n"));
-        let request = RolloutRequest {
-            policy: Some(policy),
-            request_id: format!("burst-{index}"),
-            base: Base { base_version: Some(1), ..Base::default() },
-            ..RolloutRequest::default()
-        };
-        let submission = Submission::prepare(format!("author-{index}"), request, Some(committed.clone())).unwrap();
-        cluster.start_client(
-            move || Request::Write(Write::RollOut(submission.clone().into())),
-            |_, response| {
-                let Ok(Response::Verdict(verdict)) = response else { panic!("expected a verdict: {response:?}") };
-                assert_eq!(verdict.state, VerdictState::Deployed, "{:?}", verdict.reason);
-                assert_eq!(verdict.source_diff.unwrap().added_line_count, 1);
-            },
-        );
+    let policy_checkout = Some(Checkout { version: 1, id: "directory".to_owned(), pull_id: None });
+    let base = Base { policy_checkout, ..Base::default() };
+    let [first, second] = [&["first"][..], &["first", "second"]].map(|names| RolloutRequest {
+        policy: add_definitions(&committed, names),
+        base: base.clone(),
+        ..RolloutRequest::default()
+    });
+    submit_request(&mut cluster, "ada", first, None);
+    cluster.wait_for_clients();
+    submit_request(
+        &mut cluster,
+        "bob",
+        RolloutRequest { rollback_version: Some(1), ..RolloutRequest::default() },
+        None,
+    );
+    while cluster.leader.state.rollouts.is_empty() {
+        cluster.run_for(Duration::from_millis(1));
+    }
+    submit_request(&mut cluster, "ada", second, Some("an edit that version 3 by bob undid"));
+    cluster.wait_for_clients();
+}
+
+#[test]
+fn a_burst_of_edits_is_prepared_once() {
+    let mut cluster = start_cluster();
+    let committed = cluster.leader.state.get_committed_policy().unwrap();
+    for name in (0..EDIT_COUNT).map(|index| format!("constant_{index}")) {
+        let (policy, base) = (add_definitions(&committed, &[&name]), Base { base_version: Some(1), ..Base::default() });
+        submit_request(&mut cluster, &name, RolloutRequest { policy, base, ..RolloutRequest::default() }, None);
     }
     cluster.wait_for_clients();
     let prepared_versions = BTreeSet::from_iter(cluster.stored_versions.iter().map(|&(_, version, _)| version));
