@@ -61,6 +61,25 @@ With 8 workers it saved a fifth.
 Restoring all 32 lanes of a router at once saved 18% of the restored rows after a lost worker, and added 72% for a drain. The
 times differed by less than their noise, so it was not kept.
 
+## The target size
+
+`transit-growth` with 27,000 rules, 16 workers on 16 virtual cores with AVX-512, single runs, in seconds. `simulate` takes 17.7 s
+there. The lost worker is worker-1.
+
+| | 8 threads for each worker | 1 thread |
+|---|--:|--:|
+| `cluster up`; its convergence from empty tables | 79 | 74; 48 |
+| a reranking rollout | | 68 |
+| the rollout of one edit | 3.0 to 6.3 | |
+| a backbone link fails; returns | 2.5; 2.7 | |
+| the first `audit`; one after that link has returned | 16; 3.8 | |
+| a worker is killed; until `audit` answers | 60 | 95; 115 |
+| it returns; until `audit` answers | | 68; 85 |
+| the largest worker after the start; at the end, in GiB | 0.9 | 0.8; 1.6 |
+
+So with few workers the loss of one can cost twice a run from empty tables, and with one thread each it still exceeds the 90 s of
+P2. The gap between the columns suggests that the repair is concentrated on some workers. That was not profiled.
+
 ## Wrong guesses
 
 - That a repair would cost in proportion to its routes. The loss of one worker in 8 sends a seventh of the bytes of a run from
@@ -75,6 +94,8 @@ times differed by less than their noise, so it was not kept.
 
 ## Left
 
+- A loss that breaks most paths should start from empty tables. The neighbors could estimate the broken share from a few blocks,
+  and add it to their proposals. The threshold has not been measured.
 - A change that touches one lane in many blocks is not packed into full blocks.
 - Heartbeats to 95 peers are still 190 messages a second each way, at half the usual rate.
 - Other routers or links in the inventory, and another placement, still start from empty tables.
