@@ -1,6 +1,7 @@
 //! The time limit of a request that runs jobs on the workers.
 
 use crate::{ApiError, ApiResult};
+use futures_util::{Stream, TryStreamExt, stream};
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
@@ -22,5 +23,14 @@ impl Deadline {
         let Some(timeout) = self.timeout else { return job.await };
         let result = timeout_at(self.start + timeout, job).await;
         result.map_err(|_| ApiError::timeout(format!("the workers gave no result within {timeout:?}; see `status`")))?
+    }
+
+    /// Limits the total time of waiting for `items`. The time that the consumer takes between them does not count.
+    pub fn limit_stream<T>(self, items: impl Stream<Item = ApiResult<T>> + Unpin) -> impl Stream<Item = ApiResult<T>> {
+        stream::try_unfold((items, self.start.elapsed()), move |(mut items, used_time)| async move {
+            let deadline = Self { start: Instant::now() - used_time, ..self };
+            let item = deadline.limit_job(items.try_next()).await?;
+            Ok(item.map(|item| (item, (items, deadline.start.elapsed()))))
+        })
     }
 }

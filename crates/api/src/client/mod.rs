@@ -115,19 +115,24 @@ impl Client {
 
     /// Writes the full diff to `output` as CSV. A transfer that breaks after its first byte is an error.
     pub fn write_diff(&self, request: &DiffRequest, mut output: impl Write) -> anyhow::Result<()> {
-        let mut has_written = false;
+        let has_written = std::cell::Cell::new(false);
         let copy_body = async |response| {
-            if has_written {
+            if has_written.get() {
                 return Err(ApiError::internal("the transfer of the diff was interrupted; the output is incomplete"));
             }
             let write_chunk = |chunk: &[u8]| {
-                has_written = true;
+                has_written.set(true);
                 output.write_all(chunk)
             };
             response::copy_body(response, write_chunk).await
         };
         let transfer = self.session.send_request(Method::POST, "/v1/diff", encode_body(request)?, copy_body);
-        self.runtime.block_on(Deadline::start(request.timeout.map(Timeout::to_duration)).limit_job(transfer))??;
+        let (mut transfer, timeout) = (std::pin::pin!(transfer), request.timeout.map(Timeout::to_duration));
+        match self.runtime.block_on(Deadline::start(timeout).limit_job(async { Ok(transfer.as_mut().await) })) {
+            // Once the transfer has begun, only the leader can tell slow workers from a slow `output`.
+            Err(_) if has_written.get() => self.runtime.block_on(transfer),
+            result => result?,
+        }??;
         Ok(output.flush()?)
     }
 

@@ -81,9 +81,9 @@ impl Controller {
         let slices = stream::iter(std::mem::take(&mut plan.slices)).map(move |slice| {
             let mut plan = plan.clone();
             plan.slices.push(slice);
-            deadline.limit_job(self.clone().compute_diff_rows(caller.clone(), plan))
+            self.clone().compute_diff_rows(caller.clone(), plan)
         });
-        let mut slices = slices.buffered(DIFF_PREFETCH_COUNT).boxed();
+        let mut slices = deadline.limit_stream(slices.buffered(DIFF_PREFETCH_COUNT).boxed()).boxed();
         // Bad input fails the first slice, while the response can still carry an error.
         let slices = stream::iter(slices.try_next().await?.map(Ok)).chain(slices);
         let chunks = slices.map_ok(move |rows| stream_chunks(rows.into_csv_chunks(network.clone()))).try_flatten();
