@@ -127,12 +127,13 @@ impl Client {
             response::copy_body(response, write_chunk).await
         };
         let transfer = self.session.send_request(Method::POST, "/v1/diff", encode_body(request)?, copy_body);
-        let (mut transfer, timeout) = (std::pin::pin!(transfer), request.timeout.map(Timeout::to_duration));
+        let (mut transfer, timeout) = (Box::pin(transfer), request.timeout.map(Timeout::to_duration));
         match self.runtime.block_on(Deadline::start(timeout).limit_job(async { Ok(transfer.as_mut().await) })) {
             // Once the transfer has begun, only the leader can tell slow workers from a slow `output`.
-            Err(_) if has_written.get() => self.runtime.block_on(transfer),
+            Err(_) if has_written.get() => self.runtime.block_on(transfer.as_mut()),
             result => result?,
         }??;
+        drop(transfer);
         Ok(output.flush()?)
     }
 
