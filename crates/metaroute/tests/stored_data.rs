@@ -83,7 +83,7 @@ fn store_records(cluster: &TestCluster) -> Value {
         cluster.run_json(0, &[&"token", &"create", &name, &"--right=verify"]);
         cluster.run_json(0, &[&"assertions", &"set", &cluster.write_file("intent.txt", assertions)]);
         cluster.run_json(0, &[&"rollout", &get_policy(name), &"--message", &name]);
-        let verdict = cluster.run_json(0, &[&"verify", &get_policy("widest")]);
+        let verdict = cluster.run_json(0, &[&"verify", &get_policy("rasmark")]);
         (verdict["request_id"].as_str().unwrap().to_owned(), json!(summarize_phase(&verdict["phases"][0])))
     };
     let first_verdict = store_version("delay-first", "max hops 64\n");
