@@ -131,7 +131,7 @@ def main() -> int:
     record.set_defaults(run=record_clients)
     check = commands.add_parser("check", help="check a record against each promise")
     check.add_argument("directory", type=Path)
-    check.add_argument("fault_log", type=Path, help="see docs/fault-testing.md")
+    check.add_argument("fault_log", type=Path, help="see docs/internals/fault-testing.md")
     check.set_defaults(run=check_record)
     arguments = parser.parse_args()
     return int(arguments.run(arguments))
