@@ -31,6 +31,12 @@ def has_undone_edit(request: Json, newest: Content) -> bool:
     )
 
 
+def has_undone_variant(request: Json, newest: Content) -> bool:
+    """The same for the inventory's variant. An ordinary edit can undo that too, so a refusal is only permitted."""
+    variant = request.get("earlier_edits", {}).get("inventory", {}).get("variant")
+    return variant not in (None, newest["inventory"]["variant"])
+
+
 def apply_change(request: Json, newest: Content) -> Content | None:
     """Returns `newest` after `request`, or None for a conflict. Without a `base`, submitted parts replace its own."""
     result = dict(newest)

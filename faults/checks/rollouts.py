@@ -3,9 +3,9 @@
 import math
 from collections.abc import Iterator
 
-from faults.checks.edits import list_required_refusals
+from faults.checks.edits import UNDONE_EDIT_REASON, list_required_refusals
 from faults.cluster import CONTROLLERS
-from faults.contents import apply_change, get_variants
+from faults.contents import apply_change, get_variants, has_undone_variant
 from faults.expectations import (
     compute_contents,
     is_healthy,
@@ -54,6 +54,8 @@ def check_refusals(history: History, _oracle: object) -> Iterator[str]:
                 # The refusal keeps the dry run against the expected version, if another version followed that.
                 newest_version = max(list_newest_versions(history, refusal))
             expected = list_required_refusals(refusal.request, newest_version, contents)
+            if newest_version in contents and has_undone_variant(refusal.request, contents[newest_version]):
+                expected.append(UNDONE_EDIT_REASON)
             if not any(reason in refusal.reply["reason"] for reason in expected):
                 yield f"{refusal}: refused for a reason other than its timeout or a conflict: {refusal.reply['reason']}"
         elif refusal.end < deadline:

@@ -170,6 +170,13 @@ class CheckerTest(HistoryTest):
         self.refusal.reply["reason"] = "the prepared tables have digest 1, but the dry run has 2"
         self.assert_violation(rollouts.check_refusals, "other than its timeout")
 
+    def test_refusal_for_an_undone_variant(self) -> None:
+        self.refusal.reply["reason"] = "the inventory still has an edit that version 2 undid"
+        self.refusal.request["earlier_edits"] = {"inventory": {"variant": 0}}
+        self.assert_violation(rollouts.check_refusals, "other than its timeout")
+        self.refusal.request["earlier_edits"] = {"inventory": {"variant": 1}}
+        self.assert_no_violation(rollouts.check_refusals)
+
     def test_early_refusal(self) -> None:
         self.refusal.request["timeout"] = 2
         self.assert_violation(rollouts.check_refusals, "before its deadline")
