@@ -115,3 +115,24 @@ only core for each packet.
 | Writes batched for each peer | 2,300 packets a second, of 3 KB. The first rollout took 98 s. After the leader and a worker lost power, an audit answered in 38 s. The network was not quiescent 57 s after that worker's return. The leader reached 2.8 GiB and a worker 2.5 GiB. |
 
 That run had a burst every minute, four times the target rate.
+
+**The final run** had the target rate; `docs/internals/fault-testing.md` has its faults. The answers are: confirmed data survives a real
+power loss; reconvergence misses 30 s after every fault, and 90 s after a partition; and 96 workers are still slower than 8 for small changes.
+The first rollout needs a longer timeout than the default. The BGP policy had 350,000 prefixes, because with a million it has 168 MB and exceeds the limit of 64 MiB.
+
+| without faults, one run each | 31 MB of rules | BGP | 6,000 routers, 8 workers | the same, 96 |
+|---|--:|--:|--:|--:|
+| first rollout | 129 s | 223 s | 19 s | 17 s |
+| one ordinary verdict | 1.2 to 1.5 s | 1.2 to 2.6 s | 0.13 to 0.20 s | 0.25 to 0.44 s |
+| slowest of 20 generated edits | 24 s | 27 s | 3.8 s | 5.1 s |
+| slowest of 20 reranking edits | not run | not run | 47 s | 10 s |
+| rollout of one edit | 5.7 to 11 s | 5.2 to 7.6 s | 0.3 to 0.9 s | 0.5 to 1.7 s |
+| 20 concurrent rollouts | 41 s | not run | 4.4 s | not run |
+| a link fails | 3.8 s | 8.5 s | 0.19 s | 1.7 s |
+| `audit` afterwards | 19 s | 39 s | 5.1 s | 2.6 s |
+
+Pacing and larger groups were expected to shorten the first rollout. With them it took 129 s, and without them 98 s. Those are single
+runs on different machines, so they show no gain, and do not prove a loss.
+
+The model of undone edits was wrong once more, in a run of 32 faults: it ignored the inventory's variant, which is no serial. An ordinary edit
+can undo that too, so the refusal is permitted and not required. The recorded history passes the corrected check.
