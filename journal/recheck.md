@@ -16,5 +16,15 @@ so a change that it misses gives two equal, wrong digests. The recheck from empt
 The digest does not say which side or which worker is wrong, so all workers rebuild and the recheck runs again. Events use the
 same repair, but a run from empty tables after each injection would keep the cores busy, so they are compared once a minute.
 
-The mismatch is not in the log. A new leader can commit a rollout before its first recheck ends, but by then the workers were
-told to rebuild. While a worker with routers is down, the digests cannot be compared.
+While a worker with routers is down, the digests cannot be compared.
+
+## A change of leader
+
+At first the mismatch was only in the leader's memory, on the reasoning that the workers had been told to rebuild. But a rebuild
+need not correct the fault, and a new leader could then commit a rollout on wrong tables before its own recheck ended.
+
+| option | outcome |
+|---|---|
+| Workers repeat the mismatch in their statuses. | Not built. It is lost if the workers restart with the leader, and a late status could revive a resolved one. |
+| Every new leader holds rollouts until its first recheck. | Not built. Each election would delay rollouts by a run from empty tables, and without limit while a worker is down. |
+| An archive record in the log. | Built. It needs no new format, and `status` shows a mismatch only once it is stored. |

@@ -120,6 +120,7 @@ impl Leader {
         };
         leader.directives.recipients.extend(state.workers.keys());
         leader.handle_state(position, state);
+        leader.load_mismatch();
         leader
     }
 
@@ -155,6 +156,7 @@ impl Leader {
             self.outputs.push(Output::ConfirmLeadership);
         }
         self.observe_convergence();
+        self.store_mismatch();
         self.propose_changes(self.plan_initial_workers());
         self.propose_changes(self.registry.plan_changes(&self.state));
         self.advance_rollouts();

@@ -61,7 +61,7 @@ impl Leader {
             policy_name: self.state.policy_name.clone(),
             has_quorum: true,
             is_version_confirmed: true,
-            mismatch: self.scheduler.get_running_mismatch().map(|mismatch| mismatch.message.clone()),
+            mismatch: self.scheduler.get_stored_mismatch().map(str::to_owned),
             converged: is_quiescent && outage.is_empty(),
             is_quiescent,
             outage,

@@ -1,5 +1,7 @@
 //! The comparison of the running network with a run from empty tables.
 
+use std::time::Duration;
+
 use metaroute_controller::leader::{Request, Response};
 use metaroute_network::Event;
 use metaroute_protocol::{Verdict, VerdictState};
@@ -54,4 +56,25 @@ fn wrong_routes_hold_rollouts_until_a_rebuild_corrects_them() {
     cluster.convergences.clear();
     cluster.check_convergence();
     assert_eq!(cluster.roll_out_policy().state, VerdictState::Deployed);
+}
+
+#[test]
+fn a_new_leader_holds_rollouts_for_an_unresolved_mismatch_only() {
+    let (mut cluster, mismatch) = inject_crash(true);
+    let replace_leader = |cluster: &mut Cluster| {
+        cluster.depose_leader(Duration::ZERO);
+        cluster.elect_leader();
+    };
+    // The next rebuild corrects the routes, but no recheck can confirm that while a worker is stopped.
+    cluster.routing_ignores_events = false;
+    cluster.kill_worker(1);
+    replace_leader(&mut cluster);
+    assert_eq!(cluster.find_mismatch(), mismatch);
+    let reason = cluster.roll_out_policy().reason.unwrap();
+    assert!(reason.contains(&mismatch.unwrap()), "{reason}");
+
+    cluster.start_worker(1);
+    cluster.run_seconds(30);
+    replace_leader(&mut cluster);
+    assert_eq!(cluster.find_mismatch(), None);
 }

@@ -6,6 +6,7 @@ mod background;
 mod loads;
 mod long_shards;
 mod recheck;
+mod stored_mismatch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -236,6 +237,11 @@ impl Scheduler {
     /// Returns the evidence that the running network may have wrong routes.
     pub(super) fn get_running_mismatch(&self) -> Option<&recheck::Mismatch> {
         self.background.recheck.mismatch.as_ref()
+    }
+
+    /// Returns the message of the mismatch that is in the log.
+    pub(super) fn get_stored_mismatch(&self) -> Option<&str> {
+        self.background.recheck.stored_message.as_deref()
     }
 
     /// Returns why the last recheck of `worker` failed, if it did.

@@ -32,9 +32,16 @@ pub(in crate::leader) struct Recheck {
     /// The last state whose digests were equal, and when.
     last_match: Option<(StateKey, Duration)>,
     pub(in crate::leader) mismatch: Option<Mismatch>,
+    /// The message of the mismatch that is in the log.
+    pub(super) stored_message: Option<String>,
 }
 
 impl Recheck {
+    pub(super) fn restore_mismatch(&mut self, now: Duration, message: Option<String>) {
+        self.mismatch = message.clone().map(|message| Mismatch { message, rebuild_time: now });
+        self.stored_message = message;
+    }
+
     pub(super) fn select_state(&mut self, key: StateKey, slice_count: usize) {
         if self.key != key {
             (self.key, self.slice_count, self.results, self.running_digest) = (key, slice_count, BTreeMap::new(), None);
