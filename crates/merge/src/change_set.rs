@@ -43,6 +43,41 @@ impl ChangeSet {
     }
 }
 
+/// For each element, the last versions of a history that changed it.
+#[derive(Default)]
+pub struct ElementIndex {
+    versions: BTreeSet<u64>,
+    /// By hash: the last version that added or removed the element, and the last that moved it.
+    last_versions: [HashMap<u64, u64>; 2],
+}
+
+impl ElementIndex {
+    pub fn has_version(&self, version: u64) -> bool {
+        self.versions.contains(&version)
+    }
+
+    /// Versions may be added in any order.
+    pub fn add_version<'a>(&mut self, version: u64, change_sets: impl IntoIterator<Item = &'a ChangeSet>) {
+        for ChangeSet { added, removed, .. } in change_sets {
+            for hash in added.union(removed) {
+                let is_move = added.contains(hash) && removed.contains(hash);
+                let last_version = self.last_versions[usize::from(is_move)].entry(*hash).or_default();
+                *last_version = version.max(*last_version);
+            }
+        }
+        self.versions.insert(version);
+    }
+
+    /// Returns the versions for which [`Comparison::take_reversals`], from newest to oldest, can have an effect.
+    pub fn find_versions(&self, comparison: &Comparison) -> BTreeSet<u64> {
+        if comparison.is_truncated {
+            return self.versions.clone();
+        }
+        let find_element = |hash| self.last_versions.iter().filter_map(move |versions| versions.get(hash).copied());
+        comparison.elements.keys().flat_map(find_element).collect()
+    }
+}
+
 /// The elements in which a new policy or inventory differs from an old one.
 #[derive(Default)]
 pub struct Comparison {
@@ -143,6 +178,11 @@ impl Comparison {
 
     pub fn is_empty(&self) -> bool {
         !self.is_truncated && self.elements.is_empty()
+    }
+
+    /// Whether the change is too large to list all of its elements.
+    pub fn is_truncated(&self) -> bool {
+        self.is_truncated
     }
 
     pub fn to_change_set(&self) -> ChangeSet {

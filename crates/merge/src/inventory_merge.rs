@@ -1,19 +1,26 @@
 //! The three-way merge of inventories, by row and by cell.
 
 use crate::conflict::{MAX_CONFLICT_COUNT, MAX_EXCERPT_BYTES, merge_value};
+use crate::inventory_check::check_inventories;
 use crate::source_diff::abbreviate_text;
 use crate::{Conflict, Excerpt, Merge};
 use foldhash::HashMap;
 use itertools::Itertools;
-use metaroute_network::{DEMANDS_FILE, InventoryRow, Network, NetworkFiles, Table};
+use metaroute_network::{DEMANDS_FILE, InventoryRow, Network, NetworkError, NetworkFiles, Table};
 use std::borrow::Cow;
 
 /// The rows of one table for a router, for an origination, or for the parallel links between two routers.
 type Rows<'t, 'a> = Vec<&'t InventoryRow<'a>>;
 
-/// Applies the edit from `base` to `local` to `deployed`. The result may not parse: one side may have removed a router to
-/// which the other added a link.
-pub fn merge_inventories(base: &Network, local: &Network, deployed: &Network) -> Merge<NetworkFiles> {
+/// The merged files, and the result of parsing them.
+pub struct MergedInventory {
+    pub files: NetworkFiles,
+    /// An error if, for example, one side removed a router to which the other added a link.
+    pub network: Result<Network, NetworkError>,
+}
+
+/// Applies the edit from `base` to `local` to `deployed`. A result that fails a separate check has a conflict.
+pub fn merge_inventories(base: &Network, local: &Network, deployed: &Network) -> Merge<MergedInventory> {
     let (tables, mut conflicts) = ([base, local, deployed].map(Network::to_tables), Vec::new());
     let merged =
         std::array::from_fn(|index| merge_table(tables.each_ref().map(|tables| &tables[index]), &mut conflicts));
@@ -28,7 +35,12 @@ pub fn merge_inventories(base: &Network, local: &Network, deployed: &Network) ->
         conflicts.push(Conflict { file: DEMANDS_FILE.to_owned(), local: local_excerpt, deployed });
         local.format_demands()
     });
-    Merge { result: NetworkFiles { demands, ..NetworkFiles::from_tables(&merged) }, conflicts }
+    let files = NetworkFiles { demands, ..NetworkFiles::from_tables(&merged) };
+    let network = files.parse();
+    if let Some(network) = network.as_ref().ok().filter(|_| conflicts.is_empty()) {
+        conflicts.extend(check_inventories([base, local, deployed, network]).err());
+    }
+    Merge { result: MergedInventory { files, network }, conflicts }
 }
 
 /// Groups the corresponding rows of `tables`, in the order of the last table and then of the earlier ones.

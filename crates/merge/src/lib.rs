@@ -15,14 +15,15 @@
 
 mod change_set;
 mod conflict;
+mod inventory_check;
 mod inventory_diff;
 mod inventory_merge;
 mod source_diff;
 mod source_merge;
 
-pub use change_set::{ChangeSet, Comparison};
+pub use change_set::{ChangeSet, Comparison, ElementIndex};
 pub use conflict::{Conflict, Excerpt, Merge};
 pub use inventory_diff::{InventoryDiff, TableDiff};
-pub use inventory_merge::merge_inventories;
+pub use inventory_merge::{MergedInventory, merge_inventories};
 pub use source_diff::{SourceDiff, has_changed_files};
 pub use source_merge::merge_sources;

@@ -2,6 +2,7 @@
 
 use metaroute_merge::{Comparison, InventoryDiff, merge_inventories};
 use metaroute_network::{GeneratorOptions, Network, generate_network};
+use proptest::{array::uniform, collection::vec, option, prelude::*};
 
 const LINK_HEADER: &str = "router,neighbor,delay,cost\n";
 
@@ -15,7 +16,7 @@ fn merge_links(links: [&str; 3]) -> Result<String, String> {
     merge
         .conflicts
         .first()
-        .map_or(Ok(merge.result.links.replace(LINK_HEADER, "")), |conflict| Err(conflict.to_string()))
+        .map_or(Ok(merge.result.files.links.replace(LINK_HEADER, "")), |conflict| Err(conflict.to_string()))
 }
 
 #[test]
@@ -70,8 +71,85 @@ fn demands_merge_as_a_whole_file() {
     for (mbps, expected) in [(Some(2), "demands: 1 changed"), (None, "demands: 1 removed")] {
         let merge = merge_inventories(&base, &edited_link, &create_network(1, mbps));
         assert!(merge.conflicts.is_empty());
-        assert_eq!(InventoryDiff::compute(&edited_link, &merge.result.parse().unwrap()).to_string(), expected);
+        assert_eq!(InventoryDiff::compute(&edited_link, &merge.result.network.unwrap()).to_string(), expected);
         let conflicts = merge_inventories(&base, &create_network(1, Some(3)), &create_network(1, mbps)).conflicts;
         assert_eq!(conflicts[0].file, "demands.csv");
+    }
+}
+
+#[test]
+fn edits_of_two_cells_that_set_one_direction_conflict() {
+    let [base, local, deployed] = ["1,", "1,2", "5,"].map(|cells| {
+        let links = format!("router,neighbor,delay,reverse_delay\na,b,{cells}");
+        Network::from_csv("name\na\nb", &links, "prefix,router").unwrap()
+    });
+    let conflicts = merge_inventories(&base, &local, &deployed).conflicts;
+    assert_eq!(conflicts[0].to_string(), "  yours:  links.csv: b a delay=2\n  theirs: links.csv: b a delay=5");
+}
+
+/// The rows that a random inventory may have, each with the index of its file.
+const ROWS: [(usize, &str); 8] =
+    [(0, "d"), (0, "e"), (1, "a,b"), (1, "c,b"), (1, "a,c"), (2, "::/0,a"), (2, "::/0,b"), (2, "::/1,a")];
+
+/// The two attribute cells of each of [`ROWS`] that exists. 0 is an empty cell.
+type Cells = [Option<[u8; 2]>; ROWS.len()];
+
+fn build_network(cells: &Cells, is_reversed: bool) -> Network {
+    let mut files =
+        ["name,x,y\na,,\nb,,\nc,,\n", "router,neighbor,x,reverse_x\n", "prefix,router,x,y\n"].map(str::to_owned);
+    let mut rows = Vec::from_iter(ROWS.iter().zip(cells).filter_map(|(row, cells)| Some((row, (*cells)?))));
+    if is_reversed {
+        rows.reverse();
+    }
+    for ((file, key), cells) in rows {
+        let [first, second] = cells.map(|cell| ["", "1", "2"][usize::from(cell)]);
+        files[*file] += &format!("{key},{first},{second}\n");
+    }
+    Network::from_csv(&files[0], &files[1], &files[2]).unwrap()
+}
+
+/// Returns whether row `index` exists, and its two values. An empty reverse cell has the forward value.
+fn list_values(cells: &Cells, index: usize) -> [u8; 3] {
+    match cells[index] {
+        Some([first, 0]) if ROWS[index].0 == 1 => [1, first, first],
+        Some([first, second]) => [1, first, second],
+        None => [0; 3],
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
+
+    #[test]
+    fn a_merge_has_exactly_both_edits_and_edits_of_different_rows_merge(
+        base in uniform(option::weighted(0.8, uniform(0..3_u8))),
+        edits in uniform::<_, 2>(vec((0..ROWS.len(), 0..3_usize, 0..3_u8), 1..4)),
+    ) {
+        let [local, deployed] = edits.each_ref().map(|edits| {
+            let mut cells: Cells = base;
+            for &(row, column, value) in edits {
+                if column == 2 { cells[row] = None } else { cells[row].get_or_insert_default()[column] = value }
+            }
+            cells
+        });
+        let merge =
+            merge_inventories(&build_network(&base, false), &build_network(&local, true), &build_network(&deployed, false));
+        if !merge.conflicts.is_empty() {
+            prop_assert!((0..ROWS.len()).any(|row| local[row] != base[row] && deployed[row] != base[row]));
+            return Ok(());
+        }
+        let expected: Cells = std::array::from_fn(|row| {
+            let [base, local, deployed] = [&base, &local, &deployed].map(|cells| list_values(cells, row));
+            let [exists, first, second] = std::array::from_fn(|index| {
+                let [base, local, deployed] = [base[index], local[index], deployed[index]];
+                assert!(local == base || deployed == base || local == deployed, "row {row} has a conflict");
+                if local == base { deployed } else { local }
+            });
+            (exists == 1).then_some([first, second])
+        });
+        prop_assert_eq!(
+            InventoryDiff::compute(&build_network(&expected, false), &merge.result.network.unwrap()),
+            InventoryDiff::default()
+        );
     }
 }

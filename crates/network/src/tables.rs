@@ -86,6 +86,15 @@ impl Network {
         NetworkFiles { demands: self.format_demands(), ..NetworkFiles::from_tables(&self.to_tables()) }
     }
 
+    /// Returns the file name and the attribute columns of routers, links and destinations.
+    pub fn list_columns(&self) -> [(&'static str, &[String]); 3] {
+        [
+            (ROUTERS_FILE, self.routers.attributes.columns()),
+            (LINKS_FILE, self.arcs.attributes.columns()),
+            (DESTINATIONS_FILE, self.origins.attributes.columns()),
+        ]
+    }
+
     /// Returns the tables of routers, links and destinations. Only links keep their order.
     pub fn to_tables(&self) -> [Table<'_>; 3] {
         self.build_tables(self.list_destinations())

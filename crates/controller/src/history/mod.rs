@@ -1,8 +1,10 @@
 //! The committed versions in the archive, with their policies and inventories.
 
+mod change_index;
 mod content;
 mod records;
 
+pub use change_index::ChangeIndex;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Blob, Bytes, SharedValue, VersionRecord};
 pub use records::StoredVersion;

@@ -13,6 +13,7 @@ use metaroute_protocol::{
 use metaroute_transport::ClusterConfig;
 
 use super::{Intent, JobPlan, ResolveTask, Resolved, RunningState, Submission};
+use crate::history::ChangeIndex;
 use crate::state::{Command, State};
 
 /// Identifies a request among those of one leader. The driver chooses it.
@@ -27,6 +28,11 @@ pub trait Environment: Send + Sync {
     /// default is for a log that never loses an entry.
     fn request_witnesses(&self, _position: LogPosition) -> bool {
         true
+    }
+
+    /// Returns the index of the archived versions. With the default, each search reads all of them.
+    fn get_change_index(&self) -> Arc<ChangeIndex> {
+        Arc::default()
     }
 
     /// Returns the wall-clock time, which is only displayed.

@@ -3,6 +3,7 @@
 use super::Controller;
 use crate::{
     consensus::Applied,
+    history::ChangeIndex,
     leader::{Environment, Input, Leader, LeaderOptions, Output, Request, RequestId, Response},
 };
 use metaroute_api::{ApiResult, Caller};
@@ -63,6 +64,10 @@ impl Environment for Arc<Controller> {
 
     fn request_witnesses(&self, position: LogPosition) -> bool {
         self.consensus.request_witnesses(position)
+    }
+
+    fn get_change_index(&self) -> Arc<ChangeIndex> {
+        self.change_index.clone()
     }
 
     fn get_timestamp(&self) -> Timestamp {

@@ -19,6 +19,7 @@ pub use backup::{RestoreSummary, StagedRestore, retire_database};
 
 use crate::{
     consensus::{Consensus, Record, ReplicatedState},
+    history::ChangeIndex,
     state::{Command, State},
 };
 use metaroute_protocol::{LogPosition, WorkerId};
@@ -42,6 +43,7 @@ struct Controller {
     config: Arc<ClusterConfig>,
     data_directory: PathBuf,
     consensus: Consensus<State>,
+    change_index: Arc<ChangeIndex>,
     rollout_ages: rollout_ages::RolloutAges,
     workers: workers::WorkerLinks,
     /// The queue of the leader's driver. It is absent or closed while this controller does not lead.
@@ -72,6 +74,7 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
         config,
         data_directory: directory.path().to_owned(),
         consensus,
+        change_index: Default::default(),
         rollout_ages: Default::default(),
         workers: Default::default(),
         driver: Default::default(),

@@ -120,6 +120,6 @@ impl Part for Network {
 
     fn merge_edits(base: &Self, local: &Self, deployed: &Self) -> Merge<Result<Self, NetworkError>> {
         let Merge { result, conflicts } = merge_inventories(base, local, deployed);
-        Merge { result: result.parse(), conflicts }
+        Merge { result: result.network, conflicts }
     }
 }

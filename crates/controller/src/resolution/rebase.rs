@@ -9,7 +9,7 @@ use itertools::Itertools;
 use metaroute_api::{ApiResult, check_cancellation};
 use metaroute_merge::Conflict;
 
-use super::reversals::{Reversal, describe_reversals, describe_rolled_back_edits};
+use super::reversals::{Reversal, describe_incomplete_search, describe_reversals, describe_rolled_back_edits};
 use super::{Content, Edit, Part};
 use crate::history::{HistoryReader, PartEdit, decode_blob};
 
@@ -59,6 +59,7 @@ impl Edit {
         let Some((base_version, base)) = base.as_ref().filter(|_| needs_merge) else {
             let comparison = P::compare_versions(deployed, local);
             rebased.edit.changes = comparison.to_change_set();
+            rebased.warning = describe_incomplete_search::<P>(&comparison);
             rebased.is_edited = !comparison.is_empty() || P::has_edits(deployed, local);
             rebased.reversals = self.find_reversals::<P>(history, newest, comparison, base.is_some())?;
             match (&base, self.rollback_version, self.is_dry_run) {
@@ -94,6 +95,7 @@ impl Edit {
                 let comparison = P::compare_versions(deployed, merged);
                 let own_changes = P::compare_versions(base, local).to_change_set();
                 rebased.edit.changes = comparison.to_change_set();
+                rebased.warning = describe_incomplete_search::<P>(&comparison);
                 rebased.edit.merged_changes = rebased.edit.changes.subtract_changes(&own_changes);
                 rebased.reversals = self.find_reversals::<P>(history, newest, comparison, true)?;
                 self.check_checkout(history, *base_version..=newest, [local, deployed, merged])?

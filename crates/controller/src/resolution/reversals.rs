@@ -9,8 +9,6 @@ use super::{Edit, Part};
 use crate::history::{EditRecord, HistoryReader, PartEdit, StoredVersion, decode_blob, format_edit_key};
 
 const MAX_LISTED_VERSION_COUNT: usize = 3;
-/// An edit with a base undoes a change on purpose, so the search for that change is limited to the last versions.
-const MAX_SEARCHED_VERSION_COUNT: u64 = 256;
 
 /// The lines or rows in which a submission undoes one version.
 pub(super) struct Reversal {
@@ -39,15 +37,23 @@ impl Edit {
         mut comparison: Comparison,
         has_base: bool,
     ) -> ApiResult<Vec<Reversal>> {
+        if comparison.is_empty() {
+            return Ok(Vec::new());
+        }
         let is_replacement = !has_base && self.rollback_version.is_none();
-        let oldest = self.rollback_version.or(has_base.then(|| newest.saturating_sub(MAX_SEARCHED_VERSION_COUNT)));
         // A token that cannot deploy judges pull requests, which CI will deploy as the author of its earlier commits.
         let is_review =
             history.state.tokens.values().any(|token| token.name == self.author && token.right < Right::Deploy);
-        let (mut version, mut reversals) = (newest, Vec::new());
-        while version > oldest.unwrap_or(0) && !comparison.is_empty() && reversals.len() < MAX_LISTED_VERSION_COUNT {
+        let read_step = |version| read_edit::<P>(history, version).map(|(_, previous, edit)| (previous, edit));
+        let versions =
+            history.environment.get_change_index().find_versions(P::NAME, newest, &comparison, &read_step)?;
+        let mut reversals = Vec::new();
+        for &version in versions.range(self.rollback_version.unwrap_or(0) + 1..).rev() {
+            if comparison.is_empty() || reversals.len() == MAX_LISTED_VERSION_COUNT {
+                break;
+            }
             check_cancellation()?;
-            let (author, previous_version, edit) = read_edit::<P>(history, version)?;
+            let (author, _, edit) = read_edit::<P>(history, version)?;
             let merged_lines = comparison.take_reversals(&edit.merged_changes, is_replacement);
             let lines = comparison.take_reversals(&edit.changes, is_replacement);
             if !merged_lines.is_empty() || !lines.is_empty() {
@@ -59,7 +65,6 @@ impl Edit {
                     reversals.push(Reversal { name: format!("the merge in {name}"), lines: merged_lines });
                 }
             }
-            version = previous_version;
         }
         Ok(reversals)
     }
@@ -71,6 +76,12 @@ impl StoredVersion {
         let commit = self.verdict.request_id.as_deref().and_then(|id| id.split_once('-')).unwrap_or_default().0;
         matches!(commit.len(), 40 | 64) && commit.bytes().all(|byte| byte.is_ascii_hexdigit())
     }
+}
+
+/// Returns the warning for a change of which only a part was searched for reversals.
+pub(super) fn describe_incomplete_search<P: Part>(comparison: &Comparison) -> Option<String> {
+    (comparison.is_truncated())
+        .then(|| format!("the change of the {} is too large to list every earlier change that it undoes", P::NAME))
 }
 
 /// Returns the reason to refuse a submission with no base, if it has `reversals`.

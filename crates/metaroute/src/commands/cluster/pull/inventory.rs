@@ -37,9 +37,9 @@ impl Plan {
         self.conflicts.extend(merge.conflicts);
         let canonical = local.to_files();
         for (name, _) in
-            [merge.result.list_files(), canonical.list_files()].concat().into_iter().unique_by(|&(name, _)| name)
+            [merge.result.files.list_files(), canonical.list_files()].concat().into_iter().unique_by(|&(name, _)| name)
         {
-            let [merged, canonical, written] = [&merge.result, &canonical, &local_files]
+            let [merged, canonical, written] = [&merge.result.files, &canonical, &local_files]
                 .map(|files| files.list_files().into_iter().find_map(|(other, text)| (other == name).then_some(text)));
             if merged != canonical {
                 // The merged file has no comments, and its own order of rows.
