@@ -45,6 +45,11 @@ fn closing_the_connection_cancels_a_sweep() {
     let nodes = cluster.list_nodes();
     let leader = nodes.iter().find(|node| node["is_leader"] == true).unwrap();
     let list_workers = || nodes.iter().filter(|node| node["role"] == "worker");
+    let count_tasks = || {
+        list_workers().map(|worker| read_counter(&cluster, worker, "metaroute_worker_task_seconds_count")).sum::<u64>()
+    };
+    // The tasks of the first rollout.
+    let initial_count = count_tasks();
 
     // With the workers paused, the sweep is queued and cannot finish before its connection closes.
     list_workers().for_each(|worker| signal_node(worker, Signal::STOP));
@@ -60,8 +65,7 @@ fn closing_the_connection_cancels_a_sweep() {
 
     // One author's sweeps are dispatched in order, so this one would follow every slice of the first.
     cluster.run_json(0, &[&"sweep"]);
-    let count_tasks = |worker| read_counter(&cluster, worker, "metaroute_worker_task_seconds_count");
-    let task_count: u64 = list_workers().map(count_tasks).sum();
+    let task_count = count_tasks() - initial_count;
     assert!((slice_count..2 * slice_count).contains(&task_count), "{task_count} tasks, {slice_count} in one sweep");
 }
 
