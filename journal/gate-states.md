@@ -32,8 +32,10 @@ on a network with relations, and `--allow leak` would become routine. The verdic
 **A name is unknown only if both standing states lack it.** Otherwise withdrawing the last prefix of a customer would
 make the correct spelling of that customer an error.
 
-**A base that does not fit the bare inventory is skipped there.** The first draft refused, as for any impossible
-comparison. Version 0.2.0 could deploy such a policy, and that cluster could then never have changed again.
+**A base that does not fit the bare inventory keeps only the events that it needs.** The first draft refused, as for any
+impossible comparison. Version 0.2.0 could deploy such a policy, and that cluster could then never have changed again. The
+second skipped the state with a warning, so a blackhole behind an unrelated crashed router passed. Now a bisection finds the
+events without which the base does not fit, and the change, with no events, is compared with the base under those alone.
 
 **`convergence_seconds` is the union of the slices' intervals** on the leader's clock. The maximum is too small when
 one worker runs several slices, the sum is too large when they run in parallel, and first start to last end counts

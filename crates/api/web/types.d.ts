@@ -111,6 +111,7 @@ type FailureImpact = {
   broken_assertions: AssertionResult[];
   traffic: FailureTraffic | null;
   base_traffic: FailureTraffic | null;
+  added_overload_mbps: number;
 };
 type SweepReport = { failure_count: number; failures: FailureImpact[] };
 type Diff = ChangeCounts & {

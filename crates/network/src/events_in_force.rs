@@ -1,6 +1,7 @@
 //! The events in force: the difference between a network's state and its files.
 
 use crate::{ArcId, DestinationId, Event, Network, Origination, RouterId};
+use metaroute_policy::Program;
 
 impl Network {
     /// Returns true if the current state differs from the files.
@@ -12,6 +13,41 @@ impl Network {
     pub fn without_events(&self) -> Self {
         let mut network = self.clone();
         network.reset_events();
+        network
+    }
+
+    /// Like [`Self::without_events`], but keeps the events without which `program` does not fit. It must fit `self`.
+    pub fn retain_required_events(&self, program: &Program) -> Self {
+        let mut network = self.without_events();
+        if (self.arcs.is_edited() || self.origins.is_edited()) && network.bind(program).is_err() {
+            let events = self.list_events_in_force();
+            let get_prefix = |event: &Event| match event {
+                Event::Withdraw { prefix, .. } | Event::Announce { prefix, .. } => Some(*prefix),
+                _ => None,
+            };
+            // The events of one prefix depend on each other.
+            let groups: Vec<_> = events
+                .chunk_by(|left, right| get_prefix(left).is_some() && get_prefix(left) == get_prefix(right))
+                .collect();
+            let mut counts: Vec<_> = (0..groups.len()).collect();
+            // The last group of the shortest sufficient sequence is required.
+            while let count @ 1.. =
+                counts.partition_point(|&count| network.replay_events(&groups[..count]).bind(program).is_err())
+            {
+                network = network.replay_events(&groups[count - 1..count]);
+                counts.truncate(count - 1);
+            }
+        }
+        network
+    }
+
+    fn replay_events(&self, groups: &[&[Event]]) -> Self {
+        let mut network = self.clone();
+        groups
+            .iter()
+            .copied()
+            .flatten()
+            .for_each(|event| network.apply(event).expect("an event in force fits the files"));
         network
     }
 

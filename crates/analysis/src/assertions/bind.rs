@@ -12,7 +12,7 @@ use crate::selector::{PrefixItem, RouterSelector, VersionRule, select_in_version
 use crate::sweep::{NO_GROUP_MESSAGE, has_shared_risk_groups};
 use foldhash::HashMap;
 use itertools::Itertools;
-use metaroute_network::{DEMANDS_FILE, Network, RouterId};
+use metaroute_network::{ArcId, DEMANDS_FILE, Network, RouterId};
 use metaroute_policy::PrefixList;
 use std::sync::Arc;
 
@@ -20,8 +20,8 @@ const DELAY_COLUMN: &str = "delay_us";
 
 /// What an assertion names and the network lacks. Its checks apply to the rest.
 pub(super) struct Binding {
-    /// Describes an unknown value of a router selector, or a link that lacks a column.
-    pub(super) error: Option<String>,
+    /// Each describes an unknown value of a router selector, or a link that lacks a column.
+    pub(super) errors: Vec<String>,
     pub(super) unmatched_items: Vec<PrefixItem>,
 }
 
@@ -33,8 +33,8 @@ enum MeasureKey<'a> {
     Sum(&'a str),
 }
 
-/// A value, and an error message if the network lacks something that it depends on.
-type Resolved<T> = (T, Option<String>);
+/// A value, and an error message for each thing that it depends on and the network lacks.
+type Resolved<T> = (T, Vec<String>);
 
 /// Whether each router is in a set, and those that are.
 type RouterSet = (Arc<[bool]>, Arc<[RouterId]>);
@@ -48,8 +48,8 @@ struct Binder<'a> {
     /// The live routers that each selector matches.
     router_sets: HashMap<(&'a RouterSelector, VersionRule), Resolved<RouterSet>>,
     measure_indexes: HashMap<MeasureKey<'a>, Resolved<usize>>,
-    /// The first error of the current assertion.
-    error: Option<String>,
+    /// Those of the current assertion.
+    errors: Vec<String>,
 }
 
 impl Checks {
@@ -94,7 +94,7 @@ impl Checks {
             avoided_sets: HashMap::default(),
             router_sets: HashMap::default(),
             measure_indexes: HashMap::default(),
-            error: None,
+            errors: Vec::new(),
         };
         binder.bind_assertion(&leak_assertion);
         binder.checks.bindings = assertions.items.iter().map(|assertion| binder.bind_assertion(assertion)).collect();
@@ -162,7 +162,10 @@ impl<'a> Binder<'a> {
             let judges_packets = judges_packets || matches!(test, Test::UnreachableWithoutRoute);
             items.push(Check { test, judges_packets, is_router_checked, routers: routers.clone(), prefixes });
         }
-        Binding { unmatched_items: assertion.list_unmatched_items(self.network, tree), error: self.error.take() }
+        Binding {
+            unmatched_items: assertion.list_unmatched_items(self.network, tree),
+            errors: std::mem::take(&mut self.errors),
+        }
     }
 
     /// Returns the tests of `rule`, and the index of their measure.
@@ -199,6 +202,8 @@ impl<'a> Binder<'a> {
             }
             Rule::Utilization(_) => {
                 let error = network.demands().is_none().then(|| format!("the network has no {DEMANDS_FILE}"));
+                let has_capacity = (0..network.arc_count() as ArcId).any(|arc| network.get_capacity(arc).is_some());
+                let error = error.or((!has_capacity).then(|| "no link has a `bandwidth_mbps`".to_owned()));
                 self.record_error(((vec![Test::Deferred], None), error))
             }
         }
@@ -240,8 +245,8 @@ impl<'a> Binder<'a> {
         self.record_error(resolved)
     }
 
-    fn record_error<T>(&mut self, (value, error): Resolved<T>) -> T {
-        self.error = self.error.take().or(error);
+    fn record_error<T>(&mut self, (value, errors): (T, impl IntoIterator<Item = String>)) -> T {
+        self.errors.extend(errors);
         value
     }
 }

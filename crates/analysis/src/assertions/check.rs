@@ -9,7 +9,7 @@ use crate::forwarding::{Forwarding, Owners, PathForest};
 use crate::prefix_tree::PrefixTree;
 use fixedbitset::FixedBitSet;
 use ipnet::IpNet;
-use metaroute_network::{DestinationId, RouterId};
+use metaroute_network::{ArcId, DestinationId, RouterId};
 use metaroute_policy::PrefixList;
 use smallvec::SmallVec;
 use std::{cmp::Reverse, sync::Arc};
@@ -196,6 +196,11 @@ impl Checks {
     /// Sets the value of each path of `forest` to that of the measure at `index`.
     pub(crate) fn measure_paths(&self, index: usize, forwarding: &Forwarding, forest: &mut PathForest) {
         self.measures[index].0.measure_paths(forwarding, forest);
+    }
+
+    /// Returns the value on `arcs` of the measure at `index`, which must be a sum.
+    pub(crate) fn sum_arcs(&self, index: usize, arcs: &[ArcId]) -> u64 {
+        arcs.iter().fold(0, |sum, &arc| sum.saturating_add(self.measures[index].0.encode_arc(arc)))
     }
 
     /// Returns whether the check at `index` applies to `destination`.

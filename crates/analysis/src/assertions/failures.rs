@@ -12,6 +12,10 @@ impl Assertions {
         })
     }
 
+    pub(crate) fn has_increase_limits(&self) -> bool {
+        self.items.iter().any(|assertion| matches!(assertion.rule, Rule::MaximumIncrease { .. }))
+    }
+
     /// Returns the indexes of the checks that the paths of one state decide.
     pub(crate) fn list_path_checks(&self) -> Vec<usize> {
         let checks = self.items.iter().zip(self.list_check_indexes());

@@ -55,7 +55,7 @@ fn read_arcs<T: Copy>(
     expected: &str,
     unknown: T,
     read_value: impl Fn(ArcId) -> Option<T>,
-) -> (Vec<T>, Option<String>) {
+) -> (Vec<T>, Vec<String>) {
     let mut invalid_arc = None;
     let values = (0..network.arc_count() as ArcId).map(|arc| {
         read_value(arc).unwrap_or_else(|| {
@@ -68,11 +68,11 @@ fn read_arcs<T: Copy>(
         let [receiver, sender] = [arc, arc ^ 1].map(|arc| network.get_router_name(network.get_receiver(arc)));
         format!("the link between `{receiver}` and `{sender}` has no {expected}")
     });
-    (values, error)
+    (values, error.into_iter().collect())
 }
 
 /// The triggers are learning from a peer or provider, and offering to one.
-pub(super) fn read_valley_triggers(network: &Network) -> (Vec<Triggers>, Option<String>) {
+pub(super) fn read_valley_triggers(network: &Network) -> (Vec<Triggers>, Vec<String>) {
     let relations = [
         ("provider", [true, false]),
         ("peer", [true, true]),
@@ -86,7 +86,7 @@ pub(super) fn read_valley_triggers(network: &Network) -> (Vec<Triggers>, Option<
 }
 
 /// The column `hops` is 1 unless `links.csv` has a value for it.
-pub(super) fn read_costs(network: &Network, column: &str) -> (Vec<u64>, Option<String>) {
+pub(super) fn read_costs(network: &Network, column: &str) -> (Vec<u64>, Vec<String>) {
     read_arcs(network, &format!("integer `{column}`"), UNKNOWN_SUM, |arc| {
         network.get_link_attribute(arc, column).map_or((column == "hops").then_some(1), parse_integer)
     })

@@ -159,14 +159,14 @@ impl Assertions {
         }
         let checks = Checks::new(self, network, None);
         let errors = checks.bindings.iter().map(|binding| {
-            binding.error.clone().or_else(|| Some(binding.unmatched_items.first()?.describe_mismatch()))
+            binding.errors.first().cloned().or_else(|| Some(binding.unmatched_items.first()?.describe_mismatch()))
         });
         self.report_first_error(errors)
     }
 
     /// Refuses an assertion that names a router or column that the network of `checks` lacks.
     pub(crate) fn validate_names(&self, checks: &Checks) -> Result<()> {
-        self.report_first_error(checks.bindings.iter().map(|binding| binding.error.clone()))
+        self.report_first_error(checks.bindings.iter().map(|binding| binding.errors.first().cloned()))
     }
 
     /// `errors` has one entry for each assertion.

@@ -156,10 +156,11 @@ fn describe_covered_packets(counter: RouteCounter) -> Option<String> {
 
 impl NameFindings {
     fn new(assertion: &Assertion, network: &Network, check: &Check, binding: &Binding, base: Option<&Binding>) -> Self {
-        let mut findings = match base.is_some_and(|base| base.error == binding.error) {
-            true => Self { warning: binding.error.clone(), is_partial: binding.error.is_some(), ..Self::default() },
-            false => Self { error: binding.error.clone(), ..Self::default() },
-        };
+        let base_errors: BTreeSet<_> = base.iter().flat_map(|base| &base.errors).collect();
+        let [error, warning] = [false, true].map(|is_preexisting| {
+            binding.errors.iter().find(|error| base_errors.contains(error) == is_preexisting).cloned()
+        });
+        let mut findings = Self { is_partial: warning.is_some(), error, warning, ..Self::default() };
         let mismatch = binding.unmatched_items.first().map(|item| item.describe_mismatch());
         findings.warning = findings.warning.or(mismatch);
         if assertion.rule == Rule::Reachable && !binding.unmatched_items.is_empty() {

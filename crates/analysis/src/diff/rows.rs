@@ -38,9 +38,9 @@ impl DiffFilter {
     /// Returns whether each router passes the filter.
     pub(crate) fn select_routers(&self, network: &Network) -> Result<Vec<bool>> {
         let selector = self.routers.as_deref().map(str::parse).transpose();
-        let (is_selected, error) =
+        let (is_selected, errors) =
             select_routers(&selector.map_err(AnalysisError::Input)?.unwrap_or_default(), network);
-        error.map_or(Ok(is_selected), |message| Err(AnalysisError::Input(message)))
+        errors.into_iter().next().map_or(Ok(is_selected), |message| Err(AnalysisError::Input(message)))
     }
 }
 

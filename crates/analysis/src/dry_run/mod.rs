@@ -136,18 +136,18 @@ impl<'a> SliceRun<'a> {
         if !models.iter().any(|model| model.network().has_events_in_force()) {
             return Ok(None);
         }
-        let [base_network, network] = models.map(|model| model.network().without_events());
+        let network = models[1].network().without_events();
+        // A base policy that does not fit the inventory alone is in the nearest state that it fits.
+        let base_network = models[0].network().retain_required_events(&models[0].policy().program);
+        self.output.warnings.extend(base_network.list_events_in_force().first().map(|event| {
+            format!(
+                "the base policy does not fit the inventory alone, so it keeps events such as `{event}` in every state"
+            )
+        }));
         let version = BaseVersion { policy: models[0].policy().clone(), network: base_network };
         let mut destinations = self.destinations.clone();
         destinations.retain(|destination| network.list_destinations().contains(destination));
-        let base = match bases.load_base(&version, &network, self.slice, &destinations, progress) {
-            // The base cannot be in this state, so nothing in it gets worse. A refusal would block the repair.
-            Err(AnalysisError::Input(message)) => {
-                self.output.warnings.push(format!("the base policy runs only with the events in force: {message}"));
-                return Ok(None);
-            }
-            base => base?,
-        };
+        let base = bases.load_base(&version, &network, self.slice, &destinations, progress)?;
         let model = derive_model(changed.model(), changed.model().policy(), &network);
         let Some(model) = self.record_error(None, "the policy does not fit", model)? else { return Ok(None) };
         let (simulation, totals) = derive_simulation(Some(&base.simulation), model.clone(), &destinations, progress);

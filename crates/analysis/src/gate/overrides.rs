@@ -55,7 +55,10 @@ pub struct Allowance {
 impl Allowance {
     /// Refuses a value that no router has: after `!=`, it would select all routers.
     pub(crate) fn validate(&self, network: &Network) -> Result<(), String> {
-        self.routers.as_ref().and_then(|selector| select_routers(selector, network).1).map_or(Ok(()), Err)
+        self.routers
+            .as_ref()
+            .and_then(|selector| select_routers(selector, network).1.into_iter().next())
+            .map_or(Ok(()), Err)
     }
 }
 

@@ -34,9 +34,6 @@ pub struct SweepReport {
     /// If true, `failures` describes only what differs from the base under the same failure.
     #[serde(default)]
     pub is_comparison: bool,
-    /// Set if link loads were compared only under this many failures: those that move traffic otherwise than in the base.
-    #[serde(default)]
-    pub load_failure_count: Option<u64>,
     /// The failures that lose routes, drop traffic, overload a link or break an assertion, worst first.
     pub failures: Vec<FailureImpact>,
     /// The assertions, checked with no failure.
@@ -65,6 +62,9 @@ pub struct FailureImpact {
     /// Null if the network has no demands.
     pub traffic: Option<FailureTraffic>,
     pub base_traffic: Option<FailureTraffic>,
+    /// In a comparison: the sum over all links of the overload that the failure causes beyond that link's in the base.
+    #[serde(default)]
+    pub added_overload_mbps: f64,
 }
 
 /// What one failure adds to the dropped traffic and to the overload of the intact network.
@@ -78,11 +78,14 @@ pub struct FailureTraffic {
 }
 
 impl FailureImpact {
-    /// Returns the dropped traffic and the overload, each less that of the base, in whole kbit/s.
+    /// Returns the dropped traffic and the overload, each less that of the base, in whole kbit/s. If the overload
+    /// of any link grows, the links that are relieved do not count.
     pub(crate) fn compare_traffic(&self) -> [i64; 2] {
         let [new, old] = [&self.traffic, &self.base_traffic]
             .map(|traffic| traffic.as_ref().map_or([0.0; 2], |traffic| [traffic.dropped_mbps, traffic.overload_mbps]));
-        [0, 1].map(|index| (1e3 * (new[index] - old[index])).round() as i64)
+        let [dropped, overload, added_overload] =
+            [new[0] - old[0], new[1] - old[1], self.added_overload_mbps].map(|mbps| (1e3 * mbps).round() as i64);
+        [dropped, if added_overload > 0 { added_overload } else { overload }]
     }
 
     /// Returns whether the failure does harm; in a comparison, harm that it does not do in the base.

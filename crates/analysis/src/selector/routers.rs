@@ -55,26 +55,26 @@ fn parse_condition(text: &str) -> Result<Condition, String> {
     })
 }
 
-/// Returns whether each router matches, and an error message if `selector` has a value that no router has.
-pub(crate) fn select_routers(selector: &RouterSelector, network: &Network) -> (Vec<bool>, Option<String>) {
-    let (mut is_selected, mut error) = (vec![true; network.router_count()], None);
+/// Returns whether each router matches, and an error message for each value of `selector` that no router has.
+pub(crate) fn select_routers(selector: &RouterSelector, network: &Network) -> (Vec<bool>, Vec<String>) {
+    let (mut is_selected, mut errors) = (vec![true; network.router_count()], Vec::new());
     for Condition { column, is_negated, values } in &selector.0 {
-        let (has_value, unknown_value) = match_column(network, column, values);
+        let (has_value, unknown_values) = match_column(network, column, values);
         is_selected
             .iter_mut()
             .zip(has_value)
             .for_each(|(is_selected, has_value)| *is_selected &= has_value != *is_negated);
-        error = error.or(unknown_value.map(|value| format!("no router has {column} `{value}`")));
+        errors.extend(unknown_values.iter().map(|value| format!("no router has {column} `{value}`")));
     }
     if selector.0.len() > 1 && !is_selected.contains(&true) {
         let columns = selector.0.iter().map(|condition| &condition.column).join(", ");
-        error = error.or(Some(format!("no router satisfies all conditions on {columns}")));
+        errors.push(format!("no router satisfies all conditions on {columns}"));
     }
-    (is_selected, error)
+    (is_selected, errors)
 }
 
-/// Returns whether each router has one of `values` in `column`, and the first value that none has.
-fn match_column<'a>(network: &Network, column: &str, values: &'a [String]) -> (Vec<bool>, Option<&'a String>) {
+/// Returns whether each router has one of `values` in `column`, and the values that none has.
+fn match_column<'a>(network: &Network, column: &str, values: &'a [String]) -> (Vec<bool>, Vec<&'a String>) {
     let mut has_value = vec![false; network.router_count()];
     let mut is_found: foldhash::HashMap<_, _> = values.iter().map(|value| (normalize_unicode(value), false)).collect();
     let named: Option<Vec<_>> =
@@ -86,7 +86,7 @@ fn match_column<'a>(network: &Network, column: &str, values: &'a [String]) -> (V
             (*is_found, has_value[router as usize]) = (true, true);
         }
     }
-    (has_value, values.iter().find(|value| !is_found[&*normalize_unicode(value)]))
+    (has_value, values.iter().filter(|value| !is_found[&*normalize_unicode(value)]).collect())
 }
 
 /// Which versions must match a router that both have. The rule keeps a change from exempting itself.
@@ -103,8 +103,8 @@ pub(crate) fn select_in_versions(
     network: &Network,
     base: Option<&Network>,
     rule: VersionRule,
-) -> (Vec<bool>, Option<String>) {
-    let (mut is_selected, error) = select_routers(selector, network);
+) -> (Vec<bool>, Vec<String>) {
+    let (mut is_selected, errors) = select_routers(selector, network);
     if let Some(base) = base.filter(|base| !selector.0.is_empty() && !base.shares_attributes_with(network)) {
         for (old_router, was_selected) in (0..).zip(select_routers(selector, base).0) {
             let Some(router) = network.find_router(base.get_router_name(old_router)) else { continue };
@@ -116,7 +116,7 @@ pub(crate) fn select_in_versions(
             }
         }
     }
-    (is_selected, error)
+    (is_selected, errors)
 }
 
 #[cfg(test)]
@@ -132,7 +132,7 @@ mod tests {
             ("country=Trinidad and Tobago AND role = edge", [true, false, false]),
             ("role=edge,core and name!=a and country!=Peru", [false, true, false]),
         ] {
-            assert_eq!(select_routers(&text.parse().unwrap(), &network), (expected.to_vec(), None), "{text}");
+            assert_eq!(select_routers(&text.parse().unwrap(), &network), (expected.to_vec(), Vec::new()), "{text}");
         }
     }
 }

@@ -6,9 +6,9 @@ use super::failures::match_arc;
 use super::groups::{Group, build_batches, load_batch};
 use super::loads::IntactLoads;
 use super::output::{FailureOutput, SweepOutput};
-use super::routes;
 use super::side::{BASE, CHANGE, FailedSide, Side, Version};
 use super::traffic::{BatchTraffic, TrafficInputs};
+use super::{increases, routes};
 use crate::error::Result;
 use itertools::Itertools;
 use metaroute_network::{ArcId, DestinationId};
@@ -32,7 +32,8 @@ pub(super) struct Sweep<'a> {
 impl<'a> Sweep<'a> {
     pub(super) fn new(plan: &'a Plan, versions: &[Version], destinations: &[DestinationId], is_shared: bool) -> Self {
         let path_checks = plan.assertions.list_path_checks();
-        let follows_packets = !plan.demands.is_empty() || !path_checks.is_empty();
+        let follows_packets =
+            !plan.demands.is_empty() || !path_checks.is_empty() || plan.assertions.has_increase_limits();
         let sides = Side::create_sides(versions, if follows_packets { destinations } else { &[] }, plan.progress);
         let check_indexes = plan.assertions.list_check_indexes().filter(|_| !is_shared).collect_vec();
         let judged_side_count = if plan.is_comparison { sides.len() } else { 1 };
@@ -97,8 +98,7 @@ impl<'a> Sweep<'a> {
         indexes: impl Iterator<Item = usize>,
         counts_intact_loads: bool,
     ) -> Result<SweepOutput> {
-        let load_side =
-            |index| load_batch(&self.sides, index, batch, self.follows_packets && index < self.judged_side_count);
+        let load_side = |index| load_batch(&self.sides, index, batch, self.follows_packets);
         let mut sides = (0..self.sides.len()).map(load_side).collect_vec();
         let (mut output, mut traffic) = (SweepOutput::default(), Vec::new());
         for (index, inputs) in self.traffic.iter().enumerate() {
@@ -141,6 +141,9 @@ impl<'a> Sweep<'a> {
                 _ => output.changed_count += difference_count,
             }
             checker.check_group(judged_sides, group, &mut output);
+            if let [side, base] = sides {
+                increases::check_increases([side, base], group, &mut output);
+            }
         }
         output
     }

@@ -26,7 +26,7 @@ impl LoadChange {
         }
     }
 
-    fn get_rate(&self, arc: ArcId) -> Rate {
+    pub(super) fn get_rate(&self, arc: ArcId) -> Rate {
         self.rates.binary_search_by_key(&arc, |&(arc, _)| arc).map_or(0, |index| self.rates[index].1)
     }
 }
@@ -84,17 +84,28 @@ impl LoadEvaluator {
         Some(LinkLoad { router, neighbor, load_mbps, utilization: Some(utilization) })
     }
 
+    pub(super) fn has_capacity(&self, arc: ArcId) -> bool {
+        self.intact.capacities[arc as usize].is_some()
+    }
+
+    /// Returns the part of the added `rate` that exceeds the capacity of `arc`.
+    pub(super) fn measure_overload(&self, arc: ArcId, rate: Rate) -> Rate {
+        let capacity = self.intact.capacities[arc as usize].filter(|_| rate > 0);
+        capacity.map_or(0, |capacity| (self.intact.loads.get_rate(arc) + rate - capacity).clamp(0, rate))
+    }
+
+    pub(super) fn list_overloads(&self, change: &LoadChange) -> impl Iterator<Item = (ArcId, Rate)> {
+        let overloads = change.rates.iter().map(|&(arc, rate)| (arc, self.measure_overload(arc, rate)));
+        overloads.filter(|&(_, overload)| overload > 0)
+    }
+
     /// Names the busiest link if `network`, which must be this side's, is given.
     pub(super) fn summarize_change(&self, change: &LoadChange, network: Option<&Network>) -> FailureTraffic {
-        let measure_overload = |&(arc, rate): &(ArcId, Rate)| {
-            let excess = self.intact.loads.get_rate(arc) + rate - self.intact.capacities[arc as usize]?;
-            Some(excess.min(rate).max(0))
-        };
         let unchanged = self.ranked_arcs.iter().copied().find(|&arc| change.get_rate(arc) == 0);
         let candidates = change.rates.iter().map(|&(arc, _)| arc).chain(unchanged);
         FailureTraffic {
             dropped_mbps: to_mbps(change.dropped_rate),
-            overload_mbps: to_mbps(change.rates.iter().filter_map(measure_overload).sum()),
+            overload_mbps: to_mbps(self.list_overloads(change).map(|(_, overload)| overload).sum()),
             busiest_link: network.and_then(|network| self.find_busiest_link(change, candidates, network)),
         }
     }

@@ -7,6 +7,7 @@ mod assertions;
 mod batch;
 mod failures;
 mod groups;
+mod increases;
 mod loads;
 mod output;
 mod routes;
@@ -31,14 +32,11 @@ use side::{BASE, CHANGE, Version};
 use std::sync::Arc;
 pub(crate) use survival::check_survival;
 
-/// A verdict compares the loads under every failure if the failures times the origin sets are at most this many, which
-/// takes some CPU seconds.
-const MAX_FULL_LOAD_PAIRS: usize = 4_000_000;
-/// Otherwise each slice repeats the sweep of the affected traffic, if that has at most this many destinations.
+/// Each slice of a verdict repeats the sweep of all affected destinations, if they are at most this many.
 const MAX_PROBED_DESTINATION_COUNT: usize = 1024;
 
 /// Simulates each failure of `failure_slice` on `simulation`. A comparison and `only-change` need a `base`. Without
-/// `failure_slice`, the sweep is part of a verdict, which may compare the loads only under some failures.
+/// `failure_slice`, the sweep is part of a verdict.
 pub(crate) fn sweep_slice(
     simulation: &Simulation,
     base: Option<&Simulation>,
@@ -75,12 +73,11 @@ pub(crate) fn sweep_slice(
     }
     let mut output = Sweep::new(&plan, &versions, &destinations, false).run(&indexes)?;
     if plan.is_comparison && !plan.demands.is_empty() && other_network.is_none() {
-        let is_limited = failure_slice.is_none() && cases.len() * network.origin_set_count() > MAX_FULL_LOAD_PAIRS;
-        output.loaded_failures = if is_limited { plan.find_moving_failures(&versions, &indexes)? } else { None };
+        let differing = if failure_slice.is_none() { plan.find_differing_failures(&versions, &indexes)? } else { None };
         // A link's load depends on the other destinations too. They are forwarded alike in both versions.
         let (affected, mut others) = (foldhash::HashSet::from_iter(destinations), list_destinations(&versions));
         others.retain(|id| !affected.contains(id) && plan.has_demands(*id));
-        let indexes = output.loaded_failures.clone().unwrap_or(indexes);
+        let indexes = differing.unwrap_or(indexes);
         if !indexes.is_empty() {
             output.merge(Sweep::new(&plan, &versions[..=CHANGE], &others, true).run(&indexes)?);
         }
@@ -105,11 +102,10 @@ impl Plan<'_> {
         self.demands[CHANGE].list_demands(destination as usize).next().is_some()
     }
 
-    /// Returns the failures that move traffic differently in the two versions, or `None` if finding them is expensive.
-    /// It sweeps the affected destinations of all slices, so that each slice has the same result.
-    fn find_moving_failures(&self, versions: &[Version], indexes: &[usize]) -> Result<Option<Vec<usize>>> {
-        let mut destinations =
-            versions[CHANGE].0.model().network().list_destinations().filter(|&id| self.has_demands(id)).collect();
+    /// Returns the failures whose effect differs between the two versions, for the destinations of all slices. No other
+    /// failure is reported. Returns `None` if any failure may differ, or if finding them is expensive.
+    fn find_differing_failures(&self, versions: &[Version], indexes: &[usize]) -> Result<Option<Vec<usize>>> {
+        let mut destinations = versions[CHANGE].0.model().network().list_destinations().collect();
         retain_affected_destinations(versions, &mut destinations);
         if destinations.is_empty() || destinations.len() > MAX_PROBED_DESTINATION_COUNT {
             return Ok(destinations.is_empty().then(Vec::new));
@@ -119,8 +115,10 @@ impl Plan<'_> {
         };
         let simulations = versions.iter().map(derive_version).collect_vec();
         let versions = simulations.iter().zip(versions.iter().map(|&(_, checks)| checks)).collect_vec();
-        let failures = Sweep::new(self, &versions, &destinations, false).run(indexes)?.failures.into_iter();
-        let moving = failures.filter(|(_, failure)| failure.loads[CHANGE] != failure.loads[BASE]);
-        Ok(Some(moving.map(|(index, _)| index).sorted_unstable().collect()))
+        let SweepOutput { failures, loads, .. } = Sweep::new(self, &versions, &destinations, false).run(indexes)?;
+        // Any failure can move other traffic onto a link whose load differs with no failure.
+        let has_equal_loads = loads.iter().flatten().map(|intact| &intact.loads).all_equal();
+        let differing = failures.into_iter().filter(|(_, failure)| failure.has_difference());
+        Ok(has_equal_loads.then(|| differing.map(|(index, _)| index).sorted_unstable().collect()))
     }
 }

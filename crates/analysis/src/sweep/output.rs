@@ -5,10 +5,11 @@ use super::loads::{IntactLoads, LoadChange, LoadEvaluator};
 use super::side::{BASE, CHANGE};
 use crate::assertions::{AssertionOutputs, UtilizationLimit};
 use crate::error::Result;
+use crate::gate::format_count;
 use crate::route_counter::RouteCounter;
 use crate::{AssertionResult, Assertions, ComparisonOutput, FailureImpact, SweepQuery, SweepReport};
 use itertools::Itertools;
-use metaroute_network::Network;
+use metaroute_network::{ArcId, Network, Rate, to_mbps};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
@@ -19,8 +20,6 @@ pub(crate) struct SweepOutput {
     /// For each side that has demands.
     pub(super) loads: [Option<IntactLoads>; 2],
     pub(super) is_comparison: bool,
-    /// The sorted indexes of the failures under which the loads of all destinations are known, unless that is all.
-    pub(super) loaded_failures: Option<Vec<usize>>,
     /// The assertions with no failure.
     pub(crate) intact: Option<ComparisonOutput>,
 }
@@ -39,6 +38,13 @@ pub(super) struct FailureOutput {
 }
 
 impl FailureOutput {
+    /// Returns whether a comparison may report the failure, if the two sides have equal loads without it.
+    pub(super) fn has_difference(&self) -> bool {
+        self.lost.count + self.kept_count + self.prevented_violation_count > 0
+            || self.violations.has_violations()
+            || self.loads[CHANGE] != self.loads[BASE]
+    }
+
     fn merge(&mut self, other: Self) {
         self.lost.merge(other.lost);
         self.lost_with_origin_count += other.lost_with_origin_count;
@@ -63,10 +69,9 @@ impl SweepOutput {
         let (cases, limits) = (list_cases(network, query)?, assertions.list_utilization_limits(network, None));
         let reporter =
             Reporter { assertions, network, limits, evaluators: self.loads.map(|loads| loads.map(LoadEvaluator::new)) };
-        let has_loads =
-            |index| self.loaded_failures.as_ref().is_none_or(|indexes| indexes.binary_search(&index).is_ok());
+        let unjudged_arcs = reporter.list_arcs_without_capacity(&self.failures);
         let mut impacts = (self.failures.into_iter().sorted_unstable_by_key(|&(index, _)| index))
-            .map(|(index, output)| reporter.describe_failure(&cases[index], output, has_loads(index)))
+            .map(|(index, output)| reporter.describe_failure(&cases[index], output))
             .filter(|impact| impact.is_worse() || impact.is_better())
             .collect_vec();
         // No policy can keep a route whose origins have all failed, so such losses rank last.
@@ -77,11 +82,22 @@ impl SweepOutput {
                 (impact.broken_assertions.len(), avoidable_count, overload_kbps, dropped_kbps, impact.lost_count);
             Reverse((impact.is_worse(), severity, impact.kept_count))
         });
-        let assertions = self.intact.map(|intact| intact.finish(assertions, network).assertions).unwrap_or_default();
+        let mut assertions =
+            self.intact.map(|intact| intact.finish(assertions, network).assertions).unwrap_or_default();
+        for limit in &reporter.limits {
+            let count = unjudged_arcs
+                .iter()
+                .filter(|&&arc| limit.is_router_checked[network.get_receiver(arc) as usize])
+                .count();
+            if let Some(result) = assertions.iter_mut().find(|result| count > 0 && result.line == limit.line) {
+                result.is_partial = true;
+                result.warning =
+                    Some(format!("failures add load to {} without a capacity", format_count(count as u64, "link")));
+            }
+        }
         Ok(SweepReport {
             failure_count: cases.len() as u64,
             is_comparison: self.is_comparison,
-            load_failure_count: self.loaded_failures.map(|indexes| indexes.len() as u64),
             failures: impacts,
             assertions,
         })
@@ -104,16 +120,14 @@ struct Reporter<'a> {
 }
 
 impl Reporter<'_> {
-    fn describe_failure(&self, case: &Case, output: FailureOutput, has_loads: bool) -> FailureImpact {
+    fn describe_failure(&self, case: &Case, output: FailureOutput) -> FailureImpact {
         let summarize_side = |index: usize, network| {
-            Some(self.evaluators[index].as_ref().filter(|_| has_loads)?.summarize_change(&output.loads[index], network))
+            Some(self.evaluators[index].as_ref()?.summarize_change(&output.loads[index], network))
         };
         let has_results = output.violations.has_violations() || !self.limits.is_empty();
         let results = if has_results { output.violations.finish(self.assertions, true) } else { Vec::new() };
         let mut results = results.into_iter().map(|(result, _)| result).collect_vec();
-        if has_loads {
-            self.check_utilization(&output.loads, &mut results);
-        }
+        self.check_utilization(&output.loads, &mut results);
         FailureImpact {
             kind: case.kind,
             name: case.format_name(self.network),
@@ -126,7 +140,28 @@ impl Reporter<'_> {
             prevented_violation_count: output.prevented_violation_count,
             traffic: summarize_side(CHANGE, Some(self.network)),
             base_traffic: summarize_side(BASE, None),
+            added_overload_mbps: to_mbps(self.sum_added_overload(&output.loads)),
         }
+    }
+
+    /// Sums the overload that each link has beyond that of the base, so that one link's relief hides no other's overload.
+    fn sum_added_overload(&self, changes: &[LoadChange; 2]) -> Rate {
+        let [Some(evaluator), Some(base)] = &self.evaluators else { return 0 };
+        let overloads = evaluator.list_overloads(&changes[CHANGE]).map(|(arc, overload)| {
+            let base_overload =
+                base.find_own_arc(arc).map(|arc| base.measure_overload(arc, changes[BASE].get_rate(arc)));
+            (overload - base_overload.unwrap_or(0)).max(0)
+        });
+        overloads.sum()
+    }
+
+    /// Returns the arcs that have no capacity, and whose load one of `failures` raises.
+    fn list_arcs_without_capacity(&self, failures: &foldhash::HashMap<usize, FailureOutput>) -> Vec<ArcId> {
+        let Some(evaluator) = self.evaluators[CHANGE].as_ref().filter(|_| !self.limits.is_empty()) else {
+            return Vec::new();
+        };
+        let rates = failures.values().flat_map(|failure| &failure.loads[CHANGE].rates);
+        rates.filter(|&&(arc, rate)| rate > 0 && !evaluator.has_capacity(arc)).map(|&(arc, _)| arc).unique().collect()
     }
 
     /// Counts the links that the failure loads further, to more than a limit and more than it does in the base.

@@ -101,7 +101,13 @@ impl<'a> SurvivalChecker<'a> {
             }
             let mut has_base_failed = false;
             for (group, outages) in batch.iter().zip(&mut outages) {
-                for router in self.list_stopped_routers(&side, group) {
+                let routers = self.list_stopped_routers(&side, group);
+                if routers.is_empty() {
+                    continue;
+                }
+                let owner = side.intact.get_forwarding(group.class).owner;
+                let has_live_owner = owner.iter().any(|origin| side.is_router_live(origin.router));
+                for router in routers.into_iter().take_while(|_| has_live_owner || self.removes_origins(group)) {
                     let is_preexisting =
                         group.base_class.zip(side.intact.find_counterpart(router)).is_some_and(|(class, router)| {
                             let base = base.get_or_insert_with(|| load_batch(self.sides, BASE, batch, false));
@@ -110,7 +116,7 @@ impl<'a> SurvivalChecker<'a> {
                             }
                             !base.get_forwarding(class).delivers_from(router)
                         });
-                    if !is_preexisting || case_index < self.current_case_count {
+                    if !is_preexisting || (has_live_owner && case_index < self.current_case_count) {
                         let outage = Outage { is_preexisting, case_index };
                         outages.entry(router).and_modify(|first| *first = outage.min(*first)).or_insert(outage);
                     }
@@ -129,7 +135,7 @@ impl<'a> SurvivalChecker<'a> {
         Ok(outputs)
     }
 
-    /// Returns the selected routers whose packets the failure of `side` stops. A failure of the whole owner is exempt.
+    /// Returns the selected routers whose packets the failure of `side` stops.
     fn list_stopped_routers(&self, side: &FailedSide, group: &Group) -> Vec<RouterId> {
         if !side.affects_class(Some(group.class)) {
             return Vec::new();
@@ -145,15 +151,23 @@ impl<'a> SurvivalChecker<'a> {
             false => side.list_affected_routers(group.class, &mut routers),
         }
         let (intact, failed) = (side.intact.get_forwarding(group.class), side.get_forwarding(group.class));
-        let has_live_owner = failed.owner.iter().any(|origin| side.is_router_live(origin.router));
         routers.retain(|&router| {
-            has_live_owner
-                && is_checked(router)
+            is_checked(router)
                 && side.is_router_live(router)
                 && !failed.delivers_from(router)
                 && intact.delivers_from(router)
         });
         routers
+    }
+
+    /// Returns whether the change only removes routers from the owner of `group`. A failure of the whole owner is exempt
+    /// otherwise.
+    fn removes_origins(&self, group: &Group) -> bool {
+        let (side, Some(base_class)) = (&self.sides[CHANGE], group.base_class) else { return false };
+        let (owner, base_owner) =
+            (side.get_forwarding(group.class).owner, self.sides[BASE].get_forwarding(base_class).owner);
+        let was_origin = |router| base_owner.iter().any(|origin| Some(origin.router) == side.find_counterpart(router));
+        owner.len() < base_owner.len() && owner.iter().all(|origin| was_origin(origin.router))
     }
 
     /// Returns whether every route to the destinations of `group` delivers their packets.

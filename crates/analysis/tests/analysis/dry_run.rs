@@ -99,3 +99,34 @@ fn convergence_time_adds_consecutive_slices_and_not_concurrent_ones() {
     });
     assert!((consecutive / concurrent - 2.0).abs() < 1e-3, "{consecutive} and {concurrent} seconds");
 }
+
+#[test]
+fn state_without_events_is_judged_if_the_base_fits_only_with_an_event() {
+    let links = "router,neighbor,delay_us\na,b,600000\nb,c,1\nb,d,1";
+    let mut network =
+        Network::from_csv("name,region\na,x\nb,x\nc,x\nd,x", links, "prefix,router\n10.0.0.0/8,a").unwrap();
+    for event in ["link-set b d delay_us=7", "link-set a b delay_us=5", "router-crash c", "withdraw 10.0.0.0/8"] {
+        network.apply(&event.parse().unwrap()).unwrap();
+    }
+    let base = create_policy("delay, hops", "");
+    for (rule, expected_lost_count) in [("deny false", 0), (r#"deny router.name == "c""#, 1)] {
+        let text = create_policy("delay, hops", rule).files.values().next().unwrap().replace("500_000", "900_000");
+        let policy = metaroute_policy::Sources::from_text("test.mr", text).into();
+        let report = run_dry_run(&network, &create_dry_run(&policy, Some(&base), "", ""), 2);
+        assert_eq!((report.comparisons[0].phase, report.comparisons[0].lost_count), (None, expected_lost_count));
+        assert_eq!(report.find_refusal_reason().is_some(), expected_lost_count > 0);
+        assert!(report.warnings.iter().any(|warning| warning.contains("`link-set a b delay_us=5`")), "{report:?}");
+    }
+}
+
+#[test]
+fn name_that_is_already_missing_does_not_hide_the_removal_of_another() {
+    let networks = ["north", "renamed"].map(|region| {
+        let routers = format!("name,region\na,west\nb,{region}");
+        Network::from_csv(&routers, "router,neighbor,delay_us\na,b,1", "prefix,router\n10.0.0.0/8,a").unwrap()
+    });
+    let policy = create_policy("delay, hops", "");
+    let job = create_dry_run(&policy, Some(&policy), "", "avoid region=south,north");
+    let report = run_change(networks.each_ref(), &job, 1);
+    assert_eq!(report.assertions[0].error.as_deref(), Some("no router has region `north`"));
+}

@@ -148,8 +148,8 @@ fn loads_under_links_groups_and_pairs_equal_simulating_each_alone() {
 }
 
 #[test]
-fn comparison_has_the_loads_of_unaffected_destinations_and_says_if_it_skips_failures() {
-    for (router_count, destination_count, is_limited) in [(72, 100, false), (600, 8000, true)] {
+fn comparison_has_the_loads_of_unaffected_destinations() {
+    for (router_count, destination_count) in [(72, 100), (200, 1000)] {
         let options =
             GeneratorOptions { router_count, region_count: 8, destination_count, demand_count: 2000, seed: 3 };
         let network = generate_network(options).unwrap().files.parse().unwrap();
@@ -169,7 +169,7 @@ fn comparison_has_the_loads_of_unaffected_destinations_and_says_if_it_skips_fail
         *sweep = Some(SweepQuery::default());
         let report = run_dry_run(&network, &job, 2);
         let (sweep, expected) = (report.sweep.unwrap(), report.phases[1].traffic.as_ref().unwrap());
-        assert_eq!(sweep.load_failure_count.is_some(), is_limited);
+        assert_eq!(sweep.failures, run_sweep(&network, &policy, Some(&base), SweepQuery::default(), "").failures);
         let failure = sweep
             .failures
             .iter()
@@ -193,5 +193,84 @@ fn an_origin_filter_affects_only_the_prefixes_of_that_origin() {
     for (condition, expected) in [("hops == 0", &[1][..]), ("hops <= 1", &[1, 2]), ("delay == 0", &[1, 2])] {
         let rule = format!(r#"deny neighbor.name == "a" and route.{condition} and not prefix in [10.0.0.0/8]"#);
         assert_eq!(build_model("").list_affected_destinations(&build_model(&rule), &[0, 1, 2]), expected);
+    }
+}
+
+fn create_network(links: &str, destinations: &str, demands: &str) -> Network {
+    let routers = links.lines().flat_map(|row| row.split(',').take(2)).unique().map(|name| format!("\n{name},{name}"));
+    let files = NetworkFiles {
+        routers: format!("name,region{}", routers.format("")),
+        links: format!("router,neighbor,delay_us,bandwidth_mbps\n{links}"),
+        destinations: format!("prefix,router\n{destinations}"),
+        demands: Some(format!("router,destination,mbps\n{demands}")),
+    };
+    files.parse().unwrap()
+}
+
+/// Returns the failures of links in a verdict, which must equal those of a separate sweep.
+fn compare_rules(network: &Network, rules: [&str; 2], assertions: &str) -> Vec<FailureImpact> {
+    let [base, policy] = &rules.map(|rule| create_policy("delay, hops", rule));
+    let mut job = create_dry_run(policy, Some(base), "", assertions);
+    let Task::DryRun { sweep, .. } = &mut job.task else { panic!("expected a dry run") };
+    *sweep = Some(select_kind(FailureKind::Link));
+    let failures = run_dry_run(network, &job, 2).sweep.unwrap().failures;
+    assert_eq!(failures, run_sweep(network, policy, Some(base), select_kind(FailureKind::Link), assertions).failures);
+    failures
+}
+
+#[test]
+fn verdict_finds_an_overload_by_moved_traffic_and_the_rerouted_traffic_of_another_prefix() {
+    // The edit moves 60 Mb/s onto the link from `m` to `n`. The failure of `c d` moves another 60 Mb/s onto it.
+    let links = "a,b,1,900\nc,d,1,900\na,m,2,900\nc,m,2,900\nm,n,2,100\nn,b,2,900\nn,d,2,900";
+    let network = create_network(links, "10.0.0.0/8,b\n11.0.0.0/8,d", "a,10.0.0.0/8,60\nc,11.0.0.0/8,60");
+    let rule = r#"deny router.name == "a" and neighbor.name == "b" and prefix in [10.0.0.0/8]"#;
+    let failures = compare_rules(&network, ["deny false", rule], "");
+    let overloads = failures.iter().map(|failure| (&*failure.name, failure.added_overload_mbps));
+    itertools::assert_equal(overloads.filter(|&(_, mbps)| mbps > 0.0), [("c d", 20.0)]);
+}
+
+/// `a` has a direct link to the origin `b`, a backup path over `x` and a slower one over `y`.
+fn create_two_backups(y_capacity: &str) -> Network {
+    let links = format!("a,b,1,900\na,x,2,10\nx,b,2,900\na,y,400,{y_capacity}\ny,b,400,900");
+    create_network(&links, "10.0.0.0/8,b", "a,10.0.0.0/8,60")
+}
+
+const OTHER_BACKUP: &str = r#"deny router.name == "a" and neighbor.name == "x""#;
+
+#[test]
+fn relieving_one_link_does_not_hide_the_overload_of_another() {
+    let failures = compare_rules(&create_two_backups("50"), ["deny false", OTHER_BACKUP], "");
+    assert_eq!((&*failures[0].name, failures[0].added_overload_mbps, failures[0].is_worse()), ("a b", 10.0, true));
+}
+
+#[test]
+fn max_increase_is_checked_under_each_failure() {
+    for (limit, expected) in [(795, Some(796)), (796, None)] {
+        let assertion = format!("max-increase delay_us {limit}");
+        let failures = compare_rules(&create_two_backups("900"), ["deny false", OTHER_BACKUP], &assertion);
+        let results = failures.iter().flat_map(|failure| &failure.broken_assertions);
+        itertools::assert_equal(results.map(|result| result.measured_value.unwrap()), expected);
+    }
+}
+
+#[test]
+fn max_utilization_is_partial_if_a_failure_loads_a_link_without_a_capacity() {
+    let (policy, assertion) = (create_policy("delay, hops", OTHER_BACKUP), "max utilization 80%");
+    let report = run_sweep(&create_two_backups(""), &policy, None, select_kind(FailureKind::Link), assertion);
+    assert!(report.assertions[0].is_partial);
+    let network = create_network("a,b,1,", "10.0.0.0/8,b", "a,10.0.0.0/8,60");
+    let error = Assertions::parse("intent.txt", assertion).unwrap().validate(&network).unwrap_err();
+    assert_eq!(error.to_string(), "intent.txt:1: no link has a `bandwidth_mbps`");
+}
+
+#[test]
+fn survives_refuses_the_removal_of_a_second_origin() {
+    let [dual, single, moved] = ["10.0.0.0/8,b\n10.0.0.0/8,c", "10.0.0.0/8,b", "10.0.0.0/8,c"]
+        .map(|destinations| create_network("a,b,1,9\na,c,1,9", destinations, "a,10.0.0.0/8,1"));
+    let policy = create_policy("delay, hops", "");
+    let job = create_dry_run(&policy, Some(&policy), "", "survives router from name=a");
+    for (networks, expected_count) in [([&dual, &single], 1), ([&single, &single], 0), ([&single, &moved], 0)] {
+        let result = &run_change(networks, &job, 1).assertions[0];
+        assert_eq!([result.violation_count, result.new_violation_count()], [expected_count; 2]);
     }
 }

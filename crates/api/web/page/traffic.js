@@ -96,10 +96,12 @@ export function createLatencyChange(change) {
 }
 
 /** Returns the dropped and the excess traffic that the change adds to a failure, in Mb/s. @param {FailureImpact} failure */
-const compareTraffic = ({ traffic, base_traffic }) =>
-  /** @type {const} */ (["dropped_mbps", "overload_mbps"]).map(
+const compareTraffic = ({ traffic, base_traffic, added_overload_mbps }) => {
+  const [dropped, overload] = /** @type {const} */ (["dropped_mbps", "overload_mbps"]).map(
     (field) => Math.round(1000 * ((traffic?.[field] ?? 0) - (base_traffic?.[field] ?? 0))) / 1000,
   );
+  return [dropped ?? 0, Math.round(1000 * added_overload_mbps) / 1000 || (overload ?? 0)];
+};
 
 /** A failure is worse if the change adds any harm to it, whatever else it prevents. @param {SweepReport} report */
 const groupFailures = ({ failures }) =>

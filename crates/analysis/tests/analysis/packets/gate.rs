@@ -69,15 +69,14 @@ fn is_more_fragile([old, new]: [&Walker; 2], policies: &[Arc<Sources>; 2]) -> bo
         });
         new.network.prefixes().iter().any(|&prefix| {
             let Some(address) = find_address(prefix, new.network.prefixes()) else { return false };
-            let was_delivered = || {
-                let base_address = find_address(prefix, old.network.prefixes());
-                !old.network.prefixes().contains(&prefix)
-                    || old_failed.is_delivered(base_address.unwrap_or(address), "n02")
-            };
-            new.find_owner(address).iter().any(|origin| failed.list_routers().contains(&&*origin.0))
+            let base_address = find_address(prefix, old.network.prefixes()).unwrap_or(address);
+            let (owner, base_owner) = (new.find_owner(address), old.find_owner(base_address));
+            let removes_origins = old.network.prefixes().contains(&prefix)
+                && owner.iter().all(|origin| base_owner.iter().any(|other| other.0 == origin.0));
+            (removes_origins || owner.iter().any(|origin| failed.list_routers().contains(&&*origin.0)))
                 && new.is_delivered(address, "n02")
                 && !failed.is_delivered(address, "n02")
-                && was_delivered()
+                && (!old.network.prefixes().contains(&prefix) || old_failed.is_delivered(base_address, "n02"))
         })
     })
 }

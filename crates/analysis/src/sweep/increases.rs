@@ -1,0 +1,62 @@
+//! `max-increase` under a failure: compares each path with that of the base under the same failure.
+
+use super::failures::match_arc;
+use super::groups::Group;
+use super::output::FailureOutput;
+use super::side::{BASE, CHANGE, FailedSide};
+use crate::assertions::{UNKNOWN_SUM, Violation};
+use crate::forwarding::Forwarding;
+use crate::path::{Path, list_names};
+use itertools::Itertools;
+use metaroute_network::RouterId;
+use std::cmp::Reverse;
+
+/// Counts the pairs whose increase exceeds a limit with the failure, and exceeds their increase without it.
+pub(super) fn check_increases(sides @ [side, base]: [&FailedSide; 2], group: &Group, output: &mut FailureOutput) {
+    let limits = side.intact.checks.increase_limits.iter();
+    let mut limits =
+        limits.filter_map(|&limit @ (_, index, _)| Some((limit, group.checked_prefixes[index]?))).peekable();
+    let Some(base_class) = limits.peek().and(group.base_class) else { return };
+    let (classes, mut routers, mut base_routers) = ([group.class, base_class], Vec::new(), Vec::new());
+    side.list_affected_routers(group.class, &mut routers);
+    base.list_affected_routers(base_class, &mut base_routers);
+    routers.extend(base_routers.into_iter().filter_map(|router| base.intact.find_counterpart(router)));
+    let routers = routers.into_iter().sorted_unstable().dedup().collect_vec();
+    let intact = [CHANGE, BASE].map(|index| sides[index].intact.get_forwarding(classes[index]));
+    let failed = [CHANGE, BASE].map(|index| sides[index].get_forwarding(classes[index]));
+    // `None` unless both sides deliver the packets.
+    let trace_paths = |forwardings: &[Forwarding; 2], router: RouterId| {
+        let trace_path = |index: usize, router| {
+            forwardings[index].trace_path(router, true).filter(|_| forwardings[index].delivers_from(router))
+        };
+        Some([trace_path(CHANGE, router)?, trace_path(BASE, side.intact.find_counterpart(router)?)?])
+    };
+    let [network, base_network] = sides.map(|side| side.intact.network());
+    for ((measure_index, check_index, limit), prefixes) in limits {
+        let measure_violation = |paths: [Path; 2]| {
+            let [new, old] =
+                [CHANGE, BASE].map(|index| sides[index].intact.checks.sum_arcs(measure_index, &paths[index].arcs));
+            if new.max(old) < UNKNOWN_SUM {
+                return limit.is_exceeded([old, new]).then(|| new - old);
+            }
+            let arcs = paths[CHANGE].arcs.iter().map(|&arc| match_arc(network, arc, base_network));
+            (old < UNKNOWN_SUM || arcs.ne(paths[BASE].arcs.iter().copied().map(Some))).then_some(UNKNOWN_SUM)
+        };
+        let is_router_checked = &side.intact.checks.items[check_index].is_router_checked;
+        let violations = routers.iter().filter(|&&router| is_router_checked[router as usize]).filter_map(|&router| {
+            let increase = measure_violation(trace_paths(&failed, router)?)?;
+            let is_worse = Some(increase) > trace_paths(&intact, router).and_then(measure_violation);
+            is_worse.then_some(Violation { value: Reverse(increase), router })
+        });
+        let violations = violations.collect_vec();
+        let Some(worst) = violations.iter().min() else { continue };
+        let list_paths = || {
+            let paths = trace_paths(&failed, worst.router);
+            [BASE, CHANGE].map(|index| list_names(paths.as_ref().map(|paths| &paths[index]), failed[index].network))
+        };
+        let (count, route) =
+            (violations.len() * prefixes.count, (prefixes.lowest, network.get_router_name(worst.router)));
+        let counter = &mut output.violations.get_counters(check_index).new.refused;
+        counter.add_routes(count, worst.get_measured_value(), route, list_paths);
+    }
+}
