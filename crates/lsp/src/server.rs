@@ -1,6 +1,7 @@
 //! The message loop and the open documents.
 
 use std::collections::{HashMap, HashSet};
+use std::io::Write;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -75,7 +76,7 @@ impl Server {
                 Message::Notification(notification) => {
                     anyhow::ensure!(notification.method != Exit::METHOD, "the editor sent `exit` before `shutdown`");
                     if let Err(error) = self.apply_notification(notification) {
-                        eprintln!("ignoring a notification with invalid parameters: {error}");
+                        writeln!(std::io::stderr(), "ignoring a notification with invalid parameters: {error}").ok();
                     }
                 }
                 Message::Response(_) => {}

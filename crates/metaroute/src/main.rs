@@ -1,5 +1,8 @@
 //! The `metaroute` command line.
 
+// These macros panic if the write fails, as on a full disk.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod commands;
 mod output;
 mod output_files;

@@ -47,9 +47,9 @@ impl Output {
         let message = replace_controls(&format!("{error:#}").lines().map(abbreviate_line).join("\n"));
         // Usage errors and policy diagnostics bring their own label.
         let message = message.trim().trim_start_matches("error: ");
-        anstream::eprintln!("error: {message}");
+        print_diagnostic(format_args!("error: {message}"));
         if self.is_json {
-            anstream::println!("{}", serde_json::json!({ "error": message }));
+            writeln!(anstream::stdout(), "{}", serde_json::json!({ "error": message })).ok();
         }
         match error.downcast_ref::<ApiError>().map(|error| error.kind) {
             Some(ErrorKind::Busy | ErrorKind::Unavailable | ErrorKind::Timeout | ErrorKind::Internal) => {
@@ -58,6 +58,11 @@ impl Output {
             _ => error.downcast_ref::<StatusError>().map_or(ExitStatus::BadInput, |error| error.status),
         }
     }
+}
+
+/// Prints a line on standard error. If that fails, as on a full disk, the exit status still has the outcome.
+pub(crate) fn print_diagnostic(line: impl std::fmt::Display) {
+    writeln!(anstream::stderr(), "{line}").ok();
 }
 
 /// Replaces control characters other than line feeds and tabs, so that another user's text cannot control the terminal.

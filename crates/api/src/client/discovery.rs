@@ -3,15 +3,15 @@
 //! Every controller is polled independently, so one that is paused delays nothing. A request is abandoned on evidence
 //! of a newer leader, not on a short silence, which a busy leader would also cause.
 
+use super::request_timer::{RequestTimer, WATCH_INTERVAL};
 use super::response::{check_status, read_result};
 use crate::{ApiError, ApiResult, ErrorKind, Leadership};
 use futures_util::{Stream, StreamExt, stream};
 use metaroute_transport::NodeId;
-use std::{collections::BTreeMap, time::Duration};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout_at};
+use std::{collections::BTreeMap, future::ready, time::Duration};
+use tokio::time::{Instant, sleep, timeout_at};
 
 const SEARCH_INTERVAL: Duration = Duration::from_millis(25);
-const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// How long every controller may refuse connections before the cluster counts as down. It covers a quick restart.
 pub(super) const RESTART_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -49,7 +49,7 @@ impl Discovery {
     /// Returns the first controller that claims the leadership.
     pub(super) async fn find_leader(&self, deadline: Instant) -> ApiResult<Leader> {
         let start = Instant::now();
-        let mut probes = self.poll_controllers(SEARCH_INTERVAL);
+        let mut probes = self.poll_controllers(SEARCH_INTERVAL, |_| true);
         let mut answers: BTreeMap<_, _> = self.controllers.iter().map(|server| (server.id, Probe::Silent)).collect();
         while let Ok(Some((id, probe))) = timeout_at(deadline, probes.next()).await {
             if let Probe::Leader(leader) = probe {
@@ -70,32 +70,32 @@ impl Discovery {
         Err(create_no_leader_error(&answers))
     }
 
-    /// Completes when a controller leads a later term than `leader`, or `leader` has not led for `timeout`.
-    pub(super) async fn wait_for_loss(&self, leader: &Leader, timeout: Duration) -> ApiError {
+    /// Completes when a controller leads a later term than `leader`, or `timer` ends the wait for a `leader` that has not
+    /// confirmed its leadership.
+    pub(super) async fn wait_for_loss(&self, leader: &Leader, timer: &RequestTimer) -> ApiError {
         sleep(WATCH_INTERVAL).await;
         let id = leader.server.id;
-        let mut probes = self.poll_controllers(WATCH_INTERVAL);
-        let timeout = timeout.max(self.probe_timeout);
-        // Ticks count the silence, so that the time in which this process is blocked on its output is not part of it.
-        let (mut ticks, mut silence) = (interval(WATCH_INTERVAL), Duration::ZERO);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        while silence <= timeout {
-            tokio::select! {
-                _ = ticks.tick() => silence += WATCH_INTERVAL,
-                Some((_, probe)) = probes.next() => match probe {
-                    Probe::Leader(other) if other.server.id == id => silence = Duration::ZERO,
-                    Probe::Leader(other) if other.term > leader.term => {
-                        return ApiError::unavailable(format!("{} replaced {id} as the leader", other.server.id));
-                    }
-                    _ => {}
-                },
+        let list_claims = |is_own: bool| {
+            let probes = self.poll_controllers(WATCH_INTERVAL, move |other| (other == id) == is_own);
+            probes.filter_map(|(_, probe)| ready(if let Probe::Leader(leader) = probe { Some(leader) } else { None }))
+        };
+        let mut successors = list_claims(false).filter(|other| ready(other.term > leader.term));
+        tokio::select! {
+            Some(other) = successors.next() => {
+                ApiError::unavailable(format!("{} replaced {id} as the leader", other.server.id))
+            }
+            silence = timer.wait_for_silence(list_claims(true), self.probe_timeout) => {
+                ApiError::timeout(format!("{id} did not answer for {silence:?}, and no other controller became the leader"))
             }
         }
-        ApiError::timeout(format!("{id} did not answer for {timeout:?}, and no other controller became the leader"))
     }
 
-    fn poll_controllers(&self, interval: Duration) -> impl Stream<Item = (NodeId, Probe)> + Unpin {
-        stream::select_all(self.controllers.iter().map(move |server| {
+    fn poll_controllers(
+        &self,
+        interval: Duration,
+        is_polled: impl Fn(NodeId) -> bool,
+    ) -> impl Stream<Item = (NodeId, Probe)> + Unpin {
+        stream::select_all(self.controllers.iter().filter(|server| is_polled(server.id)).map(move |server| {
             Box::pin(stream::unfold(false, move |is_repeat| async move {
                 if is_repeat {
                     sleep(interval).await;

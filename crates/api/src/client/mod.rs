@@ -1,17 +1,19 @@
 //! A blocking client that finds the leader and retries by itself.
 
 mod discovery;
+mod request_timer;
 mod response;
 mod session;
 
 use crate::policy_patch::{compute_patch, needs_patch};
-use crate::{ApiError, ApiResult, Deadline, ErrorKind, http};
+use crate::{ApiError, ApiResult, ErrorKind, http};
 use bytes::Bytes;
 use metaroute_analysis::{Explanation, SweepReport};
 use metaroute_network::EventScript;
 use metaroute_policy::Sources;
 use metaroute_protocol::types::*;
 use metaroute_transport::{ClusterConfig, NodeId};
+use request_timer::{RequestTimer, TimedRequest};
 use reqwest::Method;
 use serde::{Serialize, de::DeserializeOwned};
 use session::Session;
@@ -25,16 +27,17 @@ use std::{
 pub struct Client {
     runtime: tokio::runtime::Runtime,
     session: Session,
+    timeout: Duration,
     on_progress: Box<dyn Fn(&ProgressUpdate) + Send + Sync>,
 }
 
 impl Client {
     /// A client of the leader among the controllers of `config`, or of worker `node` alone.
     ///
-    /// A request fails once no node has been able to serve it for `timeout`.
+    /// `timeout` limits each request with all its retries. It should equal the `timeout` field of the requests that have one.
     pub fn new(config: &ClusterConfig, token: &str, node: Option<NodeId>, timeout: Duration) -> anyhow::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok(Self { runtime, session: Session::new(config, token, node, timeout)?, on_progress: Box::new(|_| ()) })
+        Ok(Self { runtime, session: Session::new(config, token, node)?, timeout, on_progress: Box::new(|_| ()) })
     }
 
     /// Calls `on_progress` about ten times a second during a long operation.
@@ -49,7 +52,11 @@ impl Client {
 
     /// Waits for convergence, then audits the running network.
     pub fn audit_network(&self, timeout: Timeout) -> ApiResult<AuditReport> {
-        self.query_json("/v1/audit", &AuditRequest { timeout })
+        let encode_request = |elapsed| {
+            let request = AuditRequest { timeout: timeout.subtract(elapsed) };
+            Ok((format_query("/v1/audit", &request)?, Bytes::new()))
+        };
+        self.exchange_json(Method::GET, &self.start_timer(), encode_request)
     }
 
     /// Returns a routes CSV of the running network.
@@ -61,12 +68,14 @@ impl Client {
                 response.headers().get(http::VERSION_CONFIRMED_HEADER).is_some_and(|value| value == "true");
             Ok(RoutesResponse { csv: response.bytes().await?, state_id, is_version_confirmed })
         };
-        self.runtime.block_on(self.session.send_request(Method::POST, "/v1/routes", encode_body(request)?, read_body))
+        let encode_request = |elapsed| encode_timed_request("/v1/routes", request.clone(), elapsed);
+        self.runtime.block_on(self.session.send_request(Method::POST, &self.start_timer(), encode_request, read_body))
     }
 
     /// Does a dry run.
     pub fn verify_policy(&self, request: &VerifyRequest) -> ApiResult<Verdict> {
-        self.post_policy("/v1/verify", &request.policy, |policy, policy_patch| VerifyRequest {
+        let phase_count = 1 + request.events.phases.len() as u32;
+        self.post_policy("/v1/verify", phase_count, &request.policy, |policy, policy_patch| VerifyRequest {
             policy,
             policy_patch,
             ..request.clone()
@@ -75,7 +84,7 @@ impl Client {
 
     /// Verifies and deploys a version.
     pub fn roll_out(&self, request: &RolloutRequest) -> ApiResult<Verdict> {
-        self.post_policy("/v1/rollouts", &request.policy, |policy, policy_patch| RolloutRequest {
+        self.post_policy("/v1/rollouts", 1, &request.policy, |policy, policy_patch| RolloutRequest {
             policy,
             policy_patch,
             ..request.clone()
@@ -94,23 +103,22 @@ impl Client {
 
     /// Applies one batch of events.
     pub fn inject_events(&self, request: &InjectRequest) -> ApiResult<InjectReport> {
-        self.post_json("/v1/events", request)
+        self.post_timed("/v1/events", &self.start_timer(), request)
     }
 
     /// Adds, evicts or marks a worker.
     pub fn change_worker(&self, request: &WorkerRequest) -> ApiResult<()> {
-        self.send_write(Method::POST, "/v1/workers", encode_body(request)?)
+        self.post_timed(&append_request_id("/v1/workers"), &self.start_timer(), request)
     }
 
     /// Explains one route.
     pub fn explain_route(&self, request: &ExplainRequest) -> ApiResult<Explanation> {
-        self.post_json("/v1/explain", request)
+        self.post_timed("/v1/explain", &self.start_timer(), request)
     }
 
     /// Simulates every single failure.
     pub fn sweep_failures(&self, request: &SweepRequest) -> ApiResult<SweepReport> {
-        let deadline = Deadline::start(request.timeout.map(Timeout::to_duration));
-        self.runtime.block_on(deadline.limit_job(self.exchange_json(Method::POST, "/v1/sweep", encode_body(request)?)))
+        self.post_timed("/v1/sweep", &RequestTimer::start(self.timeout, request.timeout.is_some()), request)
     }
 
     /// Writes the full diff to `output` as CSV. A transfer that breaks after its first byte is an error.
@@ -126,14 +134,9 @@ impl Client {
             };
             response::copy_body(response, write_chunk).await
         };
-        let transfer = self.session.send_request(Method::POST, "/v1/diff", encode_body(request)?, copy_body);
-        let (mut transfer, timeout) = (Box::pin(transfer), request.timeout.map(Timeout::to_duration));
-        match self.runtime.block_on(Deadline::start(timeout).limit_job(async { Ok(transfer.as_mut().await) })) {
-            // Once the transfer has begun, only the leader can tell slow workers from a slow `output`.
-            Err(_) if has_written.get() => self.runtime.block_on(transfer.as_mut()),
-            result => result?,
-        }??;
-        drop(transfer);
+        let timer = RequestTimer::start(self.timeout, request.timeout.is_some());
+        let encode_request = |elapsed| encode_timed_request("/v1/diff", request.clone(), elapsed);
+        self.runtime.block_on(self.session.send_request(Method::POST, &timer, encode_request, copy_body))??;
         Ok(output.flush()?)
     }
 
@@ -168,7 +171,8 @@ impl Client {
             Ok(()) => response::copy_body(response, |chunk| file.write_all(chunk)).await,
             error => Ok(error),
         };
-        Ok(self.runtime.block_on(self.session.send_request(Method::GET, "/v1/backup", Bytes::new(), read_body))??)
+        let (timer, encode_request) = (self.start_timer(), |_| Ok(("/v1/backup".to_owned(), Bytes::new())));
+        Ok(self.runtime.block_on(self.session.send_request(Method::GET, &timer, encode_request, read_body))??)
     }
 
     /// Lists the named tokens.
@@ -195,26 +199,34 @@ impl Client {
         self.send_write(Method::POST, &format!("/v1/tokens/{name}/confirm"), Bytes::new())
     }
 
-    /// Sends a large `policy` as a patch, unless its base is replaced meanwhile.
-    fn post_policy<R: Serialize>(
+    /// Sends a large `policy` as a patch, unless its base is replaced meanwhile. Each of `phase_count` phases has the timeout.
+    fn post_policy<R: TimedRequest>(
         &self,
         path: &str,
+        phase_count: u32,
         policy: &Option<Sources>,
         create_request: impl Fn(Option<Sources>, Option<PolicyPatch>) -> R,
     ) -> ApiResult<Verdict> {
+        let timer = RequestTimer::start(self.timeout * phase_count, true);
+        let post_request = |policy: &Option<Sources>, patch: Option<PolicyPatch>| {
+            self.exchange_json(Method::POST, &timer, |elapsed| {
+                encode_timed_request(path, create_request(policy.clone(), patch.clone()), elapsed / phase_count)
+            })
+        };
         if let Some(policy) = policy.as_ref().filter(|policy| needs_patch(policy)) {
-            let patch = compute_patch(self.get_json("/v1/policy-chunks")?, policy);
-            match self.post_json(path, &create_request(None, Some(patch))) {
+            let chunks =
+                self.exchange_json(Method::GET, &timer, |_| Ok(("/v1/policy-chunks".to_owned(), Bytes::new())));
+            match post_request(&None, Some(compute_patch(chunks?, policy))) {
                 Err(ApiError { kind: ErrorKind::StalePatch, .. }) => {}
                 result => return result,
             }
         }
-        self.post_json(path, &create_request(policy.clone(), None))
+        post_request(policy, None)
     }
 
     /// Sends a write whose body has no request ID. Every retry has the same new one.
     fn send_write<T: DeserializeOwned>(&self, method: Method, path: &str, body: Bytes) -> ApiResult<T> {
-        self.request_json(method, &format!("{path}?request_id={}", generate_request_id()), body)
+        self.request_json(method, &append_request_id(path), body)
     }
 
     fn get_json<T: DeserializeOwned>(&self, path: &str) -> ApiResult<T> {
@@ -222,21 +234,55 @@ impl Client {
     }
 
     fn query_json<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> ApiResult<T> {
-        self.get_json(&format!("{path}?{}", serde_urlencoded::to_string(query).map_err(ApiError::internal)?))
+        self.get_json(&format_query(path, query)?)
     }
 
     fn post_json<T: DeserializeOwned>(&self, path: &str, request: &impl Serialize) -> ApiResult<T> {
         self.request_json(Method::POST, path, encode_body(request)?)
     }
 
-    fn request_json<T: DeserializeOwned>(&self, method: Method, path: &str, body: Bytes) -> ApiResult<T> {
-        self.runtime.block_on(self.exchange_json(method, path, body))
+    fn post_timed<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        timer: &RequestTimer,
+        request: &impl TimedRequest,
+    ) -> ApiResult<T> {
+        self.exchange_json(Method::POST, timer, |elapsed| encode_timed_request(path, request.clone(), elapsed))
     }
 
-    async fn exchange_json<T: DeserializeOwned>(&self, method: Method, path: &str, body: Bytes) -> ApiResult<T> {
-        let read_body = async |response| response::read_result(response, &self.on_progress).await;
-        self.session.send_request(method, path, body, read_body).await
+    fn request_json<T: DeserializeOwned>(&self, method: Method, path: &str, body: Bytes) -> ApiResult<T> {
+        self.exchange_json(method, &self.start_timer(), |_| Ok((path.to_owned(), body.clone())))
     }
+
+    fn exchange_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        timer: &RequestTimer,
+        encode_request: impl Fn(Duration) -> ApiResult<(String, Bytes)>,
+    ) -> ApiResult<T> {
+        let read_body = async |response| response::read_result(response, &self.on_progress).await;
+        self.runtime.block_on(self.session.send_request(method, timer, encode_request, read_body))
+    }
+
+    fn start_timer(&self) -> RequestTimer {
+        RequestTimer::start(self.timeout, true)
+    }
+}
+
+fn append_request_id(path: &str) -> String {
+    format!("{path}?request_id={}", generate_request_id())
+}
+
+fn format_query(path: &str, query: &impl Serialize) -> ApiResult<String> {
+    Ok(format!("{path}?{}", serde_urlencoded::to_string(query).map_err(ApiError::internal)?))
+}
+
+/// Returns the path and the body of `request`, with what remains of its timeout.
+fn encode_timed_request(path: &str, mut request: impl TimedRequest, elapsed: Duration) -> ApiResult<(String, Bytes)> {
+    if let Some(timeout) = request.get_timeout_mut() {
+        *timeout = timeout.subtract(elapsed);
+    }
+    Ok((path.to_owned(), encode_body(&request)?))
 }
 
 fn encode_body(request: &impl Serialize) -> ApiResult<Bytes> {

@@ -2,6 +2,7 @@
 
 use super::{
     discovery::{Discovery, Leader, RESTART_TIMEOUT, Server},
+    request_timer::RequestTimer,
     response::check_status,
 };
 use crate::{
@@ -9,6 +10,7 @@ use crate::{
     http::{NDJSON_TYPE, build_http_client},
 };
 use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use metaroute_transport::{ClusterConfig, NodeConfig, NodeId, Role};
 use reqwest::{
     Method, Response,
@@ -27,18 +29,12 @@ pub(super) struct Session {
     discovery: Discovery,
     /// The only node to ask, instead of the leader.
     node: Option<Server>,
-    timeout: Duration,
     /// The controller that served the last request.
     cached_leader: Mutex<Option<Leader>>,
 }
 
 impl Session {
-    pub(super) fn new(
-        config: &ClusterConfig,
-        token: &str,
-        node: Option<NodeId>,
-        timeout: Duration,
-    ) -> anyhow::Result<Self> {
+    pub(super) fn new(config: &ClusterConfig, token: &str, node: Option<NodeId>) -> anyhow::Result<Self> {
         let token = token.trim().to_owned();
         anyhow::ensure!(token.bytes().all(|byte| byte.is_ascii_graphic()), "the token contains an invalid character");
         let create_server = |node: &NodeConfig| Server { id: node.id, url: node.get_api_url() };
@@ -49,19 +45,20 @@ impl Session {
             probe_timeout: config.settings.failure_timeout(),
         };
         let node = node.map(|id| config.get_node(id).map(create_server)).transpose()?;
-        Ok(Self { discovery, node, timeout, cached_leader: Mutex::default() })
+        Ok(Self { discovery, node, cached_leader: Mutex::default() })
     }
 
     /// Sends an idempotent request and passes the response to `read_body`. Both are repeated after a transient error,
-    /// for `timeout` from the first one.
+    /// until the deadline of `timer`. `encode_request` returns the path and the body for the time that has elapsed.
     pub(super) async fn send_request<T>(
         &self,
         method: Method,
-        path: &str,
-        body: Bytes,
+        timer: &RequestTimer,
+        encode_request: impl Fn(Duration) -> ApiResult<(String, Bytes)>,
         mut read_body: impl AsyncFnMut(Response) -> ApiResult<T>,
     ) -> ApiResult<T> {
         let mut exchange = async |server: &Server| {
+            let (path, body) = encode_request(timer.elapsed())?;
             let request = self
                 .discovery
                 .http
@@ -69,25 +66,25 @@ impl Session {
                 .bearer_auth(&self.discovery.token)
                 .header(ACCEPT, NDJSON_TYPE)
                 .header(CONTENT_TYPE, "application/json")
-                .body(body.clone());
+                .body(body);
             read_body(check_status(request.send().await?).await?).await
         };
         let mut first_failure = None;
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
-            let deadline = first_failure.unwrap_or_else(Instant::now) + self.timeout;
             let result = match &self.node {
                 Some(node) => tokio::select! {
                     result = exchange(node) => result,
-                    error = self.wait_for_silence(node) => Err(error),
+                    error = self.wait_for_silence(node, timer) => Err(error),
                 },
-                None => self.call_leader(self.take_leader(deadline).await?, &mut exchange).await,
+                None => self.call_leader(self.take_leader(timer.get_deadline()).await?, timer, &mut exchange).await,
             };
+            timer.record_failure();
             let is_transient = |error: &ApiError| matches!(error.kind, ErrorKind::Busy | ErrorKind::Unavailable);
             let failing_time = first_failure.get_or_insert_with(Instant::now).elapsed();
             if !result.as_ref().is_err_and(is_transient)
-                || failing_time + 2 * retry_delay >= self.timeout
                 || (failing_time > RESTART_TIMEOUT && self.is_node_down().await)
+                || Instant::now() + 2 * retry_delay >= timer.get_deadline()
             {
                 return result;
             }
@@ -107,25 +104,26 @@ impl Session {
     async fn call_leader<T>(
         &self,
         leader: Leader,
+        timer: &RequestTimer,
         exchange: impl AsyncFnOnce(&Server) -> ApiResult<T>,
     ) -> ApiResult<T> {
         let result = tokio::select! {
             biased;
             result = exchange(&leader.server) => result,
-            error = self.discovery.wait_for_loss(&leader, self.timeout) => Err(error),
+            error = self.discovery.wait_for_loss(&leader, timer) => Err(error),
         }?;
         *self.cached_leader.lock().await = Some(leader);
         Ok(result)
     }
 
-    /// Completes when `node` leaves a probe unanswered for the timeout.
-    async fn wait_for_silence(&self, node: &Server) -> ApiError {
-        loop {
+    /// Completes when `timer` ends the wait for a `node` that answers no probes.
+    async fn wait_for_silence(&self, node: &Server, timer: &RequestTimer) -> ApiError {
+        let answers = stream::repeat(()).filter_map(async |()| {
             sleep(MAX_RETRY_DELAY).await;
-            if self.probe_node(node).await.is_err_and(|error| error.is_timeout()) {
-                return ApiError::timeout(format!("{} does not answer at {}", node.id, node.url));
-            }
-        }
+            self.probe_node(node).await.ok()
+        });
+        timer.wait_for_silence(answers, self.discovery.probe_timeout).await;
+        ApiError::timeout(format!("{} does not answer at {}", node.id, node.url))
     }
 
     async fn is_node_down(&self) -> bool {
@@ -134,7 +132,8 @@ impl Session {
     }
 
     async fn probe_node(&self, node: &Server) -> reqwest::Result<Response> {
-        let request = self.discovery.http.get(format!("{}/v1/identity", node.url)).timeout(self.timeout);
+        let request =
+            self.discovery.http.get(format!("{}/v1/identity", node.url)).timeout(self.discovery.probe_timeout);
         request.bearer_auth(&self.discovery.token).send().await
     }
 }

@@ -179,6 +179,7 @@ pub(super) fn compute_placement(
     addresses: &BTreeMap<WorkerId, String>,
     current: Option<&Intent>,
 ) -> Placement {
+    tracing::info!(router_count = network.router_count(), worker_count = addresses.len(), "placing routers");
     Placement::compute(&Topology::from(network), addresses, |router| {
         Some(current?.placement.owners[current?.network.find_router(network.get_router_name(router))? as usize])
     })

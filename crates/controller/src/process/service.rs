@@ -11,7 +11,7 @@ use metaroute_analysis::{Explanation, JobReport, LinkLoad, SweepReport, Task, pa
 use metaroute_api::*;
 use metaroute_network::{EventScript, Network};
 use metaroute_protocol::Query;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 /// Unwraps the variant of a response that the request's kind determines.
 macro_rules! expect_variant {
@@ -48,8 +48,8 @@ impl Service {
     }
 }
 
-async fn limit_time<T>(timeout: Duration, job: impl Future<Output = ApiResult<T>>) -> ApiResult<T> {
-    Deadline::start(Some(timeout)).limit_job(job).await
+fn start_deadline(timeout: Timeout) -> Deadline {
+    Deadline::start(Some(timeout.to_duration()))
 }
 
 #[async_trait]
@@ -72,10 +72,11 @@ impl NetworkReader for Service {
     }
 
     async fn audit_network(&self, request: AuditRequest) -> ApiResult<AuditReport> {
+        let deadline = start_deadline(request.timeout);
         let result = self.0.read_network(Query::Audit, request.timeout).await?;
         let mut report = to_audit_report(result.clone().map(|state| state.local), true)?;
         if let Some(state) = result.ok().filter(|_| report.phase.is_successful()) {
-            let paths = limit_time(request.timeout.to_duration(), self.0.audit_paths(state)).await?;
+            let paths = deadline.limit_job(self.0.audit_paths(state)).await?;
             report.phase.traffic = paths.phases.into_iter().next().and_then(|phase| phase.traffic);
             (report.assertions, report.undecided_assertions) = (Some(paths.assertions), paths.undecided_assertions);
         }
@@ -109,7 +110,8 @@ impl ControlPlane for Service {
 
     async fn verify_policy(&self, caller: Caller, request: VerifyRequest) -> ApiResult<Verdict> {
         let phase_count = 1 + request.events.phases.len() as u32;
-        limit_time(request.timeout.to_duration() * phase_count, self.0.verify_policy(&caller, request)).await
+        let deadline = Deadline::start(Some(request.timeout.to_duration() * phase_count));
+        deadline.limit_job(self.0.verify_policy(&caller, request)).await
     }
 
     async fn roll_out(&self, mut caller: Caller, request: RolloutRequest) -> ApiResult<Verdict> {
@@ -140,14 +142,15 @@ impl ControlPlane for Service {
     }
 
     async fn explain_route(&self, caller: Caller, request: ExplainRequest) -> ApiResult<Explanation> {
+        let deadline = start_deadline(request.timeout);
         if request.policy.is_none() {
             let state = self.0.read_network(Query::Totals, request.timeout).await??;
             let job = self.0.explain_running_route(&caller, state, request.query);
-            return limit_time(request.timeout.to_duration(), job).await;
+            return deadline.limit_job(job).await;
         }
         let plan = self.0.plan_job(&caller, request.policy, request.base, |_| Ok(Task::Explain(request.query)));
         let job = async { self.0.run_job(&caller, plan.await?).await };
-        expect_variant!(JobReport::Explain, limit_time(request.timeout.to_duration(), job).await?)
+        expect_variant!(JobReport::Explain, deadline.limit_job(job).await?)
     }
 
     async fn sweep_failures(&self, caller: Caller, request: SweepRequest) -> ApiResult<SweepReport> {
@@ -239,7 +242,8 @@ impl ControlPlane for Service {
         caller: Caller,
         AuditRequest { timeout }: AuditRequest,
     ) -> ApiResult<Vec<LinkLoad>> {
+        let deadline = start_deadline(timeout);
         let state = self.0.read_network(Query::Totals, timeout).await??;
-        limit_time(timeout.to_duration(), self.0.compute_link_loads(&caller, state)).await
+        deadline.limit_job(self.0.compute_link_loads(&caller, state)).await
     }
 }

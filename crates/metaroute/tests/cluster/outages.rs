@@ -1,7 +1,12 @@
 //! What reads say while workers are down.
 
-use crate::fixture::*;
+use crate::{common::*, fixture::*};
+use rustix::process::Signal;
 use serde_json::json;
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
 
 #[test]
 fn reads_name_what_is_missing() {
@@ -47,4 +52,32 @@ fn an_event_that_violates_an_assertion_fails_the_audit() {
     cluster.run_json(0, &[&"assertions", &"set", &assertions]);
     cluster.run_json(0, &[&"inject", &cluster.write_file("events.txt", "withdraw 203.0.113.0/24")]);
     assert_contains(cluster.run_command(&[&"audit"]).assert_status(1).stdout, "a stored assertion does not hold");
+}
+
+/// A paused worker delays every command. Then all nodes go silent, with their connections open, as in a power loss.
+#[test]
+fn commands_end_at_their_timeout_if_the_nodes_go_silent_meanwhile() {
+    let cluster = &TestCluster::start();
+    let (nodes, policy, prefixes) =
+        (cluster.list_nodes(), get_policy("delay-first"), cluster.network.path().join("prefixes.txt"));
+    let (policy, prefixes) = (policy.to_str().unwrap(), prefixes.to_str().unwrap());
+    let commands: [&[&str]; 4] =
+        [&["audit", "--node=worker-1"], &["audit"], &["routes", "--prefixes", prefixes], &["rollout", policy]];
+    signal_node(&nodes[5], Signal::STOP);
+    let results = thread::scope(|scope| {
+        let threads = commands.map(|words| {
+            scope.spawn(move || {
+                let (start, words) = (Instant::now(), words.iter().chain(&["--timeout=8"]));
+                (cluster.run_command(&Vec::from_iter(words.map(|word| word as _))), start.elapsed())
+            })
+        });
+        thread::sleep(Duration::from_millis(2_500));
+        nodes.iter().for_each(|node| signal_node(node, Signal::STOP));
+        threads.map(|thread| thread.join().unwrap())
+    });
+    nodes.iter().for_each(|node| signal_node(node, Signal::CONT));
+    for (output, duration) in results {
+        assert!((7..10).contains(&duration.as_secs()), "{duration:?}: {output:?}");
+        output.assert_status(3);
+    }
 }

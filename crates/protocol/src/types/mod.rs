@@ -25,6 +25,11 @@ impl Timeout {
     pub fn to_duration(self) -> Duration {
         Duration::from_secs_f64(self.0)
     }
+
+    /// Returns what remains after the whole seconds of `elapsed`, and at least a millisecond.
+    pub fn subtract(self, elapsed: Duration) -> Self {
+        Self((self.0 - elapsed.as_secs() as f64).max(0.001))
+    }
 }
 
 impl Default for Timeout {

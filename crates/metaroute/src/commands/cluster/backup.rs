@@ -1,7 +1,7 @@
 //! `metaroute cluster backup` and `cluster restore`.
 
 use super::{ClusterArguments, processes::lock_cluster_directory, tokens::describe_unconfirmed_tokens};
-use crate::output::{ExitStatus, Output, start_progress};
+use crate::output::{ExitStatus, Output, print_diagnostic, start_progress};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_controller::{RestoreSummary, StagedRestore, retire_database, verify_backup};
@@ -57,7 +57,7 @@ pub(crate) struct RestoreArguments {
 
 impl RestoreArguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
-        abort_on_panic(|panic| eprintln!("{panic}"));
+        abort_on_panic(|panic| print_diagnostic(panic));
         let config = ClusterConfig::load(self.config.as_ref().unwrap_or(&self.data_dir))?;
         let _lock = lock_cluster_directory(config.directory())?;
         let directories = self.lock_data_directories(&config)?;

@@ -58,7 +58,7 @@ impl ClusterArguments {
 
     /// Opens a client that shows `activity`, then the cluster's progress, until it is dropped.
     pub(crate) fn connect(&self, activity: &str) -> anyhow::Result<Client> {
-        self.connect_to_node(None, activity)
+        self.connect_to_node(None, self.timeout, activity)
     }
 
     pub(super) fn load_config(&self) -> anyhow::Result<ClusterConfig> {
@@ -66,9 +66,14 @@ impl ClusterArguments {
         ClusterConfig::load(path)
     }
 
-    fn connect_to_node(&self, node: Option<NodeId>, activity: &str) -> anyhow::Result<Client> {
+    pub(super) fn connect_to_node(
+        &self,
+        node: Option<NodeId>,
+        timeout: Timeout,
+        activity: &str,
+    ) -> anyhow::Result<Client> {
         let config = self.load_config()?;
-        let client = Client::new(&config, &self.read_token(&config)?, node, self.timeout.to_duration())?;
+        let client = Client::new(&config, &self.read_token(&config)?, node, timeout.to_duration())?;
         Ok(attach_progress(client, activity))
     }
 
@@ -96,7 +101,7 @@ pub(super) struct ReadArguments {
 
 impl ReadArguments {
     pub(super) fn connect(&self, activity: &str) -> anyhow::Result<Client> {
-        self.cluster.connect_to_node(self.node, activity)
+        self.cluster.connect_to_node(self.node, self.cluster.timeout, activity)
     }
 }
 

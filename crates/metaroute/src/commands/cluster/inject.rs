@@ -6,7 +6,7 @@ use super::{
     verdict::{get_exit_status, render_outcome},
 };
 use crate::commands::overrides::OverrideArguments;
-use crate::output::{ExitStatus, Output, replace_controls};
+use crate::output::{ExitStatus, Output, print_diagnostic, replace_controls};
 use metaroute_analysis::{Format, PhaseReport, render_phases};
 use metaroute_api::{
     ApiError, ApiResult, Client, ErrorKind, InjectRequest, RolloutRequest, Verdict, generate_request_id,
@@ -49,10 +49,13 @@ impl Arguments {
                 + &render_phases(&report.phases, Format::Text)
         })?;
         if let Some(error) = &report.error {
-            eprintln!("error: {}", replace_controls(error));
+            print_diagnostic(format_args!("error: {}", replace_controls(error)));
         }
         if !report.pending_workers.is_empty() {
-            eprintln!("The events are stored, but not applied yet by {}.", summarize_list(&report.pending_workers));
+            print_diagnostic(format_args!(
+                "The events are stored, but not applied yet by {}.",
+                summarize_list(&report.pending_workers)
+            ));
         }
         Ok(report.get_exit_status())
     }

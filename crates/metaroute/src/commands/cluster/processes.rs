@@ -1,6 +1,7 @@
 //! The node processes on this machine.
 
 use super::text::summarize_list;
+use crate::output::print_diagnostic;
 use anyhow::Context;
 use itertools::Itertools;
 use metaroute_api::{ApiError, Client, ErrorKind, NodeState, Status};
@@ -146,7 +147,7 @@ impl Drop for Launcher {
     fn drop(&mut self) {
         for (id, child) in &mut self.children {
             if let Err(error) = child.kill().and_then(|()| child.wait()) {
-                eprintln!("warning: cannot stop {id} (pid {}): {error}", child.id());
+                print_diagnostic(format_args!("warning: cannot stop {id} (pid {}): {error}", child.id()));
             }
         }
     }

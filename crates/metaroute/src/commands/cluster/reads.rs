@@ -5,7 +5,7 @@ use super::{
     status::{NO_QUORUM_NOTE, UNCONFIRMED_VERSION, render_outage},
     text::summarize_list,
 };
-use crate::output::{ExitStatus, Output};
+use crate::output::{ExitStatus, Output, print_diagnostic};
 use itertools::Itertools;
 use metaroute_analysis::{DryRunReport, Format, Lookup, RouteRow, parse_lookups, parse_routes_csv, render_dry_run};
 use metaroute_api::{ApiError, AuditReport, RoutesRequest};
@@ -13,6 +13,7 @@ use metaroute_network::read_text;
 use std::{
     io::{BufRead, Write},
     path::PathBuf,
+    time::Instant,
 };
 
 /// The rows in one request, which bounds the memory of the answering node.
@@ -106,7 +107,7 @@ impl RoutesArguments {
             is_version_confirmed = self.write_routes(&lookups, std::io::stdout().lock())?;
         }
         if !is_version_confirmed {
-            eprintln!("The version is not confirmed: {UNCONFIRMED_VERSION}.");
+            print_diagnostic(format_args!("The version is not confirmed: {UNCONFIRMED_VERSION}."));
             return Ok(ExitStatus::NegativeVerdict);
         }
         Ok(ExitStatus::Success)
@@ -116,22 +117,25 @@ impl RoutesArguments {
     /// is confirmed.
     fn write_routes(&self, lookups: &[Lookup], mut output: impl Write) -> anyhow::Result<bool> {
         // Each client is dropped before its result is written, which clears its spinner.
-        let connect = || self.source.connect("Reading routes");
-        let read_batch = |batch: &[Lookup]| {
-            let request = RoutesRequest { prefixes: batch.iter().join("\n"), timeout: self.source.cluster.timeout };
-            anyhow::Ok(connect()?.read_routes(&request)?)
+        let connect = |timeout| self.source.cluster.connect_to_node(self.source.node, timeout, "Reading routes");
+        let read_batch = |batch: &[Lookup], timeout| {
+            let request = RoutesRequest { prefixes: batch.iter().join("\n"), timeout };
+            anyhow::Ok(connect(timeout)?.read_routes(&request)?)
         };
-        let mut router_count = connect()?.get_status()?.router_count;
+        // The requests up to the first rows share the timeout.
+        let start = Instant::now();
+        let get_remaining_time = || self.source.cluster.timeout.subtract(start.elapsed());
+        let mut router_count = connect(get_remaining_time())?.get_status()?.router_count;
         if router_count == 0 {
             // An empty read waits until a recovering node has the inventory.
-            read_batch(&[])?;
-            router_count = connect()?.get_status()?.router_count;
+            read_batch(&[], get_remaining_time())?;
+            router_count = connect(get_remaining_time())?.get_status()?.router_count;
         }
         let mut batches = lookups.chunks(BATCH_ROW_COUNT.div_ceil(router_count.max(1)));
-        let first = read_batch(batches.next().unwrap_or_default())?;
+        let first = read_batch(batches.next().unwrap_or_default(), get_remaining_time())?;
         output.write_all(&first.csv)?;
         for batch in batches {
-            let routes = read_batch(batch)?;
+            let routes = read_batch(batch, self.source.cluster.timeout)?;
             if routes.state_id != first.state_id {
                 return Err(
                     ApiError::unavailable("the network changed during the read; the output is incomplete").into()

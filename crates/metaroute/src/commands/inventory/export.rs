@@ -1,6 +1,6 @@
 //! `metaroute export`.
 
-use crate::output::{ExitStatus, Output, StatusError, start_progress};
+use crate::output::{ExitStatus, Output, StatusError, print_diagnostic, start_progress};
 use metaroute_bird::{ExportDirectory, ExportError, ExportReport};
 use metaroute_network::Network;
 use metaroute_policy::Sources;
@@ -41,7 +41,11 @@ impl BirdArguments {
             )));
         }
         for warning in &policy.warnings {
-            eprintln!("Warning: {}: {}", policy.sources.locate_span(warning.span), warning.message);
+            print_diagnostic(format_args!(
+                "Warning: {}: {}",
+                policy.sources.locate_span(warning.span),
+                warning.message
+            ));
         }
         let progress = start_progress("Exporting", None);
         let network = Network::load(&self.network)?;

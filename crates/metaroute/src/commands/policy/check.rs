@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::compatibility::Compatibility;
-use crate::output::{ExitStatus, Output};
+use crate::output::{ExitStatus, Output, print_diagnostic};
 use crate::output_files::check_replacement;
 
 /// Describes a counterexample, and marks its directory as one that a later counterexample may replace.
@@ -135,10 +135,10 @@ impl FileReport {
         match &self.outcome {
             Outcome::Checked { .. } => {}
             Outcome::Failed { error, diagnostics, .. } if diagnostics.is_empty() => {
-                anstream::eprintln!("error: {error}")
+                print_diagnostic(format_args!("error: {error}"))
             }
             Outcome::Failed { diagnostics, .. } => {
-                diagnostics.iter().for_each(|diagnostic| anstream::eprintln!("{}\n", diagnostic.rendered))
+                diagnostics.iter().for_each(|diagnostic| print_diagnostic(format_args!("{}\n", diagnostic.rendered)))
             }
         }
     }
