@@ -3,7 +3,7 @@
 
 use annotate_snippets::{Annotation, AnnotationKind, Element, Origin, Snippet};
 
-use crate::{Sources, Span};
+use crate::{SourceText, Sources, Span};
 
 /// The most text that is shown as whole lines.
 const MAX_EXCERPT_BYTES: usize = 4096;
@@ -28,7 +28,7 @@ pub(crate) fn build_excerpts<'a>(sources: &'a Sources, labels: &[&Label<'a>]) ->
     let hull = labels
         .iter()
         .fold(labels[0].span, |hull, label| Span { start: hull.start.min(label.span.start), ..hull.join(label.span) });
-    let text = sources.get_file_text(hull);
+    let text = sources.get_source_text(hull);
     let start = find_line_start(text, hull.start as usize, 2 * MAX_EXCERPT_BYTES);
     let end = find_line_end(text, hull.end as usize, 2 * MAX_EXCERPT_BYTES);
     if end - start > MAX_EXCERPT_BYTES {
@@ -38,7 +38,7 @@ pub(crate) fn build_excerpts<'a>(sources: &'a Sources, labels: &[&Label<'a>]) ->
     let annotations =
         labels.iter().map(|label| label.to_annotation(label.span.start as usize - start, label.span.range().len()));
     vec![
-        Snippet::source(&text[start..end])
+        Snippet::source(text.get_range(start..end))
             .path(location.file)
             .line_start(location.line)
             .annotations(annotations)
@@ -48,13 +48,13 @@ pub(crate) fn build_excerpts<'a>(sources: &'a Sources, labels: &[&Label<'a>]) ->
 
 /// The position of `label`, and the part of its first line around its start.
 fn build_clipped_excerpt<'a>(sources: &'a Sources, label: &Label<'a>) -> [Element<'a>; 2] {
-    let (text, offset) = (sources.get_file_text(label.span), label.span.start as usize);
+    let (text, offset) = (sources.get_source_text(label.span), label.span.start as usize);
     let (start, end) = (find_line_start(text, offset, CLIPPED_BYTES.0), find_line_end(text, offset, CLIPPED_BYTES.1));
-    let leading = if start == 0 || text[..start].ends_with('\n') { "" } else { "..." };
-    let trailing = if end == text.len() || text[end..].starts_with(['\r', '\n']) { "" } else { "..." };
+    let leading = if start == 0 || text.count_lines(start - 1..start) > 0 { "" } else { "..." };
+    let trailing = if find_line_end(text, end, size_of::<char>()) == end { "" } else { "..." };
     let annotation = label.to_annotation(leading.len() + offset - start, label.span.range().len().min(end - offset));
     let location = sources.locate_span(Span { end: label.span.start, ..label.span });
-    let snippet = Snippet::source([leading, &text[start..end], trailing].concat());
+    let snippet = Snippet::source([leading, &text.get_range(start..end), trailing].concat());
     [
         Origin::path(location.file).line(location.line).char_column(location.column).into(),
         snippet.line_start(location.line).annotation(annotation).into(),
@@ -62,13 +62,14 @@ fn build_clipped_excerpt<'a>(sources: &'a Sources, label: &Label<'a>) -> [Elemen
 }
 
 /// The start of the line that contains `offset`, but at most `max_distance` bytes before it.
-fn find_line_start(text: &str, offset: usize, max_distance: usize) -> usize {
-    let bound = text.ceil_char_boundary(offset.saturating_sub(max_distance));
-    text[bound..offset].rfind('\n').map_or(bound, |index| bound + index + 1)
+fn find_line_start(text: &SourceText, offset: usize, max_distance: usize) -> usize {
+    let is_boundary = |&index: &usize| text.floor_char_boundary(index) == index;
+    let bound = (offset.saturating_sub(max_distance)..offset).find(is_boundary).unwrap_or(offset);
+    text.list_line_ends(bound..offset).next_back().unwrap_or(bound)
 }
 
 /// The end of the line that contains `offset`, but at most `max_distance` bytes after it.
-fn find_line_end(text: &str, offset: usize, max_distance: usize) -> usize {
+fn find_line_end(text: &SourceText, offset: usize, max_distance: usize) -> usize {
     let bound = text.floor_char_boundary(offset + max_distance);
-    text[offset..bound].find(['\r', '\n']).map_or(bound, |index| offset + index)
+    text.get_range(offset..bound).find(['\r', '\n']).map_or(bound, |index| offset + index)
 }

@@ -57,6 +57,7 @@ mod signature;
 mod source_text;
 mod sources;
 pub mod syntax;
+mod text_chunks;
 mod timings;
 mod weight;
 
@@ -73,7 +74,8 @@ pub use registry::{DataFile, DataFormat, DataRecord};
 pub use rule_index::RuleIndexes;
 pub use sanitize::sanitize_text;
 pub use signature::{Fact, Signature, Signatures};
-pub use source_text::SourceText;
+pub use source_text::{SourceText, TextBuilder};
 pub use sources::{Location, Sources, Span};
+pub use text_chunks::{TextChunk, hash_content, list_complete_chunks};
 pub use timings::{StageTime, Timings, time_stage};
 pub use weight::{ComponentValue, Weight};

@@ -157,7 +157,11 @@ impl Sources {
 
     /// Gives the files of a request the form in which [`read_source_file`] returns them.
     pub fn normalize_files(mut self) -> Self {
-        for text in self.files.values_mut().filter(|text| text.starts_with('\u{feff}') || has_carriage_return(text)) {
+        let needs_change = |text: &&mut SourceText| {
+            text.chunks().first().is_some_and(|chunk| chunk.starts_with('\u{feff}'))
+                || text.chunks().iter().any(|chunk| has_carriage_return(chunk))
+        };
+        for text in self.files.values_mut().filter(needs_change) {
             *text = normalize_line_ends(text.strip_prefix('\u{feff}').unwrap_or(text).to_owned()).into();
         }
         self

@@ -4,12 +4,16 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
 use crate::{SourceText, sanitize_text};
+
+/// More than [`sanitize_text`] keeps.
+const MAX_LOCATION_BYTES: usize = 8192;
 
 /// A self-contained policy: what clients send and the cluster stores. Compiling it reads no file.
 #[derive(Clone, Debug, Default, Eq, Serialize, Deserialize, ToSchema)]
@@ -84,12 +88,12 @@ impl Sources {
 
     /// The SHA-256, in hex, of the root's text and of the other files' paths and texts.
     pub fn compute_hash(&self) -> String {
-        let root = self.files.get(&self.root).map(|text| &**text).into_iter();
-        let others = self.files.iter().filter(|(name, _)| **name != self.root).flat_map(|(name, text)| [name, &**text]);
+        let others = self.files.iter().filter(|(name, _)| **name != self.root);
+        let others = others.flat_map(|(name, text)| [name.as_str().into(), text.clone()]);
         let mut hasher = Sha256::new();
-        for field in root.chain(others) {
+        for field in self.files.get(&self.root).cloned().into_iter().chain(others) {
             hasher.update((field.len() as u64).to_le_bytes());
-            hasher.update(field);
+            field.chunks().iter().for_each(|chunk| hasher.update(chunk.as_bytes()));
         }
         format!("{:x}", hasher.finalize())
     }
@@ -116,25 +120,29 @@ impl Sources {
 
     /// The file, lines and columns of the span.
     pub fn locate_span(&self, span: Span) -> Location {
-        let before = &self.get_file_text(span)[..span.start as usize];
-        let (line, column) = advance_position((1, 1), before.trim_start_matches('\u{feff}'));
-        let text = self.get_text(span);
-        let (end_line, end_column) = advance_position((line, column), text);
-        let file = sanitize_text(&self.get_file_name(span));
-        Location { file, line, column, end_line, end_column, text: sanitize_text(text) }
+        let (text, Range { start, end }) = (self.get_source_text(span), span.range());
+        let [(line, column), (end_line, end_column)] = [start, end].map(|offset| locate_offset(text, offset));
+        let text = sanitize_text(&text.get_range(start..text.floor_char_boundary(end.min(start + MAX_LOCATION_BYTES))));
+        Location { file: sanitize_text(&self.get_file_name(span)), line, column, end_line, end_column, text }
     }
 
-    fn get_file(&self, span: Span) -> (&str, &str) {
-        self.files.iter().nth(span.file as usize).map_or((&self.root, ""), |(name, text)| (name, text))
+    /// The span's file.
+    pub fn get_source_text(&self, span: Span) -> &SourceText {
+        self.get_file(span).1
+    }
+
+    fn get_file(&self, span: Span) -> (&str, &SourceText) {
+        static EMPTY: LazyLock<SourceText> = LazyLock::new(SourceText::default);
+        self.files.iter().nth(span.file as usize).map_or((&self.root, &EMPTY), |(name, text)| (name, text))
     }
 }
 
-/// The line and column after `text`, which starts at the given ones.
-fn advance_position((line, column): (usize, usize), text: &str) -> (usize, usize) {
-    match memchr::memrchr(b'\n', text.as_bytes()) {
-        Some(last) => (line + memchr::memchr_iter(b'\n', text.as_bytes()).count(), text[last..].chars().count()),
-        None => (line, column + text.chars().count()),
-    }
+/// The line and column of `offset`.
+fn locate_offset(text: &SourceText, offset: usize) -> (usize, usize) {
+    let line_start = text.list_line_ends(0..offset).next_back();
+    let before = text.get_range(line_start.unwrap_or(0)..offset);
+    let before = if line_start.is_none() { before.trim_start_matches('\u{feff}') } else { &before };
+    (1 + text.count_lines(0..offset), 1 + before.chars().count())
 }
 
 impl PartialEq for Sources {
