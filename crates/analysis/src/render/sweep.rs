@@ -25,9 +25,12 @@ pub(super) fn summarize_sweep(report: &SweepReport) -> String {
     };
     let total = format_count(report.failure_count, "failure");
     if report.is_comparison {
+        let scope = report.load_failure_count.map_or(String::new(), |count| {
+            format!(" Link loads were compared only under the {count} that reroute the changed traffic differently.")
+        });
         let worst = report.failures.first().filter(|failure| failure.is_worse());
         return format!(
-            "Of {total}, the change makes {} worse and {} better.{}",
+            "Of {total}, the change makes {} worse and {} better.{}{scope}",
             count_failures(|failure| failure.is_worse()),
             count_failures(|failure| !failure.is_worse()),
             worst

@@ -34,6 +34,9 @@ pub struct SweepReport {
     /// If true, `failures` describes only what differs from the base under the same failure.
     #[serde(default)]
     pub is_comparison: bool,
+    /// Set only in stored verdicts of 0.4.0, which compared link loads under only this many failures.
+    #[serde(default)]
+    pub load_failure_count: Option<u64>,
     /// The failures that lose routes, drop traffic, overload a link or break an assertion, worst first.
     pub failures: Vec<FailureImpact>,
     /// The assertions, checked with no failure.

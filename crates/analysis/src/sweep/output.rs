@@ -98,6 +98,7 @@ impl SweepOutput {
         Ok(SweepReport {
             failure_count: cases.len() as u64,
             is_comparison: self.is_comparison,
+            load_failure_count: None,
             failures: impacts,
             assertions,
         })
