@@ -4,7 +4,7 @@ use crate::error::{AnalysisError, Result};
 use itertools::Itertools;
 use metaroute_network::{Network, Phase, RouterId, Step, StepKind};
 use metaroute_policy::{Policy, Sources};
-use metaroute_prover::{Cancellation, compute_compatibility_key, find_incompatibility};
+use metaroute_prover::{compute_compatibility_key, find_incompatibility};
 use std::sync::Arc;
 
 /// The network and the policy in force at some point of an events file.
@@ -104,9 +104,7 @@ impl Scenario {
 fn find_conflict(versions: &[&Policy]) -> Result<Option<String>, String> {
     let Some((newest, others)) = versions.split_last() else { return Ok(None) };
     for other in others {
-        if let Some(report) =
-            find_incompatibility(newest, other, &Cancellation::default()).map_err(|error| error.to_string())?
-        {
+        if let Some(report) = find_incompatibility(newest, other) {
             return Ok(Some(report.message));
         }
     }

@@ -6,7 +6,7 @@ use metaroute_policy::memo::{Memoized, get_or_compute, get_or_try_compute};
 use metaroute_policy::{Policy, Sources, compile};
 use metaroute_prover::{compute_compatibility_key, find_incompatibility};
 
-use crate::{ApiError, ApiResult, get_cancellation};
+use crate::{ApiError, ApiResult};
 
 /// The compatibility key of an accepted policy, and the names of its components. Equal ones imply compatibility.
 #[derive(PartialEq)]
@@ -42,6 +42,6 @@ pub fn describe_incompatibility(sources: &Sources, base: &Sources) -> ApiResult<
         return Ok(None);
     }
     let (policy, base) = (compile(sources).map_err(ApiError::internal)?, compile(base).map_err(ApiError::internal)?);
-    let report = find_incompatibility(&policy, &base, &get_cancellation())?;
+    let report = find_incompatibility(&policy, &base);
     Ok(report.map(|report| format!("{}: {}", report.location, report.message)))
 }

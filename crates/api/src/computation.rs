@@ -54,7 +54,7 @@ impl ComputationQueue {
 }
 
 /// Runs `compute` off the threads that send heartbeats, or fails with `Busy` if the endpoint's queue is full.
-/// Dropping the future sets the flag that [`get_cancellation`] returns within `compute`.
+/// Dropping the future stops `compute` at its next [`metaroute_policy::poll_cancellation`].
 pub async fn run_computation<T: Send + 'static>(
     compute: impl FnOnce() -> ApiResult<T> + Send + 'static,
 ) -> ApiResult<T> {
@@ -80,16 +80,6 @@ pub async fn run_computation<T: Send + 'static>(
     result.map_err(ApiError::internal)?
 }
 
-/// Returns the flag of the enclosing [`run_computation`]. Outside one, the flag is never set.
-pub fn get_cancellation() -> Cancellation {
-    Cancellation::get_current()
-}
-
-/// Fails if the request of the enclosing [`run_computation`] is gone. Call it between the steps of a long computation.
-pub fn check_cancellation() -> ApiResult<()> {
-    if get_cancellation().is_cancelled() { Err(Cancelled.into()) } else { Ok(()) }
-}
-
 impl From<Cancelled> for ApiError {
     fn from(error: Cancelled) -> Self {
         Self::unavailable(error)
@@ -103,7 +93,7 @@ mod tests {
 
     fn wait_for_cancellation() -> ApiResult<()> {
         loop {
-            check_cancellation()?;
+            metaroute_policy::poll_cancellation();
             std::thread::sleep(Duration::from_millis(1));
         }
     }

@@ -18,7 +18,7 @@ pub use async_trait::async_trait;
 pub use check::{SourceReport, check_policy, check_stored_policy};
 pub use client::Client;
 pub use compatibility::describe_incompatibility;
-pub use computation::{check_cancellation, get_cancellation, run_computation};
+pub use computation::run_computation;
 pub use deadline::Deadline;
 pub use error::{ApiError, ApiResult, ErrorKind};
 pub use metaroute_protocol::types::*;

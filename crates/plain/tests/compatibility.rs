@@ -1,7 +1,7 @@
 //! The proof of compatibility against runs in which each router has either version.
 
 use metaroute_plain::find_mixed_counterexample;
-use metaroute_prover::{Cancellation, compute_compatibility_key, find_incompatibility, is_accepted};
+use metaroute_prover::{compute_compatibility_key, find_incompatibility, is_accepted};
 use metaroute_testing::{Safety, Scale, compile_policy, for_each_seed, generate_policy};
 
 const TRIAL_COUNT: u64 = 60;
@@ -23,7 +23,7 @@ fn only_incompatible_pairs_are_unstable() {
             [order, String::new()].into_iter().filter_map(|key| sources_by_order.insert(key, source.clone()))
         {
             let base = compile_policy(&base_source);
-            let is_compatible = find_incompatibility(&policy, &base, &Cancellation::default()) == Ok(None);
+            let is_compatible = find_incompatibility(&policy, &base).is_none();
             let example = find_mixed_counterexample(&policy, &base, TRIAL_COUNT);
             assert!(!is_compatible || example.is_none(), "{example:?}\n{source}\n{base_source}");
             compatible_count += usize::from(is_compatible);

@@ -12,28 +12,22 @@ use metaroute_policy::{
     Preference, Value,
 };
 
+use crate::Invariant;
 use crate::abstraction::DataMode;
 use crate::composition::derive_effect;
 use crate::decision::Version;
 use crate::encode::Layout;
 use crate::invariant::Verifier;
 use crate::summary::Effect;
-use crate::{Cancellation, Cancelled, Invariant};
 
 /// Returns `None` if `policy` is proved compatible with `base`, and otherwise a warning at the culprit in `policy`.
-pub fn find_incompatibility(
-    policy: &Policy,
-    base: &Policy,
-    cancellation: &Cancellation,
-) -> Result<Option<DiagnosticReport>, Cancelled> {
-    cancellation.run(|| {
-        let [new, old] = [policy, base].map(Version::new);
-        let cause = find_order_difference(&new, &old).or_else(|| Some((None, find_proof_gap(&new, &old)?.to_owned())));
-        cause.map(|(component, reason)| {
-            let span = component.map_or(policy.body_span, |id| policy.program.components[id].span);
-            let message = format!("`{}` is not proved compatible with the base: {reason}", policy.name);
-            Diagnostic::warning(span, message).to_report(&policy.sources)
-        })
+pub fn find_incompatibility(policy: &Policy, base: &Policy) -> Option<DiagnosticReport> {
+    let [new, old] = [policy, base].map(Version::new);
+    let cause = find_order_difference(&new, &old).or_else(|| Some((None, find_proof_gap(&new, &old)?.to_owned())));
+    cause.map(|(component, reason)| {
+        let span = component.map_or(policy.body_span, |id| policy.program.components[id].span);
+        let message = format!("`{}` is not proved compatible with the base: {reason}", policy.name);
+        Diagnostic::warning(span, message).to_report(&policy.sources)
     })
 }
 

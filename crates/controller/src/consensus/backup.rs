@@ -43,7 +43,7 @@ fn copy_table<K: Key>(
 ) -> anyhow::Result<()> {
     let mut copy = target.open_table(table)?;
     for row in source.open_table(table)?.iter()? {
-        metaroute_api::check_cancellation()?;
+        metaroute_policy::poll_cancellation();
         let (key, value) = row?;
         copy.insert(key.value(), value.value())?;
     }

@@ -3,8 +3,9 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Mutex, PoisonError};
 
-use metaroute_api::{ApiResult, check_cancellation};
+use metaroute_api::ApiResult;
 use metaroute_merge::{Comparison, ElementIndex};
+use metaroute_policy::poll_cancellation;
 
 use super::PartEdit;
 
@@ -40,7 +41,7 @@ impl ChangeIndex {
                 unread_versions.pop();
                 continue;
             }
-            check_cancellation()?;
+            poll_cancellation();
             let (previous_version, edit) = read_edit(*version)?;
             elements.add_version(*version, [&edit.merged_changes, &edit.changes]);
             *version = previous_version;

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use metaroute_analysis::Scenario;
-use metaroute_api::{ApiError, ApiResult, check_cancellation};
+use metaroute_api::{ApiError, ApiResult};
 use metaroute_engine::Model;
 use metaroute_network::{Event, EventScript, Network, Phase, Step, StepKind};
-use metaroute_policy::{Policy, compile};
+use metaroute_policy::{Policy, compile, poll_cancellation};
 use metaroute_prover::is_accepted;
 
 use super::Intent;
@@ -33,7 +33,7 @@ fn check_batches(script: &EventScript, mut scenario: Scenario) -> ApiResult<()> 
     for steps in
         script.phases.iter().flat_map(|phase| phase.steps.chunk_by(|step, next| is_event(step) && is_event(next)))
     {
-        check_cancellation()?;
+        poll_cancellation();
         scenario.apply_phase(&script.file, &Phase { steps: steps.to_vec() })?;
         if let Some(step) = steps.iter().rfind(|step| !keeps_model_valid(step)) {
             check_model(&scenario.policy, &scenario.network)
@@ -51,7 +51,7 @@ pub(super) fn compile_policies(state: &State) -> ApiResult<Vec<Arc<Policy>>> {
     // Only the rollout that ended its batch at the reservation has its sources in the state.
     let prepared = prepared.and_then(Rollout::get_reserved_sources).filter(|&id| state.blobs.contains(id));
     let compile_policy = |id| {
-        let sources = state.blobs.decode(id).map_err(ApiError::internal)?;
+        let sources = state.blobs.decode_shared(id).map_err(ApiError::internal)?;
         compile(&sources).map(Arc::new).map_err(ApiError::internal)
     };
     committed.into_iter().chain(prepared).dedup().map(compile_policy).collect()

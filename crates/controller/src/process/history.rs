@@ -4,9 +4,9 @@ use super::Controller;
 use crate::history::{HistoryReader, StoredVersion, decode_blob};
 use crate::resolution::Part;
 use crate::state::{decode_json, decompress_verdict, format_dry_run_key, format_rollout_key, format_version_key};
-use metaroute_api::{ApiError, ApiResult, check_cancellation};
+use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::Network;
-use metaroute_policy::Sources;
+use metaroute_policy::{Sources, poll_cancellation};
 use metaroute_protocol::{History, HistoryQuery, PullRequest, Verdict, VersionFiles};
 use std::sync::Arc;
 
@@ -47,7 +47,7 @@ impl Controller {
         while byte_count < MAX_HISTORY_BYTES
             && let Some(bytes) = records.next().transpose().map_err(ApiError::internal)?
         {
-            check_cancellation()?;
+            poll_cancellation();
             let record = history.complete_record(decode_json(&bytes)?)?;
             byte_count += bytes.len().max(record.source.files.values().map(|text| text.len()).sum());
             versions.push(record);

@@ -6,8 +6,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use metaroute_api::{ApiResult, check_cancellation};
+use metaroute_api::ApiResult;
 use metaroute_merge::Conflict;
+use metaroute_policy::poll_cancellation;
 
 use super::reversals::{Reversal, describe_incomplete_search, describe_reversals, describe_rolled_back_edits};
 use super::{Content, Edit, Part};
@@ -172,7 +173,7 @@ fn describe_conflicts<P: Part>(
     let mut find_index = |conflict: &Conflict| -> ApiResult<usize> {
         let (mut start, mut end) = (0, versions.len());
         while end - start > 1 {
-            check_cancellation()?;
+            poll_cancellation();
             let index = start.midpoint(end);
             if let Entry::Vacant(entry) = conflicts_by_index.entry(index) {
                 let deployed = P::read_blob(history, versions[index].0)?.as_ref().map(decode_blob).transpose()?;

@@ -1,8 +1,9 @@
 //! Finds the changes of other authors that a submission undoes, and its own earlier edits that others have undone.
 
 use itertools::Itertools;
-use metaroute_api::{ApiResult, check_cancellation};
+use metaroute_api::ApiResult;
 use metaroute_merge::Comparison;
+use metaroute_policy::poll_cancellation;
 use metaroute_protocol::{Checkout, Right};
 
 use super::{Edit, Part};
@@ -52,7 +53,7 @@ impl Edit {
             if comparison.is_empty() || reversals.len() == MAX_LISTED_VERSION_COUNT {
                 break;
             }
-            check_cancellation()?;
+            poll_cancellation();
             let (author, _, edit) = read_edit::<P>(history, version)?;
             let merged_lines = comparison.take_reversals(&edit.merged_changes, is_replacement);
             let lines = comparison.take_reversals(&edit.changes, is_replacement);
@@ -108,7 +109,7 @@ pub(super) fn describe_rolled_back_edits<P: Part>(
 ) -> ApiResult<Option<String>> {
     let (mut version, mut later_edits) = (newest, Vec::<(u64, PartEdit)>::new());
     while version > checkout.version && !comparison.is_empty() {
-        check_cancellation()?;
+        poll_cancellation();
         let (_, previous_version, edit) = read_edit::<P>(history, version)?;
         if edit.checkout.as_ref().is_none_or(|(id, _)| *id != checkout.id) {
             later_edits.push((std::mem::replace(&mut version, previous_version), edit));

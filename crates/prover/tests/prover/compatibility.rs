@@ -1,6 +1,6 @@
 //! Which edits leave a policy compatible with its base.
 
-use metaroute_prover::{Cancellation, compute_compatibility_key, find_incompatibility, is_accepted};
+use metaroute_prover::{compute_compatibility_key, find_incompatibility, is_accepted};
 use metaroute_testing::compile_policy;
 
 use crate::invariants::{TAG_FILTER, build_gao_rexford};
@@ -17,7 +17,7 @@ fn compare_edit(base: &str, old: &str, new: &str) -> [bool; 2] {
     assert!(base.contains(old));
     let [edited, base] = [&base.replace(old, new), base].map(compile_policy);
     assert!(is_accepted(&edited) && is_accepted(&base));
-    let is_compatible = |first, second| find_incompatibility(first, second, &Cancellation::default()) == Ok(None);
+    let is_compatible = |first, second| find_incompatibility(first, second).is_none();
     assert_eq!(is_compatible(&edited, &base), is_compatible(&base, &edited));
     [is_compatible(&edited, &base), compute_compatibility_key(&edited) == compute_compatibility_key(&base)]
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use itertools::Itertools;
 use metaroute_plain::{MixedCounterexample, find_mixed_counterexample};
 use metaroute_policy::{DiagnosticReport, Policy};
-use metaroute_prover::{Cancellation, find_incompatibility};
+use metaroute_prover::find_incompatibility;
 use serde::Serialize;
 
 use super::check::write_network;
@@ -23,7 +23,7 @@ pub(super) struct Compatibility {
 
 impl Compatibility {
     pub(super) fn check_pair(policy: &Policy, base: &Policy, counterexample_directory: Option<&Path>) -> Result<Self> {
-        let incompatibility = find_incompatibility(policy, base, &Cancellation::default())?;
+        let incompatibility = find_incompatibility(policy, base);
         let directory = counterexample_directory.filter(|_| incompatibility.is_some());
         let mixed_counterexample = directory.and_then(|_| find_mixed_counterexample(policy, base, TRIAL_COUNT));
         if let Some((example, directory)) = mixed_counterexample.as_ref().zip(directory) {
