@@ -3,7 +3,8 @@
 use crate::adjacency::{Adjacency, Edge, Reach};
 use crate::block::Block;
 use crate::compile::{ExtensionId, Extensions};
-use crate::schedule::{ForwardingTree, SAMPLE_COUNT, learn_groups, order_by_topology};
+use crate::schedule::{GroupPhases, GroupRoles, SAMPLE_COUNT, Schedule, order_by_topology};
+use crate::simd::iterate_lanes;
 use crate::table::{FIRST_ARC_SLOT, TableFormat};
 use crate::{Classes, Model, Selection};
 use itertools::Itertools;
@@ -15,6 +16,8 @@ pub(crate) type NodeIndex = u32;
 
 /// A graph is built again if more than one arc in this many has changed.
 const MAX_RELOADED_FRACTION: usize = 4;
+/// An arc is *dense* if more than one in this many of its sender's sample routes pass it.
+const DENSE_ARC_FRACTION: u32 = 4;
 
 #[derive(Clone)]
 pub(crate) struct Graph {
@@ -29,6 +32,7 @@ pub(crate) struct Graph {
     pub(crate) properties: Vec<NodeProperties>,
     /// The nodes of each group of the schedule.
     pub(crate) groups: Vec<Range<usize>>,
+    roles: GroupRoles,
     pub(crate) live_count: u64,
     /// The edges of each node are sorted by slot.
     pub(crate) incoming: Adjacency,
@@ -46,6 +50,7 @@ pub(crate) struct Graph {
 pub(crate) struct NodeProperties {
     pub(crate) is_hosted: bool,
     pub(crate) group: u32,
+    pub(crate) phases: GroupPhases,
     /// In each field of the last key word, at least the operand of any outgoing edge.
     pub(crate) operand_bound: u64,
 }
@@ -53,14 +58,12 @@ pub(crate) struct NodeProperties {
 impl Graph {
     /// Builds the graph that hosts every router, and learns its schedule.
     pub(crate) fn new_full(model: &Model) -> Self {
-        let graph = Self::new_unscheduled(model);
-        let groups = learn_groups(model.network(), &graph.routers, &graph.converge_samples(model));
-        Self::build_full(model, groups)
+        Self::build_full(model, Self::new_unscheduled(model).learn_schedule(model))
     }
 
     /// Builds the graph that hosts every router, without running the policy.
     pub(crate) fn new_unscheduled(model: &Model) -> Self {
-        Self::build_full(model, vec![order_by_topology(model.network())])
+        Self::build_full(model, Schedule { groups: vec![order_by_topology(model.network())], level_count: 0 })
     }
 
     /// Returns this full graph of `old` as one of `model`, unless the networks, the layouts, the usable arcs or many
@@ -99,31 +102,37 @@ impl Graph {
             is_hosted(router) || network.get_incoming_arcs(router).iter().any(|&arc| is_hosted(network.get_sender(arc)))
         };
         let filter_group = |group| full_graph.routers[Range::clone(group)].iter().copied().filter(has_node).collect();
-        Self::build(model, full_graph.groups.iter().map(filter_group).collect(), &is_hosted, is_cut)
+        let groups = full_graph.groups.iter().map(filter_group).collect();
+        Self::build(model, Schedule { groups, level_count: full_graph.roles.level_count }, &is_hosted, is_cut)
     }
 
-    /// Builds the graph that hosts every router, with the schedule `router_groups`.
-    pub(crate) fn build_full(model: &Model, router_groups: Vec<Vec<RouterId>>) -> Self {
-        Self::build(model, router_groups, |_| true, |_| false)
+    /// Builds the graph that hosts every router. Each of `groups` replaces that of this graph.
+    pub(crate) fn rebuild_full(&self, model: &Model, groups: Vec<Vec<RouterId>>) -> Self {
+        Self::build_full(model, Schedule { groups, level_count: self.roles.level_count })
+    }
+
+    fn build_full(model: &Model, schedule: Schedule) -> Self {
+        Self::build(model, schedule, |_| true, |_| false)
     }
 
     fn build(
         model: &Model,
-        router_groups: Vec<Vec<RouterId>>,
+        schedule: Schedule,
         is_hosted: impl Fn(RouterId) -> bool,
         is_cut: impl Fn(ArcId) -> bool,
     ) -> Self {
-        let (network, routers) = (model.network(), router_groups.concat());
+        let (network, routers, roles) = (model.network(), schedule.groups.concat(), schedule.to_roles());
         let mut nodes = vec![None; network.router_count()];
         (0..).zip(&routers).for_each(|(node, &router)| nodes[router as usize] = Some(node));
         let get_node =
             |router: RouterId| nodes[router as usize].expect("hosted routers and their neighbors have nodes");
         let (mut groups, mut properties) = (Vec::new(), Vec::new());
-        for (group, members) in (0..).zip(&router_groups) {
+        for (group, members) in (0..).zip(&schedule.groups) {
             groups.push(properties.len()..properties.len() + members.len());
             properties.extend(members.iter().map(|&router| NodeProperties {
                 is_hosted: is_hosted(router),
                 group,
+                phases: roles.get_phases(group as usize),
                 operand_bound: 0,
             }));
         }
@@ -152,10 +161,7 @@ impl Graph {
         let format = Arc::new(TableFormat::new(network, &hosted));
 
         let reversed_entries = entries.iter().map(|&(node, _, edge, arc)| {
-            let [sender_group, receiver_group] = [edge.node, node].map(|node| properties[node as usize].group as usize);
-            // A transit router has many neighbors, and changes many times before its group settles.
-            let is_deferred = sender_group == groups.len() - 1 && receiver_group != sender_group;
-            (edge.node, if is_deferred { Reach::Deferred } else { Reach::Immediate }, Edge { node, ..edge }, arc)
+            (edge.node, find_reach(roles, &properties, [edge.node, node]), Edge { node, ..edge }, arc)
         });
         let outgoing = Adjacency::new(model, routers.len(), reversed_entries, true);
         Self {
@@ -169,12 +175,13 @@ impl Graph {
             nodes,
             properties,
             groups,
+            roles,
             format,
         }
     }
 
-    /// Returns the forwarding trees of a few destinations, spread evenly over those that have an origination.
-    fn converge_samples(&self, model: &Model) -> Vec<ForwardingTree> {
+    /// Learns a schedule from a few destinations, spread evenly over those that have an origination.
+    fn learn_schedule(&self, model: &Model) -> Schedule {
         let (network, count) = (model.network(), model.network().destination_count() as DestinationId);
         let find_sample = |start| (start..count).find(|&destination| !network.get_originations(destination).is_empty());
         let samples = (0..count).step_by(count as usize / SAMPLE_COUNT + 1).filter_map(find_sample).collect_vec();
@@ -183,21 +190,35 @@ impl Graph {
         block.load_classes(model, self, &classes, &classes.list_ids());
         block.converge(model, self);
         let mut trees = vec![vec![None; self.routers.len()]; classes.len()];
+        let mut dense_arcs = Vec::new();
         for (node, &router) in (0..).zip(&self.routers) {
-            for (lane, tree) in trees.iter_mut().enumerate() {
+            let mut next_hops = [None; SAMPLE_COUNT];
+            for (lane, (tree, next_hop)) in trees.iter_mut().zip(&mut next_hops).enumerate() {
                 if let Selection::Learned(arc) =
                     Selection::from_slot(network, router, block.get_slot(model, node, lane))
                 {
-                    tree[router as usize] = Some(network.get_sender(arc));
+                    *next_hop = Some(network.get_sender(arc));
+                    tree[router as usize] = *next_hop;
                 }
             }
+            let (routed, offers) = block.list_offered_lanes((model, self), node);
+            for (edge, offered) in self.outgoing.edges[self.outgoing.get_range(node)].iter().zip(offers) {
+                let receiver = self.routers[edge.node as usize];
+                let useful_count = iterate_lanes(offered).filter(|&lane| next_hops[lane] != Some(receiver)).count();
+                let is_dense = useful_count as u32 * DENSE_ARC_FRACTION > routed.count_ones();
+                dense_arcs.extend(is_dense.then_some([router, receiver]));
+            }
         }
-        trees
+        Schedule::learn(network, self.routers.clone(), trees, dense_arcs)
     }
 
     #[inline(always)]
     pub(crate) fn is_hosted(&self, node: NodeIndex) -> bool {
         self.properties[node as usize].is_hosted
+    }
+
+    pub(crate) fn get_reach(&self, sender: NodeIndex, receiver: NodeIndex) -> Reach {
+        find_reach(self.roles, &self.properties, [sender, receiver])
     }
 
     /// Returns the node of a hosted router, or of a neighbor of one.
@@ -239,4 +260,10 @@ impl Graph {
         let edge = self.incoming.set_extension(receiver, arc, extension)?;
         self.outgoing.set_extension(edge.node, arc, extension)
     }
+}
+
+/// Returns the reach of an edge from the first of `nodes` to the second.
+fn find_reach(roles: GroupRoles, properties: &[NodeProperties], nodes: [NodeIndex; 2]) -> Reach {
+    let [sender, receiver] = nodes.map(|node| properties[node as usize].group as usize);
+    if roles.is_deferred(sender, receiver) { Reach::Deferred } else { Reach::Immediate }
 }

@@ -28,6 +28,8 @@ mod compile;
 mod difference;
 mod external;
 mod graph;
+mod lane_codec;
+mod lane_hashes;
 mod merge;
 mod model;
 mod parallel_links;

@@ -98,7 +98,7 @@ impl<'a> ParallelRun<'a> {
 
     fn converge_block(&self, block: &mut Block, class_ids: &[ClassId]) {
         block.load_classes(self.model, self.graph, self.classes, class_ids);
-        block.converge(self.model, self.graph);
+        block.converge_in_phases(self.model, self.graph);
     }
 
     /// If `is_rechecked`, the reference evaluator audits the first class too.

@@ -3,14 +3,15 @@
 use super::kernel::{Kernel, Variant, dispatch_kernel};
 use super::{Block, SlotLanes};
 use crate::Model;
-use crate::adjacency::Adjacency;
+use crate::adjacency::{Adjacency, Reach};
 use crate::compile::Layout;
 use crate::graph::{Graph, NodeIndex};
-use crate::simd::{LaneMask, Simd, Word, dispatch_simd, iterate_lanes};
+use crate::lane_codec::{decode_word, encode_word};
+use crate::lane_hashes::LaneHashes;
+use crate::simd::{LaneMask, Simd, Word, iterate_lanes, with_simd};
 use crate::table::PROHIBITED_SLOT;
 use crate::varint::{read_varint, write_varint};
 use bytes::{Buf, BufMut};
-use std::ops::Range;
 
 /// Returns true if the weight in `lane` of `left` ranks strictly before that of `right`, whatever their slots.
 #[inline]
@@ -23,26 +24,51 @@ pub(crate) fn ranks_before(layout: &Layout, left: &[Word], right: &[Word], lane:
 }
 
 impl Block {
-    /// Returns those of `lanes` of `node` that the policy lets pass over one of the edges `indexes` of `arcs`. The `node`
-    /// of such an edge is the slot of its reverse arc, because a route is of no use to its own next hop.
+    /// Returns the lanes of `node` that the policy lets pass over an edge of `export` in `arcs`, among the `lanes` for that
+    /// edge's [`Reach`]. The `node` of such an edge is the slot of its reverse arc, because a route is of no use to its own
+    /// next hop.
     pub(crate) fn find_exported_lanes(
         &mut self,
         (model, graph): (&Model, &Graph),
-        (arcs, indexes): (&Adjacency, Range<usize>),
+        (arcs, export): (&Adjacency, NodeIndex),
         node: NodeIndex,
-        lanes: LaneMask,
+        lanes: [LaneMask; 2],
     ) -> LaneMask {
-        let (routed, state) = (self.restore_node(model, graph, node, lanes), &mut self.state);
+        let (state, first_deferred) = (&mut self.state, arcs.get_part(export, Reach::Deferred).start);
         dispatch_kernel!(self, model, graph, |kernel| {
+            if let Some(overlay) = &mut state.overlay {
+                kernel.make_resident(overlay, (&mut state.routes, &mut state.scratch), node, lanes[0] | lanes[1]);
+            }
             let (source, mut exported) = (kernel.get_row(&state.routes, node), 0);
-            for index in indexes {
-                let lanes = routed & !exported & !kernel.find_slot_lanes(source, arcs.edges[index].node);
+            let routed = kernel.find_routed_lanes(source);
+            for index in arcs.get_range(export) {
+                let lanes = lanes[usize::from(index >= first_deferred)] & routed & !exported;
+                let lanes = lanes & !kernel.find_slot_lanes(source, arcs.edges[index].node);
                 if lanes != 0 {
                     exported |= kernel.extend(arcs, index, source, lanes, &mut state.scratch).lanes;
                 }
             }
             exported
         })
+    }
+
+    /// Returns the routed lanes of `node`, and those that the policy lets pass over each of its outgoing edges.
+    pub(crate) fn list_offered_lanes(
+        &mut self,
+        (model, graph): (&Model, &Graph),
+        node: NodeIndex,
+    ) -> (LaneMask, Vec<LaneMask>) {
+        let (state, indexes) = (&mut self.state, graph.outgoing.get_range(node));
+        let mut offers = Vec::with_capacity(indexes.len());
+        let routed = dispatch_kernel!(self, model, graph, |kernel| {
+            let source = kernel.get_row(&state.routes, node);
+            let routed = kernel.find_routed_lanes(source);
+            kernel.for_each_offer((node, indexes), source, routed, &mut state.scratch, |_, _, offer| {
+                offers.push(offer.lanes)
+            });
+            routed
+        });
+        (routed, offers)
     }
 
     /// Appends the selections of the hosted `node` in `lanes`, except the prohibited ones.
@@ -59,24 +85,11 @@ impl Block {
             overlay.table.list_slots(graph.routers[node as usize], lanes & !resident, slots);
         }
         let keys = &self.get_routes(model, node)[model.layout.key_word_count - 1];
-        self.for_each_value(keys, model.layout.slot_mask, resident, |slot, lanes| {
-            slots.extend((slot as u32 != PROHIBITED_SLOT).then_some((slot as u32, lanes)));
-        });
-    }
-
-    /// Calls `visit` with each distinct value of `word & bit_mask` in `lanes`, and the lanes that have it.
-    #[inline(always)]
-    fn for_each_value(&self, word: &Word, bit_mask: u64, mut lanes: LaneMask, mut visit: impl FnMut(u64, LaneMask)) {
-        dispatch_simd!(self.instruction_set, |simd| simd.vectorize(
-            #[inline(always)]
-            || {
-                while let Some(value) = word.0.get(lanes.trailing_zeros() as usize) {
-                    let matching = lanes & simd.match_bits(word, bit_mask, value & bit_mask);
-                    visit(value & bit_mask, matching);
-                    lanes &= !matching;
-                }
+        with_simd!(|simd| simd.for_each_value(keys, model.layout.slot_mask, resident, |slot, lanes| {
+            if slot as u32 != PROHIBITED_SLOT {
+                slots.push((slot as u32, lanes));
             }
-        ))
+        }));
     }
 
     /// Returns those of the `routed` lanes in which the remote `node` has the weights of `row`, and those in which it has
@@ -119,17 +132,28 @@ impl Block {
     pub(crate) fn encode_weights(&self, model: &Model, node: NodeIndex, lanes: LaneMask, bytes: &mut Vec<u8>) {
         let (layout, row) = (&model.layout, self.get_routes(model, node));
         for (index, word) in row.iter().enumerate() {
-            let slot_mask = if index + 1 == layout.key_word_count { layout.slot_mask } else { 0 };
-            let sets = layout.dynamic_sets.iter().filter(|bits| bits.word == index);
-            encode_word(word, sets.fold(!slot_mask, |bit_mask, bits| bit_mask & !bits.mask), lanes, bytes);
+            encode_word(word, get_portable_bits(layout, index), lanes, bytes);
         }
         for bits in &layout.dynamic_sets {
             let sets = self.inputs.lock_sets();
-            self.for_each_value(&row[bits.word], bits.mask, lanes, |_, lanes| {
-                let members = sets.export_set(bits.read_lane(row, lanes.trailing_zeros() as usize) as u32);
+            with_simd!(|simd| simd.for_each_value(&row[bits.word], bits.mask, lanes, |value, lanes| {
+                let members = sets.export_set((value >> bits.shift()) as u32);
                 bytes.put_u32_le(lanes);
                 [members.len() as u32].iter().chain(&members).for_each(|&value| write_varint(bytes, value));
-            });
+            }));
+        }
+    }
+
+    /// Adds to `hashes` what `encode_weights` sends.
+    pub(crate) fn hash_weights(&self, model: &Model, node: NodeIndex, lanes: LaneMask, hashes: &mut LaneHashes) {
+        let (layout, row) = (&model.layout, self.get_routes(model, node));
+        for (index, word) in row.iter().enumerate() {
+            hashes.add_word(word, get_portable_bits(layout, index));
+        }
+        for bits in &layout.dynamic_sets {
+            let (sets, mut word) = (self.inputs.lock_sets(), row[bits.word]);
+            iterate_lanes(lanes).for_each(|lane| word.0[lane] = sets.hash_set(bits.read_lane(row, lane) as u32));
+            hashes.add_word(&word, u64::MAX);
         }
     }
 
@@ -167,39 +191,9 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     }
 }
 
-/// Appends `word & bit_mask` of the first of `lanes`. For the other lanes it appends only the bytes in which some differ.
-#[inline]
-fn encode_word(word: &Word, bit_mask: u64, lanes: LaneMask, bytes: &mut Vec<u8>) {
-    let (first, others) = (word.0[lanes.trailing_zeros() as usize], lanes & (lanes - 1));
-    bytes.extend_from_slice(&(first & bit_mask).to_le_bytes());
-    if others == 0 {
-        return;
-    }
-    let differing_bits = iterate_lanes(others).fold(0, |bits, lane| bits | word.0[lane] ^ first) & bit_mask;
-    let Some(highest_bit) = differing_bits.checked_ilog2() else { return bytes.push(0) };
-    let offset = differing_bits.trailing_zeros() / 8;
-    let (width, mut buffer, mut length) = (highest_bit / 8 + 1 - offset, [0; size_of::<Word>()], 0);
-    for lane in iterate_lanes(others) {
-        buffer[length..][..8].copy_from_slice(&(((word.0[lane] ^ first) & bit_mask) >> (8 * offset)).to_le_bytes());
-        length += width as usize;
-    }
-    bytes.push((width << 3 | offset) as u8);
-    bytes.extend_from_slice(&buffer[..length]);
-}
-
-#[inline]
-fn decode_word(bytes: &mut &[u8], lanes: LaneMask, word: &mut Word) -> Option<()> {
-    let (first, others) = (bytes.try_get_u64_le().ok()?, lanes & (lanes - 1));
-    word.0.fill(first);
-    let format = if others == 0 { 0 } else { usize::from(*bytes.split_off_first()?) };
-    let (width, offset) = (format >> 3, format & 7);
-    if width > 0 {
-        let bit_mask = u64::MAX >> 64usize.checked_sub(8 * width)?;
-        let (mut buffer, length) = ([0; size_of::<Word>()], width * others.count_ones() as usize);
-        buffer[..length].copy_from_slice(bytes.split_off(..length)?);
-        for (index, lane) in iterate_lanes(others).enumerate() {
-            word.0[lane] ^= (u64::from_le_bytes(*buffer[index * width..].first_chunk()?) & bit_mask) << (8 * offset);
-        }
-    }
-    Some(())
+/// Returns the bits of word `index` that mean the same in every shard.
+fn get_portable_bits(layout: &Layout, index: usize) -> u64 {
+    let slot_mask = if index + 1 == layout.key_word_count { layout.slot_mask } else { 0 };
+    let sets = layout.dynamic_sets.iter().filter(|bits| bits.word == index);
+    sets.fold(!slot_mask, |bit_mask, bits| bit_mask & !bits.mask)
 }

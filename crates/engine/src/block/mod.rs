@@ -28,6 +28,7 @@ pub(crate) use repair::{Candidate, OutdatedTable};
 
 use crate::compile::PROHIBITED_KEY;
 use crate::graph::{Graph, NodeIndex};
+use crate::schedule::{LAST_PHASE, Phase};
 use crate::simd::{InstructionSet, LANE_COUNT, LaneMask, Word};
 use crate::{ClassId, Classes, Model};
 use inputs::Inputs;
@@ -51,13 +52,11 @@ struct State {
     /// The row being extended, the result of its steps, and the operand masks that they leave.
     scratch: Vec<Word>,
     worklist: Worklist,
-    /// The groups with an origin, if the block started empty. They settle before the transit group.
-    origin_groups: Vec<usize>,
     /// The routes that are yet to be advertised over the deferred edges.
     deferred_advertisements: NodeLanes,
-    /// See [`Block::limit_to_transit`].
-    is_limited: bool,
-    deferred_reselections: NodeLanes,
+    /// The deferred advertisements and the reselections that wait for a later phase.
+    postponed_advertisements: NodeLanes,
+    postponed_reselections: NodeLanes,
     /// For each node and [`Reach`](crate::graph::Reach), the lanes in which a neighbor may have selected its route.
     offered_lanes: Vec<[LaneMask; 2]>,
     /// The routes that are yet to be withdrawn.
@@ -76,7 +75,7 @@ impl State {
         self.changes.clear();
         self.offered_lanes.fill([offered_lanes; 2]);
         self.withdrawn_lanes.fill(0);
-        self.origin_groups.clear();
+        self.worklist.phase = LAST_PHASE;
         self.change_counts = LaneCounts::ZERO;
     }
 }
@@ -89,10 +88,9 @@ impl Block {
             routes: Vec::new(),
             scratch: vec![Word([0; LANE_COUNT]); 2 * model.layout.word_count + model.layout.key_word_count],
             worklist: Worklist::new(node_count),
-            origin_groups: Vec::new(),
             deferred_advertisements: NodeLanes::new(node_count),
-            is_limited: false,
-            deferred_reselections: NodeLanes::new(node_count),
+            postponed_advertisements: NodeLanes::new(node_count),
+            postponed_reselections: NodeLanes::new(node_count),
             offered_lanes: vec![[0; 2]; node_count],
             withdrawals: NodeLanes::new(node_count),
             withdrawn_lanes: vec![0; node_count],
@@ -112,11 +110,8 @@ impl Block {
         self.state.reset(0);
         self.state.overlay = None;
         self.load_inputs((model, graph), classes, class_ids, |state, node, lane| {
-            state.origin_groups.push(graph.properties[node as usize].group as usize);
             state.worklist.schedule_node(node).reselections |= 1 << lane;
         });
-        self.state.origin_groups.sort_unstable();
-        self.state.origin_groups.dedup();
     }
 
     pub(crate) fn classes(&self) -> &[ClassId] {
@@ -154,13 +149,23 @@ impl Block {
         }
     }
 
-    /// While `is_limited`, `converge` settles only the transit group: no route crosses a deferred edge, and the other
-    /// routers do not replace the routes that have been withdrawn from them.
-    pub(crate) fn limit_to_transit(&mut self, is_limited: bool) {
-        self.state.is_limited = is_limited;
-        while !is_limited && let Some((node, lanes)) = self.state.deferred_reselections.pop() {
-            self.request_reselection(node, lanes);
-        }
+    /// Limits `converge` to `phase`. A block is loaded in the last one.
+    pub(crate) fn enter_phase(&mut self, graph: &Graph, phase: Phase) {
+        let State { worklist, postponed_advertisements, postponed_reselections, .. } = &mut self.state;
+        let get_phases = |node: NodeIndex| graph.properties[node as usize].phases;
+        worklist.phase = phase;
+        postponed_advertisements.extract_nodes(
+            |node| get_phases(node).deferred <= phase,
+            |node, lanes| worklist.schedule_node(node).deferred_advertisements |= lanes,
+        );
+        postponed_reselections.extract_nodes(
+            |node| get_phases(node).reselection <= phase,
+            |node, lanes| worklist.schedule_node(node).reselections |= lanes,
+        );
+    }
+
+    pub(crate) fn phase(&self) -> Phase {
+        self.state.worklist.phase
     }
 
     pub(crate) fn get_withdrawn_lanes(&self, node: NodeIndex) -> LaneMask {

@@ -6,6 +6,7 @@ use super::{Block, State};
 use crate::Model;
 use crate::adjacency::Reach;
 use crate::graph::{Graph, NodeIndex};
+use crate::schedule::{ASCENT_PHASE, LAST_PHASE, TRANSIT_PHASE};
 use crate::simd::{LaneMask, Simd, Word};
 use std::ops::Range;
 
@@ -13,8 +14,16 @@ impl Block {
     /// Runs the protocol until no hosted router has anything to send.
     pub(crate) fn converge(&mut self, model: &Model, graph: &Graph) {
         let state = &mut self.state;
-        state.worklist.rewind(graph, &state.origin_groups);
+        state.worklist.rewind(graph, state.worklist.phase <= TRANSIT_PHASE);
         dispatch_kernel!(self, model, graph, |kernel| kernel.converge(state));
+    }
+
+    /// Converges in each phase in turn, which is faster if most routes change.
+    pub(crate) fn converge_in_phases(&mut self, model: &Model, graph: &Graph) {
+        for phase in ASCENT_PHASE..=LAST_PHASE {
+            self.enter_phase(graph, phase);
+            self.converge(model, graph);
+        }
     }
 
     /// Runs the requested withdrawals now. The next `converge` replaces the routes.
@@ -28,16 +37,18 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     fn converge(self, state: &mut State) {
         self.spread_withdrawals(state);
         loop {
-            let (node, lanes, reach) = if let Some((node, tasks)) = state.worklist.pop_from_group(self.graph) {
+            let (node, lanes, reach) = if let Some((node, tasks)) = state.worklist.pop_from_group() {
                 let lanes = self.select_routes(state, node, tasks);
                 state.changes.insert(node, lanes);
                 if !self.graph.outgoing.get_part(node, Reach::Deferred).is_empty() {
-                    state.deferred_advertisements.insert(node, lanes);
+                    let queue = match self.graph.properties[node as usize].phases.deferred <= state.worklist.phase {
+                        true => &mut state.deferred_advertisements,
+                        false => &mut state.postponed_advertisements,
+                    };
+                    queue.insert(node, lanes | tasks.deferred_advertisements);
                 }
                 (node, lanes, Reach::Immediate)
-            } else if !state.is_limited
-                && let Some((node, lanes)) = state.deferred_advertisements.pop()
-            {
+            } else if let Some((node, lanes)) = state.deferred_advertisements.pop() {
                 (node, lanes & self.find_routed_lanes(self.get_row(&state.routes, node)), Reach::Deferred)
             } else if state.worklist.start_next_group(self.graph).is_some() {
                 metaroute_policy::poll_cancellation();
@@ -76,11 +87,11 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         while let Some((node, lanes)) = state.withdrawals.pop() {
             let lanes = self.prepare_node(state, node, lanes);
             self.withdraw(state, node, lanes);
-            let tasks = state.worklist.schedule_node(node);
+            let (phase, tasks) = (state.worklist.phase, state.worklist.schedule_node(node));
             tasks.worsened &= !lanes;
             tasks.advertisements &= !lanes;
-            if state.is_limited && self.graph.properties[node as usize].group as usize + 1 < self.graph.groups.len() {
-                state.deferred_reselections.insert(node, lanes);
+            if self.graph.properties[node as usize].phases.reselection > phase {
+                state.postponed_reselections.insert(node, lanes);
             } else {
                 tasks.reselections |= lanes;
             }

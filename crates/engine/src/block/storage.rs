@@ -81,7 +81,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
                 state.worklist.insert(node, self.accept_offer(row, &offer));
             }
         }
-        state.worklist.rewind(self.graph, &std::mem::take(&mut state.origin_groups));
+        state.worklist.rewind(self.graph, true);
         let (source, scratch) = state.scratch.split_at_mut(self.word_count());
         let outgoing = &self.graph.outgoing;
         while let Some((sender, tasks)) = state.worklist.pop(self.graph) {

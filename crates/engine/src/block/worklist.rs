@@ -1,8 +1,9 @@
 //! The routers that have something to do, in the order of the schedule.
 
 use crate::graph::{Graph, NodeIndex};
+use crate::schedule::{LAST_PHASE, Phase};
 use crate::simd::LaneMask;
-use std::{collections::VecDeque, ops::Range};
+use std::ops::Range;
 
 /// What one router has to do, in this order, when its turn comes.
 #[derive(Clone, Copy, Default)]
@@ -13,6 +14,8 @@ pub(super) struct Tasks {
     pub(super) reselections: LaneMask,
     /// Advertise the routes that have changed.
     pub(super) advertisements: LaneMask,
+    /// Advertise over the deferred edges the routes that have changed in an earlier phase.
+    pub(super) deferred_advertisements: LaneMask,
 }
 
 /// Empties one group of the schedule at a time, by sweeps in alternating directions.
@@ -20,9 +23,12 @@ pub(super) struct Worklist {
     tasks: Vec<Tasks>,
     /// One bit for each node.
     bitmap: Vec<u64>,
-    group: usize,
-    /// The groups that come next, before the others.
-    queued_groups: VecDeque<usize>,
+    /// Determines the groups that take turns. The others keep their tasks.
+    pub(super) phase: Phase,
+    /// The nodes of the current group.
+    group: Range<usize>,
+    /// Whether the groups take their turns in descending order, on the way to the transit group.
+    is_ascending: bool,
     /// The boundary between the nodes that the current sweep has passed and those that it has not.
     cursor: usize,
     is_forward: bool,
@@ -34,8 +40,9 @@ impl Worklist {
         Self {
             tasks: vec![Tasks::default(); node_count],
             bitmap,
-            group: 0,
-            queued_groups: VecDeque::new(),
+            phase: LAST_PHASE,
+            group: 0..0,
+            is_ascending: false,
             cursor: 0,
             is_forward: false,
         }
@@ -59,22 +66,27 @@ impl Worklist {
         &mut self.tasks[node as usize]
     }
 
-    /// Makes the next `pop` start with `first_groups` and then the transit group, whatever came before.
-    pub(super) fn rewind(&mut self, graph: &Graph, first_groups: &[usize]) {
-        let mut groups = first_groups.iter().copied().chain([graph.groups.len() - 1]);
-        self.start_backward_sweep(graph, groups.next().expect("there is a transit group"));
-        self.queued_groups = groups.collect();
+    /// Makes the next `pop` start with the transit group. If `is_ascending`, each other group has one turn before it.
+    pub(super) fn rewind(&mut self, graph: &Graph, is_ascending: bool) {
+        let transit = graph.groups[graph.groups.len() - 1].clone();
+        let is_skipped = is_ascending || transit.is_empty() || !self.is_active(graph, transit.start);
+        self.is_ascending = is_ascending;
+        self.start_backward_sweep(if is_skipped { transit.start..transit.start } else { transit });
     }
 
     /// Routes first travel from their origins toward the center, which is at the start of a group.
-    fn start_backward_sweep(&mut self, graph: &Graph, group: usize) {
-        (self.group, self.cursor, self.is_forward) = (group, graph.groups[group].end, false);
+    fn start_backward_sweep(&mut self, group: Range<usize>) {
+        (self.cursor, self.group, self.is_forward) = (group.end, group, false);
+    }
+
+    fn is_active(&self, graph: &Graph, node: usize) -> bool {
+        graph.properties[node].phases.takes_turns_in(self.phase)
     }
 
     #[inline(always)]
     pub(super) fn pop(&mut self, graph: &Graph) -> Option<(NodeIndex, Tasks)> {
         loop {
-            match self.pop_from_group(graph) {
+            match self.pop_from_group() {
                 None => self.start_next_group(graph)?,
                 entry => return entry,
             }
@@ -82,8 +94,8 @@ impl Worklist {
     }
 
     #[inline(always)]
-    pub(super) fn pop_from_group(&mut self, graph: &Graph) -> Option<(NodeIndex, Tasks)> {
-        let group = &graph.groups[self.group];
+    pub(super) fn pop_from_group(&mut self) -> Option<(NodeIndex, Tasks)> {
+        let group = self.group.clone();
         loop {
             let node = match self.is_forward {
                 true => self.find_first(self.cursor, group.end),
@@ -101,16 +113,24 @@ impl Worklist {
         }
     }
 
-    /// Moves to the next group that is queued or has work. Returns `None` if there is none.
+    /// Moves to the next group that has work in this phase, or to the transit group. Returns `None` if there is none.
     pub(super) fn start_next_group(&mut self, graph: &Graph) -> Option<()> {
-        if let Some(group) = self.queued_groups.pop_front() {
-            self.start_backward_sweep(graph, group);
+        let get_group = |node: usize| graph.groups[graph.properties[node].group as usize].clone();
+        let is_active = |&node: &usize| self.is_active(graph, node);
+        if self.is_ascending {
+            let find_previous = |&node: &usize| self.find_last(0, get_group(node).start);
+            match std::iter::successors(self.find_last(0, self.group.start), find_previous).find(is_active) {
+                Some(node) => self.start_backward_sweep(get_group(node)),
+                None => self.rewind(graph, false),
+            }
             return Some(());
         }
-        let group = &graph.groups[self.group];
-        self.cursor = self.find_first(group.end, self.tasks.len()).or_else(|| self.find_first(0, group.start))?;
-        self.group = graph.properties[self.cursor].group as usize;
-        self.is_forward = true;
+        let find_active = |start| {
+            let find_next = |&node: &usize| self.find_first(get_group(node).end, self.tasks.len());
+            std::iter::successors(self.find_first(start, self.tasks.len()), find_next).find(is_active)
+        };
+        self.cursor = find_active(self.group.end).or_else(|| find_active(0))?;
+        (self.group, self.is_forward) = (get_group(self.cursor), true);
         Some(())
     }
 
@@ -185,6 +205,18 @@ impl NodeLanes {
     pub(crate) fn iter(&self) -> impl Iterator<Item = (NodeIndex, LaneMask)> {
         let nodes = self.indexes.clone().map(|index| self.nodes[index & (self.nodes.len() - 1)]);
         nodes.map(|node| (node, self.lanes[node as usize]))
+    }
+
+    /// Removes the nodes that `is_extracted`, and passes each to `visit` with its lanes.
+    pub(super) fn extract_nodes(
+        &mut self,
+        is_extracted: impl Fn(NodeIndex) -> bool,
+        mut visit: impl FnMut(NodeIndex, LaneMask),
+    ) {
+        for _ in self.indexes.clone() {
+            let (node, lanes) = self.pop().expect("the queue has a node for each index");
+            if is_extracted(node) { visit(node, lanes) } else { self.insert(node, lanes) }
+        }
     }
 
     pub(super) fn clear(&mut self) {

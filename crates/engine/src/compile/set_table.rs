@@ -76,6 +76,11 @@ impl SetTable {
         members
     }
 
+    /// Returns a hash of the members of `set` in their order, which is the same in every table.
+    pub(crate) fn hash_set(&self, set: SetId) -> u64 {
+        self.list_members(set).fold(0, |hash, member| crate::lane_hashes::mix_bits(hash ^ u64::from(member)))
+    }
+
     /// Returns the Bloom filter of those of `members` that are in some set.
     #[inline(always)]
     pub(crate) fn compute_filter(&self, members: &[MemberIndex]) -> u64 {

@@ -3,12 +3,14 @@
 use super::WorkerIndex;
 use super::border::Advertiser;
 use super::context::{Context, Pool};
-use super::message::hash_bytes;
+use super::exports::trace_hosted_paths;
 use super::open_block::OpenBlock;
 use super::path_hasher::PathHasher;
 use super::path_merger::PathMerger;
+use super::path_tracer::PathTracers;
 use super::sparse_masks::SparseMasks;
 use super::stored_block::{StoredBlock, StoredLane};
+use crate::lane_hashes::LaneHashes;
 use crate::simd::{LaneMask, iterate_lanes};
 use crate::table::Findings;
 use crate::{Totals, ViolationKind};
@@ -79,12 +81,16 @@ pub(super) type Checksums = Vec<[u64; 2]>;
 pub(super) struct Auditor {
     merger: PathMerger,
     hasher: PathHasher,
+    tracers: PathTracers,
 }
 
 impl Auditor {
     pub(super) fn with_pooled<T>(context: &Context, pool: &Pool<Self>, run: impl FnOnce(&mut Self) -> T) -> T {
-        let create_auditor =
-            || Self { merger: PathMerger::new(context), hasher: PathHasher::new(context.border().owners.len()) };
+        let create_auditor = || Self {
+            merger: PathMerger::new(context),
+            hasher: PathHasher::new(context.border().owners.len()),
+            tracers: PathTracers::default(),
+        };
         let mut auditor = pool.take_value().unwrap_or_else(create_auditor);
         let result = run(&mut auditor);
         pool.return_value(auditor);
@@ -117,15 +123,22 @@ impl Auditor {
                 scan: None.into(),
             })
         });
-        let (updated, mut bytes) = ([&open.exports.updated, &open.imports.updated], Vec::new());
-        let checksums = self.compute_checksums(context, open, |hasher, (direction, index), router, lanes| {
-            let lanes = lanes & updated[direction][index];
-            if lanes == 0 {
-                return 0;
-            }
-            bytes.clear();
-            open.block.encode_weights(model, graph.get_node(router), lanes, &mut bytes);
-            hash_bytes(hasher.hash_paths(&stored, router, lanes), &bytes)
+        let OpenBlock { block, imports, exports, .. } = open;
+        let list_updated = |[advertised, updated]: [&Vec<LaneMask>; 2]| {
+            izip!(advertised, updated).map(|(left, right)| left & right).collect_vec()
+        };
+        let updated =
+            [[&exports.advertised, &exports.updated], [&imports.advertised, &imports.updated]].map(list_updated);
+        self.tracers.reset(&context.border().hops);
+        let checksums = compute_checksums(context, [&updated[0], &updated[1]], |router, lanes| {
+            let mut hashes = LaneHashes::new(router);
+            block.hash_weights(model, graph.get_node(router), lanes, &mut hashes);
+            let paths = match context.border().find_import(router) {
+                Some(import) => imports.paths.get_row(import),
+                None => trace_hosted_paths(context, (block, imports), &mut self.tracers, (router, lanes)),
+            };
+            paths.iter().for_each(|word| hashes.add_word(word, u64::MAX));
+            hashes.sum_lanes(lanes)
         });
         (stored, checksums)
     }
@@ -144,32 +157,34 @@ impl Auditor {
         }
         let mut findings = open.block.audit(model, graph);
         audit_border(context, open, &mut findings);
+        self.hasher.clear();
+        let advertised = [&open.exports.advertised[..], &open.imports.advertised];
         (
             findings,
-            self.compute_checksums(context, open, |hasher, _, router, lanes| hasher.hash_paths(stored, router, lanes)),
+            compute_checksums(context, advertised, |router, lanes| self.hasher.hash_paths(stored, router, lanes)),
         )
     }
+}
 
-    /// Calls `hash_routes` with the direction and the index of each export and import, and with its advertised routes.
-    fn compute_checksums(
-        &mut self,
-        context: &Context,
-        open: &OpenBlock,
-        mut hash_routes: impl FnMut(&mut PathHasher, (usize, usize), RouterId, LaneMask) -> u64,
-    ) -> Checksums {
-        let (border, mut checksums) = (context.border(), vec![[0u64; 2]; context.border().peers.len()]);
-        self.hasher.clear();
-        let directions = [(&border.exports, &open.exports.advertised), (&border.imports, &open.imports.advertised)];
-        for (direction, (advertisers, advertised)) in directions.into_iter().enumerate() {
-            for (index, &Advertiser { router, peer }, &lanes) in izip!(0.., advertisers, advertised) {
-                if lanes != 0 {
-                    let checksum = &mut checksums[peer][direction];
-                    *checksum = checksum.wrapping_add(hash_routes(&mut self.hasher, (direction, index), router, lanes));
-                }
+/// Sums `hash_routes` over the `lanes` of each export and those of each import.
+pub(super) fn compute_checksums(
+    context: &Context,
+    lanes: [&[LaneMask]; 2],
+    mut hash_routes: impl FnMut(RouterId, LaneMask) -> u64,
+) -> Checksums {
+    let (border, mut checksums) = (context.border(), vec![[0u64; 2]; context.border().peers.len()]);
+    // The next peer of a router probably gets the same lanes.
+    let (mut last_routes, mut hash) = (None, 0);
+    for (direction, advertisers, lanes) in izip!(0.., [&border.exports, &border.imports], lanes) {
+        for (&Advertiser { router, peer }, &lanes) in advertisers.iter().zip(lanes).filter(|&(_, &lanes)| lanes != 0) {
+            if last_routes.replace((router, lanes)) != last_routes {
+                hash = hash_routes(router, lanes);
             }
+            let checksum: &mut u64 = &mut checksums[peer][direction];
+            *checksum = checksum.wrapping_add(hash);
         }
-        checksums
     }
+    checksums
 }
 
 /// Returns the findings of `previous`, updated by the audit of what differs from it.
@@ -196,7 +211,7 @@ fn audit_border(
     let (graph, border) = (&context.graph, context.border());
     for (export, &Advertiser { router, .. }) in border.exports.iter().enumerate() {
         let lanes = block.used_lanes() & block.get_resident_lanes(graph.get_node(router));
-        let exported = context.find_exported_lanes(block, export, lanes);
+        let exported = context.find_exported_lanes(block, export, [lanes; 2]);
         record_violations(findings, router, exported ^ exports.advertised[export] & lanes);
     }
     for (&Advertiser { router, .. }, advertised) in border.imports.iter().zip(&imports.advertised) {

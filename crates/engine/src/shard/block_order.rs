@@ -4,7 +4,7 @@
 //! filled in *segments*, whose boundaries depend on their content, so a new class shifts only the lanes of its segment.
 
 use super::WorkerIndex;
-use super::message::mix_bits;
+use crate::lane_hashes::mix_bits;
 use crate::{ClassId, Classes, LANE_COUNT};
 use itertools::Itertools;
 use metaroute_network::{DestinationId, Network};

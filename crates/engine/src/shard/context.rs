@@ -8,6 +8,7 @@ use crate::adjacency::{Adjacency, Edge, Reach};
 use crate::block::Block;
 use crate::compile::Extensions;
 use crate::graph::{Graph, NodeIndex};
+use crate::schedule::Phase;
 use crate::simd::LaneMask;
 use crate::table::FIRST_ARC_SLOT;
 use std::sync::{Arc, Mutex};
@@ -19,8 +20,8 @@ pub(super) struct Context {
     pub(super) graph: Graph,
     /// By peer of the border.
     pub(super) is_connected: Arc<[bool]>,
-    /// By export: whether it leads only from a transit router to others that are not.
-    pub(super) is_export_deferred: Vec<bool>,
+    /// By export: the first phase in which its deferred arcs carry routes.
+    pub(super) export_phases: Vec<Phase>,
     /// The usable arcs of each export, as [`Block::find_exported_lanes`] takes them.
     export_arcs: Adjacency,
 }
@@ -30,9 +31,8 @@ impl Context {
         let (model, border, network) = (&*setup.model, &*setup.border, setup.model.network());
         let is_cut = |arc| missing_sessions.contains_arc(network, &border.owners, arc);
         let graph = Graph::new_partial(model, &setup.schedule, |router| border.hops.get_hop(router).is_hosted, is_cut);
-        let (mut edges, mut is_export_deferred) = (Vec::new(), vec![true; border.exports.len()]);
-        let is_transit =
-            |router| graph.properties[graph.get_node(router) as usize].group as usize + 1 == graph.groups.len();
+        let get_phase = |export: &Advertiser| graph.properties[graph.get_node(export.router) as usize].phases.deferred;
+        let (mut edges, export_phases) = (Vec::new(), border.exports.iter().map(get_phase).collect());
         for &router in &graph.format.routers {
             for (slot, arc) in (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(router).iter().map(|arc| arc ^ 1)) {
                 let extension = model.get_extension(arc);
@@ -41,11 +41,10 @@ impl Context {
                     && extension != Extensions::CLOSED
                     && !is_cut(arc)
                 {
-                    is_export_deferred[export] &= is_transit(router) && !is_transit(network.get_receiver(arc));
                     let last_operand = model.get_operands(arc)[model.layout.key_word_count - 1];
                     edges.push((
                         export as NodeIndex,
-                        Reach::Immediate,
+                        graph.get_reach(graph.get_node(router), graph.get_node(network.get_receiver(arc))),
                         Edge { node: slot, extension, last_operand },
                         arc,
                     ));
@@ -54,7 +53,7 @@ impl Context {
         }
         let export_arcs = Adjacency::new(model, border.exports.len(), edges.into_iter(), false);
         let is_connected = missing_sessions.list_connected(border);
-        Self { setup, missing_sessions, graph, is_connected, is_export_deferred, export_arcs }
+        Self { setup, missing_sessions, graph, is_connected, export_phases, export_arcs }
     }
 
     pub(super) fn model(&self) -> &Model {
@@ -76,15 +75,20 @@ impl Context {
         masks
     }
 
-    /// Returns those of `lanes` in which the policy lets the route of `export` pass to a router of its peer.
     #[inline]
-    pub(super) fn find_exported_lanes(&self, block: &mut Block, export: usize, lanes: LaneMask) -> LaneMask {
-        let indexes = self.export_arcs.get_range(export as NodeIndex);
-        if lanes == 0 || indexes.is_empty() {
+    pub(super) fn has_immediate_arc(&self, export: usize) -> bool {
+        !self.export_arcs.get_part(export as NodeIndex, Reach::Immediate).is_empty()
+    }
+
+    /// Returns the lanes in which the policy lets the route of `export` pass to a router of its peer, among the `lanes` for
+    /// the [`Reach`] of each arc.
+    #[inline]
+    pub(super) fn find_exported_lanes(&self, block: &mut Block, export: usize, lanes: [LaneMask; 2]) -> LaneMask {
+        if lanes == [0; 2] || self.export_arcs.get_range(export as NodeIndex).is_empty() {
             return 0;
         }
         let node = self.graph.get_node(self.border().exports[export].router);
-        block.find_exported_lanes((self.model(), &self.graph), (&self.export_arcs, indexes), node, lanes)
+        block.find_exported_lanes((self.model(), &self.graph), (&self.export_arcs, export as NodeIndex), node, lanes)
     }
 }
 

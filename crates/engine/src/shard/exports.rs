@@ -1,13 +1,16 @@
-//! The advertisements that an open block sends. A peer gets only the routes that the policy lets pass to one of its routers.
+//! The advertisements that an open block has sent, and those that it has yet to send.
 
 use super::border::Advertiser;
 use super::context::Context;
 use super::imports::Imports;
-use super::message::UpdateHeader;
-use super::path::{Hop, PathTracer, write_path};
+use super::message::{UpdateHeader, Updates, encode_paths};
+use super::path::Hop;
+use super::path_rows::PathRows;
+use super::path_tracer::PathTracers;
 use super::stored_block::StoredBlock;
 use crate::block::Block;
-use crate::simd::{LaneMask, iterate_lanes};
+use crate::schedule::Phase;
+use crate::simd::{LaneMask, with_simd};
 use metaroute_network::RouterId;
 
 /// Each vector of masks has an entry for each export of the border.
@@ -17,8 +20,9 @@ pub(super) struct Exports {
     /// The lanes that an update has named since the block was opened.
     pub(super) updated: Vec<LaneMask>,
     /// The lanes in which the peer may have something else than it should.
-    pub(super) outdated: Vec<LaneMask>,
-    tracer: PathTracer,
+    outdated: Vec<LaneMask>,
+    /// The exports that the next step examines. An outdated one that is not among them waits for a later phase.
+    pending: Vec<u32>,
 }
 
 impl Exports {
@@ -27,65 +31,90 @@ impl Exports {
         let exports = &context.border().exports;
         self.advertised = context.unpack_advertised(exports, stored.map(|stored| &stored.exported));
         (self.updated, self.outdated) = (vec![0; exports.len()], vec![0; exports.len()]);
+        self.pending.clear();
     }
 
-    /// Returns the updates for each peer.
+    #[inline]
+    pub(super) fn mark_outdated(&mut self, export: usize, lanes: LaneMask) {
+        self.outdated[export] |= lanes;
+        self.pending.push(export as u32);
+    }
+
+    /// Makes the next step examine the exports that have waited for `phase`.
+    pub(super) fn enter_phase(&mut self, context: &Context, phase: Phase) {
+        let exports = (0..).zip(self.outdated.iter().zip(&context.export_phases));
+        self.pending
+            .extend(exports.filter(|&(_, (&lanes, &first))| lanes != 0 && first <= phase).map(|(export, _)| export));
+    }
+
     pub(super) fn send_updates(
         &mut self,
         context: &Context,
-        phase: usize,
-        block: &mut Block,
-        imports: &mut Imports,
-    ) -> Vec<Vec<u8>> {
-        let mut updates = vec![Vec::new(); context.border().peers.len()];
-        // The next peer of a router probably gets the same advertisements.
-        let (mut cache_key, mut cache) = ((0, 0), Vec::new());
-        for (export, &Advertiser { router, peer }) in context.border().exports.iter().enumerate() {
-            let outdated = self.outdated[export];
-            if outdated == 0 || phase == 0 && context.is_export_deferred[export] {
-                continue;
-            }
-            self.outdated[export] = 0;
-            let offered = context.find_exported_lanes(block, export, outdated);
-            let withdrawn = self.advertised[export] & outdated & !offered;
+        (block, imports): (&mut Block, &mut Imports),
+        tracers: &mut PathTracers,
+    ) -> Updates {
+        let (mut updates, mut last_header) = (Updates::default(), None);
+        self.pending.sort_unstable();
+        self.pending.dedup();
+        for export in self.pending.drain(..).map(|export| export as usize) {
+            let (outdated, advertised) = (self.outdated[export], self.advertised[export]);
+            // Before the phase of the deferred arcs, a new route is sent only if it passes another arc.
+            let decided = match block.phase() >= context.export_phases[export] {
+                true => outdated,
+                false if context.has_immediate_arc(export) => outdated & advertised,
+                false => continue,
+            };
+            let offered = context.find_exported_lanes(block, export, [outdated, decided]);
+            let withdrawn = advertised & decided & !offered;
+            self.outdated[export] &= !(decided | offered);
             if withdrawn | offered == 0 {
                 continue;
             }
-            self.advertised[export] = self.advertised[export] & !withdrawn | offered;
+            self.advertised[export] = advertised & !withdrawn | offered;
             self.updated[export] |= withdrawn | offered;
-            UpdateHeader { router, withdrawn, offered }.encode(&mut updates[peer]);
-            if offered != 0 {
-                if std::mem::replace(&mut cache_key, (router, offered)) != cache_key {
-                    cache.clear();
-                    self.encode_advertisements(context, (block, imports), cache_key, &mut cache);
-                }
-                updates[peer].extend_from_slice(&cache);
+            let Advertiser { router, peer } = context.border().exports[export];
+            let header = UpdateHeader { router, withdrawn, offered };
+            if last_header.replace(header) == Some(header) {
+                updates.repeat_update(peer);
+                continue;
             }
+            updates.push_update(peer, |bytes| {
+                header.encode(bytes);
+                if offered != 0 {
+                    encode_advertisements(context, (block, imports), tracers, (router, offered), bytes);
+                }
+            });
         }
         updates
     }
+}
 
-    /// A path is the chain of hosted next hops, then the path that the first remote one has advertised.
-    fn encode_advertisements(
-        &mut self,
-        context: &Context,
-        (block, imports): (&Block, &mut Imports),
-        (router, lanes): (RouterId, LaneMask),
-        bytes: &mut Vec<u8>,
-    ) {
-        let (model, graph, border) = (context.model(), &context.graph, context.border());
-        block.encode_weights(model, graph.get_node(router), lanes, bytes);
-        let list_slots = |hop: Hop, lanes, slots: &mut _| {
-            if hop.is_hosted {
-                block.list_slots((model, graph), graph.get_node(hop.router), lanes, slots);
-            }
-        };
-        self.tracer.trace_paths(&border.hops, (router, lanes), list_slots, |last, lanes, hosted_hops| {
-            bytes.extend_from_slice(&lanes.to_le_bytes());
-            write_path(bytes, hosted_hops);
-            let import = border.find_import(last.router).inspect(|&import| imports.restore_paths(import, lanes));
-            iterate_lanes(lanes)
-                .for_each(|lane| write_path(bytes, import.map_or(&[], |import| imports.get_path(import, lane))));
-        });
-    }
+fn encode_advertisements(
+    context: &Context,
+    (block, imports): (&Block, &mut Imports),
+    tracers: &mut PathTracers,
+    (router, lanes): (RouterId, LaneMask),
+    bytes: &mut Vec<u8>,
+) {
+    block.encode_weights(context.model(), context.graph.get_node(router), lanes, bytes);
+    encode_paths(trace_hosted_paths(context, (block, imports), tracers, (router, lanes)), lanes, bytes);
+}
+
+/// Returns the paths in `lanes` of the hosted `router`: the chain of hosted next hops, then the path that the first remote
+/// one has advertised.
+pub(super) fn trace_hosted_paths<'a>(
+    context: &Context,
+    (block, imports): (&Block, &mut Imports),
+    PathTracers { current, stored }: &'a mut PathTracers,
+    (router, lanes): (RouterId, LaneMask),
+) -> &'a [crate::simd::Word] {
+    let (model, graph, border) = (context.model(), &context.graph, context.border());
+    current.trace_paths(&border.hops, (router, lanes), |hop: Hop, lanes, slots, paths: &mut PathRows| {
+        if hop.is_hosted {
+            block.list_slots((model, graph), graph.get_node(hop.router), lanes, slots);
+        } else if let Some(import) = border.find_import(hop.router) {
+            let row = imports.load_paths(stored, import, lanes);
+            with_simd!(|simd| paths.copy_lanes(simd, hop.router as usize, lanes, row));
+        }
+    })
 }

@@ -1,13 +1,13 @@
 //! The advertisements that an open block has received.
 
 use super::context::Context;
-use super::message::UpdateHeader;
-use super::path::{Hop, PathArena, PathId, PathTracer, read_path};
+use super::message::{UpdateHeader, decode_paths};
+use super::path::Hop;
+use super::path_rows::{PathRows, RowBuffer, compare_paths};
+use super::path_tracer::PathTracer;
 use super::stored_block::StoredBlock;
-use crate::LANE_COUNT;
 use crate::block::{Block, NO_ROUTES, SlotTable};
-use crate::simd::{LaneMask, Word, iterate_lanes};
-use bytes::Buf;
+use crate::simd::{LaneMask, Word, with_simd};
 use std::sync::Arc;
 
 /// Each vector of masks or paths has an entry for each import of the border.
@@ -21,13 +21,11 @@ pub(super) struct Imports {
     /// The lanes that [`super::stale_paths`] has suspended, and those whose path it has found to have no hosted router.
     pub(super) suspended: Vec<LaneMask>,
     pub(super) external: Vec<LaneMask>,
-    /// The lanes of `paths` that are valid.
-    path_lanes: Vec<LaneMask>,
-    pub(super) paths: Vec<[PathId; LANE_COUNT]>,
-    arena: PathArena,
-    tracer: PathTracer,
-    /// The weights of the update in progress.
+    /// The paths that have been updated or restored.
+    pub(super) paths: PathRows,
+    /// The weights and the paths of the update in progress.
     row: Vec<Word>,
+    buffer: RowBuffer,
 }
 
 impl Imports {
@@ -36,60 +34,52 @@ impl Imports {
         let imports = &context.border().imports;
         self.stored = stored.cloned();
         self.advertised = context.unpack_advertised(imports, stored.map(|stored| &stored.imported));
-        [self.updated, self.suspended, self.external, self.path_lanes] = [(); 4].map(|()| vec![0; imports.len()]);
-        self.paths.resize(imports.len(), [0; LANE_COUNT]);
-        self.arena.clear();
+        [self.updated, self.suspended, self.external] = [(); 3].map(|()| vec![0; imports.len()]);
+        self.paths.reset(imports.len());
         self.row.resize(context.model().layout.word_count, NO_ROUTES);
     }
 
-    /// Returns a path that has been updated or restored.
+    /// Returns a row that has the paths in `lanes` of `import`, which must be advertised.
     #[inline]
-    pub(super) fn get_path(&self, import: usize, lane: usize) -> &[u8] {
-        self.arena.get_path(self.paths[import][lane])
-    }
-
-    /// Makes `get_path` valid for `lanes`, which must be advertised.
-    #[inline]
-    pub(super) fn restore_paths(&mut self, import: usize, lanes: LaneMask) {
-        let Self { stored: Some(stored), path_lanes, paths, arena, tracer, .. } = self else { return };
-        let missing = lanes & !path_lanes[import];
-        if missing != 0 {
-            path_lanes[import] |= missing;
-            let list_slots = |hop: Hop, lanes, slots: &mut _| stored.list_slots(hop.router, lanes, slots);
-            let start = (stored.border.imports[import].router, missing);
-            tracer.trace_paths(&stored.border.hops, start, list_slots, |_, lanes, path| {
-                let id = arena.insert_path(path, &[]);
-                iterate_lanes(lanes).for_each(|lane| paths[import][lane] = id);
-            });
+    pub(super) fn load_paths(&mut self, tracer: &mut PathTracer, import: usize, lanes: LaneMask) -> &[Word] {
+        let missing = lanes & !self.paths.get_lanes(import);
+        if let Some(stored) = self.stored.as_ref().filter(|_| missing != 0) {
+            let list_slots = |hop: Hop, lanes, slots: &mut _, _: &mut _| stored.list_slots(hop.router, lanes, slots);
+            let row =
+                tracer.trace_paths(&stored.border.hops, (stored.border.imports[import].router, missing), list_slots);
+            with_simd!(|simd| self.paths.copy_lanes(simd, import, missing, row));
         }
+        self.paths.get_row(import)
     }
 
-    /// Applies the first of the `updates` from `peer`, and removes it. Returns `None` if it is malformed.
+    /// Applies an `update` from `peer`. Returns `None` if it is malformed.
     pub(super) fn receive_update(
         &mut self,
         context: &Context,
-        block: &mut Block,
+        (block, tracer): (&mut Block, &mut PathTracer),
         peer: usize,
-        updates: &mut &[u8],
+        mut update: &[u8],
     ) -> Option<()> {
         let (model, graph, border) = (context.model(), &context.graph, context.border());
-        let UpdateHeader { router, withdrawn, offered } = UpdateHeader::decode(updates)?;
+        let UpdateHeader { router, withdrawn, offered } = UpdateHeader::decode(&mut update)?;
         let is_valid = |&import: &usize| border.imports[import].peer == peer && offered & !block.used_lanes() == 0;
         let import = border.find_import(router).filter(is_valid)?;
         let (node, named) = (graph.get_node(router), withdrawn | offered);
         let routed = block.restore_node(model, graph, node, named);
         let [mut repeated, mut worsened] = [0; 2];
         if offered != 0 {
-            block.decode_weights(model, updates, offered, &mut self.row)?;
+            block.decode_weights(model, &mut update, offered, &mut self.row)?;
             if offered & routed != 0 {
                 [repeated, worsened] = block.compare_routes((model, graph), node, offered & routed, &self.row);
-                self.restore_paths(import, repeated);
+                self.load_paths(tracer, import, repeated);
             }
-            let old_paths = self.paths[import];
-            self.decode_paths(import, offered, updates)?;
-            for lane in iterate_lanes(repeated) {
-                repeated ^= LaneMask::from(self.arena.get_path(old_paths[lane]) != self.get_path(import, lane)) << lane;
-            }
+            let paths = decode_paths(&mut update, offered, &mut self.buffer)?;
+            with_simd!(|simd| {
+                if repeated != 0 {
+                    repeated &= compare_paths(simd, self.paths.get_row(import), paths);
+                }
+                self.paths.copy_lanes(simd, import, offered, paths);
+            });
         }
         self.advertised[import] = self.advertised[import] & !withdrawn | offered;
         self.updated[import] |= named;
@@ -100,18 +90,6 @@ impl Imports {
             block.spread_withdrawals(model, graph);
         }
         block.import_routes((model, graph), node, offered & !repeated, &self.row);
-        Some(())
-    }
-
-    fn decode_paths(&mut self, import: usize, mut remaining: LaneMask, bytes: &mut &[u8]) -> Option<()> {
-        self.path_lanes[import] |= remaining;
-        while remaining != 0 {
-            let (lanes, shared_hops) = (bytes.try_get_u32_le().ok()?, read_path(bytes)?);
-            for lane in iterate_lanes(lanes & remaining) {
-                self.paths[import][lane] = self.arena.insert_path(shared_hops, read_path(bytes)?);
-            }
-            remaining &= !lanes;
-        }
-        Some(())
+        update.is_empty().then_some(())
     }
 }

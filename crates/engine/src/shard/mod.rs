@@ -23,6 +23,8 @@ mod open_block;
 mod path;
 mod path_hasher;
 mod path_merger;
+mod path_rows;
+mod path_tracer;
 mod plan;
 mod route_changes;
 mod run;

@@ -4,10 +4,13 @@ use super::UpdateError;
 use super::context::{Context, Pool};
 use super::exports::Exports;
 use super::imports::Imports;
+use super::message::Updates;
+use super::path_tracer::PathTracers;
 use super::seeds::Seeds;
 use super::stale_paths::StalePaths;
 use super::stored_block::StoredBlock;
 use crate::block::{Block, Candidate};
+use crate::schedule::{ASCENT_PHASE, Phase};
 use crate::simd::LaneMask;
 use itertools::Itertools;
 use std::sync::Arc;
@@ -18,13 +21,9 @@ pub(super) struct OpenBlock {
     pub(super) exports: Exports,
     /// The changed candidates of hosted routers.
     pub(super) candidates: Vec<Candidate>,
-    /// The phase of the last step.
-    pub(super) phase: usize,
     stale_paths: StalePaths,
     /// The lanes in which other shards may have routes of hosted routers that this block has never had.
     pub(super) unknown_lanes: LaneMask,
-    /// The peers whose first updates must arrive before any router selects.
-    awaited_peers: Vec<usize>,
 }
 
 impl OpenBlock {
@@ -37,19 +36,19 @@ impl OpenBlock {
     ) -> Box<Self> {
         let (model, graph, classes) = (context.model(), &context.graph, &context.setup.classes);
         let mut open = pool.take_value().unwrap_or_else(|| {
-            let (imports, exports, candidates, stale_paths, unknown_lanes, awaited_peers) = Default::default();
+            let (imports, exports, candidates, stale_paths, unknown_lanes) = Default::default();
             let block = Block::new(model, graph);
-            Box::new(Self { block, imports, exports, candidates, phase: 0, stale_paths, unknown_lanes, awaited_peers })
+            Box::new(Self { block, imports, exports, candidates, stale_paths, unknown_lanes })
         });
         let class_ids = context.setup.order.get_classes(index);
         match stored {
             Some(stored) => open.block.load_overlay((model, graph), (classes, class_ids), stored.clone(), u64::MAX),
             None => open.block.load_classes(model, graph, classes, class_ids),
         }
-        open.block.limit_to_transit(true);
+        open.block.enter_phase(graph, ASCENT_PHASE);
         open.imports.load_routes(context, stored);
         open.exports.load_routes(context, stored.map(Arc::as_ref));
-        (open.candidates, open.stale_paths, open.unknown_lanes, open.awaited_peers) = Default::default();
+        (open.candidates, open.stale_paths, open.unknown_lanes) = Default::default();
         open
     }
 
@@ -72,46 +71,37 @@ impl OpenBlock {
             }
         }
         seeds.reselections.iter().for_each(|&(node, lanes)| block.request_reselection(node, lanes));
-        seeds.exports.iter().for_each(|&(export, lanes)| exports.outdated[export] |= lanes);
+        seeds.exports.iter().for_each(|&(export, lanes)| exports.mark_outdated(export, lanes));
         self.candidates.clone_from(&seeds.candidates);
     }
 
     /// Makes the next step offer or withdraw every route to each peer that `is_unsynchronized`. Such a peer does the same.
     /// Until then its earlier advertisements stay in use, so those that it repeats change nothing.
-    pub(super) fn resynchronize_peers(
-        &mut self,
-        context: &Context,
-        is_unsynchronized: &[bool],
-        awaited_peers: Vec<usize>,
-    ) {
+    pub(super) fn resynchronize_peers(&mut self, context: &Context, is_unsynchronized: &[bool]) {
         let lanes = self.block.used_lanes();
         for export in context.border().exports.iter().positions(|export| is_unsynchronized[export.peer]) {
-            (self.exports.advertised[export], self.exports.outdated[export]) = (lanes, lanes);
+            self.exports.advertised[export] = lanes;
+            self.exports.mark_outdated(export, lanes);
         }
-        self.awaited_peers = awaited_peers;
     }
 
-    /// Applies `sections`, each given with its peer, converges, and returns the updates for each peer.
+    /// Applies `sections`, each given with its peer, converges, and returns the updates to send.
     pub(super) fn run_step(
         &mut self,
         context: &Context,
-        phase: usize,
+        (phase, tracers): (Phase, &mut PathTracers),
         sections: &[(usize, &[u8])],
-    ) -> Result<Vec<Vec<u8>>, UpdateError> {
-        let Self { block, imports, exports, stale_paths, unknown_lanes, awaited_peers, .. } = self;
+    ) -> Result<Updates, UpdateError> {
+        let Self { block, imports, exports, stale_paths, unknown_lanes, .. } = self;
         let (graph, border) = (&context.graph, context.border());
-        self.phase = phase;
-        block.limit_to_transit(phase == 0);
-        for &(peer, mut updates) in sections {
-            awaited_peers.retain(|&other| other != peer);
-            while !updates.is_empty() {
-                imports
-                    .receive_update(context, block, peer, &mut updates)
-                    .ok_or(UpdateError::Malformed(border.peers[peer]))?;
-            }
+        if block.phase() != phase {
+            block.enter_phase(graph, phase);
+            exports.enter_phase(context, phase);
         }
-        if !awaited_peers.is_empty() {
-            return Ok(Vec::new());
+        tracers.reset(&border.hops);
+        for &(peer, update) in sections {
+            let result = imports.receive_update(context, (block, &mut tracers.stored), peer, update);
+            result.ok_or(UpdateError::Malformed(border.peers[peer]))?;
         }
         loop {
             block.converge(context.model(), graph);
@@ -120,15 +110,15 @@ impl OpenBlock {
                 if graph.is_hosted(node) {
                     border
                         .list_exports(graph.routers[node as usize])
-                        .for_each(|export| exports.outdated[export] |= lanes);
+                        .for_each(|export| exports.mark_outdated(export, lanes));
                     let lanes = lanes & (block.get_withdrawn_lanes(node) | *unknown_lanes);
                     inspected.extend((lanes != 0).then_some((node, lanes)));
                 }
             }
-            if !stale_paths.suspend_advertisements(context, (block, imports), inspected)
+            if !stale_paths.suspend_advertisements(context, (block, imports), &mut tracers.stored, inspected)
                 && !stale_paths.resume_advertisements(context, (block, imports))
             {
-                return Ok(exports.send_updates(context, phase, block, imports));
+                return Ok(exports.send_updates(context, (block, imports), tracers));
             }
         }
     }

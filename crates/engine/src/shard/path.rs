@@ -1,10 +1,7 @@
-//! A path as shards send it: the slot of each router on it but the origin, each as a varint. That is one byte a hop,
-//! unless a router has over 125 links.
+//! The routers and links that paths consist of.
 
-use crate::block::SlotLanes;
-use crate::simd::LaneMask;
+use crate::simd::Word;
 use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT};
-use crate::varint::{read_varint, write_varint};
 use metaroute_network::{Network, RouterId};
 use std::ops::Range;
 
@@ -19,6 +16,12 @@ pub(super) struct Hop {
 }
 
 impl Hop {
+    /// The number of bits that the index of one of its links takes in a path.
+    #[inline]
+    pub(super) fn bit_count(self) -> u32 {
+        (self.arc_count.max(2) - 1).ilog2() + 1
+    }
+
     #[inline]
     pub(super) fn get_candidate(self, slot: u32) -> usize {
         (self.start + slot - ORIGINATED_SLOT) as usize
@@ -82,95 +85,21 @@ impl Hops {
         self.senders[hop.list_candidates()].iter().zip(candidates).skip(1)
     }
 
-    /// Lists the routers of the `path` of `router` after the first, for as long as it follows links.
+    /// Lists the routers after the first on the path of `router` in `lane` of `row`, for as long as it follows links.
     #[inline]
-    pub(super) fn walk_path(&self, router: RouterId, mut path: &[u8]) -> impl Iterator<Item = Hop> {
-        let mut hop = self.get_hop(router);
+    pub(super) fn walk_path(&self, router: RouterId, row: &[Word], lane: usize) -> impl Iterator<Item = Hop> {
+        let get_word = move |index: u32| row.get(index as usize).map_or(0, |word| word.0[lane]);
+        let find_end = |index| Some(index * u64::BITS + get_word(index).checked_ilog2()?);
+        let (mut hop, mut offset) = (self.get_hop(router), 0);
+        let end = (0..row.len() as u32).rev().find_map(find_end).unwrap_or(0);
         std::iter::from_fn(move || {
-            hop = self.follow_slot(hop, read_varint(&mut path)?)?;
+            let index = offset / u64::BITS;
+            let bits =
+                (u128::from(get_word(index + 1)) << u64::BITS | u128::from(get_word(index))) >> (offset % u64::BITS);
+            offset += hop.bit_count();
+            let slot = FIRST_ARC_SLOT + (bits as u32 & ((1 << hop.bit_count()) - 1));
+            hop = self.follow_slot(hop, slot).filter(|_| offset <= end)?;
             Some(hop)
         })
     }
-}
-
-/// Follows the paths of a router in many lanes at once.
-#[derive(Default)]
-pub(super) struct PathTracer {
-    /// A router, its lanes, and the length of the path and the slot that lead to it.
-    stack: Vec<(Hop, LaneMask, usize, u32)>,
-    slots: Vec<SlotLanes>,
-    path: Vec<u8>,
-}
-
-impl PathTracer {
-    /// Follows the slots that `list_slots` appends. Calls `visit` with the last router, the lanes and the bytes of each path.
-    #[inline]
-    pub(super) fn trace_paths(
-        &mut self,
-        hops: &Hops,
-        (router, mut lanes): (RouterId, LaneMask),
-        mut list_slots: impl FnMut(Hop, LaneMask, &mut Vec<SlotLanes>),
-        mut visit: impl FnMut(Hop, LaneMask, &[u8]),
-    ) {
-        let (Self { stack, slots, path }, mut hop) = (self, hops.get_hop(router));
-        path.clear();
-        loop {
-            // The bound ends a loop, which only corrupt routes can have.
-            if path.len() < 5 * hops.routers.len() {
-                list_slots(hop, lanes, slots);
-            }
-            while let Some((slot, selected)) = slots.pop() {
-                if let Some(next) = hops.follow_slot(hop, slot) {
-                    stack.push((next, selected, path.len(), slot));
-                    lanes &= !selected;
-                }
-            }
-            if lanes != 0 {
-                visit(hop, lanes, path);
-            }
-            let Some((next, selected, length, slot)) = stack.pop() else { return };
-            (hop, lanes) = (next, selected);
-            path.truncate(length);
-            write_varint(path, slot);
-        }
-    }
-}
-
-/// Identifies a path in a [`PathArena`]. A later path has a greater one.
-pub(super) type PathId = u32;
-
-/// Paths, each after its length.
-#[derive(Default)]
-pub(super) struct PathArena(Vec<u8>);
-
-impl PathArena {
-    pub(super) fn clear(&mut self) {
-        self.0.clear();
-    }
-
-    #[inline]
-    pub(super) fn insert_path(&mut self, prefix: &[u8], suffix: &[u8]) -> PathId {
-        let id = self.0.len() as PathId;
-        write_varint(&mut self.0, (prefix.len() + suffix.len()) as u32);
-        self.0.extend_from_slice(prefix);
-        self.0.extend_from_slice(suffix);
-        id
-    }
-
-    #[inline]
-    pub(super) fn get_path(&self, id: PathId) -> &[u8] {
-        read_path(&mut &self.0[id as usize..]).expect("the id is that of an inserted path")
-    }
-}
-
-#[inline]
-pub(super) fn write_path(bytes: &mut Vec<u8>, path: &[u8]) {
-    write_varint(bytes, path.len() as u32);
-    bytes.extend_from_slice(path);
-}
-
-#[inline]
-pub(super) fn read_path<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = read_varint(bytes)?;
-    bytes.split_off(..length as usize)
 }

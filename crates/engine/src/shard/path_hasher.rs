@@ -1,9 +1,9 @@
 //! Hashes of the stored paths, by which two shards compare what one has selected with what the other has received.
 
-use super::message::mix_bits;
 use super::path::Hop;
 use super::stored_block::StoredBlock;
 use crate::LANE_COUNT;
+use crate::lane_hashes::mix_bits;
 use crate::simd::{LaneMask, iterate_lanes};
 use metaroute_network::RouterId;
 

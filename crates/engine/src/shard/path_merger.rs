@@ -3,38 +3,67 @@
 use super::context::Context;
 use super::imports::Imports;
 use super::path::Hop;
+use super::path_rows::{ORIGIN_PATHS, PathRows, RowBuffer, compare_paths};
 use super::sparse_masks::{SparseMasks, SparseMasksBuilder};
 use super::stored_block::StoredBlock;
 use crate::block::Block;
-use crate::simd::LaneMask;
-use crate::table::ORIGINATED_SLOT;
-use crate::varint::read_varint;
-use metaroute_network::{Origination, RouterId};
+use crate::simd::{LaneMask, Simd, Word, iterate_lanes, with_simd};
+use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT};
+use metaroute_network::RouterId;
+use std::collections::VecDeque;
 
 /// Working memory, which is cleared after each block.
 pub(super) struct PathMerger {
     selections: SparseMasksBuilder,
-    /// By router: the lanes in which it is on a merged path, and the subset in which that path is an updated one.
-    visited_lanes: Vec<[LaneMask; 2]>,
-    /// By router: an updated path of the current lane that crosses it, and the length of the remainder from there.
-    remainders: Vec<[u32; 2]>,
+    /// By router: the lanes in which it is on a stored path that is retained.
+    retained_lanes: Vec<LaneMask>,
     stack: Vec<(Hop, LaneMask)>,
+    remainders: Remainders,
+    buffer: RowBuffer,
+}
+
+/// For each router on an updated path, the part of that path from it on.
+#[derive(Default)]
+struct Remainders {
+    paths: PathRows,
+    /// By router: the lanes whose next hop is yet to be followed.
+    pending_lanes: Vec<LaneMask>,
+    /// In breadth-first order, the lanes that reach a router on different paths mostly continue together.
+    queue: VecDeque<Hop>,
+}
+
+impl Remainders {
+    /// Records `lanes` of `row` as the paths of `hop`. Returns the lanes in which it already has another path.
+    #[inline(always)]
+    fn insert_paths(&mut self, simd: impl Simd, hop: Hop, lanes: LaneMask, row: &[Word]) -> LaneMask {
+        let index = hop.router as usize;
+        let known = lanes & self.paths.get_lanes(index);
+        let differing = if known == 0 { 0 } else { known & !compare_paths(simd, self.paths.get_row(index), row) };
+        if known != lanes {
+            self.paths.copy_lanes(simd, index, lanes & !known, row);
+            if self.pending_lanes[index] == 0 {
+                self.queue.push_back(hop);
+            }
+            self.pending_lanes[index] |= lanes & !known;
+        }
+        differing
+    }
 }
 
 impl PathMerger {
     pub(super) fn new(context: &Context) -> Self {
         let hops = &context.border().hops;
-        let (visited_lanes, remainders) = (vec![[0; 2]; hops.routers.len()], vec![[0; 2]; hops.routers.len()]);
         Self {
             selections: SparseMasksBuilder::new(hops.candidate_count()),
-            visited_lanes,
-            remainders,
+            retained_lanes: vec![0; hops.routers.len()],
             stack: Vec::new(),
+            remainders: Remainders { pending_lanes: vec![0; hops.routers.len()], ..Remainders::default() },
+            buffer: RowBuffer::default(),
         }
     }
 
-    /// Returns the selections of the block at rest. Calls `on_invalid` for each advertisement whose path does not follow
-    /// links to an origination, or disagrees with a hosted router or another path. A loop disagrees with itself.
+    /// Returns the selections of the block at rest. Calls `on_invalid` for each router at which a received path does not
+    /// follow links to an origination, or disagrees with a hosted route or another path. A loop disagrees with itself.
     pub(super) fn merge_paths(
         &mut self,
         context: &Context,
@@ -47,41 +76,29 @@ impl PathMerger {
             let hop = border.hops.get_hop(router);
             slots.drain(..).for_each(|(slot, lanes)| self.selections.add_lanes(hop.get_candidate(slot), lanes));
         }
-        let mut updated = Vec::new();
-        for (import, advertiser) in border.imports.iter().enumerate() {
-            let (advertised, updated_lanes) = (imports.advertised[import], imports.updated[import]);
-            updated.extend((advertised & updated_lanes != 0).then_some((import, advertised & updated_lanes)));
-            if let Some(stored) = imports.stored.as_ref().filter(|_| advertised & !updated_lanes != 0) {
-                on_invalid(
-                    advertiser.router,
-                    self.retain_paths(stored, advertiser.router, advertised & !updated_lanes),
-                );
+        if let Some(stored) = &imports.stored {
+            for (advertiser, advertised, updated) in
+                itertools::izip!(&border.imports, &imports.advertised, &imports.updated)
+            {
+                on_invalid(advertiser.router, self.retain_paths(stored, advertiser.router, advertised & !updated));
             }
         }
-        let mut paths = Vec::new();
-        for (lane, &class) in block.classes().iter().enumerate() {
-            let originations = model.network().get_originations(context.setup.classes.get_destinations(class)[0]);
-            // Independent loads overlap their cache misses.
-            let get_path = |&(import, _): &(usize, _)| (border.imports[import].router, imports.get_path(import, lane));
-            paths.clear();
-            paths.extend(updated.iter().filter(|(_, lanes)| lanes >> lane & 1 == 1).map(get_path));
-            for index in 0..paths.len() {
-                if self.insert_path(context, (&paths, index), 1 << lane, originations).is_none() {
-                    on_invalid(paths[index].0, 1 << lane);
-                }
-            }
+        with_simd!(|simd| self.insert_updated_paths(simd, context, (block, imports), &mut on_invalid));
+        if imports.stored.is_some() {
+            self.retained_lanes.fill(0);
         }
-        self.visited_lanes.fill([0; 2]);
         self.selections.take_masks()
     }
 
     /// Copies the `stored` paths of `router`. Returns the lanes in which a hosted router on them has another slot now.
     #[inline]
     fn retain_paths(&mut self, stored: &StoredBlock, router: RouterId, lanes: LaneMask) -> LaneMask {
-        let (Self { selections, visited_lanes, stack, .. }, hops, mut invalid) = (self, &stored.border.hops, 0);
+        let (Self { selections, retained_lanes, stack, .. }, hops, mut invalid) = (self, &stored.border.hops, 0);
         let mut push_unvisited = |stack: &mut Vec<_>, hop: Hop, lanes: LaneMask| {
-            let [visited, _] = &mut visited_lanes[hop.router as usize];
-            stack.extend((lanes & !*visited != 0).then_some((hop, lanes & !*visited)));
+            let visited = &mut retained_lanes[hop.router as usize];
+            if lanes & !*visited != 0 {
+                stack.push((hop, lanes & !*visited));
+            }
             *visited |= lanes;
         };
         push_unvisited(stack, hops.get_hop(router), lanes);
@@ -99,38 +116,68 @@ impl PathMerger {
         invalid
     }
 
-    /// Adds `paths[index]` to the one lane in `lane_mask`. Returns `None` if it is invalid.
-    #[inline]
-    fn insert_path(
+    #[inline(always)]
+    fn insert_updated_paths(
         &mut self,
+        simd: impl Simd,
         context: &Context,
-        (paths, index): (&[(RouterId, &[u8])], usize),
-        lane_mask: LaneMask,
-        originations: &[Origination],
-    ) -> Option<()> {
-        let (hops, (router, mut path)) = (&context.border().hops, paths[index]);
-        let mut hop = hops.get_hop(router);
-        loop {
-            let [visited, updated] = self.visited_lanes[hop.router as usize];
-            if updated & lane_mask != 0 {
-                let [other, length] = self.remainders[hop.router as usize];
-                return (length as usize == path.len() && paths[other as usize].1.ends_with(path)).then_some(());
+        (block, imports): (&Block, &Imports),
+        on_invalid: &mut impl FnMut(RouterId, LaneMask),
+    ) {
+        let (Self { selections, retained_lanes, remainders, buffer, .. }, border) = (self, context.border());
+        remainders.paths.reset(border.hops.routers.len());
+        for (import, advertiser) in border.imports.iter().enumerate() {
+            let lanes = imports.advertised[import] & imports.updated[import];
+            if lanes != 0 {
+                remainders.insert_paths(
+                    simd,
+                    border.hops.get_hop(advertiser.router),
+                    lanes,
+                    imports.paths.get_row(import),
+                );
             }
-            self.visited_lanes[hop.router as usize] = [visited | lane_mask, updated | lane_mask];
-            self.remainders[hop.router as usize] = [index as u32, path.len() as u32];
-            let (slot, next) = match read_varint(&mut path) {
-                Some(slot) => (slot, Some(hops.follow_slot(hop, slot)?)),
-                None => (ORIGINATED_SLOT, None),
+        }
+        while let Some(hop) = remainders.queue.pop_front() {
+            let lanes = std::mem::take(&mut remainders.pending_lanes[hop.router as usize]);
+            let decided = if hop.is_hosted { LaneMask::MAX } else { retained_lanes[hop.router as usize] };
+            // Returns the lanes in which the router has `slot`.
+            let mut select_slot = |slot, lanes| {
+                selections.add_lanes(hop.get_candidate(slot), lanes & !decided);
+                lanes & selections.get_mask(hop.get_candidate(slot))
             };
-            if !hop.is_hosted && visited & lane_mask == 0 {
-                self.selections.add_lanes(hop.get_candidate(slot), lane_mask);
-            } else if self.selections.get_mask(hop.get_candidate(slot)) & lane_mask == 0 {
-                return None;
+            let (row, mut valid) = (remainders.paths.get_row(hop.router as usize), 0);
+            let ended = lanes & compare_paths(simd, row, &ORIGIN_PATHS);
+            for lane in iterate_lanes(ended) {
+                let destination = context.setup.classes.get_destinations(block.classes()[lane])[0];
+                if context
+                    .model()
+                    .network()
+                    .get_originations(destination)
+                    .iter()
+                    .any(|entry| entry.router == hop.router)
+                {
+                    valid |= select_slot(ORIGINATED_SLOT, 1 << lane);
+                }
             }
-            let Some(next) = next else {
-                return originations.iter().any(|entry| entry.router == hop.router).then_some(());
-            };
-            hop = next;
+            if let Some(&first_word) = row.first() {
+                let remainder = buffer.remove_hop(simd, (row, lanes), hop.bit_count());
+                let continuing = lanes & !compare_paths(simd, remainder, &[]);
+                simd.for_each_value(
+                    &first_word,
+                    (1 << hop.bit_count()) - 1,
+                    continuing,
+                    #[inline(always)]
+                    |link_index, lanes| {
+                        let slot = FIRST_ARC_SLOT + link_index as u32;
+                        if let Some(next) = border.hops.follow_slot(hop, slot) {
+                            valid |= select_slot(slot, lanes) & !remainders.insert_paths(simd, next, lanes, remainder);
+                        }
+                    },
+                );
+            }
+            if valid != lanes {
+                on_invalid(hop.router, lanes & !valid);
+            }
         }
     }
 }

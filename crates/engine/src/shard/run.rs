@@ -2,12 +2,14 @@
 
 use super::audit::{Auditor, Checksums};
 use super::context::Pool;
-use super::message::{read_section, write_section};
+use super::message::{MAX_SECTION_OVERHEAD, read_section, write_section};
 use super::open_block::OpenBlock;
+use super::path_tracer::PathTracers;
 use super::route_changes::count_route_changes;
 use super::stored_block::StoredBlock;
 use super::{BlockBases, Checkpoint, CheckpointId, Shard, ShardAudit, ShardPlan, UpdateError, WorkerIndex, Workload};
 use crate::LANE_COUNT;
+use crate::schedule::{LAST_PHASE, Phase};
 use crate::simd::Word;
 use itertools::{Itertools, izip};
 use rayon::prelude::*;
@@ -44,6 +46,7 @@ pub struct ShardRun {
     group_size: usize,
     groups: Vec<Mutex<OpenGroup>>,
     auditors: Pool<Auditor>,
+    tracers: Pool<Box<PathTracers>>,
     /// By block.
     results: Vec<OnceLock<ClosedBlock>>,
 }
@@ -59,9 +62,8 @@ struct ClosedBlock {
 }
 
 impl ShardRun {
-    /// A group converges in phases, each until it is quiescent: first the transit routers, which change many times, and
-    /// then the others.
-    pub const PHASE_COUNT: usize = 2;
+    /// A group converges in the phases of the schedule, each until it is quiescent. Any but the last may be skipped.
+    pub const PHASE_COUNT: usize = LAST_PHASE as usize + 1;
 
     /// Converges every block. `peer_bases` has [`ShardPlan::list_bases`] of each connected peer.
     pub fn new(
@@ -93,6 +95,7 @@ impl ShardRun {
             group_size: compute_group_size(&plan, InitialState::CommonCheckpoint),
             groups: plan.bases.iter().map(|_| Mutex::default()).collect(),
             auditors: Pool::default(),
+            tracers: Pool::default(),
             results: plan.bases.iter().map(|_| OnceLock::new()).collect(),
             plan,
         }
@@ -119,7 +122,7 @@ impl ShardRun {
         phase: usize,
         messages: &[(WorkerIndex, impl AsRef<[u8]>)],
     ) -> Result<Vec<(WorkerIndex, Vec<u8>)>, UpdateError> {
-        let mut open_blocks = self.lock_group(group);
+        let (mut open_blocks, phase) = (self.lock_group(group), phase as Phase);
         let (context, indexes, is_new) = (&*self.plan.context, self.get_blocks(group), open_blocks.is_empty());
         let (peers, mut sections) = (&context.border().peers, vec![Vec::new(); indexes.len()]);
         for &(worker, ref message) in messages {
@@ -133,15 +136,22 @@ impl ShardRun {
         }
         open_blocks.resize_with(indexes.len(), || None);
         let tasks = izip!(0.., &mut *open_blocks, indexes, &sections).filter(|(_, open, _, sections)| {
-            is_new || !sections.is_empty() || open.as_ref().is_some_and(|open| open.phase != phase)
+            is_new || !sections.is_empty() || open.as_ref().is_some_and(|open| open.block.phase() != phase)
         });
         let results = tasks.collect_vec().into_par_iter().filter_map(|(position, open, &index, sections)| {
             *open = open.take().or_else(|| self.open_block(index, !sections.is_empty()));
-            Some(open.as_mut()?.run_step(context, phase, sections).map(|updates| (position, updates)))
+            let (open, mut tracers) = (open.as_mut()?, self.tracers.take_value().unwrap_or_default());
+            let result = open.run_step(context, (phase, &mut tracers), sections);
+            self.tracers.return_value(tracers);
+            Some(result.map(|updates| (position, updates)))
         });
-        let mut messages = vec![Vec::new(); peers.len()];
-        for (position, updates) in results.collect::<Result<Vec<_>, _>>()? {
-            messages.iter_mut().zip(updates).for_each(|(message, updates)| write_section(message, position, &updates));
+        let (results, mut lengths) = (results.collect::<Result<Vec<_>, _>>()?, vec![0; peers.len()]);
+        for (peer, update) in results.iter().flat_map(|(_, updates)| updates.iter()) {
+            lengths[peer] += update.len() + MAX_SECTION_OVERHEAD;
+        }
+        let mut messages = lengths.into_iter().map(Vec::with_capacity).collect_vec();
+        for (position, updates) in results {
+            updates.iter().for_each(|(peer, update)| write_section(&mut messages[peer], position, update));
         }
         Ok(peers.iter().copied().zip(messages).filter(|(_, message)| !message.is_empty()).collect())
     }
@@ -164,10 +174,7 @@ impl ShardRun {
         open.unknown_lanes =
             if self.initial_state == InitialState::MixedCheckpoints { open.block.used_lanes() } else { 0 };
         if is_unsynchronized.contains(&true) {
-            // A block with no routes first hears from all peers that have some, so its first selections are mostly final.
-            let is_awaited = |&peer: &usize| base.is_none() && self.peer_bases[peer].get_base(index).is_some();
-            let awaited_peers = is_unsynchronized.iter().positions(|&flag| flag).filter(is_awaited).collect();
-            open.resynchronize_peers(context, &is_unsynchronized, awaited_peers);
+            open.resynchronize_peers(context, &is_unsynchronized);
         }
         Some(open)
     }

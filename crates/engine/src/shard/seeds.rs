@@ -110,7 +110,7 @@ impl<'a> Transition<'a> {
         for (change, lanes) in changes {
             if let Some(export) = find_export(change) {
                 let differing =
-                    context.find_exported_lanes(block, export, lanes) ^ stored.exported.get_mask(export) & lanes;
+                    context.find_exported_lanes(block, export, [lanes; 2]) ^ stored.exported.get_mask(export) & lanes;
                 seeds.exports.extend((differing != 0).then_some((export, differing)));
             }
             let lanes = filter_lanes(change, lanes);

@@ -8,7 +8,7 @@
 
 use super::context::Context;
 use super::imports::Imports;
-use super::path::PathId;
+use super::path_tracer::PathTracer;
 use crate::block::{Block, NO_ROUTES, ranks_before};
 use crate::graph::NodeIndex;
 use crate::simd::{LaneMask, iterate_lanes};
@@ -20,27 +20,33 @@ pub(super) struct StalePaths(Vec<Suspension>);
 struct Suspension {
     import: usize,
     lane: usize,
-    path: PathId,
     weight: SmallVec<[u64; 4]>,
     /// The hosted node that is on the path.
     node: NodeIndex,
 }
 
 impl StalePaths {
-    /// Suspends each stale advertisement that one of the hosted `routes` extends. Returns false if there is none.
+    /// Forgets the suspended advertisements that have been replaced. Suspends each stale one that one of the hosted `routes`
+    /// extends, and returns false if there is none.
     pub(super) fn suspend_advertisements(
         &mut self,
         context: &Context,
         (block, imports): (&mut Block, &mut Imports),
+        tracer: &mut PathTracer,
         mut routes: Vec<(NodeIndex, LaneMask)>,
     ) -> bool {
+        self.0.retain(|suspension| imports.suspended[suspension.import] >> suspension.lane & 1 == 1);
         let (model, graph, border, old_count) = (context.model(), &context.graph, context.border(), self.0.len());
         let (mut visited, mut slots) = (vec![0; if routes.is_empty() { 0 } else { graph.routers.len() }], Vec::new());
         routes.iter().for_each(|&(node, lanes)| visited[node as usize] = lanes);
         while let Some((node, lanes)) = routes.pop() {
             let hop = border.hops.get_hop(graph.routers[node as usize]);
             match border.find_import(hop.router) {
-                Some(import) => self.inspect_paths(context, (block, imports), import, lanes),
+                Some(import) => {
+                    let lanes = lanes & !imports.external[import];
+                    imports.load_paths(tracer, import, lanes);
+                    self.inspect_paths(context, (block, imports), import, lanes);
+                }
                 None => block.list_slots((model, graph), node, lanes, &mut slots),
             }
             for (slot, lanes) in slots.drain(..) {
@@ -65,11 +71,10 @@ impl StalePaths {
     ) {
         let (model, graph, border) = (context.model(), &context.graph, context.border());
         let (router, sender) = (border.imports[import].router, graph.get_node(border.imports[import].router));
-        let lanes = lanes & !imports.external[import];
-        imports.restore_paths(import, lanes);
         for lane in iterate_lanes(lanes) {
             let mut is_external = true;
-            let hosted_hops = border.hops.walk_path(router, imports.get_path(import, lane)).filter(|hop| hop.is_hosted);
+            let hosted_hops =
+                border.hops.walk_path(router, imports.paths.get_row(import), lane).filter(|hop| hop.is_hosted);
             let stale_node = hosted_hops.map(|hop| graph.get_node(hop.router)).find(|&node| {
                 is_external = false;
                 if (block.get_resident_lanes(node) & block.get_resident_lanes(sender)) >> lane & 1 == 0 {
@@ -81,7 +86,7 @@ impl StalePaths {
             imports.external[import] |= LaneMask::from(is_external) << lane;
             if let Some(node) = stale_node {
                 let weight = block.get_routes(model, sender).iter().map(|word| word.0[lane]).collect();
-                self.0.push(Suspension { import, lane, path: imports.paths[import][lane], weight, node });
+                self.0.push(Suspension { import, lane, weight, node });
                 imports.suspended[import] |= 1 << lane;
                 block.request_withdrawal(sender, 1 << lane);
             }
@@ -95,10 +100,7 @@ impl StalePaths {
         (block, imports): (&mut Block, &mut Imports),
     ) -> bool {
         let (model, graph, mut row, mut has_resumed) = (context.model(), &context.graph, Vec::new(), false);
-        self.0.retain(|&Suspension { import, lane, path, ref weight, node }| {
-            if imports.suspended[import] >> lane & 1 == 0 || imports.paths[import][lane] != path {
-                return false;
-            }
+        self.0.retain(|&Suspension { import, lane, ref weight, node }| {
             row.resize(weight.len(), NO_ROUTES);
             row.iter_mut().zip(weight).for_each(|(word, &value)| word.0[lane] = value);
             if !ranks_before(&model.layout, block.get_routes(model, node), &row, lane) {

@@ -59,23 +59,24 @@ fn the_audit_compares_what_was_received_with_what_was_selected() {
 
     let runs = start_runs();
     let mut message = advertise_origin(&runs);
-    let weight_index = message.len() - 15;
+    let weight_index = message.len() - 12;
     message[weight_index] ^= 0x10;
     assert_eq!(list_imbalances(runs, message)[0], [[1, 2]], "an altered weight");
 }
 
 #[test]
+#[expect(clippy::unusual_byte_groupings, reason = "each group of digits is a hop")]
 fn a_path_must_lead_to_an_origin() {
-    // The slots of `b` for `c`, which is no origin, and for a link that it does not have.
-    for slot in [3, 5] {
+    // The links of `b` to `c`, which is no origin, and to nothing; a path that returns to `b`; and one without an end.
+    for (path, router) in [(0b1_01, 2), (0b1_11, 1), (0b1_00_0_00, 0), (0b10, 1)] {
         let runs = start_runs();
         let mut message = advertise_origin(&runs);
-        assert_eq!(message[message.len() - 3..], [1, 2, 0], "the path is one hop, over the first link");
-        *message.iter_mut().nth_back(1).unwrap() = slot;
+        assert_eq!(message.pop(), Some(0b1_00), "the path is one hop, over the first link");
+        message.push(path);
         let [.., run] = runs;
         run.run_group(0, LAST_PHASE, &[(1, message)]).unwrap();
         run.close_group(0);
-        assert_eq!(run.finish(None).closing_audit().totals.violations[0].router, 1);
+        assert_eq!(run.finish(None).closing_audit().totals.violations[0].router, router);
     }
     let runs = start_runs();
     let message = advertise_origin(&runs);

@@ -140,6 +140,26 @@ pub(crate) trait Simd: Copy {
         collect!(masks: self, lane => self.is_equal(self.and(self.load(word, lane), bit_mask), expected))
     }
 
+    /// Calls `visit` with each distinct value of `word & bit_mask` in `lanes`, and the lanes that have it.
+    #[inline(always)]
+    fn for_each_value(self, word: &Word, bit_mask: u64, mut lanes: LaneMask, mut visit: impl FnMut(u64, LaneMask)) {
+        while let Some(value) = word.0.get(lanes.trailing_zeros() as usize) {
+            let matching = lanes & self.match_bits(word, bit_mask, value & bit_mask);
+            visit(value & bit_mask, matching);
+            lanes &= !matching;
+        }
+    }
+
+    /// Returns `high << left_shift | low >> right_shift`, in a loop that the compiler vectorizes.
+    #[inline(always)]
+    fn combine_shifted(self, high: &Word, left_shift: u32, low: &Word, right_shift: u32) -> Word {
+        let mut word = Word([0; LANE_COUNT]);
+        for (lane, value) in word.0.iter_mut().enumerate() {
+            *value = high.0[lane] << left_shift | low.0[lane] >> right_shift;
+        }
+        word
+    }
+
     #[inline(always)]
     fn copy_lanes(self, target: &mut Word, lanes: LaneMask, source: &Word) {
         *target = collect!(registers: self, lane => {
@@ -197,3 +217,17 @@ macro_rules! dispatch_simd {
     };
 }
 pub(crate) use dispatch_simd;
+
+/// Evaluates `$body` with `$simd` bound to the fastest [`Simd`] value, and with its instruction set enabled.
+macro_rules! with_simd {
+    (|$simd:ident| $body:expr) => {
+        $crate::simd::dispatch_simd!($crate::simd::InstructionSet::list_supported()[0], |$simd| {
+            $crate::simd::Simd::vectorize(
+                $simd,
+                #[inline(always)]
+                || $body,
+            )
+        })
+    };
+}
+pub(crate) use with_simd;

@@ -30,13 +30,24 @@ pub(crate) struct ShardDriver {
     /// The groups and the bytes of messages in the last run.
     pub(crate) group_count: usize,
     pub(crate) byte_count: usize,
+    /// Whether a run skips random phases.
+    pub(crate) skips_phases: bool,
     run_count: u64,
 }
 
 impl ShardDriver {
     pub(crate) fn new(model: Arc<Model>, owners: Arc<[WorkerIndex]>, worker_count: u32) -> Self {
         let shards = (0..worker_count).map(|_| None).collect();
-        Self { model, owners, shards, cuts: HashSet::new(), group_count: 0, byte_count: 0, run_count: 0 }
+        Self {
+            model,
+            owners,
+            shards,
+            cuts: HashSet::new(),
+            group_count: 0,
+            byte_count: 0,
+            skips_phases: false,
+            run_count: 0,
+        }
     }
 
     fn is_connected(&self, left: WorkerIndex, right: WorkerIndex) -> bool {
@@ -125,7 +136,11 @@ impl ShardDriver {
         self.group_count = runs[&members[0]].group_count();
         // The second half reuses the memory of the blocks that the first has closed.
         for groups in [0..self.group_count / 2, self.group_count / 2..self.group_count] {
-            (0..ShardRun::PHASE_COUNT).for_each(|phase| self.run_phase(rng, &runs, groups.clone(), phase));
+            for phase in 0..ShardRun::PHASE_COUNT {
+                if phase + 1 == ShardRun::PHASE_COUNT || !self.skips_phases || rng.random_bool(0.7) {
+                    self.run_phase(rng, &runs, groups.clone(), phase);
+                }
+            }
             let closed = iproduct!(runs.values(), groups).filter(|_| rng.random_bool(closing_probability));
             closed.for_each(|(run, group)| run.close_group(group));
         }

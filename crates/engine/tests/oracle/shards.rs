@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use metaroute_engine::WorkerIndex;
-use metaroute_network::{GeneratorOptions, generate_network};
+use metaroute_network::{GeneratorOptions, Network, generate_network};
 use metaroute_testing::{
     EditSequence, RandomCase, Schema, TestRng, compile_policy, create_rng, for_each_seed, generate_event,
 };
@@ -19,7 +19,13 @@ fn generate_placement(case: &mut RandomCase, worker_count: u32) -> Arc<[WorkerIn
 
 fn create_driver(case: &mut RandomCase) -> ShardDriver {
     let worker_count = case.rng.random_range(1..=5);
-    ShardDriver::new(create_model(&case.policy, &case.network), generate_placement(case, worker_count), worker_count)
+    let mut driver = ShardDriver::new(
+        create_model(&case.policy, &case.network),
+        generate_placement(case, worker_count),
+        worker_count,
+    );
+    driver.skips_phases = case.rng.random();
+    driver
 }
 
 fn inject_fault(case: &mut RandomCase, driver: &mut ShardDriver) {
@@ -158,6 +164,24 @@ fn shards_match_the_oracle_after_edits() {
             edits.apply_random_change();
         }
     });
+}
+
+#[test]
+fn shards_match_the_oracle_on_paths_of_several_words() {
+    let routers: String = (0..300).map(|router| format!("\nr{router}")).collect();
+    let links: String = (0..300).map(|router| format!("\nr{router},r{}", (router + 1) % 300)).collect();
+    let destinations: String = (0..40).map(|index| format!("\n10.{index}.0.0/16,r{}", 7 * index)).collect();
+    let [routers, links, destinations] =
+        [("name", routers), ("router,neighbor", links), ("prefix,router", destinations)]
+            .map(|(header, rows)| format!("{header}{rows}"));
+    let network = Network::from_csv(&routers, &links, &destinations).unwrap();
+    let policy = Arc::new(compile_policy("policy hops = distance(max = 999) { originate 0  extend add 1 }"));
+    let rng = &mut create_rng(0);
+    let owners = (0..300).map(|router| if router == 0 { 3 } else { rng.random_range(0..3) }).collect();
+    let mut driver = ShardDriver::new(create_model(&policy, &network), owners, 4);
+    driver.assert_convergence(rng);
+    driver.cuts.extend((0..3).map(|peer| [3, peer]));
+    driver.assert_convergence(rng);
 }
 
 /// Only a large network has several groups. The oracle is too slow for it, so the reference is a `Simulation`.

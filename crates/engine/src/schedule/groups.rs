@@ -1,16 +1,11 @@
-//! The order in which routers advertise. It changes only the amount of work, never the stable state.
-//!
-//! A router advertises all its changed lanes at once, so the aim is that it does so after its next hops in as many
-//! lanes as possible. The order is learned from the forwarding trees of a few sample destinations: routers that carry
-//! many routes form the *transit* group, which settles first, and the others fall apart into connected groups that
-//! each settle inside the processor's cache. See `journal/schedule.md`.
+//! The groups of the routers that are in no level. Routers that carry many routes form the *transit* group, which settles
+//! first, and the others fall apart into connected *inner* groups that each settle inside the processor's cache.
 
+use super::SAMPLE_COUNT;
 use itertools::Itertools;
 use metaroute_network::{Network, RouterId};
 use std::cmp::Reverse;
 
-/// The number of destinations that the schedule is learned from.
-pub(crate) const SAMPLE_COUNT: usize = 24;
 /// A router is in the transit group if, on average, more routers than this forward through it. The second threshold
 /// applies if the first leaves a group of over [`MAX_GROUP_SIZE`] routers.
 const TRANSIT_LOADS: [u32; 2] = [10, 4];
@@ -30,12 +25,16 @@ pub(crate) fn order_by_topology(network: &Network) -> Vec<RouterId> {
     list_components(network, roots, |_, _| true).concat()
 }
 
-/// Returns the groups that `trees` suggest for `routers`, which are in breadth-first order. The last is the transit group,
-/// which may be empty.
-pub(crate) fn learn_groups(network: &Network, routers: &[RouterId], trees: &[ForwardingTree]) -> Vec<Vec<RouterId>> {
-    let (mut loads, mut depths) = (vec![0; routers.len()], vec![0; routers.len()]);
+/// Returns the groups that `trees` suggest for `routers`, which are in breadth-first order and `is_included`. The last is the
+/// transit group, which may be empty.
+pub(super) fn learn_groups(
+    network: &Network,
+    (routers, is_included): (&[RouterId], &[bool]),
+    trees: &[ForwardingTree],
+) -> Vec<Vec<RouterId>> {
+    let (mut loads, mut depths) = (vec![0; is_included.len()], vec![0; is_included.len()]);
     trees.iter().for_each(|tree| add_tree_statistics(tree, &mut loads, &mut depths));
-    let mut next_hops = vec![[RouterId::MAX; SAMPLE_COUNT]; routers.len()];
+    let mut next_hops = vec![[RouterId::MAX; SAMPLE_COUNT]; is_included.len()];
     for (index, tree) in trees.iter().enumerate() {
         next_hops.iter_mut().zip(tree).for_each(|(hops, hop)| hops[index] = hop.unwrap_or(RouterId::MAX));
     }
@@ -43,11 +42,12 @@ pub(crate) fn learn_groups(network: &Network, routers: &[RouterId], trees: &[For
     let count_uses = |left, right| count_forwards(left, right) + count_forwards(right, left);
     let split_routers = |transit_load: u32| {
         let is_transit = loads.iter().map(|&load| load > transit_load * trees.len() as u32).collect_vec();
-        let roots = routers.iter().copied().filter(|&router| !is_transit[router as usize]);
+        let is_inner = |router: RouterId| is_included[router as usize] && !is_transit[router as usize];
+        let roots = routers.iter().copied().filter(|&router| is_inner(router));
         // Groups that unused links connect stay next to each other in memory.
-        let areas = list_components(network, roots, |_, neighbor| !is_transit[neighbor as usize]);
+        let areas = list_components(network, roots, |_, neighbor| is_inner(neighbor));
         let groups = list_components(network, areas.into_iter().flatten(), |router, neighbor| {
-            !is_transit[neighbor as usize] && count_uses(router, neighbor) >= MIN_USE_COUNT
+            is_inner(neighbor) && count_uses(router, neighbor) >= MIN_USE_COUNT
         });
         (groups, is_transit)
     };
@@ -58,7 +58,7 @@ pub(crate) fn learn_groups(network: &Network, routers: &[RouterId], trees: &[For
     }
     // A group of most routers would settle again after each of the others, so they all join it.
     if has_group_over(&groups, MAX_GROUP_SIZE.max(routers.len() / 2)) {
-        (groups, is_transit) = (vec![routers.to_vec()], vec![false; routers.len()]);
+        (groups, is_transit) = (vec![routers.to_vec()], vec![false; is_included.len()]);
     }
     groups.iter_mut().for_each(|group| group.sort_by_key(|&router| depths[router as usize]));
     let transit_routers = routers.iter().copied().filter(|&router| is_transit[router as usize]);
