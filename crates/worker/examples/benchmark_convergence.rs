@@ -63,10 +63,12 @@ impl VirtualWorker {
 impl VirtualCluster {
     fn start_worker(&mut self, id: WorkerId) {
         self.boot_count += 1;
-        let (inbox, clock, busy_time, has_work, status) = Default::default();
-        let routing = Routing::new(id, self.boot_count, self.networks.clone());
+        let (inbox, clock, busy_time, status) = Default::default();
+        let mut routing = Routing::new(id, self.boot_count, self.networks.clone());
+        routing.handle_input(RoutingInput::Configure(self.tables.clone().into()));
+        // The first step compiles the policy, and is not measured.
+        let has_work = routing.run_step(clock);
         let mut worker = VirtualWorker { routing, inbox, clock, busy_time, has_work, status };
-        worker.push_input(clock, RoutingInput::Configure(self.tables.clone().into()));
         self.workers.remove(&id);
         for (&peer_id, peer) in &mut self.workers {
             let state = PeerState::Up { session: self.boot_count };
