@@ -43,9 +43,7 @@ pub(crate) fn is_simulation_of(
     network: &Network,
     destinations: &[DestinationId],
 ) -> bool {
-    is_model_of(simulation.model(), policy, network)
-        && simulation.classes().iter().map(<[_]>::len).sum::<usize>() == destinations.len()
-        && destinations.iter().all(|&destination| simulation.get_class(destination).is_some())
+    is_model_of(simulation.model(), policy, network) && simulation.classes().has_destinations(destinations)
 }
 
 pub(crate) fn is_model_of(model: &Model, policy: &Arc<Policy>, network: &Network) -> bool {

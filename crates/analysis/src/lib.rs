@@ -30,6 +30,7 @@ mod routes;
 mod scenario;
 mod selector;
 mod slice;
+mod sparse_vector;
 mod sweep;
 mod traffic;
 

@@ -6,20 +6,27 @@ use crate::render::abbreviate_text;
 use metaroute_engine::Model;
 use metaroute_network::{ArcContext, ArcId, DestinationId, OriginContext};
 use metaroute_policy::{GuardIndex, Prohibition, Span, Weight};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
+
+/// The index of one policy's rules, which the first evaluator that needs it builds.
+pub(crate) type SharedGuards = Arc<OnceLock<GuardIndex>>;
 
 pub(crate) struct PathEvaluator<'a> {
     model: &'a Model,
-    guards: OnceLock<GuardIndex<'a>>,
+    guards: SharedGuards,
 }
 
 impl<'a> PathEvaluator<'a> {
     pub(crate) fn new(model: &'a Model) -> Self {
-        Self { model, guards: OnceLock::new() }
+        Self::with_guards(model, Arc::default())
     }
 
-    fn load_guards(&self) -> &GuardIndex<'a> {
-        self.guards.get_or_init(|| GuardIndex::new(&self.model.policy().program))
+    pub(crate) fn with_guards(model: &'a Model, guards: SharedGuards) -> Self {
+        Self { model, guards }
+    }
+
+    fn load_guards(&self) -> &GuardIndex {
+        self.guards.get_or_init(|| GuardIndex::new(self.model.policy()))
     }
 
     /// Returns the weight of `path`, or the first prohibition on it. Its last router must originate `destination`.

@@ -77,6 +77,9 @@ pub fn list_base_destinations(
     destinations: &[DestinationId],
     slice: Slice,
 ) -> Vec<DestinationId> {
+    if std::ptr::eq(base_network.prefixes(), network.prefixes()) {
+        return destinations.iter().copied().sorted().collect();
+    }
     let kept = destinations.iter().filter_map(|&destination| match_destination(network, destination, base_network));
     let removed = base_network.list_destinations().filter(|&destination| {
         match_destination(base_network, destination, network).is_none()

@@ -42,6 +42,9 @@ pub(crate) struct TableFormat {
     pub(crate) routers: Vec<RouterId>,
     /// An index into `routers` and a shift within the slot: first every low byte, then the higher bytes of hubs.
     pub(crate) bytes: Vec<(u32, u32)>,
+    /// By index into `routers`: whether the slot has more than one byte.
+    is_hub: Vec<bool>,
+    hosts_all_routers: bool,
 }
 
 impl TableFormat {
@@ -53,7 +56,9 @@ impl TableFormat {
                 [8, 16, 24].into_iter().filter(|shift| max_slot >> shift != 0).map(|shift| (router_index, shift)),
             );
         }
-        Self { network: network.clone(), routers: routers.to_vec(), bytes }
+        let (mut is_hub, hosts_all_routers) = (vec![false; routers.len()], routers.len() == network.router_count());
+        bytes[routers.len()..].iter().for_each(|&(hub, _)| is_hub[hub as usize] = true);
+        Self { network: network.clone(), routers: routers.to_vec(), bytes, is_hub, hosts_all_routers }
     }
 
     /// Returns the index and the shift of each byte of a router's slot.
@@ -183,9 +188,8 @@ impl Table {
 
     #[inline]
     pub(crate) fn find_slot(&self, router: RouterId) -> u32 {
-        let TableFormat { network, routers, .. } = &*self.format;
-        let router_index =
-            if routers.len() == network.router_count() { Ok(router as usize) } else { routers.binary_search(&router) };
+        let TableFormat { routers, hosts_all_routers, .. } = &*self.format;
+        let router_index = if *hosts_all_routers { Ok(router as usize) } else { routers.binary_search(&router) };
         router_index.map_or(PROHIBITED_SLOT, |router_index| self.get_slot(router_index))
     }
 
@@ -217,7 +221,7 @@ impl Table {
     /// tables must have the same topology.
     #[inline]
     pub fn for_each_difference(&self, other: &Table, mut visit: impl FnMut(RouterId, Selection, Selection)) {
-        let TableFormat { network, routers, bytes } = &*self.format;
+        let TableFormat { network, routers, bytes, .. } = &*self.format;
         let mut visit_slots = |router_index: u32, slots: [u32; 2]| {
             let router = routers[router_index as usize];
             let [own, other] = slots.map(|slot| Selection::from_slot(network, router, slot));
@@ -258,13 +262,20 @@ impl Table {
 
     #[inline]
     pub(crate) fn get_slot(&self, router_index: usize) -> u32 {
-        let get_byte = |index: usize| u32::from((self.words[index / 8] >> (index % 8 * 8)) as u8);
         match self.patch.binary_search_by_key(&(router_index as u32), |&(router_index, _)| router_index) {
             Ok(index) => self.patch[index].1,
-            Err(_) if self.format.bytes.len() == self.format.routers.len() => get_byte(router_index),
-            Err(_) => {
-                self.format.list_bytes(router_index).fold(0, |slot, (index, shift)| slot | get_byte(index) << shift)
-            }
+            Err(_) if self.format.is_hub[router_index] => self.get_hub_slot(router_index),
+            Err(_) => self.get_byte(router_index),
         }
+    }
+
+    #[inline(never)]
+    fn get_hub_slot(&self, router_index: usize) -> u32 {
+        self.format.list_bytes(router_index).fold(0, |slot, (index, shift)| slot | self.get_byte(index) << shift)
+    }
+
+    #[inline]
+    fn get_byte(&self, index: usize) -> u32 {
+        u32::from((self.words[index / 8] >> (index % 8 * 8)) as u8)
     }
 }

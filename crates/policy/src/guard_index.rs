@@ -1,16 +1,18 @@
 //! Lets the reference evaluator skip the rules of a long list that cannot apply to a link or origination.
 
+use std::sync::Arc;
+
 use foldhash::HashMap;
 
 use crate::rule_index::{Form, Input, MIN_INDEXED_COUNT, RuleIndex};
 use crate::{
-    Action, Comparison, Condition, Context, Operand, PrefixListId, Program, Prohibition, RuleIndexes, Value, Weight,
+    Action, Comparison, Condition, Context, Operand, Policy, PrefixListId, Prohibition, RuleIndexes, Value, Weight,
 };
 
-/// Gives the same results as [`Program::originate`] and [`Program::extend`].
-pub struct GuardIndex<'a> {
-    program: &'a Program,
-    /// By the address of the list's first condition, which the borrow of `program` keeps valid.
+/// Gives the same results as [`crate::Program::originate`] and [`crate::Program::extend`].
+pub struct GuardIndex {
+    policy: Arc<Policy>,
+    /// By the address of the list's first condition, which `policy` keeps valid.
     lists: HashMap<usize, RuleIndex>,
 }
 
@@ -27,9 +29,9 @@ fn get_form(condition: &Condition) -> Form<'_, Condition> {
     }
 }
 
-impl<'a> GuardIndex<'a> {
-    pub fn new(program: &'a Program) -> Self {
-        let mut index = Self { program, lists: HashMap::default() };
+impl GuardIndex {
+    pub fn new(policy: &Arc<Policy>) -> Self {
+        let (program, mut index) = (&policy.program, Self { policy: policy.clone(), lists: HashMap::default() });
         index.add_list(program.denials.iter().map(|denial| &denial.condition));
         let actions = program.components.iter().flat_map(|component| [&component.originate, &component.extend]);
         for action in actions.flat_map(Action::list_descendants) {
@@ -40,21 +42,21 @@ impl<'a> GuardIndex<'a> {
         index
     }
 
-    fn add_list(&mut self, conditions: impl ExactSizeIterator<Item = &'a Condition> + Clone) {
+    fn add_list<'a>(&mut self, conditions: impl ExactSizeIterator<Item = &'a Condition> + Clone) {
         let Some(first) = conditions.clone().next().filter(|_| conditions.len() >= MIN_INDEXED_COUNT) else { return };
         self.lists.insert(std::ptr::from_ref(first).addr(), RuleIndex::new(conditions, true, get_form));
     }
 
     pub fn originate(&self, context: &impl Context) -> Result<Weight, Prohibition> {
-        self.program.originate(&(self, context))
+        self.policy.program.originate(&(self, context))
     }
 
     pub fn extend(&self, weight: &Weight, context: &impl Context) -> Result<Weight, Prohibition> {
-        self.program.extend(weight, &(self, context))
+        self.policy.program.extend(weight, &(self, context))
     }
 }
 
-impl<C: Context> Context for (&GuardIndex<'_>, &C) {
+impl<C: Context> Context for (&GuardIndex, &C) {
     fn get_value(&self, operand: Operand) -> Value {
         self.1.get_value(operand)
     }

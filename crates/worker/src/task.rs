@@ -69,7 +69,7 @@ impl TaskRunner {
             Some(reference) => &self.networks.load_network(reference, blobs)?,
             None => &state.network,
         };
-        Ok(self.executor.run_slice_against(&state, base_network, &job, slice, progress)?)
+        Ok(self.executor.run_slice_against(&state, base_network, &job, slice, progress)?.omit_repeated_parts(slice))
     }
 
     fn load_state(&self, reference: &NetworkReference, blobs: &BlobStore) -> anyhow::Result<NetworkState> {

@@ -49,9 +49,7 @@ impl Base {
     pub(super) fn differs_only_in_policy(&self, other: &Simulation) -> bool {
         let network = other.model().network();
         network.shares_state_with(self.simulation.model().network())
-            && [(&self.simulation, other), (other, &self.simulation)]
-                .iter()
-                .all(|(own, other)| own.classes().iter().flatten().all(|&id| other.get_class(id).is_some()))
+            && self.simulation.classes().has_same_destinations(other.classes())
     }
 
     pub(super) fn load_side(

@@ -96,7 +96,7 @@ fn compare_with_base(
         demand_changes.rates.moved += comparison.sum_rebalanced_rate();
     }
     Ok(ComparisonOutput {
-        diff: Some(count_changes(&pair, &prefixes)),
+        diff: Some(count_changes(&pair, [&old.classes, &new.classes], &prefixes)),
         counts,
         rejected_originations: count_rejected_originations(&pair, &prefixes),
         traffic: TrafficOutput::from_changes(&pair, [&old, &new], demand_changes),

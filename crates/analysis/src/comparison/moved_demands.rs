@@ -57,10 +57,10 @@ impl LargestMoves {
             let share = demand.rate.0 as f64 / capacities[arc as usize]?.max(1) as f64;
             Some((Reverse(share.to_bits()), demand, arc))
         });
-        let (mut finder, mut causes) = (CauseFinder::new(pair), HashMap::default());
+        let (mut finder, mut causes) = (CauseFinder::new(pair, sides.map(|side| &side.classes)), HashMap::default());
         let moves = ranks.k_smallest(EXPLAINED_MOVE_LIMIT).map(|rank| {
             let Move { prefix, diverting_router, .. } = rank.1;
-            let find_cause = || finder.explain_diversion(sides.map(|side| &side.classes), prefix, diverting_router);
+            let find_cause = || finder.explain_diversion(prefix, diverting_router);
             (rank, causes.entry((prefix, diverting_router)).or_insert_with(find_cause).clone())
         });
         ExplainedMoves(moves.collect())

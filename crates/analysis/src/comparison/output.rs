@@ -55,6 +55,10 @@ impl ComparisonOutput {
         self.diff = self.diff.take().map(DiffOutput::into_totals);
     }
 
+    pub(crate) fn omit_capacities(&mut self) {
+        self.traffic.iter_mut().chain(&mut self.traffic_of_base_demands).for_each(TrafficOutput::omit_capacities);
+    }
+
     /// Adds the output of another slice of the same state.
     pub fn merge(&mut self, other: Self) {
         if let (Some(diff), Some(other)) = (&mut self.diff, other.diff) {

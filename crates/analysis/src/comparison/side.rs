@@ -47,7 +47,7 @@ pub(super) struct BoundState {
     pub(super) checks: Arc<Checks>,
     pub(super) region_ids: Vec<RouterId>,
     pub(super) demand_index: Option<DemandIndex>,
-    capacities: OnceLock<Vec<Option<Rate>>>,
+    capacities: OnceLock<Arc<[Option<Rate>]>>,
 }
 
 impl BoundState {
@@ -129,7 +129,7 @@ impl Side {
     }
 
     /// Returns the capacity of each arc.
-    pub(super) fn load_capacities(&self) -> &[Option<Rate>] {
+    pub(super) fn load_capacities(&self) -> &Arc<[Option<Rate>]> {
         let network = self.classes.network();
         self.state
             .capacities

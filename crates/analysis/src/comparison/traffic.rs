@@ -8,6 +8,7 @@ use crate::{LinkLoad, Traffic, TrafficChange, UtilizationIncrease};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, Rate, to_mbps};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 const LINK_LIMIT: usize = 5;
 /// A smaller difference of utilizations is an error of rounding, such as that of a division among parallel links.
@@ -50,8 +51,9 @@ impl DemandChanges {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct SideLoads {
     loads: Loads,
+    /// Empty after [`TrafficOutput::omit_capacities`].
     #[serde(with = "palette")]
-    capacities: Vec<Option<Rate>>,
+    capacities: Arc<[Option<Rate>]>,
 }
 
 /// Encodes the few distinct capacities once, which takes a sixth of the bytes.
@@ -66,7 +68,7 @@ mod palette {
 
     pub(super) fn deserialize<'de, D: serde::Deserializer<'de>>(
         deserializer: D,
-    ) -> Result<Vec<Option<Rate>>, D::Error> {
+    ) -> Result<Arc<[Option<Rate>]>, D::Error> {
         let (palette, indexes): (Vec<_>, Vec<usize>) = Deserialize::deserialize(deserializer)?;
         let values: Option<_> = indexes.into_iter().map(|index| palette.get(index).copied()).collect();
         values.ok_or_else(|| serde::de::Error::custom("the index of a capacity is out of range"))
@@ -76,11 +78,21 @@ mod palette {
 impl SideLoads {
     /// Converts `loads` of the base `old` to the arc ids of the changed network. Removed arcs follow those.
     fn from_base(pair: &SimulationPair, old: &Side, loads: &Loads) -> Self {
+        if pair.has_same_ids {
+            return Self { loads: loads.clone(), capacities: old.load_capacities().clone() };
+        }
         let [old_arcs, arcs] = pair.networks.map(|network| 0..network.arc_count() as ArcId);
         let removed_arcs = old_arcs.filter(|&arc| pair.match_link(OLD, arc).is_none());
         let old_arcs = arcs.map(|arc| pair.match_link(NEW, arc)).chain(removed_arcs.map(Some)).collect_vec();
         let capacities = old_arcs.iter().map(|&arc| old.load_capacities()[arc? as usize]).collect();
         Self { loads: loads.select_arcs(&old_arcs), capacities }
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.loads.add_loads(&other.loads, 1);
+        if self.capacities.is_empty() {
+            self.capacities = other.capacities;
+        }
     }
 }
 
@@ -92,6 +104,7 @@ pub(super) struct TrafficOutput {
     /// Whether the change replaces this matrix.
     is_replaced: bool,
     old: Option<SideLoads>,
+    /// Its loads are the differences from those of `old`, if there is a base.
     new: SideLoads,
     changes: RateChanges,
     moves: ExplainedMoves,
@@ -109,7 +122,12 @@ impl TrafficOutput {
             return None;
         }
         let output = Self::from_loads(new, old, new.route_demands(pair.networks[OLD])?)?;
-        Some(Self { old: Some(SideLoads::from_base(pair, old, &old.load_traffic()?.1)), is_replaced: true, ..output })
+        Some(Self { is_replaced: true, ..output.with_base(SideLoads::from_base(pair, old, &old.load_traffic()?.1)) })
+    }
+
+    fn with_base(mut self, old: SideLoads) -> Self {
+        self.new.loads.add_loads(&old.loads, -1);
+        Self { old: Some(old), ..self }
     }
 
     /// `loads` are those of the routes of `side` under the demands of `demand_side`.
@@ -118,7 +136,7 @@ impl TrafficOutput {
             is_replaced: false,
             total_rate: demand_side.state.demand_index.as_ref()?.total_rate,
             old: None,
-            new: SideLoads { loads, capacities: side.load_capacities().to_vec() },
+            new: SideLoads { loads, capacities: side.load_capacities().clone() },
             changes: RateChanges::default(),
             moves: ExplainedMoves::default(),
         })
@@ -127,7 +145,7 @@ impl TrafficOutput {
     /// Returns `None` if the changed network has no demands.
     pub(super) fn from_changes(pair: &SimulationPair, [old, new]: [&Side; 2], changes: DemandChanges) -> Option<Self> {
         new.state.demand_index.as_ref()?;
-        let mut output = match old.load_traffic().filter(|_| new.has_comparable_flows(old)) {
+        let output = match old.load_traffic().filter(|_| new.has_comparable_flows(old)) {
             Some((old_flows, _)) => {
                 let mut flows = old_flows.clone();
                 flows.merge(&changes.flows);
@@ -135,30 +153,31 @@ impl TrafficOutput {
             }
             None => Self::from_side(new)?,
         };
-        output.old = Some(match has_same_demands(pair.networks) {
+        let output = output.with_base(match has_same_demands(pair.networks) {
             true => SideLoads::from_base(pair, old, &old.load_traffic()?.1),
             false => SideLoads::from_base(pair, old, &old.route_demands(pair.networks[NEW])?),
         });
         Some(Self { changes: changes.rates, moves: changes.largest_moves.explain_moves(pair, [old, new]), ..output })
     }
 
+    pub(super) fn omit_capacities(&mut self) {
+        self.old.iter_mut().chain([&mut self.new]).for_each(|side| side.capacities = Arc::default());
+    }
+
     pub(super) fn merge(&mut self, other: Self) {
         if let Some((old, other)) = self.old.as_mut().zip(other.old) {
-            old.loads.merge(other.loads);
+            old.merge(other);
         }
-        self.new.loads.merge(other.new.loads);
+        self.new.merge(other.new);
         self.changes.merge(other.changes);
         self.moves.merge(other.moves);
     }
 
     pub(super) fn finish<'a>(&'a self, network: &'a Network) -> TrafficComparison<'a> {
-        let finish_side = |side: &'a SideLoads| side.loads.clone().finish(&side.capacities);
-        TrafficComparison {
-            output: self,
-            network,
-            old: self.old.as_ref().map(finish_side),
-            new: finish_side(&self.new),
-        }
+        let mut loads = self.new.loads.clone();
+        self.old.iter().for_each(|old| loads.add_loads(&old.loads, 1));
+        let old = self.old.as_ref().map(|old| old.loads.finish(&old.capacities));
+        TrafficComparison { output: self, network, old, new: loads.finish(&self.new.capacities) }
     }
 }
 

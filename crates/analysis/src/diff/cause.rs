@@ -33,20 +33,24 @@ enum Cause {
 
 pub(crate) struct CauseFinder<'a> {
     pair: &'a SimulationPair<'a>,
+    classes: [&'a PacketClasses; 2],
     evaluators: [PathEvaluator<'a>; 2],
     descriptions: HashMap<Cause, String>,
 }
 
 impl<'a> CauseFinder<'a> {
-    pub(crate) fn new(pair: &'a SimulationPair<'a>) -> Self {
-        let evaluators = pair.simulations.map(|simulation| PathEvaluator::new(simulation.model()));
-        Self { pair, evaluators, descriptions: HashMap::default() }
+    pub(crate) fn new(pair: &'a SimulationPair<'a>, classes: [&'a PacketClasses; 2]) -> Self {
+        Self {
+            pair,
+            classes,
+            evaluators: classes.map(PacketClasses::create_evaluator),
+            descriptions: HashMap::default(),
+        }
     }
 
     fn find_routes(&self, prefix: IpNet) -> Routes<'_, 'a> {
         let destinations = self.pair.networks.map(|network| network.find_destination(&prefix));
-        let tables =
-            [OLD, NEW].map(|side| self.pair.simulations[side].find_table(destinations[side]?).map(|table| &**table));
+        let tables = [OLD, NEW].map(|side| self.classes[side].find_table(destinations[side]?));
         Routes { pair: self.pair, evaluators: &self.evaluators, destinations, tables }
     }
 
@@ -57,16 +61,8 @@ impl<'a> CauseFinder<'a> {
     }
 
     /// Returns why `router` forwards the packets of `prefix` differently: the cause of its longest match that changed.
-    pub(crate) fn explain_diversion(
-        &mut self,
-        classes: [&PacketClasses; 2],
-        prefix: IpNet,
-        router: RouterId,
-    ) -> String {
-        let mut matches = std::iter::successors(Some(prefix), IpNet::supernet).map(|prefix| {
-            let routes = self.find_routes(prefix);
-            Routes { tables: [OLD, NEW].map(|side| classes[side].find_table(routes.destinations[side]?)), ..routes }
-        });
+    pub(crate) fn explain_diversion(&mut self, prefix: IpNet, router: RouterId) -> String {
+        let mut matches = std::iter::successors(Some(prefix), IpNet::supernet).map(|prefix| self.find_routes(prefix));
         let cause = matches.find(|routes| routes.has_changed(router)).and_then(|routes| routes.find_cause(router));
         self.load_description(cause)
     }

@@ -5,6 +5,7 @@ use super::sample::{HashOrder, Sampler};
 use super::slot_counters::{SlotCounters, SlotLayout};
 use super::summary::{ChangeCounts, DiffOutput};
 use super::{Change, NEW, OLD, PrefixPair, SimulationPair};
+use crate::forwarding::PacketClasses;
 use crate::groups::{Groups, has_many_differences};
 use crate::path::get_arc;
 use crate::slice::get_slice_key;
@@ -68,14 +69,21 @@ fn get_newest_destination<'a>(pair: &SimulationPair<'a>, prefix: &PrefixPair) ->
 }
 
 /// Compares the routes to `prefixes` at the live routers of the changed network.
-pub(crate) fn count_changes(pair: &SimulationPair, prefixes: &[PrefixPair]) -> DiffOutput {
-    let (layout, hash_order) = (SlotLayout::new(pair.networks[NEW]), OnceLock::new());
-    let create_accumulator =
-        || Accumulator { counters: SlotCounters::new(&layout), prefixes: Vec::new(), samplers: Default::default() };
+pub(crate) fn count_changes(
+    pair: &SimulationPair,
+    classes: [&PacketClasses; 2],
+    prefixes: &[PrefixPair],
+) -> DiffOutput {
     let is_shared = |prefix: &PrefixPair| {
         pair.find_comparable_tables(prefix.destinations).is_some_and(|tables| std::ptr::eq(tables.old, tables.new))
     };
     let prefixes: Vec<_> = prefixes.iter().copied().filter(|prefix| !is_shared(prefix)).collect();
+    if prefixes.is_empty() {
+        return DiffOutput::default();
+    }
+    let (layout, hash_order) = (SlotLayout::new(pair.networks[NEW]), OnceLock::new());
+    let create_accumulator =
+        || Accumulator { counters: SlotCounters::new(&layout), prefixes: Vec::new(), samplers: Default::default() };
     let groups = Groups::new(&prefixes, |prefix| {
         let (network, destination) = get_newest_destination(pair, prefix);
         let classes = [NEW, OLD].map(|side| pair.simulations[side].get_class(prefix.destinations[side]?));
@@ -89,7 +97,7 @@ pub(crate) fn count_changes(pair: &SimulationPair, prefixes: &[PrefixPair]) -> D
 
     let mut output = DiffOutput::new(total.counters.finish());
     total.prefixes.into_iter().for_each(|(prefix, counts)| output.add_prefix(prefix, counts));
-    let mut finder = CauseFinder::new(pair);
+    let mut finder = CauseFinder::new(pair, classes);
     output.set_samples(total.samplers, |kind, change| finder.explain_change(kind, change));
     output
 }

@@ -2,6 +2,7 @@
 
 use super::sample::{SAMPLE_SIZE, SampledChange, Sampler};
 use crate::selector::REGION_COLUMN;
+use crate::sparse_vector::SparseVector;
 use crate::{ChangeKind, Diff, DiffCause, DiffGroup, DiffSample, LinkLoadChange};
 use foldhash::HashMap;
 use ipnet::IpNet;
@@ -33,7 +34,6 @@ impl AddAssign for ChangeCounts {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct DenseCounters {
     pub(super) routers: Vec<ChangeCounts>,
     /// The net change in the number of routes that are learned over each link.
@@ -66,9 +66,11 @@ struct ExplainedChange {
 }
 
 /// The diff of some slices.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DiffOutput {
-    pub(super) counters: DenseCounters,
+    /// The fields of [`DenseCounters`].
+    routers: SparseVector<ChangeCounts>,
+    links: SparseVector<i64>,
     prefix_groups: HashMap<IpNet, ChangeCounts>,
     /// For each [`ChangeKind`], sorted by `change`.
     samples: [Vec<ExplainedChange>; 3],
@@ -81,14 +83,14 @@ fn get_prefix_group(prefix: IpNet) -> IpNet {
 }
 
 impl DiffOutput {
-    pub(super) fn new(counters: DenseCounters) -> Self {
-        Self { counters, prefix_groups: HashMap::default(), samples: Default::default() }
+    pub(super) fn new(DenseCounters { routers, links }: DenseCounters) -> Self {
+        Self { routers: SparseVector::from_dense(routers), links: SparseVector::from_dense(links), ..Self::default() }
     }
 
     /// Returns an output of constant size. Of its [`Diff`], only the totals have a meaning.
     pub(crate) fn into_totals(self) -> Self {
         let mut total = ChangeCounts::default();
-        self.counters.routers.into_iter().for_each(|counts| total += counts);
+        self.routers.iter().for_each(|(_, counts)| total += counts);
         Self::new(DenseCounters { routers: vec![total], links: Vec::new() })
     }
 
@@ -112,7 +114,8 @@ impl DiffOutput {
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
-        self.counters.merge(&other.counters);
+        self.routers.add_entries(other.routers.iter());
+        self.links.add_entries(other.links.iter());
         for (group, counts) in other.prefix_groups {
             *self.prefix_groups.entry(group).or_default() += counts;
         }
@@ -126,14 +129,14 @@ impl DiffOutput {
     pub(crate) fn finish(self, network: &Network) -> Diff {
         let mut total = ChangeCounts::default();
         let mut regions: HashMap<&str, ChangeCounts> = HashMap::default();
-        for (router, &counts) in (0..).zip(&self.counters.routers).filter(|(_, counts)| counts.0 != [0; 3]) {
+        for (router, counts) in self.routers.iter() {
             total += counts;
             if let Some(region) = network.get_router_attribute(router, REGION_COLUMN) {
                 *regions.entry(region).or_default() += counts;
             }
         }
         let [lost_count, gained_count, changed_count] = total.0;
-        let adjacencies = sum_parallel_links(&self.counters.links, network);
+        let adjacencies = sum_parallel_links(&self.links, network);
         let mut diff = Diff {
             changed_count,
             lost_count,
@@ -168,20 +171,19 @@ fn rank_groups<Name: Ord + Copy + ToString>(groups: HashMap<Name, ChangeCounts>)
 }
 
 /// Returns the change for each pair of adjacent routers.
-fn sum_parallel_links(link_changes: &[i64], network: &Network) -> Vec<([RouterId; 2], i64)> {
-    let arcs = (0..network.router_count() as RouterId).flat_map(|router| network.get_incoming_arcs(router));
-    // `link_changes` is empty after `into_totals`.
-    arcs.map_while(|&arc| {
-        Some(([network.get_receiver(arc), network.get_sender(arc)], *link_changes.get(arc as usize / 2)?))
-    })
-    .filter(|([router, neighbor], _)| router < neighbor)
-    .coalesce(|left, right| if left.0 == right.0 { Ok((left.0, left.1 + right.1)) } else { Err((left, right)) })
-    .collect()
+fn sum_parallel_links(link_changes: &SparseVector<i64>, network: &Network) -> HashMap<[RouterId; 2], i64> {
+    let mut changes = HashMap::default();
+    for (link, change) in link_changes.iter() {
+        let [router, neighbor] = [network.get_receiver(2 * link), network.get_sender(2 * link)];
+        *changes.entry([router.min(neighbor), router.max(neighbor)]).or_default() += change;
+    }
+    changes
 }
 
 /// Ranks the changes whose sign is `sign`, largest first.
-fn rank_links(adjacencies: &[([RouterId; 2], i64)], sign: i64, network: &Network) -> Vec<LinkLoadChange> {
-    let adjacencies = adjacencies.iter().copied().filter(|(_, change)| change.signum() == sign);
+fn rank_links(adjacencies: &HashMap<[RouterId; 2], i64>, sign: i64, network: &Network) -> Vec<LinkLoadChange> {
+    let adjacencies =
+        adjacencies.iter().map(|(&routers, &change)| (routers, change)).filter(|(_, change)| change.signum() == sign);
     adjacencies
         .k_smallest_by_key(LINK_LIMIT, |&(routers, change)| (Reverse(change.abs()), routers))
         .map(|(routers, route_count_change)| {

@@ -39,6 +39,14 @@ pub(super) struct StateOutput {
 }
 
 impl crate::JobOutput {
+    /// Removes from this output of `slice` the large parts that the output of the first slice has too.
+    pub fn omit_repeated_parts(mut self, slice: crate::Slice) -> Self {
+        if let (crate::job::TaskOutput::DryRun(output), 1..) = (&mut *self.0, slice.index) {
+            output.states.values_mut().for_each(|state| state.comparison.omit_capacities());
+        }
+        self
+    }
+
     /// Returns the load of each link direction that carries traffic in phase 0. Only a dry run has loads.
     pub fn list_link_loads(&self, network: &Network) -> Vec<crate::LinkLoad> {
         let crate::job::TaskOutput::DryRun(output) = &*self.0 else { return Vec::new() };

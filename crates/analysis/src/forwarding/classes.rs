@@ -4,6 +4,7 @@ use super::owners::Ownership;
 use super::{Forwarding, Owners, TableView};
 use crate::derivation::derive_simulation;
 use crate::prefix_tree::PrefixTree;
+use crate::replay::{PathEvaluator, SharedGuards};
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_engine::{ClassId, Progress, Simulation, Table};
@@ -25,10 +26,19 @@ struct PacketClass {
 pub(crate) struct PacketClasses {
     /// The simulation of a slice, then that of any destinations of other slices that cover its own.
     pub(crate) simulations: Vec<Simulation>,
-    /// By destination; `None` if neither simulation holds it.
-    ids: Vec<Option<PacketClassId>>,
+    /// By [`find_position`].
+    ids: Vec<PacketClassId>,
     classes: Vec<PacketClass>,
     owners: Arc<Owners>,
+    guards: SharedGuards,
+}
+
+/// Returns the index of `destination` among the destinations of the first of `simulations` followed by those of the second.
+#[inline]
+fn find_position(simulations: &[Simulation], destination: DestinationId) -> Option<usize> {
+    let own = simulations[0].classes();
+    let find_covering = || Some(own.destination_count() + simulations.get(1)?.classes().get_position(destination)?);
+    own.get_position(destination).or_else(find_covering)
 }
 
 impl PacketClasses {
@@ -55,14 +65,16 @@ impl PacketClasses {
         owners: &Arc<Owners>,
         needs_parent: impl Fn(&Table) -> bool,
     ) -> Self {
-        let (mut ids, mut classes, mut nested) = (vec![None; tree.parents.len()], Vec::new(), Vec::new());
+        let destination_count = simulations.iter().map(|simulation| simulation.classes().destination_count()).sum();
+        let get_position = |id| find_position(&simulations, id).expect("a simulation holds the destination");
+        let (mut ids, mut classes, mut nested) = (vec![0; destination_count], Vec::new(), Vec::new());
         for simulation in &simulations {
             for (class, destinations) in (0..).zip(simulation.classes().iter()) {
                 let (table_index, needs_parent) = (classes.len() as u32, needs_parent(simulation.get_table(class)));
                 let ownership = owners.get_ownership(destinations[0]);
                 classes.push(PacketClass { table_index, parent: None, ownership });
                 for &destination in destinations {
-                    ids[destination as usize] = Some(table_index);
+                    ids[get_position(destination)] = table_index;
                     let parent = tree.parents[destination as usize].filter(|_| needs_parent);
                     if parent.is_some() || owners.get_ownership(destination) != ownership {
                         nested.push((destination, table_index, parent));
@@ -74,14 +86,14 @@ impl PacketClasses {
         nested.sort_by_key(|&(destination, ..)| network.get_prefix(destination).prefix_len());
         let mut nested_ids = HashMap::default();
         for (destination, table_index, parent) in nested {
-            let parent = parent.and_then(|parent| ids[parent as usize]);
+            let parent = parent.and_then(|parent| Some(ids[find_position(&simulations, parent)?]));
             let class = PacketClass { table_index, parent, ownership: owners.get_ownership(destination) };
-            ids[destination as usize] = Some(*nested_ids.entry(class).or_insert_with(|| {
+            ids[get_position(destination)] = *nested_ids.entry(class).or_insert_with(|| {
                 classes.push(class);
                 classes.len() as PacketClassId - 1
-            }));
+            });
         }
-        Self { simulations, ids, classes, owners: owners.clone() }
+        Self { simulations, ids, classes, owners: owners.clone(), guards: Arc::default() }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -92,8 +104,13 @@ impl PacketClasses {
         self.simulations[0].model().network()
     }
 
+    #[inline]
     pub(crate) fn get_class(&self, destination: DestinationId) -> Option<PacketClassId> {
-        self.ids[destination as usize]
+        find_position(&self.simulations, destination).map(|position| self.ids[position])
+    }
+
+    pub(crate) fn create_evaluator(&self) -> PathEvaluator<'_> {
+        PathEvaluator::with_guards(self.simulations[0].model(), self.guards.clone())
     }
 
     pub(crate) fn find_table(&self, destination: DestinationId) -> Option<&Table> {

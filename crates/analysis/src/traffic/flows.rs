@@ -114,11 +114,10 @@ impl Flows {
     pub(crate) fn to_loads(&self, balancer: &LoadBalancer) -> Loads {
         let LoadBalancer { links, classes, .. } = balancer;
         let network = classes.network();
-        let mut loads = Loads::new(network, self.delivered_rate);
-        for (arc, &rate) in (0..).zip(&self.rates).filter(|&(_, &rate)| rate != 0) {
-            match links.0[arc as usize] {
-                Sharing::Group(_) => loads.add_rate(&links.list_fixed_members(network, arc).unwrap_or_default(), rate),
-                _ => loads.add_rate(&[arc], rate),
+        let (mut own_rates, mut shares) = (self.rates.clone(), Vec::new());
+        for ((arc, rate), sharing) in (0..).zip(&mut own_rates).zip(&links.0) {
+            if matches!(sharing, Sharing::Group(_)) && *rate != 0 {
+                shares.push((links.list_fixed_members(network, arc).unwrap_or_default(), std::mem::take(rate)));
             }
         }
         // The destinations of a packet class have equal weights, so any one represents it.
@@ -126,11 +125,10 @@ impl Flows {
         for (&(destination, arc), &rate) in self.weighted_rates.iter().filter(|&(_, &rate)| rate != 0) {
             class_rates.entry((classes.get_class(destination), arc)).or_insert((destination, 0)).1 += rate;
         }
-        let shares = class_rates
-            .into_par_iter()
-            .map(|((_, arc), (destination, rate))| (balancer.list_members(destination, arc), rate));
-        shares.collect::<Vec<_>>().into_iter().for_each(|(arcs, rate)| loads.add_rate(&arcs, rate));
-        loads
+        shares.par_extend(
+            class_rates.into_par_iter().map(|((_, arc), (id, rate))| (balancer.list_members(id, arc), rate)),
+        );
+        Loads::new(own_rates, shares.into_iter(), self.delivered_rate)
     }
 }
 
@@ -144,7 +142,7 @@ pub(crate) struct LoadBalancer<'a> {
 
 impl<'a> LoadBalancer<'a> {
     pub(crate) fn new(links: &'a ParallelLinks, classes: &'a PacketClasses, tree: &'a PrefixTree) -> Self {
-        Self { links, classes, tree, evaluator: PathEvaluator::new(classes.simulations[0].model()) }
+        Self { links, classes, tree, evaluator: classes.create_evaluator() }
     }
 
     /// Returns the arcs that carry the packets of `destination` where a router selects `arc` for them.

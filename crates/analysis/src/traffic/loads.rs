@@ -1,6 +1,7 @@
 //! The load and the utilization of each link.
 
 use crate::routes::escape_formula;
+use crate::sparse_vector::SparseVector;
 use crate::{LinkLoad, Traffic};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, Rate, to_mbps};
@@ -10,50 +11,56 @@ use std::{collections::BTreeMap, io};
 /// The traffic of some slices. The router that learns over an arc sends the traffic of that arc.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Loads {
-    /// By arc.
-    rates: Vec<Rate>,
-    /// By arc and by the number of links that share the rate. Dividing last makes loads independent of the slices.
-    shared_rates: BTreeMap<(ArcId, u32), Rate>,
+    /// By the number of links that share a rate, and by arc. Dividing last makes loads independent of the slices.
+    rates: BTreeMap<u32, SparseVector<Rate>>,
     delivered_rate: Rate,
 }
 
 impl Loads {
-    pub(super) fn new(network: &Network, delivered_rate: Rate) -> Self {
-        Self { rates: vec![0; network.arc_count()], shared_rates: BTreeMap::new(), delivered_rate }
-    }
-
-    /// Divides `rate` equally among `arcs`.
-    pub(super) fn add_rate(&mut self, arcs: &[ArcId], rate: Rate) {
-        match arcs {
-            [arc] => self.rates[*arc as usize] += rate,
-            _ => arcs.iter().for_each(|&arc| *self.shared_rates.entry((arc, arcs.len() as u32)).or_default() += rate),
+    /// `own_rates` are the undivided rates by arc. Each of `shares` divides its rate equally among its arcs.
+    pub(super) fn new(
+        mut own_rates: Vec<Rate>,
+        shares: impl Iterator<Item = (Vec<ArcId>, Rate)>,
+        delivered_rate: Rate,
+    ) -> Self {
+        let mut shared_rates = BTreeMap::<u32, BTreeMap<ArcId, Rate>>::new();
+        for (arcs, rate) in shares {
+            for &arc in &arcs {
+                *match arcs.len() {
+                    1 => &mut own_rates[arc as usize],
+                    count => shared_rates.entry(count as u32).or_default().entry(arc).or_default(),
+                } += rate;
+            }
         }
+        let rates =
+            shared_rates.into_iter().map(|(count, rates)| (count, SparseVector::from_entries(rates.into_iter())));
+        Self { rates: rates.chain([(1, SparseVector::from_dense(own_rates))]).collect(), delivered_rate }
     }
 
-    pub(crate) fn merge(&mut self, other: Self) {
-        self.rates.iter_mut().zip(other.rates).for_each(|(rate, other)| *rate += other);
-        other.shared_rates.into_iter().for_each(|(key, rate)| *self.shared_rates.entry(key).or_default() += rate);
-        self.delivered_rate += other.delivered_rate;
+    /// Adds `other`, multiplied by `sign`.
+    pub(crate) fn add_loads(&mut self, other: &Self, sign: Rate) {
+        for (&count, rates) in &other.rates {
+            self.rates.entry(count).or_default().add_entries(rates.iter().map(|(arc, rate)| (arc, sign * rate)));
+        }
+        self.delivered_rate += sign * other.delivered_rate;
     }
 
-    /// Returns the loads in the ids of another network, given the own arc that corresponds to each of its arcs.
+    /// Returns the loads in the ids of another network. `own_arcs` has each own arc at the index of its counterpart.
     pub(crate) fn select_arcs(&self, own_arcs: &[Option<ArcId>]) -> Self {
-        let shared_rates = (0..).zip(own_arcs).filter_map(|(arc, own)| Some((arc, (*own)?))).flat_map(|(arc, own)| {
-            self.shared_rates.range((own, 0)..(own + 1, 0)).map(move |(&(_, count), &rate)| ((arc, count), rate))
+        let rates = self.rates.iter().map(|(&count, rates)| {
+            let rates = rates.to_dense(own_arcs.len());
+            (count, SparseVector::from_dense(own_arcs.iter().map(|own| own.map_or(0, |own| rates[own as usize]))))
         });
-        Self {
-            rates: own_arcs.iter().map(|own| own.map_or(0, |own| self.rates[own as usize])).collect(),
-            shared_rates: shared_rates.collect(),
-            delivered_rate: self.delivered_rate,
-        }
+        Self { rates: rates.collect(), delivered_rate: self.delivered_rate }
     }
 
     /// `capacities` is by arc.
-    pub(crate) fn finish(mut self, capacities: &[Option<Rate>]) -> LinkStates<'_> {
-        for ((arc, count), rate) in self.shared_rates {
-            self.rates[arc as usize] += rate / Rate::from(count);
+    pub(crate) fn finish<'a>(&self, capacities: &'a [Option<Rate>]) -> LinkStates<'a> {
+        let mut rates = vec![0; capacities.len()];
+        for (&count, shared) in &self.rates {
+            shared.iter().for_each(|(arc, rate)| rates[arc as usize] += rate / Rate::from(count));
         }
-        LinkStates { rates: self.rates, capacities, delivered_rate: self.delivered_rate }
+        LinkStates { rates, capacities, delivered_rate: self.delivered_rate }
     }
 }
 

@@ -71,7 +71,8 @@ pub(crate) fn run_slices(
     count: u32,
 ) -> Result<JobReport, AnalysisError> {
     let mut outputs = (0..count).map(|index| {
-        let output = executor.run_slice(state, job, Slice { index, count }, &Progress::default())?;
+        let slice = Slice { index, count };
+        let output = executor.run_slice(state, job, slice, &Progress::default())?.omit_repeated_parts(slice);
         Ok(postcard::from_bytes::<JobOutput>(&postcard::to_stdvec(&output).unwrap()).unwrap())
     });
     let mut merged = outputs.next().unwrap()?;

@@ -31,15 +31,13 @@ impl Classes {
         find_old_class: impl Fn(DestinationId) -> Option<ClassId>,
     ) -> Self {
         let mut map = SignatureMap::new(model, destinations, old_model, old);
-        let has_same_destinations = destinations.len() == old.destinations.len()
-            && destinations.iter().all(|&destination| old.get_class(destination).is_some());
         let has_same_originations = model.network().shares_originations_with(old_model.network());
         let has_same_profiles = || {
             model.bound.translator.has_same_attributes(&old_model.bound.translator)
                 || merge_profiles(model) == old.profiles
         };
-        let classes = if has_same_destinations && has_same_originations && has_same_profiles() {
-            map.split_classes(model, destinations).assign_destinations(model)
+        let classes = if old.has_destinations(destinations) && has_same_originations && has_same_profiles() {
+            map.split_classes(model, destinations).assign_destinations(old.positions.clone())
         } else {
             let old_classes = destinations.iter().map(|&destination| find_old_class(destination)).collect_vec();
             let new_destinations =
@@ -82,10 +80,11 @@ impl<'a> SignatureMap<'a> {
         };
         let is_outdated = old.signatures.iter().map(has_removed_list).collect_vec();
         let mut is_changed = old.classes.iter().map(|class| is_outdated[class.signature as usize]).collect_vec();
+        let get_position = |destination: DestinationId| old.positions[destination as usize] as usize - 1;
         let mut added_ids = vec![0; old.assignments.len()];
         for (&destination, &id) in destinations.iter().zip(&self.added.ids).filter(|&(_, &id)| id != 0) {
-            is_changed[old.assignments[destination as usize] as usize - 1] = true;
-            added_ids[destination as usize] = id;
+            is_changed[old.assignments[get_position(destination)] as usize] = true;
+            added_ids[get_position(destination)] = id;
         }
         let (mut classes, mut ids) = (Classes { profiles: old.profiles.clone(), ..Classes::default() }, 0..0);
         let mut members = Vec::new();
@@ -96,10 +95,9 @@ impl<'a> SignatureMap<'a> {
             for (id, &class) in ids.clone().zip(run) {
                 let destinations = old.get_destinations(id).iter().copied();
                 if is_split {
-                    members
-                        .extend(destinations.map(|member| {
-                            (self.update_signature(class.signature, added_ids[member as usize]), member)
-                        }));
+                    members.extend(destinations.map(|member| {
+                        (self.update_signature(class.signature, added_ids[get_position(member)]), member)
+                    }));
                 } else {
                     classes.push_class(
                         Class { signature: self.update_signature(class.signature, 0), ..class },

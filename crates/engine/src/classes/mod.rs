@@ -24,7 +24,10 @@ pub struct Classes {
     classes: Vec<Class>,
     /// The destinations of each class in turn.
     destinations: Vec<DestinationId>,
-    /// For each destination of the network, its class plus 1, or 0.
+    /// For each destination of the network, its *position* among the partitioned ones plus 1, or 0. Derived partitions of the
+    /// same destinations share it, so their cost does not grow with the network.
+    positions: Arc<Vec<u32>>,
+    /// The class of each position.
     assignments: Vec<ClassId>,
     /// The distinct signatures of the destinations in the prefix lists of the policy.
     signatures: IndexSet<Signature>,
@@ -56,7 +59,7 @@ impl Classes {
         Self { signatures: signatures.distinct, ..Self::partition(model, destinations, &signatures.ids) }
     }
 
-    /// Returns the classes without `assignments` and `signatures`.
+    /// Returns the classes without `positions`, `assignments` and `signatures`.
     fn partition(model: &Model, destinations: &[DestinationId], signatures: &[SignatureId]) -> Self {
         let (network, profiles) = (model.network(), merge_profiles(model));
         let (mut by_origin_set, mut distinct_origins) = (vec![None; network.origin_set_count()], TupleSet::default());
@@ -119,15 +122,17 @@ impl Classes {
         for class in classes {
             self.push_class(class, destinations[class.start as usize..class.end as usize].iter().copied());
         }
-        self.assign_destinations(model)
+        let mut positions = vec![0; network.destination_count()];
+        (1..).zip(&self.destinations).for_each(|(number, &destination)| positions[destination as usize] = number);
+        self.assign_destinations(Arc::new(positions))
     }
 
-    fn assign_destinations(self, model: &Model) -> Self {
-        let mut assignments = vec![0; model.network().destination_count()];
-        for (number, destinations) in (1..).zip(self.iter()) {
-            destinations.iter().for_each(|&destination| assignments[destination as usize] = number);
+    fn assign_destinations(self, positions: Arc<Vec<u32>>) -> Self {
+        let mut assignments = vec![0; self.destinations.len()];
+        for (class, destinations) in (0..).zip(self.iter()) {
+            destinations.iter().for_each(|&id| assignments[positions[id as usize] as usize - 1] = class);
         }
-        Self { assignments, ..self }
+        Self { positions, assignments, ..self }
     }
 
     pub fn len(&self) -> usize {
@@ -141,7 +146,26 @@ impl Classes {
     /// Returns the class of `destination`, unless it is not among the destinations that were partitioned.
     #[inline]
     pub fn get_class(&self, destination: DestinationId) -> Option<ClassId> {
-        self.assignments.get(destination as usize)?.checked_sub(1)
+        self.get_position(destination).map(|position| self.assignments[position])
+    }
+
+    /// Returns a distinct index below [`Self::destination_count`] for each destination that was partitioned.
+    #[inline]
+    pub fn get_position(&self, destination: DestinationId) -> Option<usize> {
+        (*self.positions.get(destination as usize)? as usize).checked_sub(1)
+    }
+
+    pub fn destination_count(&self) -> usize {
+        self.destinations.len()
+    }
+
+    /// Whether this is a partition of exactly `destinations`, which are distinct.
+    pub fn has_destinations(&self, destinations: &[DestinationId]) -> bool {
+        destinations.len() == self.destinations.len() && destinations.iter().all(|&id| self.get_position(id).is_some())
+    }
+
+    pub fn has_same_destinations(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.positions, &other.positions) || self.has_destinations(&other.destinations)
     }
 
     /// Returns at least one destination, in ascending order.

@@ -7,7 +7,7 @@ use crate::model::Change;
 use crate::table::FIRST_ARC_SLOT;
 use crate::{IndexSet, Model};
 use foldhash::HashMap;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use metaroute_network::{ArcId, RouterId};
 use metaroute_policy::ir::{ConditionSpecializer, Predicate, PredicateId};
 use metaroute_policy::{Action, Component, ComponentKind, Operand, Operation, Preference};
@@ -51,9 +51,15 @@ pub(super) fn compare_arcs(
     let is_usable =
         |model: &Model, arc: ArcId| model.network().is_arc_up(arc) && model.get_extension(arc) != Extensions::CLOSED;
     let mut changes = Vec::new();
-    for receiver in 0..new.network().router_count() as RouterId {
+    let is_candidate = find_candidate_arcs(change, new);
+    let mut has_candidate = vec![false; new.network().router_count()];
+    for arc in is_candidate.iter().positions(|&is_candidate| is_candidate) {
+        has_candidate[new.network().get_receiver(arc as ArcId) as usize] = true;
+    }
+    for receiver in has_candidate.into_iter().positions(|has_candidate| has_candidate).map(|index| index as RouterId) {
         budget.charge_nodes(0)?;
-        for (slot, &arc) in (FIRST_ARC_SLOT..).zip(new.network().get_incoming_arcs(receiver)) {
+        let slots = (FIRST_ARC_SLOT..).zip(new.network().get_incoming_arcs(receiver));
+        for (slot, &arc) in slots.filter(|&(_, &arc)| is_candidate[arc as usize]) {
             let old_arc = translation.find_old_arc(arc).filter(|&arc| is_usable(old, arc));
             let is_usable = is_usable(new, arc);
             let (mut is_unconditional, mut ids) = (old_arc.is_some() != is_usable, PredicateIds::new());
@@ -76,6 +82,23 @@ pub(super) fn compare_arcs(
     let mut guards = builder.guards.into_iter().map(create_guard).collect_vec();
     changes.into_iter().for_each(|change| guards[change.guard as usize].changes.push(change));
     Some((guards, builder.prefix_tests, builder.properties))
+}
+
+/// Returns for each arc whether its state, its inputs or its statements may differ.
+fn find_candidate_arcs(&Change { old, translation, .. }: &Change, new: &Model) -> Vec<bool> {
+    let arc_count = new.network().arc_count();
+    if !old.network().shares_state_with(new.network()) {
+        return vec![true; arc_count];
+    }
+    let is_closed = |model: &Model, arc| model.get_extension(arc) == Extensions::CLOSED;
+    let mut is_candidate = (0..arc_count as ArcId).map(|arc| is_closed(old, arc) != is_closed(new, arc)).collect_vec();
+    for (_, old, new) in new.functions.list_changed_parts(&old.functions, translation) {
+        let old_ids = new.statements.iter().map(|statement| old.statements.get_index_of(statement)).collect_vec();
+        for (is_candidate, &old_id, &id) in izip!(&mut is_candidate, &old.ids, &new.ids) {
+            *is_candidate |= old_ids[id as usize] != Some(old_id as usize);
+        }
+    }
+    is_candidate
 }
 
 impl GuardBuilder<'_> {

@@ -5,6 +5,7 @@
 
 use super::{Budget, GuardId};
 use crate::{IndexSet, Model};
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_network::DestinationId;
 use metaroute_policy::ir::{Member, OriginAs, Predicate, Rank};
@@ -50,13 +51,18 @@ impl Filter {
         }
     }
 
-    /// `properties` is sorted.
-    fn holds(&self, properties: &[usize]) -> bool {
+    /// `passes` tells whether the class can pass the test of one property.
+    fn holds(&self, passes: &impl Fn(usize, bool) -> bool) -> bool {
         match self {
-            Self::Property(index, expected) => properties.binary_search(index).is_ok() == *expected,
-            Self::Junction(true, operands) => operands.iter().all(|operand| operand.holds(properties)),
-            Self::Junction(false, operands) => operands.iter().any(|operand| operand.holds(properties)),
+            Self::Property(index, expected) => passes(*index, *expected),
+            Self::Junction(true, operands) => operands.iter().all(|operand| operand.holds(passes)),
+            Self::Junction(false, operands) => operands.iter().any(|operand| operand.holds(passes)),
         }
+    }
+
+    /// `properties` is sorted.
+    fn holds_for(&self, properties: &[usize]) -> bool {
+        self.holds(&|index, expected| properties.binary_search(&index).is_ok() == expected)
     }
 
     fn for_each_property(&self, visit: &mut impl FnMut(usize)) {
@@ -98,11 +104,13 @@ impl Properties {
         Filter::Property(self.0.insert_full(property).0, expected)
     }
 
-    /// Returns the distinct sorted sets of properties of `destinations`, and the index of the set of each.
+    /// Returns the distinct sorted sets of properties of `destinations`, and the index of the set of each. A set has only
+    /// its facts unless they pass `needs_originations`.
     fn classify_destinations(
         &self,
         model: &Model,
         (destinations, signatures): (&[DestinationId], &Signatures),
+        mut needs_originations: impl FnMut(&[usize], &mut Budget) -> Option<bool>,
         budget: &mut Budget,
     ) -> Option<(IndexSet<Vec<usize>>, Vec<u32>)> {
         let origin_tests = self.0.iter().enumerate().filter_map(|(index, property)| match property {
@@ -113,9 +121,8 @@ impl Properties {
         let classify_destination = |(class, &destination): (usize, &DestinationId)| {
             let facts = signatures.get_signature(class);
             let mut indexes = facts.iter().filter_map(|&fact| self.0.get_index_of(&Property::Fact(fact))).collect_vec();
-            for &origination in
-                if origin_tests.is_empty() { &[] } else { model.network().get_originations(destination) }
-            {
+            let is_tested = !origin_tests.is_empty() && needs_originations(&indexes, budget)?;
+            for &origination in if is_tested { model.network().get_originations(destination) } else { &[] } {
                 budget.charge_nodes(origin_tests.len())?;
                 let Some(weight) = model.bound.originate(origination, facts) else { continue };
                 let passed =
@@ -164,13 +171,31 @@ impl OpenGuards {
                 sizes[id] += 1;
             });
         }
-        let open_by_default = filters.iter().positions(|filter| filter.holds(&[])).collect_vec();
-        let (sets, ids) = properties.classify_destinations(model, classes, budget)?;
+        let open_by_default = filters.iter().positions(|filter| filter.holds_for(&[])).collect_vec();
+        // Originations are slow to evaluate, and matter only if a filter that reads them can hold with the class's facts.
+        let is_origin_test = |index: usize| matches!(properties.0[index], Property::Originates(..));
+        let origin_readers =
+            (0..readers.len()).filter(|&index| is_origin_test(index)).flat_map(|index| &readers[index]);
+        let origin_readers: HashSet<usize> = origin_readers.copied().collect();
+        let can_hold = |id: &usize, facts: &[usize]| {
+            origin_readers.contains(id)
+                && filters[*id].holds(&|index, expected| is_origin_test(index) || facts.contains(&index) == expected)
+        };
+        let (is_always_needed, mut results) = (origin_readers.iter().any(|id| can_hold(id, &[])), HashMap::default());
+        let needs_originations = |facts: &[usize], budget: &mut Budget| {
+            if let Some(result) = is_always_needed.then_some(true).or_else(|| results.get(facts).copied()) {
+                return Some(result);
+            }
+            let mut ids = facts.iter().flat_map(|&index| &readers[index]);
+            budget.charge_nodes(ids.clone().map(|&id| sizes[id]).sum())?;
+            Some(*results.entry(facts.to_vec()).or_insert(ids.any(|id| can_hold(id, facts))))
+        };
+        let (sets, ids) = properties.classify_destinations(model, classes, needs_originations, budget)?;
         let list_guards = |properties: &Vec<usize>| {
             let ids: Vec<usize> =
                 properties.iter().flat_map(|&index| &readers[index]).copied().sorted().dedup().collect();
             let unaffected = open_by_default.iter().filter(|id| ids.binary_search(id).is_err());
-            let open = unaffected.chain(ids.iter().filter(|&&id| filters[id].holds(properties)));
+            let open = unaffected.chain(ids.iter().filter(|&&id| filters[id].holds_for(properties)));
             let open = open.flat_map(|&id| &guards[id]).copied().collect_vec();
             budget.charge_nodes(open.len() + ids.iter().map(|&id| sizes[id]).sum::<usize>())?;
             Some(open)
