@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// The (class, router) pairs of the cached tables, each of which takes about a byte.
 const CAPACITY: u64 = 512 << 20;
-/// However large the bases are, both states of a slice, a shard and the slice of a failed worker fit.
+/// However large the bases are, both states of a slice and of those of two failed workers fit.
 const MAX_WEIGHT: u64 = CAPACITY / 6;
 
 /// The last base of each slice, with and without the events in force.

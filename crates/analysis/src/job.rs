@@ -6,8 +6,7 @@ use crate::error::{AnalysisError, Result};
 use crate::selector::list_destinations_within;
 use crate::sweep::{SweepOutput, count_sweep_slices};
 use crate::{
-    Assertions, DiffFilter, DryRunLayout, DryRunReport, ExplainQuery, Explanation, Overrides, Slice, SweepQuery,
-    SweepReport,
+    Assertions, DiffFilter, DryRunReport, ExplainQuery, Explanation, Overrides, Slice, SweepQuery, SweepReport,
 };
 use metaroute_network::{EventScript, Network};
 use metaroute_policy::{Sources, Timings};
@@ -17,6 +16,9 @@ use std::{sync::Arc, time::Duration};
 /// The (prefix, router) pairs in a slice of a full diff. It bounds the size of the slice's output. Fewer would
 /// leave many lanes of the slice's last block empty.
 const FULL_DIFF_SLICE_PAIRS: usize = 6_000_000;
+
+/// Beyond 8 slices of a dry run, each needs enough destinations to repay compiling the edit.
+const MIN_SLICE_DESTINATIONS: usize = 768;
 
 /// A question about one policy on one network. The prover must have accepted `policy` and the task's `base`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,7 +56,7 @@ impl Job {
     pub fn plan_slices(&self, network: &Network, worker_count: u32) -> Vec<Slice> {
         let count = match &self.task {
             Task::DryRun { .. } | Task::Recheck | Task::Compile => {
-                DryRunLayout::new(network, worker_count).slice_count as usize
+                (network.destination_count() / MIN_SLICE_DESTINATIONS).max(8).min(worker_count as usize)
             }
             Task::Explain(_) => 1,
             Task::Sweep { query, .. } => count_sweep_slices(network, query),

@@ -302,7 +302,12 @@ impl Leader {
         let responsive = self.list_responsive_workers();
         self.scheduler.dispatch_slices(self.now, &self.state.rollouts, &responsive, &mut self.outputs);
         if let Some(intent) = &self.intent {
-            self.scheduler.start_background_jobs(self.now, intent, &responsive, &mut self.outputs);
+            self.scheduler.start_background_jobs(
+                self.now,
+                (intent, &self.state.rollouts),
+                &responsive,
+                &mut self.outputs,
+            );
         }
     }
 

@@ -73,16 +73,3 @@ fn a_slice_that_is_much_larger_than_the_others_runs_once() {
     cluster.run_seconds(20);
     assert_eq!(cluster.started_jobs.len(), 4);
 }
-
-#[test]
-fn a_long_shard_is_split_among_the_idle_workers() {
-    let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 8);
-    cluster.run_seconds(3);
-    (0..2).for_each(|_| start_dry_run(&mut cluster, "ada", &[]));
-    cluster.run_for(Duration::from_millis(100));
-    start_dry_run(&mut cluster, "grace", &[1, 2, 3, 4, 5, 6, 7, 8]);
-    cluster.run_seconds(3);
-    let long_jobs = cluster.started_jobs.iter().filter(|(_, request)| request.job == cluster.long_jobs[0].1);
-    assert_eq!(Vec::from_iter(long_jobs.map(|(_, request)| request.slice_count)), [2, 2, 8, 8, 8, 8, 8, 8, 8, 8]);
-    assert_eq!(cluster.count_running_tasks(), 8);
-}

@@ -1,5 +1,6 @@
 //! Which workers run dry runs and background jobs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use metaroute_controller::leader::{Input, Request, Response};
@@ -14,8 +15,8 @@ fn start_idle_cluster() -> Cluster {
     cluster
 }
 
-/// Runs `count` dry runs at once, checks their routes, and returns the slice count of each slice that was sent.
-fn run_dry_runs(cluster: &mut Cluster, count: usize) -> Vec<u32> {
+/// Runs `count` dry runs at once, checks their routes, and returns the index and the worker of each slice.
+fn run_dry_runs(cluster: &mut Cluster, count: usize) -> BTreeSet<(u32, u32)> {
     let expected_digest = cluster.leader.history.verdicts[0].1.report.phases[0].forwarding_digest.clone();
     cluster.leader.sent_jobs.clear();
     cluster.start_client(
@@ -39,22 +40,23 @@ fn run_dry_runs(cluster: &mut Cluster, count: usize) -> Vec<u32> {
         },
     );
     cluster.wait_for_clients();
-    let requests = cluster.leader.sent_jobs.iter().map(|(_, request)| request);
-    requests.filter(|request| request.priority == JobPriority::Verdict).map(|request| request.slice_count).collect()
+    let jobs = cluster.leader.sent_jobs.iter().filter(|(_, request)| request.priority == JobPriority::Verdict);
+    jobs.map(|(worker, request)| (request.slice_index, *worker)).collect()
 }
 
 #[test]
-fn a_single_dry_run_uses_every_worker_and_a_burst_uses_shards() {
+fn each_slice_always_runs_on_the_same_worker() {
     let mut cluster = start_idle_cluster();
-    assert_eq!(run_dry_runs(&mut cluster, 1), [4; 4]);
-    assert_eq!(run_dry_runs(&mut cluster, 10)[4..].iter().max(), Some(&2));
+    for count in [1, 10] {
+        assert_eq!(run_dry_runs(&mut cluster, count), [(0, 1), (1, 2), (2, 3), (3, 4)].into());
+    }
 }
 
 #[test]
-fn a_replica_takes_the_shards_of_a_paused_worker() {
+fn one_substitute_takes_the_slices_of_a_paused_worker() {
     let mut cluster = start_idle_cluster();
     cluster.pause_worker(2);
-    assert!(run_dry_runs(&mut cluster, 10).len() > 20);
+    assert_eq!(run_dry_runs(&mut cluster, 10), [(0, 1), (1, 2), (1, 3), (2, 3), (3, 4)].into());
 }
 
 #[test]
@@ -66,7 +68,7 @@ fn status_shows_a_failed_recheck() {
     let find_recheck = |cluster: &Cluster| {
         let jobs = cluster.leader.sent_jobs.iter();
         let mut jobs = jobs.filter(|(worker, request)| (*worker, request.priority) == (1, JobPriority::Background));
-        jobs.nth(2).map(|(_, request)| request.id)
+        jobs.nth(1).map(|(_, request)| request.id)
     };
     for _ in 0..500 {
         if find_recheck(&cluster).is_none() {

@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_analysis::{DryRunLayout, JobOutput, Overrides, Slice, Task};
+use metaroute_analysis::{JobOutput, Overrides, Slice, Task};
 use metaroute_network::EventScript;
-use metaroute_protocol::{Bytes, HeldJobs, JobError, JobId, JobPriority, WorkerId};
+use metaroute_protocol::{Bytes, ControllerMessage, HeldJobs, JobError, JobId, JobPriority, WorkerId};
 
 use super::recheck::{Recheck, StateKey};
 use crate::leader::{Intent, JobPlan, Output};
 
 /// Changes that follow each other within this time share one round of jobs.
 const ROUND_DELAY: Duration = Duration::from_secs(1);
+/// The longest time for which rollouts can keep a round from finishing.
+const MAX_DEFERRAL: Duration = Duration::from_secs(60);
 
 /// The jobs for one intent.
 struct Round {
@@ -23,8 +25,7 @@ struct Round {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
-    WarmSlice,
-    WarmShard,
+    WarmUp,
     Recheck,
     Done,
 }
@@ -44,6 +45,8 @@ pub(super) struct BackgroundJobs {
     round: Option<Arc<Round>>,
     /// When the intent first differed from that of `round`.
     change_time: Option<Duration>,
+    /// When a rollout first deferred the jobs since a round last finished.
+    deferral_time: Option<Duration>,
     workers: BTreeMap<WorkerId, WorkerProgress>,
     /// The result of each worker's last recheck, if it failed.
     pub(super) mismatches: BTreeMap<WorkerId, String>,
@@ -51,15 +54,21 @@ pub(super) struct BackgroundJobs {
 }
 
 impl BackgroundJobs {
-    /// Returns true if `worker` has cached the base of its shard for `intent`.
-    pub(super) fn has_shard(&self, worker: WorkerId, intent: &Intent) -> bool {
-        let is_warm = |progress: &WorkerProgress| progress.step > Step::WarmShard && progress.round.is_for(intent);
-        self.workers.get(&worker).is_some_and(is_warm)
-    }
-
     /// Lists the plans whose blobs a worker may still fetch.
     pub(super) fn list_plans(&self) -> impl Iterator<Item = &JobPlan> {
         self.workers.values().flat_map(|progress| [&progress.round.warm_up, &progress.round.recheck])
+    }
+
+    /// Cancels the jobs, since a rollout is about to replace their version. Returns false if they must run instead.
+    pub(super) fn defer_jobs(&mut self, now: Duration, outputs: &mut Vec<Output>) -> bool {
+        if self.recheck.mismatch.is_some() || now >= *self.deferral_time.get_or_insert(now) + MAX_DEFERRAL {
+            return false;
+        }
+        self.workers.retain(|&worker, progress| {
+            outputs.extend(progress.job.map(|id| Output::Worker(worker, ControllerMessage::CancelJob(id))));
+            progress.job.is_none()
+        });
+        true
     }
 
     /// Starts the next job of each of `responsive` that has none. Each job takes the number after `last_id`.
@@ -77,7 +86,7 @@ impl BackgroundJobs {
         self.recheck.select_state(round.get_key(), round.recheck.slices.len());
         for (index, &worker) in members.enumerate().filter(|(_, worker)| responsive.binary_search(worker).is_ok()) {
             let start_round =
-                |is_rechecked| WorkerProgress { round: round.clone(), step: Step::WarmSlice, job: None, is_rechecked };
+                |is_rechecked| WorkerProgress { round: round.clone(), step: Step::WarmUp, job: None, is_rechecked };
             let progress = self.workers.entry(worker).or_insert_with(|| start_round(false));
             if progress.step == Step::Done && !Arc::ptr_eq(&progress.round, &round) {
                 *progress = start_round(progress.round.warm_up.intent.version == round.warm_up.intent.version);
@@ -86,21 +95,23 @@ impl BackgroundJobs {
                 (progress.step, progress.is_rechecked) = (Step::Recheck, false);
             }
             while progress.job.is_none() && progress.step != Step::Done {
-                let is_obsolete = progress.step == Step::WarmShard && !progress.round.is_for(intent);
-                let Some((plan, slice)) = progress.select_job(worker).filter(|_| !is_obsolete) else {
+                let Some((plan, slice)) = progress.select_job(worker) else {
                     progress.finish_step();
                     continue;
                 };
                 *last_id += 1;
-                let is_idle = progress.step != Step::WarmSlice;
+                let is_idle = progress.step != Step::WarmUp;
                 outputs.push(plan.create_request(worker, *last_id, JobPriority::Background, is_idle, slice));
                 progress.job = Some(*last_id);
             }
         }
+        if responsive.iter().filter_map(|worker| self.workers.get(worker)).all(|progress| progress.job.is_none()) {
+            self.deferral_time = None;
+        }
     }
 
     fn update_round(&mut self, now: Duration, intent: &Arc<Intent>) -> Option<Arc<Round>> {
-        // A new leader starts at once, to learn which shards are cached before its clients retry.
+        // A new leader starts at once, since it does not know what the workers have cached and rechecked.
         let is_outdated =
             |round: &Arc<Round>| !round.is_for(intent) && now >= *self.change_time.get_or_insert(now) + ROUND_DELAY;
         if self.round.as_ref().is_none_or(is_outdated) {
@@ -180,11 +191,7 @@ impl WorkerProgress {
         let members = &warm_up.intent.placement.members;
         let slice = *warm_up.slices.get(members.keys().position(|&member| member == worker)?)?;
         match self.step {
-            Step::WarmSlice => Some((warm_up, slice)),
-            Step::WarmShard => Some((
-                warm_up,
-                DryRunLayout::new(&warm_up.intent.network, members.len() as u32).get_shard(slice.index)?,
-            )),
+            Step::WarmUp => Some((warm_up, slice)),
             Step::Recheck if !self.is_rechecked => Some((recheck, slice)),
             Step::Recheck | Step::Done => None,
         }
@@ -193,8 +200,7 @@ impl WorkerProgress {
     fn finish_step(&mut self) {
         self.job = None;
         self.step = match self.step {
-            Step::WarmSlice => Step::WarmShard,
-            Step::WarmShard => Step::Recheck,
+            Step::WarmUp => Step::Recheck,
             Step::Recheck | Step::Done => Step::Done,
         };
     }

@@ -11,6 +11,8 @@ use super::affinity::Affinity;
 
 /// The slices of one priority that a worker holds, besides long ones: one runs while the next hides the round trip.
 const SLOT_COUNT: usize = 2;
+/// For verdicts that limit applies to each author, and this one to all. A small verdict is shorter than a round trip.
+const VERDICT_SLOT_COUNT: usize = 8;
 /// The slices of one priority and author that a worker holds, long ones included. Each slows those of other authors.
 const MAX_AUTHOR_SLICE_COUNT: usize = 4;
 
@@ -50,10 +52,10 @@ impl Loads {
     ) -> Vec<(Slice, WorkerId)> {
         let mut assigned = Vec::new();
         slices.retain(|&slice| {
-            let workers =
-                self.reserve_slots(affinity.list_workers(slice), JobPriority::Verdict, author, is_ready(slice).into());
-            assigned.extend(workers.iter().map(|&worker| (slice, worker)));
-            workers.is_empty()
+            let worker = (affinity.find_worker(slice))
+                .filter(|&worker| is_ready(slice) && self.reserve_slot(worker, JobPriority::Verdict, author));
+            assigned.extend(worker.map(|worker| (slice, worker)));
+            worker.is_none()
         });
         assigned
     }
@@ -66,29 +68,35 @@ impl Loads {
         author: &Arc<str>,
         responsive: &[WorkerId],
     ) -> Vec<(Slice, WorkerId)> {
-        let workers = self.reserve_slots(responsive, priority, author, slices.len());
+        let list_free_slots = |&worker| {
+            let loads = self.get_slices(worker, priority).len()..;
+            loads.take(self.count_free_slots(worker, priority, author)).map(move |load| (load, worker))
+        };
+        let slots = responsive.iter().flat_map(list_free_slots).k_smallest(slices.len());
+        let workers = slots.map(|(_, worker)| worker).collect_vec();
+        workers.iter().for_each(|&worker| self.add_slice(worker, priority, author, false));
         slices.drain(..workers.len()).zip(workers).collect()
     }
 
-    /// Fills up to `count` free slots, on the least loaded of `workers`.
-    fn reserve_slots(
-        &mut self,
-        workers: &[WorkerId],
-        priority: JobPriority,
-        author: &Arc<str>,
-        count: usize,
-    ) -> Vec<WorkerId> {
-        let list_free_slots = |&worker| {
-            let held = self.0.get(&(worker, priority)).map_or(&[][..], Vec::as_slice);
-            let short_count = held.iter().filter(|slice| !slice.is_long).count();
-            let author_count = held.iter().filter(|slice| slice.author == *author).count();
-            let free_count =
-                SLOT_COUNT.saturating_sub(short_count).min(MAX_AUTHOR_SLICE_COUNT.saturating_sub(author_count));
-            (held.len()..).take(free_count).map(move |load| (load, worker))
-        };
-        let workers =
-            workers.iter().flat_map(list_free_slots).k_smallest(count).map(|(_, worker)| worker).collect_vec();
-        workers.iter().for_each(|&worker| self.add_slice(worker, priority, author, false));
-        workers
+    /// Gives a slice to `worker` and returns true, if it has a free slot.
+    pub(super) fn reserve_slot(&mut self, worker: WorkerId, priority: JobPriority, author: &Arc<str>) -> bool {
+        let is_free = self.count_free_slots(worker, priority, author) > 0;
+        if is_free {
+            self.add_slice(worker, priority, author, false);
+        }
+        is_free
+    }
+
+    fn count_free_slots(&self, worker: WorkerId, priority: JobPriority, author: &Arc<str>) -> usize {
+        let held = self.get_slices(worker, priority).iter();
+        let own = held.clone().filter(|slice| slice.author == *author);
+        let slot_count = if priority == JobPriority::Verdict { VERDICT_SLOT_COUNT } else { SLOT_COUNT };
+        (slot_count.saturating_sub(held.filter(|slice| !slice.is_long).count()))
+            .min(SLOT_COUNT.saturating_sub(own.clone().filter(|slice| !slice.is_long).count()))
+            .min(MAX_AUTHOR_SLICE_COUNT.saturating_sub(own.count()))
+    }
+
+    fn get_slices(&self, worker: WorkerId, priority: JobPriority) -> &[HeldSlice] {
+        self.0.get(&(worker, priority)).map_or(&[], Vec::as_slice)
     }
 }

@@ -4,7 +4,6 @@ mod activity;
 mod affinity;
 mod background;
 mod loads;
-mod long_shards;
 mod recheck;
 mod stored_mismatch;
 
@@ -23,7 +22,7 @@ use self::{activity::Activity, affinity::Affinity, background::BackgroundJobs, l
 use super::{Intent, JobPlan, Output, RequestId};
 use crate::state::Rollout;
 
-/// A slice is also given to an idle worker once it has taken this many times as long as the slowest completed slice of
+/// A slice is also given to another worker once it has taken this many times as long as the slowest completed slice of
 /// its job, and at least `MIN_HEDGE_DELAY`, unless its worker is computing. A stalled worker then delays no verdict.
 const HEDGE_FACTOR: u32 = 3;
 const MIN_HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -49,22 +48,12 @@ struct ScheduledJob {
     owner: Owner,
     author: Arc<str>,
     plan: JobPlan,
-    /// Until then, `plan.slices` may be replaced by shards.
-    has_started: bool,
-    /// The slices that the shards have replaced.
-    original_slices: Vec<Slice>,
     /// The slices that no responsive worker holds.
     pending_slices: Vec<Slice>,
     completed_indexes: BTreeSet<u32>,
     /// The longest time from an assignment to its result.
     max_duration: Option<Duration>,
     output: Option<JobOutput>,
-}
-
-impl ScheduledJob {
-    fn needs_slice(&self, slice: Slice) -> bool {
-        self.plan.slices[0].count == slice.count && !self.completed_indexes.contains(&slice.index)
-    }
 }
 
 #[derive(Clone)]
@@ -75,8 +64,8 @@ struct Assignment {
     is_hedged: bool,
     /// Whether the slice became pending again because the worker was unresponsive. The first result counts.
     is_replaced: bool,
-    /// When the worker first reported the slice as long.
-    long_time: Option<Duration>,
+    /// Whether the worker starts other slices beside this one.
+    is_long: bool,
 }
 
 #[derive(Clone, Default)]
@@ -111,8 +100,6 @@ impl Scheduler {
             owner,
             author: author.into(),
             plan,
-            has_started: false,
-            original_slices: Vec::new(),
             pending_slices,
             completed_indexes: BTreeSet::new(),
             max_duration: None,
@@ -158,7 +145,7 @@ impl Scheduler {
         self.background.handle_held_jobs(worker, held);
         self.requeue_slices(worker, |id| held.is_lost(id));
         for &id in &held.long_ids {
-            self.assignments.entry((worker, id)).and_modify(|assignment| _ = assignment.long_time.get_or_insert(now));
+            self.assignments.entry((worker, id)).and_modify(|assignment| assignment.is_long = true);
         }
     }
 
@@ -220,10 +207,13 @@ impl Scheduler {
     pub(super) fn start_background_jobs(
         &mut self,
         now: Duration,
-        intent: &Arc<Intent>,
+        (intent, rollouts): (&Arc<Intent>, &[Rollout]),
         responsive: &[WorkerId],
         outputs: &mut Vec<Output>,
     ) {
+        if !rollouts.is_empty() && self.background.defer_jobs(now, outputs) {
+            return;
+        }
         // Between the dry runs of a chain, the committed version would displace the base that the next one needs.
         if self.jobs.values().filter(|job| matches!(job.owner, Owner::Rollout(_))).count() < 2 {
             self.background.start_jobs(now, intent, responsive, &mut self.next_number, outputs);
@@ -253,7 +243,7 @@ impl Scheduler {
     /// keeps its slice, so that it does not start again if it was only slow.
     fn update_assignments(&mut self, responsive: &[WorkerId], outputs: &mut Vec<Output>) {
         self.assignments.retain(|&(worker, id), Assignment { rank, slice, is_replaced, .. }| {
-            let Some(job) = self.jobs.get_mut(rank).filter(|job| job.needs_slice(*slice)) else {
+            let Some(job) = self.jobs.get_mut(rank).filter(|job| !job.completed_indexes.contains(&slice.index)) else {
                 outputs.push(Output::Worker(worker, ControllerMessage::CancelJob(id)));
                 return false;
             };
@@ -278,32 +268,21 @@ impl Scheduler {
         responsive: &[WorkerId],
         outputs: &mut Vec<Output>,
     ) {
-        self.split_long_shards(now);
         self.update_assignments(responsive, outputs);
         let mut loads = Loads::default();
-        for (&(worker, _), Assignment { rank, long_time, .. }) in &self.assignments {
-            loads.add_slice(worker, rank.priority, &self.jobs[rank].author, long_time.is_some());
+        for (&(worker, _), Assignment { rank, is_long, .. }) in &self.assignments {
+            loads.add_slice(worker, rank.priority, &self.jobs[rank].author, *is_long);
         }
         let mut assigned = Vec::new();
         let ready_indexes = self.list_ready_indexes(rollouts);
-        let is_burst = self.jobs.keys().filter(|rank| rank.priority == JobPriority::Verdict).nth(1).is_some();
         for (&rank, job) in self.jobs.iter_mut().filter(|(_, job)| !job.pending_slices.is_empty()) {
             let slices = if rank.priority == JobPriority::Verdict {
-                let affinity = Affinity::new(&job.plan.intent, responsive, &self.background);
-                if !job.has_started
-                    && is_burst
-                    && matches!(job.owner, Owner::Request(_))
-                    && let Some(shards) = affinity.list_cached_shards()
-                {
-                    job.pending_slices = shards.clone();
-                    job.original_slices = std::mem::replace(&mut job.plan.slices, shards);
-                }
+                let affinity = Affinity::new(&job.plan.intent, responsive);
                 let is_ready = |slice: Slice| ready_indexes.get(&rank).is_none_or(|ready| ready.contains(&slice.index));
                 loads.assign_cached_slices(&mut job.pending_slices, is_ready, &job.author, &affinity)
             } else {
                 loads.assign_slices(&mut job.pending_slices, rank.priority, &job.author, responsive)
             };
-            job.has_started |= !slices.is_empty();
             assigned.extend(slices.into_iter().map(|(slice, worker)| (rank, slice, worker)));
         }
         let overdue = self.assignments.iter_mut().filter(|((worker, _), assignment)| {
@@ -314,13 +293,15 @@ impl Scheduler {
                 && !assignment.is_replaced
                 && delay.is_some_and(|delay| now >= assignment.time + delay)
         });
-        for (_, assignment) in overdue {
+        for (&(stalled_worker, _), assignment) in overdue {
             let (priority, job) = (assignment.rank.priority, &self.jobs[&assignment.rank]);
-            let affinity = Affinity::new(&job.plan.intent, responsive, &self.background);
-            let candidates = [affinity.list_replicas(assignment.slice), responsive];
-            if let Some(worker) =
-                candidates.into_iter().find_map(|workers| loads.reserve_idle_worker(workers, priority, &job.author))
-            {
+            let affinity = Affinity::new(&job.plan.intent, responsive);
+            let substitute = affinity.find_substitute(assignment.slice, Some(stalled_worker));
+            let worker = match priority {
+                JobPriority::Verdict => substitute.filter(|&worker| loads.reserve_slot(worker, priority, &job.author)),
+                _ => loads.reserve_idle_worker(responsive, priority, &job.author),
+            };
+            if let Some(worker) = worker {
                 assignment.is_hedged = true;
                 assigned.push((assignment.rank, assignment.slice, worker));
             }
@@ -340,7 +321,7 @@ impl Scheduler {
         self.next_number += 1;
         self.assignments.insert(
             (worker, self.next_number),
-            Assignment { rank, slice, time: now, is_hedged: false, is_replaced: false, long_time: None },
+            Assignment { rank, slice, time: now, is_hedged: false, is_replaced: false, is_long: false },
         );
         self.jobs[&rank].plan.create_request(worker, self.next_number, rank.priority, false, slice)
     }
