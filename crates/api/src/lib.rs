@@ -7,11 +7,11 @@ mod computation;
 mod deadline;
 mod error;
 mod http;
-mod policy_patch;
 mod read_conversion;
 mod regions;
 mod server;
 mod service;
+mod uploads;
 mod validation;
 
 pub use async_trait::async_trait;

@@ -23,8 +23,6 @@ pub struct Caller {
     pub name: String,
     /// The `request_id` of the query string, which makes a write apply once.
     pub request_id: Option<String>,
-    /// Limits the expanded policies in memory. A rollout drops it once its policy is a patch again.
-    pub expansion_permit: Option<std::sync::Arc<tokio::sync::SemaphorePermit<'static>>>,
     pub(crate) progress: watch::Sender<ProgressUpdate>,
 }
 

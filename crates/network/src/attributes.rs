@@ -76,6 +76,11 @@ impl Attributes {
         Some(self.get_text(profile, self.find_column(column)?)).filter(|text| !text.is_empty())
     }
 
+    /// Returns the id in `other` of each cell.
+    pub(crate) fn translate_cells(&self, other: &Self) -> Vec<Option<CellId>> {
+        self.cells.iter().map(|text| other.cells.find(text)).collect()
+    }
+
     pub(crate) fn list_texts(&self, profile: ProfileId) -> impl Iterator<Item = &str> {
         self.profiles.get(profile).iter().map(|&cell| self.cells.get_text(cell))
     }

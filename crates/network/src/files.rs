@@ -1,5 +1,6 @@
 //! Conversion between a [`Network`] and its CSV files.
 
+use crate::destinations::{OriginTable, PrefixTable};
 use crate::links::parse_links;
 use crate::load_destinations::parse_destinations;
 use crate::network::Faults;
@@ -7,8 +8,9 @@ use crate::overlay::Overlay;
 use crate::routers::Routers;
 use crate::text::{normalize_file, read_text};
 use crate::{DEMANDS_FILE, Network, NetworkError};
+use metaroute_policy::SourceText;
 use serde::{Deserialize, Serialize};
-use std::{fs, path::Path, sync::Arc};
+use std::{convert::Infallible, fs, path::Path, sync::Arc};
 
 pub(crate) const ROUTERS_FILE: &str = "routers.csv";
 pub(crate) const LINKS_FILE: &str = "links.csv";
@@ -16,14 +18,36 @@ pub(crate) const DESTINATIONS_FILE: &str = "destinations.csv";
 
 /// The texts of the files of a network directory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NetworkFiles {
-    pub routers: String,
-    pub links: String,
-    pub destinations: String,
-    pub demands: Option<String>,
+pub struct NetworkFiles<T = String> {
+    pub routers: T,
+    pub links: T,
+    pub destinations: T,
+    pub demands: Option<T>,
+}
+
+impl<T> NetworkFiles<T> {
+    pub fn try_map_texts<U, E>(self, mut convert: impl FnMut(T) -> Result<U, E>) -> Result<NetworkFiles<U>, E> {
+        let [routers, links, destinations] = [self.routers, self.links, self.destinations].map(&mut convert);
+        let demands = self.demands.map(convert).transpose()?;
+        Ok(NetworkFiles { routers: routers?, links: links?, destinations: destinations?, demands })
+    }
+
+    pub fn map_texts<U>(self, mut convert: impl FnMut(T) -> U) -> NetworkFiles<U> {
+        let Ok(files) = self.try_map_texts(|text| Ok::<_, Infallible>(convert(text)));
+        files
+    }
+
+    pub fn list_texts(&self) -> impl Iterator<Item = &T> {
+        [&self.routers, &self.links, &self.destinations].into_iter().chain(&self.demands)
+    }
 }
 
 impl NetworkFiles {
+    /// Returns the form for a request, which is cloned in constant time.
+    pub fn into_shared(self) -> NetworkFiles<SourceText> {
+        self.map_texts(SourceText::from)
+    }
+
     /// Reads the files from `directory`, without parsing them.
     pub fn read(directory: &Path) -> Result<Self, NetworkError> {
         let read_file = |name| read_text(&directory.join(name));
@@ -75,19 +99,23 @@ impl Network {
             || read_file(DESTINATIONS_FILE),
             || (read_file(ROUTERS_FILE).and_then(|text| parse_routers(&text)), read_file(LINKS_FILE)),
         );
-        Self::from_routers(routers?, &links?, &destinations?)?.with_demands(read_demands(directory)?.as_deref())
+        let (routers, links, destinations) = (routers?, links?, destinations?);
+        Self::from_routers(routers, &links, |routers| parse_destination_file(&destinations, routers))?
+            .with_demands(read_demands(directory)?.as_deref())
     }
 
     /// Parses the texts of the three files.
     pub fn from_csv(routers: &str, links: &str, destinations: &str) -> Result<Self, NetworkError> {
-        Self::from_routers(parse_routers(routers)?, links, destinations)
+        Self::from_routers(parse_routers(routers)?, links, |routers| parse_destination_file(destinations, routers))
     }
 
-    fn from_routers(routers: Routers, links: &str, destinations: &str) -> Result<Self, NetworkError> {
-        let (links, destinations) = rayon::join(
-            || parse_links(&normalize_file(links), &routers),
-            || parse_destinations(&normalize_file(destinations), &routers),
-        );
+    pub(crate) fn from_routers(
+        routers: Routers,
+        links: &str,
+        load_destinations: impl FnOnce(&Routers) -> Result<DestinationTables, NetworkError> + Send,
+    ) -> Result<Self, NetworkError> {
+        let (links, destinations) =
+            rayon::join(|| parse_links(&normalize_file(links), &routers), || load_destinations(&routers));
         let (graph, arcs) = links?;
         let (prefixes, origins) = destinations?;
         routers.check_total_row(&graph)?;
@@ -102,8 +130,8 @@ impl Network {
             routers: Arc::new(routers),
             graph: Arc::new(graph),
             arcs: Overlay::new(arcs),
-            prefixes: Overlay::new(prefixes),
-            origins: Overlay::new(origins),
+            prefixes,
+            origins,
             faults: Overlay::new(faults),
             demands: None,
         })
@@ -116,6 +144,13 @@ fn read_demands(directory: &Path) -> Result<Option<String>, NetworkError> {
     path.symlink_metadata().is_ok().then(|| read_text(&path)).transpose()
 }
 
-fn parse_routers(text: &str) -> Result<Routers, NetworkError> {
+type DestinationTables = (Overlay<PrefixTable>, Overlay<OriginTable>);
+
+pub(crate) fn parse_destination_file(text: &str, routers: &Routers) -> Result<DestinationTables, NetworkError> {
+    let (prefixes, origins) = parse_destinations(&normalize_file(text), routers)?;
+    Ok((Overlay::new(prefixes), Overlay::new(origins)))
+}
+
+pub(crate) fn parse_routers(text: &str) -> Result<Routers, NetworkError> {
     Routers::parse(&normalize_file(text))
 }

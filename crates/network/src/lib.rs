@@ -32,7 +32,9 @@ mod links;
 mod load_destinations;
 mod network;
 mod overlay;
+mod parts;
 mod prefix;
+mod reload;
 mod routers;
 mod tables;
 mod text;
@@ -51,6 +53,7 @@ pub use generate::{GeneratedNetwork, GeneratorError, GeneratorOptions, generate_
 pub use hash::hash_text;
 pub use links::mirror_relation;
 pub use network::Network;
+pub use parts::NetworkPart;
 pub use prefix::parse_prefix;
 pub use tables::{InventoryRow, Table};
 pub use text::{decode_text, list_content_lines, normalize_line_ends, normalize_unicode, read_text};

@@ -55,9 +55,12 @@ impl Network {
             && origins.shares_value_with(&other.origins)
     }
 
-    /// Returns true if both networks are from one inventory, and no event has changed a live origination between them.
+    /// Returns true if both networks are from one inventory, apart from demands, and no event has changed a live origination between them.
     pub fn shares_originations_with(&self, other: &Self) -> bool {
-        self.prefixes.shares_value_with(&other.prefixes)
+        Arc::ptr_eq(&self.routers, &other.routers)
+            && Arc::ptr_eq(&self.graph, &other.graph)
+            && Arc::ptr_eq(&self.arcs.original, &other.arcs.original)
+            && self.prefixes.shares_value_with(&other.prefixes)
             && self.origins.shares_value_with(&other.origins)
             && self.faults.is_router_crashed == other.faults.is_router_crashed
     }

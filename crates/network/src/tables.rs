@@ -3,7 +3,7 @@
 use crate::attributes::Attributes;
 use crate::files::{DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
 use crate::links::mirror_value;
-use crate::{ArcId, DestinationId, Network, NetworkFiles, Origination, ProfileId};
+use crate::{ArcId, DestinationId, Network, NetworkFiles, Origination, ProfileId, RouterId};
 use itertools::Itertools;
 use std::{borrow::Cow, fmt};
 
@@ -97,19 +97,34 @@ impl Network {
 
     /// Returns the tables of routers, links and destinations. Only links keep their order.
     pub fn to_tables(&self) -> [Table<'_>; 3] {
-        self.build_tables(self.list_destinations())
+        self.build_tables(|_| true, |_| true, self.list_destinations())
     }
 
-    /// As [`Self::to_tables`], but may omit the rows of a prefix that has the same rows in `other`.
+    /// As [`Self::to_tables`], but may omit the rows of a router, a pair of routers or a prefix that are the same in `other`.
     pub fn to_differing_tables(&self, other: &Self) -> [Table<'_>; 3] {
-        let has_same_columns = self.origins.attributes.columns() == other.origins.attributes.columns();
+        let routers = self.routers.names.iter().map(|name| other.routers.names.find(name)).collect_vec();
+        let has_same_router = compare_profiles(&self.routers.attributes, &other.routers.attributes);
+        let is_router_changed = |router: RouterId| {
+            let profile = self.routers.profiles[router as usize];
+            routers[router as usize].is_none_or(|id| !has_same_router(profile, other.routers.profiles[id as usize]))
+        };
+        let has_same_arc = compare_profiles(&self.arcs.attributes, &other.arcs.attributes);
+        let is_same_link = |(&own, &others): (&ArcId, &ArcId)| {
+            let [own, others] = [own as usize, others as usize];
+            let is_same =
+                |flip: usize| has_same_arc(self.arcs.profiles[own ^ flip], other.arcs.profiles[others ^ flip]);
+            own % 2 == others % 2 && is_same(0) && is_same(1)
+        };
+        let is_link_changed = |arc: ArcId| {
+            let (receiver, sender) = (self.get_receiver(arc), self.get_sender(arc));
+            routers[receiver as usize].zip(routers[sender as usize]).is_none_or(|ends| {
+                let (own, others) = (self.find_arcs(receiver, sender), other.find_arcs(ends.0, ends.1));
+                own.len() != others.len() || !own.iter().zip(others).all(is_same_link)
+            })
+        };
+        let has_same_origin = compare_profiles(&self.origins.attributes, &other.origins.attributes);
         let is_same = |(own, others): (&Origination, &Origination)| {
-            self.get_router_name(own.router) == other.get_router_name(others.router)
-                && self
-                    .origins
-                    .attributes
-                    .list_texts(own.profile)
-                    .eq(other.origins.attributes.list_texts(others.profile))
+            routers[own.router as usize] == Some(others.router) && has_same_origin(own.profile, others.profile)
         };
         // For each origin set, one of `other` that is known to be equal.
         let mut equal_sets = vec![None; self.origin_set_count()];
@@ -120,30 +135,36 @@ impl Network {
             let (own, others) = (self.get_originations(destination), other.get_originations(counterpart));
             let (known, set) =
                 (&mut equal_sets[self.get_origin_set(destination) as usize], other.get_origin_set(counterpart));
-            let is_equal = *known == Some(set)
-                || has_same_columns && own.len() == others.len() && own.iter().zip(others).all(is_same);
+            let is_equal = *known == Some(set) || own.len() == others.len() && own.iter().zip(others).all(is_same);
             is_equal.then(|| *known.insert(set))
         };
-        self.build_tables(self.list_destinations().filter(|&destination| find_equal_set(destination).is_none()))
+        let destinations = self.list_destinations().filter(|&destination| find_equal_set(destination).is_none());
+        self.build_tables(is_router_changed, is_link_changed, destinations)
     }
 
-    fn build_tables(&self, destinations: impl Iterator<Item = DestinationId>) -> [Table<'_>; 3] {
+    fn build_tables(
+        &self,
+        has_router: impl Fn(RouterId) -> bool,
+        has_link: impl Fn(ArcId) -> bool,
+        destinations: impl Iterator<Item = DestinationId>,
+    ) -> [Table<'_>; 3] {
         let (routers, arcs, origins) = (&self.routers.attributes, &self.arcs.attributes, &self.origins.attributes);
-        let router_rows = (0..).zip(&self.routers.profiles).map(|(router, &profile)| {
-            InventoryRow::new(self.get_router_name(router).to_owned(), list_cells(routers, profile).skip(1))
-        });
-        let link_rows =
-            (0 as ArcId..).step_by(2).zip(self.arcs.profiles.iter().tuples()).map(|(arc, (&forward, &reverse))| {
-                let key =
-                    [self.get_receiver(arc), self.get_sender(arc)].map(|router| self.get_router_name(router)).join(" ");
-                let reverse_cells = list_cells(arcs, forward)
-                    .zip(list_cells(arcs, reverse))
-                    .filter(|((column, forward), (_, reverse))| {
-                        mirror_value(column, forward).is_ok_and(|value| value != *reverse)
-                    })
-                    .map(|(_, (column, reverse))| (format!("reverse_{column}").into(), reverse));
-                InventoryRow::new(key, list_cells(arcs, forward).chain(reverse_cells))
+        let router_rows =
+            (0..).zip(&self.routers.profiles).filter(|&(router, _)| has_router(router)).map(|(router, &profile)| {
+                InventoryRow::new(self.get_router_name(router).to_owned(), list_cells(routers, profile).skip(1))
             });
+        let links = (0 as ArcId..).step_by(2).zip(self.arcs.profiles.iter().tuples());
+        let link_rows = links.filter(|&(arc, _)| has_link(arc)).map(|(arc, (&forward, &reverse))| {
+            let key =
+                [self.get_receiver(arc), self.get_sender(arc)].map(|router| self.get_router_name(router)).join(" ");
+            let reverse_cells = list_cells(arcs, forward)
+                .zip(list_cells(arcs, reverse))
+                .filter(|((column, forward), (_, reverse))| {
+                    mirror_value(column, forward).is_ok_and(|value| value != *reverse)
+                })
+                .map(|(_, (column, reverse))| (format!("reverse_{column}").into(), reverse));
+            InventoryRow::new(key, list_cells(arcs, forward).chain(reverse_cells))
+        });
         let origin_rows = destinations.flat_map(|destination| {
             self.get_originations(destination).iter().map(move |origination| {
                 let key = format!("{} {}", self.get_prefix(destination), self.get_router_name(origination.router));
@@ -155,6 +176,17 @@ impl Network {
             create_table(LINKS_FILE, &["router", "neighbor"], arcs, link_rows.collect()),
             create_table(DESTINATIONS_FILE, &["prefix", "router"], origins, origin_rows.collect()),
         ]
+    }
+}
+
+/// Returns whether a profile of `own` has the cells of a profile of `other`.
+fn compare_profiles(own: &Attributes, other: &Attributes) -> impl Fn(ProfileId, ProfileId) -> bool {
+    let cells = (own.columns() == other.columns()).then(|| own.translate_cells(other));
+    move |own_profile, other_profile| {
+        cells.as_ref().is_some_and(|cells| {
+            let translate_cell = |column| cells[own.get_cell(own_profile, column) as usize];
+            (0..own.columns().len()).all(|column| translate_cell(column) == Some(other.get_cell(other_profile, column)))
+        })
     }
 }
 

@@ -119,6 +119,11 @@ impl SourceText {
         parts.exactly_one().map_or_else(|parts| parts.collect_vec().concat().into(), Cow::from)
     }
 
+    /// As [`Self::as_str`], but keeps no copy.
+    pub fn to_text(&self) -> Cow<'_, str> {
+        self.get_range(0..self.len())
+    }
+
     /// As [`str::floor_char_boundary`].
     pub fn floor_char_boundary(&self, offset: usize) -> usize {
         let last = self.list_overlaps(0..offset.min(self.len())).next_back();
@@ -249,13 +254,13 @@ impl fmt::Debug for SourceText {
 
 impl fmt::Display for SourceText {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.get_range(0..self.len()))
+        formatter.write_str(&self.to_text())
     }
 }
 
 impl Serialize for SourceText {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&self.get_range(0..self.len()))
+        serializer.serialize_str(&self.to_text())
     }
 }
 

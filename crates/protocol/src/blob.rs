@@ -9,16 +9,18 @@ use std::hash::{Hash, Hasher};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use metaroute_policy::{TextChunk, hash_content};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
+
+use crate::SharedValue;
 
 /// Blobs are transferred in chunks of this many bytes. A relay passes each on as soon as it has arrived.
 pub const CHUNK_LENGTH: u64 = 128 << 10;
 /// The leader sends a blob up to this length to each worker. A longer one goes to one worker, and the others relay it.
 pub const MAX_DIRECT_LENGTH: u64 = 32 << 10;
 
-/// The first 16 bytes of a blob's SHA-256, and its length.
+/// The first 16 bytes of the SHA-256 of a blob's own bytes, and its length with its children.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlobId {
     hash: [u8; 16],
@@ -27,7 +29,11 @@ pub struct BlobId {
 
 impl BlobId {
     pub fn compute(bytes: &[u8]) -> Self {
-        Self { hash: *Sha256::digest(bytes).first_chunk().expect("SHA-256 has 32 bytes"), length: bytes.len() as u64 }
+        Self::new(hash_content(bytes), bytes.len() as u64)
+    }
+
+    pub(crate) fn new(hash: u128, length: u64) -> Self {
+        Self { hash: hash.to_be_bytes(), length }
     }
 
     pub fn get_hash(self) -> u128 {
@@ -41,59 +47,94 @@ impl fmt::Debug for BlobId {
     }
 }
 
-/// A postcard-encoded value and its identifier. Cloning is cheap.
+/// An encoded value and its identifier: a leaf, or a tree of other blobs. Cloning is cheap.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Bytes", into = "Bytes")]
-pub struct Blob {
+pub struct Blob(Arc<Node>);
+
+struct Node {
     id: BlobId,
-    bytes: Bytes,
-    /// The result of [`Self::decode_shared`], which clones share.
-    value: Arc<OnceLock<Box<dyn Any + Send + Sync>>>,
+    content: NodeContent,
+    children: Vec<Blob>,
+    /// The result of [`Blob::decode_shared`].
+    value: OnceLock<Box<dyn Any + Send + Sync>>,
+}
+
+enum NodeContent {
+    Bytes(Bytes),
+    /// Shares its memory with the decoded policies.
+    Text(TextChunk),
 }
 
 impl Blob {
-    /// Serializes and hashes `value`.
+    /// Serializes and hashes `value`, as a leaf.
     pub fn encode(value: &impl Serialize) -> Self {
-        encode_value(value).into()
+        Self::from_node(encode_value(value), Vec::new())
     }
 
-    /// As [`Self::encode`], and keeps `value` for [`Self::decode_shared`].
-    pub fn from_value(value: impl Serialize + Send + Sync + 'static) -> Self {
-        let Self { id, bytes, .. } = Self::encode(&value);
-        Self { id, bytes, value: Arc::new(OnceLock::from(Box::new(postcard::Result::Ok(value)) as Box<_>)) }
+    /// Builds the tree of `value`, and keeps `value` for [`Self::decode_shared`].
+    pub fn from_value(value: impl SharedValue) -> Self {
+        let blob = value.build_tree();
+        blob.0.value.get_or_init(|| Box::new(Some(value)));
+        blob
     }
 
-    /// As [`Self::decode`], but keeps the value as long as the blob. It suits policies and networks, whose clones share
-    /// their parts.
-    pub fn decode_shared<T: SharedValue>(&self) -> Result<T, BlobError> {
-        match self.value.get_or_init(|| Box::new(postcard::from_bytes::<T>(&self.bytes))).downcast_ref() {
-            Some(postcard::Result::<T>::Ok(value)) => Ok(value.clone()),
-            _ => self.decode(),
+    pub(crate) fn from_node(bytes: Bytes, children: Vec<Self>) -> Self {
+        let mut id = BlobId::compute(&bytes);
+        id.length += children.iter().map(|child| child.id().length).sum::<u64>();
+        Self(Arc::new(Node { id, content: NodeContent::Bytes(bytes), children, value: OnceLock::new() }))
+    }
+
+    pub(crate) fn from_text(text: TextChunk) -> Self {
+        let id = BlobId::new(text.id(), text.len() as u64);
+        Self(Arc::new(Node { id, content: NodeContent::Text(text), children: Vec::new(), value: OnceLock::new() }))
+    }
+
+    pub(crate) fn from_leaf(bytes: Vec<u8>) -> Self {
+        match String::from_utf8(bytes) {
+            Ok(text) => Self::from_text(text.into()),
+            Err(error) => Self::from_node(error.into_bytes().into(), Vec::new()),
         }
     }
 
+    /// The inverse of [`Self::from_value`]. It keeps the value as long as the blob.
+    pub fn decode_shared<T: SharedValue>(&self) -> Result<T, BlobError> {
+        let cached = self.0.value.get_or_init(|| Box::new(T::decode_tree(self))).downcast_ref::<Option<T>>();
+        cached
+            .cloned()
+            .unwrap_or_else(|| T::decode_tree(self))
+            .ok_or(BlobError::Malformed(self.id(), postcard::Error::DeserializeBadEncoding))
+    }
+
     pub fn id(&self) -> BlobId {
-        self.id
+        self.0.id
     }
 
-    pub fn bytes(&self) -> &Bytes {
-        &self.bytes
+    /// Returns the content of a leaf, or the header of a tree.
+    pub fn get_own_bytes(&self) -> &[u8] {
+        match &self.0.content {
+            NodeContent::Bytes(bytes) => bytes,
+            NodeContent::Text(text) => text.as_bytes(),
+        }
     }
 
-    /// Deserializes the value.
+    pub(crate) fn get_text(&self) -> Option<&TextChunk> {
+        if let NodeContent::Text(text) = &self.0.content { Some(text) } else { None }
+    }
+
+    pub(crate) fn children(&self) -> &[Self] {
+        &self.0.children
+    }
+
+    /// The inverse of [`Self::encode`].
     pub fn decode<T: DeserializeOwned>(&self) -> Result<T, BlobError> {
-        postcard::from_bytes(&self.bytes).map_err(|error| BlobError::Malformed(self.id, error))
+        postcard::from_bytes(self.get_own_bytes()).map_err(|error| BlobError::Malformed(self.id(), error))
     }
 }
 
-/// A type for [`Blob::decode_shared`].
-pub trait SharedValue: Clone + DeserializeOwned + Send + Sync + 'static {}
-
-impl<T: Clone + DeserializeOwned + Send + Sync + 'static> SharedValue for T {}
-
 impl PartialEq for Blob {
     fn eq(&self, other: &Self) -> bool {
-        self.id == other.id
+        self.id() == other.id()
     }
 }
 
@@ -101,7 +142,7 @@ impl Eq for Blob {}
 
 impl Hash for Blob {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.id.hash(hasher);
+        self.id().hash(hasher);
     }
 }
 
@@ -110,21 +151,9 @@ pub fn encode_value(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("protocol types contain only sequences of known length").into()
 }
 
-impl From<Bytes> for Blob {
-    fn from(bytes: Bytes) -> Self {
-        Self { id: BlobId::compute(&bytes), bytes, value: Arc::default() }
-    }
-}
-
-impl From<Blob> for Bytes {
-    fn from(blob: Blob) -> Self {
-        blob.bytes
-    }
-}
-
 impl fmt::Debug for Blob {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.id.fmt(formatter)
+        self.id().fmt(formatter)
     }
 }
 
@@ -170,14 +199,14 @@ pub struct BlobStore(BTreeMap<BlobId, Blob>);
 
 impl From<BTreeMap<BlobId, Bytes>> for BlobStore {
     fn from(blobs: BTreeMap<BlobId, Bytes>) -> Self {
-        blobs.into_iter().map(|(id, bytes)| Blob { id, bytes, value: Arc::default() }).collect()
+        blobs.into_values().map(Blob::from).collect()
     }
 }
 
 impl BlobStore {
     /// Adds `blob` and returns its identifier.
     pub fn insert(&mut self, blob: Blob) -> BlobId {
-        self.0.entry(blob.id).or_insert(blob).id
+        self.0.entry(blob.id()).or_insert(blob).id()
     }
 
     pub fn contains(&self, id: BlobId) -> bool {
@@ -215,12 +244,14 @@ impl BlobStore {
 
     /// Answers `request`, if the blob is stored and the range is inside it.
     pub fn read_chunk(&self, request: ChunkRequest) -> Option<Chunk> {
-        request.read_chunk(&self.0.get(&request.blob)?.bytes)
+        let bytes =
+            self.0.get(&request.blob)?.read_range(request.offset..request.offset.checked_add(request.length)?)?;
+        Some(Chunk { request, bytes: bytes.into() })
     }
 }
 
 impl FromIterator<Blob> for BlobStore {
     fn from_iter<I: IntoIterator<Item = Blob>>(blobs: I) -> Self {
-        Self(blobs.into_iter().map(|blob| (blob.id, blob)).collect())
+        Self(blobs.into_iter().map(|blob| (blob.id(), blob)).collect())
     }
 }

@@ -13,23 +13,11 @@ const NEAR_DISTANCE: usize = 16 << 10;
 
 /// Each part is a range of the old bytes, and the new bytes that follow it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct BytePatch(Vec<(Range<usize>, Bytes)>);
+pub(crate) struct BytePatch(pub(crate) Vec<(Range<usize>, Bytes)>);
 
 impl BytePatch {
-    pub(crate) fn compute(old: &[u8], new: &[u8]) -> Self {
-        let mut patch = Self::default();
-        patch.add_difference(0, old, new);
-        patch
-    }
-
-    /// Returns `None` if a range is outside `old`.
-    pub(crate) fn apply(&self, old: &[u8]) -> Option<Vec<u8>> {
-        let parts = self.0.iter().flat_map(|(range, inserted)| [old.get(range.clone()), Some(inserted)]);
-        Some(parts.collect::<Option<Vec<_>>>()?.concat())
-    }
-
     /// `old` starts at `offset` in the old bytes.
-    fn add_difference(&mut self, offset: usize, old: &[u8], new: &[u8]) {
+    pub(crate) fn add_difference(&mut self, offset: usize, old: &[u8], new: &[u8]) {
         let prefix_length = count_equal_bytes(old.chunks(ANCHOR_LENGTH / 2), new.chunks(ANCHOR_LENGTH / 2));
         let (old, new, start) = (&old[prefix_length..], &new[prefix_length..], offset + prefix_length);
         let suffix_length = count_equal_bytes(old.rchunks(ANCHOR_LENGTH / 2), new.rchunks(ANCHOR_LENGTH / 2));
@@ -45,7 +33,7 @@ impl BytePatch {
         self.add_part(start + old.len()..start + old.len() + suffix_length, &[]);
     }
 
-    fn add_part(&mut self, mut range: Range<usize>, inserted: &[u8]) {
+    pub(crate) fn add_part(&mut self, mut range: Range<usize>, inserted: &[u8]) {
         if let Some((previous, _)) = self.0.pop_if(|(previous, bytes)| previous.end == range.start && bytes.is_empty())
         {
             range.start = previous.start;
@@ -73,28 +61,4 @@ fn find_anchor(old: &[u8], new: &[u8]) -> Option<(usize, usize)> {
     [NEAR_DISTANCE, old.len()]
         .into_iter()
         .find_map(|distance| indexes.iter().find_map(|&index| find_near(index, distance)))
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::{Rng, SeedableRng, rngs::StdRng};
-
-    use super::*;
-
-    #[test]
-    fn patch_round_trips_and_grows_only_with_the_edits() {
-        let rng = &mut StdRng::seed_from_u64(0);
-        for _ in 0..200 {
-            let old: String = (0..rng.random_range(0..20_000)).map(|index| format!("deny rule_{index} ")).collect();
-            let (mut new, edit_count) = (old.clone().into_bytes(), rng.random_range(0..20));
-            for _ in 0..edit_count {
-                let start = rng.random_range(0..=new.len());
-                let end = new.len().min(start + (1 << rng.random_range(0..12)) - 1);
-                new.splice(start..end, vec![b'x'; rng.random_range(0..100)]);
-            }
-            let patch = BytePatch::compute(old.as_bytes(), &new);
-            assert!(crate::encode_value(&patch).len() <= 10 + 500 * edit_count);
-            assert_eq!(patch.apply(old.as_bytes()), Some(new));
-        }
-    }
 }

@@ -2,6 +2,7 @@
 
 mod blob;
 mod blob_patch;
+mod blob_tree;
 mod byte_patch;
 mod connectivity;
 mod encoded_job;
@@ -12,6 +13,7 @@ mod partitioner;
 mod placement;
 mod relay_tree;
 mod report;
+mod shared_value;
 mod time_slice;
 pub mod types;
 
@@ -27,5 +29,6 @@ pub use network_cache::NetworkCache;
 pub use placement::*;
 pub use relay_tree::{Relay, list_relays};
 pub use report::*;
+pub use shared_value::SharedValue;
 pub use time_slice::TimeSlicer;
 pub use types::*;

@@ -117,8 +117,8 @@ pub struct Directive {
     pub rebuild_id: Option<u64>,
     /// Small blobs that are new in this directive. Optional: they save a round trip.
     pub blobs: Vec<Blob>,
-    /// Gives the sources of the proposal. Optional: it saves their transfer.
-    pub patch: Option<PatchReference>,
+    /// Each gives a blob of the proposal. Optional: they save its transfer.
+    pub patches: Vec<PatchReference>,
     /// Where to fetch large blobs, best first.
     pub relays: Vec<Relay>,
     /// Every job up to this one was sent before the directive.

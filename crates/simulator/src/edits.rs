@@ -40,7 +40,7 @@ impl EditHistory {
 
     fn read_version(&self, version: u64) -> (Sources, NetworkFiles) {
         let [policy, inventory] = &self.contents[&version];
-        (policy.decode().unwrap(), inventory.decode::<Network>().unwrap().to_files())
+        (policy.decode_shared().unwrap(), inventory.decode_shared::<Network>().unwrap().to_files())
     }
 
     /// Every version has exactly the confirmed edits that no rollback has removed.
@@ -101,8 +101,8 @@ impl Cluster {
                 (request.rollback_version, request.rollback_inventory) =
                     (request.base.base_version.take(), self.rng.random())
             }
-            1 => request.network = Some(network),
-            2 => (request.policy, request.network) = (Some(policy), Some(network)),
+            1 => request.network = Some(network.into_shared()),
+            2 => (request.policy, request.network) = (Some(policy), Some(network.into_shared())),
             3 => {
                 // Only the dry run finds that the network lacks this column.
                 policy.files.get_mut(&policy.root).unwrap().insert_str(0, "attribute link.missing: 0..1\n");

@@ -65,7 +65,7 @@ impl Cluster {
         };
         let mut submission =
             Submission::prepare("admin".to_owned(), request, self.leader.state.get_committed_policy()).unwrap();
-        submission.inventory = network.map(Blob::encode);
+        submission.inventory = network.cloned().map(Blob::from_value);
         self.send_submission(submission);
     }
 

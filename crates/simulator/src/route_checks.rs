@@ -21,7 +21,7 @@ pub(crate) struct Intent {
 impl Intent {
     pub(crate) fn load(configuration: &Configuration, blobs: &BlobStore) -> Self {
         Self {
-            policy: Arc::new(compile(&blobs.decode(configuration.sources).unwrap()).unwrap()),
+            policy: Arc::new(compile(&blobs.decode_shared(configuration.sources).unwrap()).unwrap()),
             network: NetworkCache::default().load_network(&configuration.network, blobs).unwrap(),
             placement: blobs.decode(configuration.placement).unwrap(),
         }

@@ -5,12 +5,11 @@ mod request_timer;
 mod response;
 mod session;
 
-use crate::policy_patch::{compute_patch, needs_patch};
+use crate::uploads::{Upload, shorten_request};
 use crate::{ApiError, ApiResult, ErrorKind, http};
 use bytes::Bytes;
 use metaroute_analysis::{Explanation, SweepReport};
 use metaroute_network::EventScript;
-use metaroute_policy::Sources;
 use metaroute_protocol::types::*;
 use metaroute_transport::{ClusterConfig, NodeId};
 use request_timer::{RequestTimer, TimedRequest};
@@ -22,6 +21,9 @@ use std::{
     io::{Seek, Write},
     time::Duration,
 };
+
+/// After this many stale patches, the files are sent whole.
+const MAX_PATCH_COUNT: usize = 3;
 
 /// A connection to a cluster. It must not be used on a thread of an async runtime.
 pub struct Client {
@@ -75,20 +77,12 @@ impl Client {
     /// Does a dry run.
     pub fn verify_policy(&self, request: &VerifyRequest) -> ApiResult<Verdict> {
         let phase_count = 1 + request.events.phases.len() as u32;
-        self.post_policy("/v1/verify", phase_count, &request.policy, |policy, policy_patch| VerifyRequest {
-            policy,
-            policy_patch,
-            ..request.clone()
-        })
+        self.post_upload("/v1/verify", &RequestTimer::start(self.timeout * phase_count, true), phase_count, request)
     }
 
     /// Verifies and deploys a version.
     pub fn roll_out(&self, request: &RolloutRequest) -> ApiResult<Verdict> {
-        self.post_policy("/v1/rollouts", 1, &request.policy, |policy, policy_patch| RolloutRequest {
-            policy,
-            policy_patch,
-            ..request.clone()
-        })
+        self.post_upload("/v1/rollouts", &self.start_timer(), 1, request)
     }
 
     /// Returns the stored verdict of a dry run or rollout.
@@ -113,18 +107,18 @@ impl Client {
 
     /// Explains one route.
     pub fn explain_route(&self, request: &ExplainRequest) -> ApiResult<Explanation> {
-        self.post_timed("/v1/explain", &self.start_timer(), request)
+        self.post_upload("/v1/explain", &self.start_timer(), 1, request)
     }
 
     /// Simulates every single failure.
     pub fn sweep_failures(&self, request: &SweepRequest) -> ApiResult<SweepReport> {
-        self.post_timed("/v1/sweep", &RequestTimer::start(self.timeout, request.timeout.is_some()), request)
+        self.post_upload("/v1/sweep", &RequestTimer::start(self.timeout, request.timeout.is_some()), 1, request)
     }
 
     /// Writes the full diff to `output` as CSV. A transfer that breaks after its first byte is an error.
     pub fn write_diff(&self, request: &DiffRequest, mut output: impl Write) -> anyhow::Result<()> {
         let has_written = std::cell::Cell::new(false);
-        let copy_body = async |response| {
+        let mut copy_body = async |response| {
             if has_written.get() {
                 return Err(ApiError::internal("the transfer of the diff was interrupted; the output is incomplete"));
             }
@@ -135,8 +129,10 @@ impl Client {
             response::copy_body(response, write_chunk).await
         };
         let timer = RequestTimer::start(self.timeout, request.timeout.is_some());
-        let encode_request = |elapsed| encode_timed_request("/v1/diff", request.clone(), elapsed);
-        self.runtime.block_on(self.session.send_request(Method::POST, &timer, encode_request, copy_body))??;
+        self.send_upload(&timer, request, |request| {
+            let encode_request = |elapsed| encode_timed_request("/v1/diff", request.clone(), elapsed);
+            self.runtime.block_on(self.session.send_request(Method::POST, &timer, encode_request, &mut copy_body))
+        })??;
         Ok(output.flush()?)
     }
 
@@ -199,29 +195,36 @@ impl Client {
         self.send_write(Method::POST, &format!("/v1/tokens/{name}/confirm"), Bytes::new())
     }
 
-    /// Sends a large `policy` as a patch, unless its base is replaced meanwhile. Each of `phase_count` phases has the timeout.
-    fn post_policy<R: TimedRequest>(
+    /// Each of `phase_count` phases has the timeout.
+    fn post_upload<T: DeserializeOwned>(
         &self,
         path: &str,
+        timer: &RequestTimer,
         phase_count: u32,
-        policy: &Option<Sources>,
-        create_request: impl Fn(Option<Sources>, Option<PolicyPatch>) -> R,
-    ) -> ApiResult<Verdict> {
-        let timer = RequestTimer::start(self.timeout * phase_count, true);
-        let post_request = |policy: &Option<Sources>, patch: Option<PolicyPatch>| {
-            self.exchange_json(Method::POST, &timer, |elapsed| {
-                encode_timed_request(path, create_request(policy.clone(), patch.clone()), elapsed / phase_count)
+        request: &(impl TimedRequest + Upload),
+    ) -> ApiResult<T> {
+        self.send_upload(timer, request, |request| {
+            self.exchange_json(Method::POST, timer, |elapsed| {
+                encode_timed_request(path, request.clone(), elapsed / phase_count)
             })
-        };
-        if let Some(policy) = policy.as_ref().filter(|policy| needs_patch(policy)) {
-            let chunks =
-                self.exchange_json(Method::GET, &timer, |_| Ok(("/v1/policy-chunks".to_owned(), Bytes::new())));
-            match post_request(&None, Some(compute_patch(chunks?, policy))) {
+        })
+    }
+
+    /// Calls `send` with the short form of `request`, and again if its base has been replaced.
+    fn send_upload<R: Upload + Clone, T>(
+        &self,
+        timer: &RequestTimer,
+        request: &R,
+        mut send: impl FnMut(&R) -> ApiResult<T>,
+    ) -> ApiResult<T> {
+        let fetch_chunks = |path: &str| self.exchange_json(Method::GET, timer, |_| Ok((path.to_owned(), Bytes::new())));
+        for _ in 0..MAX_PATCH_COUNT {
+            match send(&shorten_request(request.clone(), fetch_chunks)?) {
                 Err(ApiError { kind: ErrorKind::StalePatch, .. }) => {}
                 result => return result,
             }
         }
-        post_request(policy, None)
+        send(request)
     }
 
     /// Sends a write whose body has no request ID. Every retry has the same new one.

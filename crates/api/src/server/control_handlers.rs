@@ -2,8 +2,8 @@
 
 use super::body::{Input, Operation, QueryInput, create_csv_response};
 use super::request_context::WriteQuery;
-use crate::policy_patch::ChunkIndexes;
 use crate::regions::{RegionDetail, RegionQuery};
+use crate::uploads::{ChunkIndexes, Upload};
 use crate::validation::{authorize_overrides, is_undo};
 use crate::{
     ApiError, ApiResult, Caller, ControlPlane, RegionGraph, SourceReport, run_computation, validation::Validate,
@@ -11,7 +11,7 @@ use crate::{
 use axum::{
     Extension, Json,
     body::Body,
-    extract::{Path, State},
+    extract::{FromRequest, Path, Request, State},
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
@@ -19,6 +19,7 @@ use metaroute_analysis::{Explanation, LinkLoad, SweepReport};
 use metaroute_network::EventScript;
 use metaroute_policy::Sources;
 use metaroute_protocol::types::*;
+use serde::de::DeserializeOwned;
 use std::sync::Arc;
 use tokio_util::io::ReaderStream;
 
@@ -40,24 +41,29 @@ pub(super) async fn check_source(Input(sources): Input<Sources>) -> ApiResult<Js
 #[utoipa::path(get, path = "/v1/policy-chunks", responses((status = OK, body = PolicyChunks)))]
 pub(super) async fn list_policy_chunks(
     plane: Plane,
-    indexes: Extension<ChunkIndexes>,
+    indexes: Extension<Arc<ChunkIndexes>>,
 ) -> ApiResult<Json<PolicyChunks>> {
-    run_computation(move || Ok(Json(indexes.load_index(None, plane.get_policy_blob())?.summary.clone()))).await
+    run_computation(move || indexes.list_policy_chunks(plane.get_policy_blob()).map(Json)).await
 }
 
-async fn expand_patch(
-    plane: &Plane,
-    indexes: ChunkIndexes,
-    patch: Option<PolicyPatch>,
-    policy: &mut Option<Sources>,
-) -> ApiResult<()> {
-    let Some(patch) = patch else { return Ok(()) };
-    if policy.is_some() {
-        return Err(ApiError::bad_input("the request has both `policy` and `policy_patch`"));
+/// The chunks of the last submitted inventory, which a `network_patch` may refer to
+#[utoipa::path(get, path = "/v1/network-chunks", responses((status = OK, body = PolicyChunks)))]
+pub(super) async fn list_network_chunks(indexes: Extension<Arc<ChunkIndexes>>) -> Json<PolicyChunks> {
+    Json(indexes.list_network_chunks())
+}
+
+/// A JSON body whose patches are replaced with their results.
+pub(super) struct Expanded<T>(T);
+
+impl<T: Upload + DeserializeOwned> FromRequest<Arc<dyn ControlPlane>> for Expanded<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, plane: &Arc<dyn ControlPlane>) -> ApiResult<Self> {
+        let indexes = request.extensions().get::<Arc<ChunkIndexes>>().cloned().expect("the router adds the extension");
+        let (Input(body), newest) = (Input::from_request(request, plane).await?, plane.get_policy_blob());
+        let expansion = tokio::task::spawn_blocking(move || indexes.expand_request(body, newest).map(Self));
+        expansion.await.map_err(ApiError::internal)?
     }
-    let newest = plane.get_policy_blob();
-    *policy = Some(run_computation(move || indexes.load_index(Some(&patch.base), newest)?.apply_patch(patch)).await?);
-    Ok(())
 }
 
 /// Check, converge, audit and diff a policy, and store the verdict
@@ -66,10 +72,8 @@ pub(super) async fn verify_policy(
     plane: Plane,
     operation: Operation,
     Extension(identity): Extension<Identity>,
-    indexes: Extension<ChunkIndexes>,
-    mut request: Input<VerifyRequest>,
+    request: Expanded<VerifyRequest>,
 ) -> ApiResult<Response> {
-    expand_patch(&plane, indexes.0, request.0.policy_patch.take(), &mut request.0.policy).await?;
     authorize_overrides(&request.0.overrides, &identity, false)?;
     Ok(operation.respond_with(|caller| async move { plane.verify_policy(caller, request.0).await }).await)
 }
@@ -81,19 +85,12 @@ pub(super) async fn roll_out(
     plane: Plane,
     operation: Operation,
     Extension(identity): Extension<Identity>,
-    indexes: Extension<ChunkIndexes>,
-    mut request: Input<RolloutRequest>,
+    mut request: Expanded<RolloutRequest>,
 ) -> ApiResult<Response> {
-    static EXPANSIONS: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(2);
-    let is_limited = request.0.policy_patch.is_some() && request.0.is_proved_after_merge();
-    let expansion_permit = if is_limited { EXPANSIONS.acquire().await.ok().map(Into::into) } else { None };
-    expand_patch(&plane, indexes.0, request.0.policy_patch.take(), &mut request.0.policy).await?;
     authorize_overrides(&request.0.overrides, &identity, is_undo(&request.0))?;
     operation.override_request_id(&mut request.0.request_id);
     request.0.validate()?;
-    Ok(operation
-        .respond_with(|caller| async move { plane.roll_out(Caller { expansion_permit, ..caller }, request.0).await })
-        .await)
+    Ok(operation.respond_with(|caller| async move { plane.roll_out(caller, request.0).await }).await)
 }
 
 /// The stored verdict of a dry run or rollout
@@ -137,13 +134,13 @@ pub(super) async fn change_worker(
 
 /// List a router's candidates for a destination, and why each lost
 #[utoipa::path(post, path = "/v1/explain", request_body = ExplainRequest, responses((status = OK, body = Explanation)))]
-pub(super) async fn explain_route(plane: Plane, operation: Operation, request: Input<ExplainRequest>) -> Response {
+pub(super) async fn explain_route(plane: Plane, operation: Operation, request: Expanded<ExplainRequest>) -> Response {
     operation.respond_with(|caller| async move { plane.explain_route(caller, request.0).await }).await
 }
 
 /// Simulate every single failure; closing the connection cancels it
 #[utoipa::path(post, path = "/v1/sweep", request_body = SweepRequest, responses((status = OK, body = SweepReport)))]
-pub(super) async fn sweep_failures(plane: Plane, operation: Operation, request: Input<SweepRequest>) -> Response {
+pub(super) async fn sweep_failures(plane: Plane, operation: Operation, request: Expanded<SweepRequest>) -> Response {
     operation.respond_with(|caller| async move { plane.sweep_failures(caller, request.0).await }).await
 }
 
@@ -153,7 +150,7 @@ pub(super) async fn sweep_failures(plane: Plane, operation: Operation, request: 
 pub(super) async fn stream_diff(
     plane: Plane,
     caller: Extension<Caller>,
-    request: Input<DiffRequest>,
+    request: Expanded<DiffRequest>,
 ) -> ApiResult<Response> {
     Ok(create_csv_response(Body::from_stream(plane.stream_diff(caller.0, request.0).await?)))
 }

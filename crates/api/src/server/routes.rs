@@ -11,7 +11,7 @@ use super::{
     review_handlers as review,
     web_page::build_page_router,
 };
-use crate::{ApiError, ControlPlane, NetworkReader, ProgressUpdate, Right, policy_patch::ChunkIndexes};
+use crate::{ApiError, ControlPlane, NetworkReader, ProgressUpdate, Right, uploads::ChunkIndexes};
 use axum::{
     Extension, Json, Router,
     http::{Method, StatusCode, Uri},
@@ -95,6 +95,7 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
         .routes(routes!(control::list_convergence_samples));
     let verify_routes = OpenApiRouter::new()
         .routes(routes!(control::verify_policy))
+        .routes(routes!(control::list_network_chunks))
         .routes(routes!(control::stream_diff))
         .routes(routes!(review::merge_edit))
         .routes(routes!(control::sweep_failures));
@@ -113,7 +114,7 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
         .merge(restrict_routes(Right::Verify, verify_routes))
         .merge(restrict_routes(Right::Deploy, deploy_routes))
         .merge(restrict_routes(Right::Admin, admin_routes))
-        .layer(Extension(ChunkIndexes::default()))
+        .layer(Extension(Arc::new(ChunkIndexes::default())))
 }
 
 /// Enforces `right` on every route of `router`, and documents the right and the error body.

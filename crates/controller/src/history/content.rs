@@ -1,26 +1,24 @@
-//! Policies and inventories in the archive. Each is cut into content-defined chunks, and a chunk is stored once, so a
-//! small edit adds one or two chunks however large its file is.
+//! Policies and inventories in the archive. Each node of their trees is stored once, so a small edit adds one or two
+//! chunks however large its file is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::LazyLock;
 
-use fastcdc::v2020::FastCDC;
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{Blob, BlobId, Bytes, encode_value};
+use metaroute_protocol::{Blob, BlobId, Bytes};
 use quick_cache::sync::Cache;
 
 use super::HistoryReader;
 
-const AVERAGE_CHUNK_BYTES: u32 = 32 << 10;
-
 /// The edits of a burst have a few bases in common.
 static RECENT_CONTENTS: LazyLock<Cache<BlobId, Blob>> = LazyLock::new(|| Cache::new(2));
 
-/// The archive key of a blob, whose value is the list of its chunks' IDs in postcard.
-fn format_content_key(id: BlobId) -> String {
+/// In database formats 3 and 4, the archive key of a blob, whose value is the list of its chunks' IDs in postcard.
+fn format_chunk_list_key(id: BlobId) -> String {
     format!("content/{id:?}")
 }
 
+/// The archive key of the own bytes of a node.
 fn format_chunk_key(id: BlobId) -> String {
     format!("chunk/{id:?}")
 }
@@ -30,35 +28,51 @@ impl HistoryReader<'_> {
         if let Some(blob) = self.state.blobs.get(id) {
             return Ok(blob);
         }
-        RECENT_CONTENTS.get_or_insert_with(&id, || self.read_chunks(id))
-    }
-
-    fn read_chunks(&self, id: BlobId) -> ApiResult<Blob> {
         let create_error = || ApiError::internal(format!("the archive has no intact copy of blob {id:?}"));
-        let read_record = |key: String| self.read_bytes(&key)?.ok_or_else(create_error);
-        let chunk_ids: Vec<BlobId> =
-            postcard::from_bytes(&read_record(format_content_key(id))?).map_err(ApiError::internal)?;
-        let mut bytes = Vec::with_capacity(id.length as usize);
-        for chunk_id in chunk_ids {
-            bytes.extend_from_slice(&read_record(format_chunk_key(chunk_id))?);
-        }
-        Some(Blob::from(Bytes::from(bytes))).filter(|blob| blob.id() == id).ok_or_else(create_error)
+        RECENT_CONTENTS.get_or_insert_with(&id, || self.read_chunks(id)?.ok_or_else(create_error))
     }
 
-    /// Adds to `records` what the archive lacks of `blob`.
-    pub(crate) fn add_content(&self, blob: &Blob, records: &mut BTreeMap<String, Bytes>) -> ApiResult<()> {
-        if self.read_bytes(&format_content_key(blob.id()))?.is_some() {
-            return Ok(());
-        }
-        let mut chunk_ids = Vec::new();
-        for chunk in FastCDC::new(blob.bytes(), AVERAGE_CHUNK_BYTES / 4, AVERAGE_CHUNK_BYTES, AVERAGE_CHUNK_BYTES * 4) {
-            let chunk = Blob::from(blob.bytes().slice(chunk.offset..chunk.offset + chunk.length));
-            if self.read_bytes(&format_chunk_key(chunk.id()))?.is_none() {
-                records.insert(format_chunk_key(chunk.id()), chunk.bytes().clone());
+    fn read_chunks(&self, id: BlobId) -> ApiResult<Option<Blob>> {
+        let mut result = Ok(());
+        let mut read_chunk = |id| self.read_bytes(&format_chunk_key(id)).map_err(|error| result = Err(error)).ok()?;
+        let blob = match self.read_bytes(&format_chunk_list_key(id))? {
+            Some(list) => {
+                let chunk_ids: Vec<BlobId> = postcard::from_bytes(&list).map_err(ApiError::internal)?;
+                let chunks: Option<Vec<_>> = chunk_ids.into_iter().map(read_chunk).collect();
+                chunks.map(|chunks| Blob::from(Bytes::from(chunks.concat()))).filter(|blob| blob.id() == id)
             }
-            chunk_ids.push(chunk.id());
+            None => Blob::assemble_nodes(id, &self.list_committed_blobs(), |node, _| Some(read_chunk(node)?.into())),
+        };
+        result.map(|()| blob)
+    }
+
+    fn list_committed_blobs(&self) -> Vec<Blob> {
+        self.state.get_committed_policy().into_iter().chain(self.state.get_committed_inventory()).collect()
+    }
+
+    fn is_archived(&self, id: BlobId) -> ApiResult<bool> {
+        Ok(self.read_bytes(&format_chunk_list_key(id))?.is_some() || self.read_bytes(&format_chunk_key(id))?.is_some())
+    }
+
+    /// Adds to `records` what the archive lacks of `blobs` and of the committed version, which database formats 1 and 2 have
+    /// only in the state.
+    pub(crate) fn add_contents<'a>(
+        &self,
+        blobs: impl IntoIterator<Item = &'a Blob>,
+        records: &mut BTreeMap<String, Bytes>,
+    ) -> ApiResult<()> {
+        let mut known_hashes = HashSet::new();
+        for blob in self.list_committed_blobs().into_iter().chain(blobs.into_iter().cloned()) {
+            let nodes = blob.list_new_nodes(&mut known_hashes);
+            if nodes.is_empty() || self.is_archived(blob.id())? {
+                continue;
+            }
+            for node in nodes {
+                if self.read_bytes(&format_chunk_key(node.id()))?.is_none() {
+                    records.insert(format_chunk_key(node.id()), Bytes::copy_from_slice(node.get_own_bytes()));
+                }
+            }
         }
-        records.insert(format_content_key(blob.id()), encode_value(&chunk_ids));
         Ok(())
     }
 }
@@ -84,10 +98,10 @@ mod tests {
         let old: Vec<_> = (0..200_000).map(|index| format!("deny rule_{index}\n")).collect();
         let blobs = [old.concat(), [old[..90_000].concat(), "deny new\n".into(), old[90_000..].concat()].concat()];
         let (mut archive, state, mut stored_percentages) = (BTreeMap::new(), &State::default(), Vec::new());
-        for blob in blobs.each_ref().map(Blob::encode) {
+        for blob in blobs.map(|text| Blob::from_value(metaroute_policy::Sources::from_text("a.mr", text))) {
             let mut records = BTreeMap::new();
-            HistoryReader { environment: &archive, state }.add_content(&blob, &mut records).unwrap();
-            stored_percentages.push(100 * records.values().map(Bytes::len).sum::<usize>() / blob.bytes().len());
+            HistoryReader { environment: &archive, state }.add_contents([&blob], &mut records).unwrap();
+            stored_percentages.push(100 * records.values().map(Bytes::len).sum::<usize>() / blob.id().length as usize);
             archive.extend(records);
             assert_eq!(HistoryReader { environment: &archive, state }.read_content(blob.id()), Ok(blob));
         }

@@ -79,9 +79,8 @@ impl Leader {
     fn create_directive(&self) -> (Directive, BlobStore) {
         let proposal = self.rollouts.get_proposal(&self.state);
         let (published, tokens) = (&self.published.state, Blob::encode(&self.state.tokens));
-        let patch = proposal.and_then(|proposal| proposal.patch.as_ref());
         let directive = Directive {
-            patch: patch.map(|patch| patch.reference),
+            patches: proposal.map(|proposal| proposal.patches.clone()).unwrap_or_default(),
             term: self.options.term,
             manifest: published.manifest.clone(),
             proposal: proposal.map(|proposal| proposal.configuration.clone()),
@@ -94,7 +93,8 @@ impl Leader {
             published.blobs.get(id).or_else(|| self.state.blobs.get(id)).or_else(|| proposal?.blobs.get(id))
         };
         let ids = published.get_active().into_iter().chain(&directive.proposal).flat_map(Configuration::list_blobs);
-        let blobs = ids.filter_map(get_blob).chain([tokens]).chain(patch.map(|patch| patch.blob.clone())).collect();
+        let blobs =
+            ids.chain(directive.patches.iter().map(|patch| patch.patch)).filter_map(get_blob).chain([tokens]).collect();
         (directive, blobs)
     }
 }

@@ -128,9 +128,13 @@ impl Intent {
     /// Plans `task` for `policy`, which the prover has accepted.
     pub fn plan_job(self: &Arc<Self>, policy: Arc<Sources>, task: Task) -> JobPlan {
         let (mut job, mut blobs) = (Job { policy, task }, self.blobs.clone());
+        let mut encoded_job = EncodedJob::new(&mut job, self.deployed_sources.as_ref(), &mut blobs);
+        if let Some(base) = &self.base_reference {
+            encoded_job.add_patch(base.inventory, self.reference.inventory, &mut blobs);
+        }
         JobPlan {
             slices: job.plan_slices(&self.network, self.placement.members.len() as u32),
-            encoded_job: EncodedJob::new(&mut job, self.deployed_sources.as_ref(), &mut blobs),
+            encoded_job,
             blobs,
             job,
             intent: self.clone(),

@@ -1,16 +1,13 @@
 //! A client's side of a rollout: its submission, and the wait for its verdict.
 
-use std::sync::Arc;
-
 use metaroute_api::{ApiError, ApiResult, check_policy};
 use metaroute_merge::{InventoryDiff, SourceDiff};
 use metaroute_policy::Sources;
-use metaroute_protocol::{Blob, BlobId, RolloutRequest, Verdict, VerdictState};
+use metaroute_protocol::{Blob, BlobId, BlobPatch, RolloutRequest, Verdict, VerdictState};
 
 use super::writes::Step;
 use super::{Leader, Response};
-use crate::history::StoredVersion;
-use crate::resolution::QueuedPolicy;
+use crate::history::{StoredVersion, decode_blob};
 use crate::state::{
     Change, Rollout, decode_json, encode_json, format_bad_input_key, format_dry_run_key, format_rollout_key,
 };
@@ -24,7 +21,9 @@ pub struct Submission {
     pub author: String,
     /// Its `policy` and `network` are `None`.
     pub request: RolloutRequest,
-    policy: Option<Arc<QueuedPolicy>>,
+    policy: Option<Blob>,
+    /// Gives `policy` from a committed one.
+    patch: Option<BlobPatch>,
     /// The result of checking `policy`, unless that is left until after the merge.
     check: Option<Verdict>,
     /// The parsed `network`.
@@ -47,14 +46,16 @@ impl Submission {
         if let Some((network, policy)) = network.as_ref().zip(policy) {
             network.bind(&policy.program).map_err(ApiError::bad_input)?;
         }
-        let policy = request.policy.take().map(|policy| QueuedPolicy::new(&Arc::new(policy).into(), committed));
-        let (policy, inventory) = (policy.transpose()?.map(Arc::new), network.as_ref().map(Blob::encode));
-        Ok(Self { author, request, policy, check, inventory, content_id })
+        let policy = request.policy.take().map(Blob::from_value);
+        let patch = committed.as_ref().zip(policy.as_ref()).and_then(|(old, new)| BlobPatch::compute(old, new));
+        // The result of the patch shares its memory with `committed`, even if the client sent the whole policy.
+        let policy = patch.as_ref().zip(committed).and_then(|(patch, old)| patch.apply(&old)).or(policy);
+        Ok(Self { author, request, policy, patch, check, inventory: network.map(Blob::from_value), content_id })
     }
 
     /// Identifies the submitted `Sources`.
     pub fn get_policy_id(&self) -> Option<BlobId> {
-        self.policy.as_ref().map(|policy| policy.id())
+        self.policy.as_ref().map(Blob::id)
     }
 }
 
@@ -90,7 +91,7 @@ impl Leader {
 
     fn create_rollout(&self, submission: &Submission) -> ApiResult<Vec<Change>> {
         let Submission { author, request, policy, inventory, .. } = submission;
-        let (check, patch) = (self.find_check(submission)?, policy.as_ref().and_then(|policy| policy.patch.as_ref()));
+        let (check, patch) = (self.find_check(submission)?, submission.patch.as_ref());
         let rollout = Rollout {
             request_id: request.request_id.clone(),
             author: author.clone(),
@@ -116,12 +117,15 @@ impl Leader {
             _ if check.state == VerdictState::Rejected => check,
             Err(reason) => Verdict { reason: Some(reason), ..rollout.create_verdict() },
             Ok(()) => {
-                let sources = patch.map(|patch| &patch.blob).or(policy.as_ref().map(|policy| &policy.blob));
-                let blobs = inventory.iter().chain(sources).cloned().map(Change::InsertBlob);
+                let sources = patch.map(|patch| &patch.blob).or(policy.as_ref()).cloned().map(Change::InsertBlob);
+                let blobs = inventory
+                    .iter()
+                    .filter_map(|blob| self.state.plan_insertion(blob, self.state.get_committed_inventory()))
+                    .chain(sources);
                 return Ok(blobs.chain([Change::SubmitRollout(rollout)]).collect());
             }
         };
-        let policies = self.intent.as_ref().zip(policy.as_ref().map(|policy| policy.load_sources()).transpose()?);
+        let policies = self.intent.as_ref().zip(policy.as_ref().map(decode_blob).transpose()?);
         let verdict = encode_json(&Verdict {
             request_id: Some(rollout.request_id.clone()),
             author: rollout.author,

@@ -73,7 +73,8 @@ impl Controller {
     }
 
     pub(super) async fn stream_diff(self: Arc<Self>, caller: Caller, request: DiffRequest) -> ApiResult<CsvStream> {
-        let DiffRequest { policy, base, filter, timeout } = request;
+        let DiffRequest { policy, base, filter, timeout, .. } = request;
+        let policy = policy.ok_or_else(|| ApiError::bad_input("a diff needs `policy` or `policy_patch`"))?;
         let deadline = Deadline::start(timeout.map(Timeout::to_duration));
         let create_task = |intent: &Intent| Ok(Task::FullDiff { base: intent.policy.clone(), filter });
         let mut plan = deadline.limit_job(self.plan_job(&caller, Some(policy), base, create_task)).await?;

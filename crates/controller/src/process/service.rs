@@ -114,10 +114,9 @@ impl ControlPlane for Service {
         deadline.limit_job(self.0.verify_policy(&caller, request)).await
     }
 
-    async fn roll_out(&self, mut caller: Caller, request: RolloutRequest) -> ApiResult<Verdict> {
+    async fn roll_out(&self, caller: Caller, request: RolloutRequest) -> ApiResult<Verdict> {
         let (author, committed) = (caller.name.clone(), self.0.get_state().get_committed_policy());
         let write = Write::RollOut(run_computation(|| Submission::prepare(author, request, committed)).await?.into());
-        caller.expansion_permit = None;
         expect_variant!(Response::Verdict, self.write_state(&caller, write).await?)
     }
 
@@ -154,7 +153,7 @@ impl ControlPlane for Service {
     }
 
     async fn sweep_failures(&self, caller: Caller, request: SweepRequest) -> ApiResult<SweepReport> {
-        let SweepRequest { policy, base, query, assertions, timeout } = request;
+        let SweepRequest { policy, base, query, assertions, timeout, .. } = request;
         let plan = self.0.plan_job(&caller, policy, base, move |intent| {
             Ok(Task::Sweep {
                 query,

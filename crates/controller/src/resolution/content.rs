@@ -8,7 +8,7 @@ use metaroute_protocol::Blob;
 use super::Part;
 use crate::history::decode_blob;
 
-/// It has at least one form, and computes the other only on demand: either costs a pass over megabytes.
+/// It has at least one form, and computes the other only on demand.
 #[derive(Clone, Debug)]
 pub(crate) struct Content<P> {
     value: OnceLock<Arc<P>>,
@@ -39,11 +39,9 @@ impl<P: Part> Content<P> {
         self.blob.get_or_init(|| Blob::from_value(P::clone(self.value.get().expect("a content has one of its forms"))))
     }
 
-    /// Compares the blobs if both exist, and otherwise the values.
+    /// Different blobs can have equal values, such as those of two releases.
     pub(super) fn is_equal(&self, other: &Self) -> ApiResult<bool> {
-        Ok(match self.blob.get().zip(other.blob.get()) {
-            Some((own, other)) => own.id() == other.id(),
-            None => !P::has_edits(self.load_value()?, other.load_value()?),
-        })
+        Ok(self.blob.get().is_some_and(|blob| Some(blob) == other.blob.get())
+            || !P::has_edits(self.load_value()?, other.load_value()?))
     }
 }

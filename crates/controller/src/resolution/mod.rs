@@ -3,21 +3,17 @@
 mod content;
 mod part;
 mod proof;
-mod queued_policy;
 mod rebase;
 mod reversals;
-
-use std::sync::Arc;
 
 pub(crate) use content::Content;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_merge::InventoryDiff;
 use metaroute_network::Network;
 use metaroute_policy::Sources;
-use metaroute_protocol::{Base, Verdict};
+use metaroute_protocol::{Base, Blob, Verdict};
 pub(crate) use part::Part;
 pub(crate) use proof::{MergedEdit, Resolution};
-pub(crate) use queued_policy::QueuedPolicy;
 use rebase::Rebased;
 use reversals::Reversal;
 
@@ -40,7 +36,7 @@ pub(crate) struct Edit {
     /// The edit must need no merge. Without `base`, this is its base.
     pub(crate) expected_version: Option<u64>,
     /// The policy of a queued rollout, to merge into instead of the newest.
-    pub(crate) queued_policy: Option<Arc<QueuedPolicy>>,
+    pub(crate) queued_policy: Option<Blob>,
     pub(crate) is_dry_run: bool,
 }
 
@@ -51,7 +47,7 @@ impl Edit {
         let submitted_policy = read_part(history, self.rollback_version)?.or(self.policy.clone());
         let submitted_inventory = read_part(history, inventory_version)?.or(self.inventory.clone());
         let old_policy = match &self.queued_policy {
-            Some(queued) => Some(queued.load_sources()?.into()),
+            Some(queued) => Some(queued.clone().into()),
             None => read_part(history, (newest > 0).then_some(newest))?,
         };
         let old_inventory = history.read_inventory(newest)?.map(Content::from);

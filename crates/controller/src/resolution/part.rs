@@ -7,11 +7,10 @@ use metaroute_merge::{Comparison, InventoryDiff, Merge, has_changed_files, merge
 use metaroute_network::{Network, NetworkError};
 use metaroute_policy::Sources;
 use metaroute_protocol::{Base, Blob, Checkout, SharedValue};
-use serde::Serialize;
 
 use crate::history::{EditRecord, HistoryReader, PartEdit, format_edit_key};
 
-pub(crate) trait Part: Serialize + SharedValue + Clone + Send + Sync + 'static {
+pub(crate) trait Part: SharedValue {
     const NAME: &str;
 
     /// Returns `None` if `version` exists but this part of it was not stored.

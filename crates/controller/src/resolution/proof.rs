@@ -87,16 +87,10 @@ impl MergedEdit {
                 self.record.policy.checkout.as_ref().and(self.edit.policy.as_ref()).map(Content::load_blob),
                 self.record.inventory.checkout.as_ref().and(self.edit.inventory.as_ref()).map(Content::load_blob),
             ];
-            for blob in
-                [Some(self.policy.load_blob()), self.inventory.as_ref()].into_iter().chain(checked_out).flatten()
-            {
-                history.add_content(blob, &mut records)?;
-            }
-            // Database formats 1 and 2 have these only in the state, which the commit replaces.
+            let blobs = [Some(self.policy.load_blob()), self.inventory.as_ref()].into_iter().chain(checked_out);
+            history.add_contents(blobs.flatten(), &mut records)?;
+            // Database formats 1 and 2 have no such record.
             if let Some(active) = history.state.get_active() {
-                for id in [active.sources, active.network.inventory] {
-                    history.add_content(&history.read_content(id)?, &mut records)?;
-                }
                 records.insert(format_inventory_key(active.version), encode_json(&active.network.inventory));
             }
         }

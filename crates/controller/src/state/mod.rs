@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use archive::*;
 pub use command::{Change, Command, Fingerprint, Reservation};
-use metaroute_protocol::{Blob, BlobStore, Configuration, Identity, LogPosition, Manifest, WorkerId};
+use metaroute_protocol::{Blob, BlobPatch, BlobStore, Configuration, Identity, LogPosition, Manifest, WorkerId};
 pub use rollout::Rollout;
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,19 @@ impl State {
     /// Returns the `Sources` of the committed configuration.
     pub fn get_committed_policy(&self) -> Option<Blob> {
         self.blobs.get(self.get_active()?.sources)
+    }
+
+    /// Returns the `Network` of the committed configuration, without events.
+    pub fn get_committed_inventory(&self) -> Option<Blob> {
+        self.blobs.get(self.get_active()?.network.inventory)
+    }
+
+    /// Returns the change that adds `blob`, if possible as a patch of `committed`, unless the state has it.
+    pub fn plan_insertion(&self, blob: &Blob, committed: Option<Blob>) -> Option<Change> {
+        (!self.blobs.contains(blob.id())).then(|| match committed.and_then(|old| BlobPatch::compute(&old, blob)) {
+            Some(BlobPatch { reference, blob }) => Change::PatchBlob { reference, patch: blob },
+            None => Change::InsertBlob(blob.clone()),
+        })
     }
 
     /// Returns the newest committed version, or 0.

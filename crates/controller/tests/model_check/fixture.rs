@@ -129,7 +129,7 @@ pub(crate) fn compute_digest(configuration: &Configuration, fetch_blobs: impl Fn
             assertions,
             overrides: Default::default(),
         };
-        let job = Job { policy: blobs.decode(configuration.sources).unwrap(), task };
+        let job = Job { policy: blobs.decode_shared::<Sources>(configuration.sources).unwrap().into(), task };
         let state = NetworkState { epoch: 0, network };
         let output =
             Executor::new().run_slice(&state, &job, Slice { index: 0, count: 1 }, &Progress::default()).unwrap();

@@ -108,7 +108,7 @@ impl Cluster {
         }
         self.history.require_invariant(Invariant::VersionIsUnique, base_version == version);
 
-        let sources: Sources = self.state.blobs.decode(active.sources).unwrap();
+        let sources: Sources = self.state.blobs.decode_shared(active.sources).unwrap();
         let committed =
             self.history.decisions.iter().filter(|(_, version)| version.is_some()).map(|(id, _)| id.as_str());
         let is_edit = |word: &&str| word.starts_with("edit_");

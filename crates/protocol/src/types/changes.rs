@@ -4,7 +4,7 @@ use super::{Timeout, generate_request_id};
 use metaroute_analysis::PhaseReport;
 pub use metaroute_analysis::{Allowance, Overrides, Verdict, VerdictState};
 use metaroute_network::{Event, EventScript, NetworkFiles};
-use metaroute_policy::Sources;
+use metaroute_policy::{SourceText, Sources};
 use metaroute_transport::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -36,10 +36,10 @@ fn deserialize_policy<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Resu
     Ok(Option::deserialize(deserializer)?.map(Sources::normalize_files))
 }
 
-/// The content-defined chunks of the newest policy, for a [`PolicyPatch`].
+/// The content-defined chunks that a [`PolicyPatch`] or a [`NetworkPatch`] may name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct PolicyChunks {
-    /// Identifies the policy. It is empty before the first version.
+    /// Identifies the files. It is empty if there are none.
     pub base: String,
     /// The first 16 bytes of the SHA-256 of each chunk, in hex.
     pub hashes: Vec<String>,
@@ -52,6 +52,15 @@ pub struct PolicyPatch {
     pub base: String,
     pub root: String,
     pub files: BTreeMap<String, Vec<FilePart>>,
+}
+
+/// An inventory whose unchanged parts refer to [`PolicyChunks`].
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NetworkPatch {
+    pub base: String,
+    #[schema(value_type = BTreeMap<String, Vec<FilePart>>)]
+    pub files: NetworkFiles<Vec<FilePart>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -74,7 +83,10 @@ pub struct VerifyRequest {
     pub policy_patch: Option<PolicyPatch>,
     /// The inventory to judge instead of the newest: the CSV texts `routers`, `links` and `destinations`.
     #[schema(value_type = Option<BTreeMap<String, String>>)]
-    pub network: Option<NetworkFiles>,
+    pub network: Option<NetworkFiles<SourceText>>,
+    /// A short form of `network`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub network_patch: Option<NetworkPatch>,
     /// Events to simulate after the initial convergence.
     #[serde(default)]
     #[schema(value_type = Object)]
@@ -111,7 +123,10 @@ pub struct RolloutRequest {
     pub rollback_inventory: bool,
     /// Replaces the inventory: the CSV texts `routers`, `links` and `destinations`.
     #[schema(value_type = Option<BTreeMap<String, String>>)]
-    pub network: Option<NetworkFiles>,
+    pub network: Option<NetworkFiles<SourceText>>,
+    /// A short form of `network`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub network_patch: Option<NetworkPatch>,
     /// A request with a known ID joins that rollout and reports its current state.
     #[serde(default = "generate_request_id")]
     pub request_id: String,

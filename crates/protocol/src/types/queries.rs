@@ -1,6 +1,6 @@
 //! Reads of the running network, and analyses of the intended one.
 
-use super::{Base, Outage, Timeout};
+use super::{Base, Outage, PolicyPatch, Timeout};
 use metaroute_analysis::{AssertionResult, DiffFilter, ExplainQuery, PhaseReport, SweepQuery};
 use metaroute_policy::Sources;
 use metaroute_transport::NodeId;
@@ -66,6 +66,9 @@ pub struct RoutesResponse {
 pub struct ExplainRequest {
     /// A policy to explain on the intended network. By default the route is that of the running network.
     pub policy: Option<Sources>,
+    /// A short form of `policy`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub policy_patch: Option<PolicyPatch>,
     #[serde(flatten)]
     pub base: Base,
     pub query: ExplainQuery,
@@ -79,6 +82,9 @@ pub struct ExplainRequest {
 pub struct SweepRequest {
     /// By default the newest committed version.
     pub policy: Option<Sources>,
+    /// A short form of `policy`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub policy_patch: Option<PolicyPatch>,
     #[serde(flatten)]
     pub base: Base,
     pub query: SweepQuery,
@@ -92,7 +98,11 @@ pub struct SweepRequest {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DiffRequest {
-    pub policy: Sources,
+    /// Required, unless there is `policy_patch`.
+    pub policy: Option<Sources>,
+    /// A short form of `policy`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub policy_patch: Option<PolicyPatch>,
     #[serde(flatten)]
     pub base: Base,
     #[serde(default)]

@@ -24,7 +24,7 @@ fn start_cluster() -> Cluster {
 
 /// Returns the policy `committed` with a definition of each of `names`.
 fn add_definitions(committed: &Blob, names: &[&str]) -> Option<Sources> {
-    let mut policy: Sources = committed.decode().unwrap();
+    let mut policy: Sources = committed.decode_shared().unwrap();
     let root = policy.files.get_mut(&policy.root).unwrap();
     names.iter().for_each(|name| root.insert_str(0, &format!("let {name} = 1\n")));
     Some(policy)

@@ -66,10 +66,10 @@ impl Leader {
         inventory.reset_events();
         let configuration = Configuration {
             version,
-            sources: self.blobs.insert(Blob::encode(&intent.policy.sources)),
+            sources: self.blobs.insert(Blob::from_value(intent.policy.sources.clone())),
             epoch: self.intents.len() as u64,
             network: NetworkReference {
-                inventory: self.blobs.insert(Blob::encode(&inventory)),
+                inventory: self.blobs.insert(Blob::from_value(inventory)),
                 event_batches: vec![self.blobs.insert(Blob::encode(&intent.network.list_events_in_force()))],
             },
             placement: self.blobs.insert(Blob::encode(&intent.placement)),

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::{Pool, WorkerTask};
-use metaroute_protocol::{BlobId, BlobStore, ControllerId, JobId, JobPriority, JobRequest, TimeSlicer};
+use metaroute_protocol::{BlobId, BlobStore, ControllerId, JobId, JobPriority, JobRequest, PatchReference, TimeSlicer};
 
 /// The most jobs of one priority that are queued or running. A burst of sweeps cannot displace a verdict.
 const MAX_JOB_COUNT: usize = 64;
@@ -52,7 +52,8 @@ pub(super) struct JobQueue {
 impl JobQueue {
     /// Queues the job unless it is a duplicate. Returns false if the queue is full.
     pub(super) fn push_job(&mut self, controller: ControllerId, request: JobRequest) -> bool {
-        self.recent_blobs.insert(request.priority, request.list_blobs().collect());
+        let patched = request.job.patches.iter().map(|patch| patch.old);
+        self.recent_blobs.insert(request.priority, request.list_blobs().chain(patched).collect());
         let job = QueuedJob { controller, request, state: JobState::Queued, start_time: Duration::ZERO };
         if self.jobs.iter().any(|other| other.get_task_id() == job.get_task_id()) {
             return true;
@@ -83,6 +84,10 @@ impl JobQueue {
 
     pub(super) fn list_required_blobs(&self) -> impl Iterator<Item = BlobId> {
         self.jobs.iter().flat_map(|job| job.request.list_blobs())
+    }
+
+    pub(super) fn list_patches(&self) -> impl Iterator<Item = &PatchReference> {
+        self.jobs.iter().flat_map(|job| &job.request.job.patches)
     }
 
     pub(super) fn list_recent_blobs(&self) -> impl Iterator<Item = BlobId> {

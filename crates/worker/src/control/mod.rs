@@ -228,7 +228,7 @@ impl Worker {
             ControllerMessage::Directive(directive) => self.handle_directive(controller, *directive),
             ControllerMessage::Chunk(chunk) => self.handle_chunk(chunk),
             ControllerMessage::RunJob(request) => {
-                request.job.inline_contents.clone().map(|blob| self.replica.blobs.insert(blob));
+                request.job.inline_blobs.iter().for_each(|blob| _ = self.replica.blobs.insert(blob.clone()));
                 let refusal = WorkerMessage::JobResult { id: request.id, result: Err(JobError::Busy) };
                 if !self.jobs.push_job(controller, *request) {
                     self.outputs.push_back(Output::Controller(controller, refusal));
@@ -256,7 +256,7 @@ impl Worker {
         for blob in directive.blobs {
             self.replica.blobs.insert(blob);
         }
-        (self.transfers.patch, self.transfers.relays) = (directive.patch, directive.relays);
+        (self.transfers.patches, self.transfers.relays) = (directive.patches, directive.relays);
         if let Some(manifest) = directive.manifest {
             self.replica.handle_manifest(self.now, manifest);
         }

@@ -15,9 +15,11 @@ pub(super) struct Transfers {
     pub(super) fetcher: Fetcher,
     /// From the newest directive.
     pub(super) relays: Vec<Relay>,
-    pub(super) patch: Option<PatchReference>,
-    /// The last patch that gave another blob than it should.
-    failed_patch: Option<PatchReference>,
+    pub(super) patches: Vec<PatchReference>,
+    /// The blobs that the last proposal patched. A job that was planned before its commit may still name them.
+    replaced_blobs: Vec<BlobId>,
+    /// The current patches that gave another blob than they should.
+    failed_patches: Vec<PatchReference>,
     uploads: BTreeMap<(Relay, BlobId), Upload>,
 }
 
@@ -72,12 +74,15 @@ impl Worker {
         let mut required: Vec<_> = (self.replica.desired.list_blobs().chain(self.jobs.list_required_blobs()))
             .chain(relayed.map(|&(_, blob)| blob))
             .collect();
-        let patched = self.apply_patch(&mut required);
+        let patched = self.apply_patches(&mut required);
+        if !self.transfers.patches.is_empty() {
+            self.transfers.replaced_blobs = self.transfers.patches.iter().map(|patch| patch.old).collect();
+        }
         let retained = self.replica.list_blobs().chain(self.jobs.list_recent_blobs()).chain(required.iter().copied());
-        let retained: Vec<_> = retained.chain(self.transfers.patch.map(|patch| patch.patch)).collect();
+        let retained: Vec<_> = retained.chain(self.transfers.replaced_blobs.iter().copied()).collect();
         self.replica.blobs.retain_blobs(retained);
 
-        required.retain(|&blob| !self.replica.blobs.contains(blob) && Some(blob) != patched);
+        required.retain(|&blob| !self.replica.blobs.contains(blob) && !patched.contains(&blob));
         let missing = required.into_iter().map(|blob| (blob, self.list_sources(blob))).collect();
         for (source, request) in self.transfers.fetcher.poll_requests(self.now, &missing) {
             self.outputs.push_back(match source {
@@ -90,20 +95,25 @@ impl Worker {
         self.answer_chunk_requests();
     }
 
-    /// Applies the leader's patch if it gives one of `required`. If the patch is missing, adds it to `required`, and
-    /// returns the blob that it will give.
-    fn apply_patch(&mut self, required: &mut Vec<BlobId>) -> Option<BlobId> {
-        let (patch, blobs) = (self.transfers.patch?, &mut self.replica.blobs);
-        let is_useful = required.contains(&patch.new) && !blobs.contains(patch.new) && blobs.contains(patch.old);
-        if !is_useful || self.transfers.failed_patch == Some(patch) {
-            return None;
+    /// Applies each patch that gives a missing blob of `required`. If its inputs are missing too, adds them to `required`.
+    /// Returns the blobs that those patches will give.
+    fn apply_patches(&mut self, required: &mut Vec<BlobId>) -> Vec<BlobId> {
+        let (Transfers { patches, failed_patches, .. }, blobs) = (&mut self.transfers, &mut self.replica.blobs);
+        let (patches, mut awaited) = (Vec::from_iter(patches.iter().chain(self.jobs.list_patches())), Vec::new());
+        failed_patches.retain(|failed| patches.contains(&failed));
+        for &patch in &patches {
+            if blobs.contains(patch.new) || !required.contains(&patch.new) || failed_patches.contains(patch) {
+                continue;
+            }
+            if blobs.contains(patch.old) && blobs.contains(patch.patch) {
+                failed_patches.extend(blobs.apply_patch(*patch).is_none().then_some(patch));
+            } else if blobs.contains(patch.old) || !awaited.contains(&patch.old) {
+                // The condition keeps a patch and its inverse from waiting for each other.
+                required.extend([patch.old, patch.patch]);
+                awaited.push(patch.new);
+            }
         }
-        if !blobs.contains(patch.patch) {
-            required.push(patch.patch);
-            return Some(patch.new);
-        }
-        self.transfers.failed_patch = (blobs.apply_patch(patch) != Some(patch.new)).then_some(patch);
-        None
+        awaited
     }
 
     fn answer_chunk_requests(&mut self) {

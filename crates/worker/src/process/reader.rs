@@ -76,7 +76,8 @@ impl Reader {
                 nodes.entry(owner).and_modify(|node| node.routers.push(network.get_router_name(router).to_owned()));
             }
             (status.committed_version, status.deployed_version) = (active.version, state.deployed_version);
-            status.policy_name = compile(&blobs.decode(active.sources)?).map_err(|error| anyhow!("{error}"))?.name;
+            status.policy_name =
+                compile(&blobs.decode_shared(active.sources)?).map_err(|error| anyhow!("{error}"))?.name;
             status.router_count = network.router_count();
             status.events = network.list_events_in_force().iter().map(ToString::to_string).collect();
         }

@@ -1,22 +1,22 @@
 //! The worker's database: one state record and the blobs that it names.
 
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use bytes::Bytes;
 use metaroute_protocol::{Blob, encode_value};
 use metaroute_transport::catch_database_panic;
-use redb::{Database, ReadableDatabase, TableDefinition};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::{DurableState, Snapshot};
 
 const FILE_NAME: &str = "worker.redb";
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 added trees. A blob of version 1 is one leaf, so no data is converted.
+const FORMAT_VERSION: u32 = 2;
 /// The format version and a postcard-encoded [`DurableState`].
 const STATE: TableDefinition<(), (u32, &[u8])> = TableDefinition::new("state");
-/// Blobs by hash.
+/// The own bytes of each node of each blob, by hash.
 const BLOBS: TableDefinition<u128, &[u8]> = TableDefinition::new("blobs");
 /// The database is read once, at the start.
 const CACHE_BYTES: usize = 1 << 20;
@@ -25,12 +25,14 @@ pub(super) struct Storage {
     path: PathBuf,
     /// `None` after an error, because redb refuses all writes until it is reopened.
     database: Option<Database>,
+    /// The keys of [`BLOBS`], if they are known.
+    stored_hashes: Option<HashSet<u128>>,
 }
 
 impl Storage {
     /// Reads the database in `directory`. A missing one is empty.
     pub(super) fn open(directory: &Path) -> anyhow::Result<(Self, Snapshot)> {
-        let mut storage = Self { path: directory.join(FILE_NAME), database: None };
+        let mut storage = Self { path: directory.join(FILE_NAME), database: None, stored_hashes: None };
         let snapshot = catch_database_panic(|| storage.read_snapshot()).with_context(|| {
             let path = storage.path.display();
             format!("cannot read {path} (if it is damaged, move it away; the worker then catches up from a quorum)")
@@ -50,14 +52,21 @@ impl Storage {
         let transaction = self.database.insert(open_database(&self.path)?).begin_read()?;
         let record = transaction.open_table(STATE)?.get(())?.context("the state record is missing")?;
         let (format_version, bytes) = record.value();
-        ensure!(format_version == FORMAT_VERSION, "the format version is {format_version}, expected {FORMAT_VERSION}");
+        ensure!(
+            (1..=FORMAT_VERSION).contains(&format_version),
+            "the format version is {format_version}, expected 1 to {FORMAT_VERSION}"
+        );
         let state: DurableState = postcard::from_bytes(bytes)?;
         let table = transaction.open_table(BLOBS)?;
-        let blobs = state.list_blobs().map(|id| {
-            let blob = table.get(id.get_hash())?.map(|value| Blob::from(Bytes::copy_from_slice(value.value())));
-            blob.filter(|blob| blob.id() == id).with_context(|| format!("blob {id:?} is missing or corrupt"))
-        });
-        Ok(Snapshot { blobs: blobs.collect::<anyhow::Result<_>>()?, state })
+        let mut blobs = Vec::new();
+        for id in state.list_blobs() {
+            let mut result = Ok(());
+            let blob = Blob::assemble_nodes(id, &blobs, |node, _| {
+                Some(table.get(node.get_hash()).map_err(|error| result = Err(error)).ok()??.value().to_vec())
+            });
+            blobs.push(result.map(|()| blob)?.with_context(|| format!("blob {id:?} is missing or corrupt"))?);
+        }
+        Ok(Snapshot { blobs: blobs.into_iter().collect(), state })
     }
 
     fn commit_snapshot(&mut self, snapshot: &Snapshot) -> anyhow::Result<()> {
@@ -68,7 +77,7 @@ impl Storage {
             File::create(&path)?;
         }
         let database = self.database.take().map_or_else(|| open_database(&path), Ok)?;
-        write_tables(&database, snapshot)?;
+        self.stored_hashes = Some(write_tables(&database, self.stored_hashes.take(), snapshot)?);
         if is_new {
             fs::rename(&path, &self.path)?;
             sync_parent_directory(&self.path)?;
@@ -88,24 +97,27 @@ fn open_database(path: &Path) -> Result<Database, redb::DatabaseError> {
     Database::builder().set_cache_size(CACHE_BYTES).create(path)
 }
 
-/// Writes the difference from the previous record, because a scan of the blobs would read the whole inventory.
-fn write_tables(database: &Database, Snapshot { state, blobs }: &Snapshot) -> anyhow::Result<()> {
-    let transaction = database.begin_write()?;
-    {
-        let (mut state_table, mut blob_table) = (transaction.open_table(STATE)?, transaction.open_table(BLOBS)?);
-        let previous: DurableState = match state_table.insert((), (FORMAT_VERSION, &*encode_value(state)))? {
-            Some(record) => postcard::from_bytes(record.value().1)?,
-            None => DurableState::default(),
-        };
-        let mut obsolete_ids: BTreeSet<_> = previous.list_blobs().collect();
-        for blob in blobs.iter().filter(|blob| !obsolete_ids.remove(&blob.id())) {
-            blob_table.insert(blob.id().get_hash(), &**blob.bytes())?;
-        }
-        for id in obsolete_ids {
-            blob_table.remove(id.get_hash())?;
+/// Writes only the nodes that are not among `stored_hashes`, and returns the hashes of all.
+fn write_tables(
+    database: &Database,
+    stored_hashes: Option<HashSet<u128>>,
+    Snapshot { state, blobs }: &Snapshot,
+) -> anyhow::Result<HashSet<u128>> {
+    let (transaction, mut hashes) = (database.begin_write()?, HashSet::new());
+    transaction.open_table(STATE)?.insert((), (FORMAT_VERSION, &*encode_value(state)))?;
+    let mut table = transaction.open_table(BLOBS)?;
+    let read_hashes = || table.iter()?.map(|row| Ok(row?.0.value())).collect::<anyhow::Result<_>>();
+    let mut obsolete_hashes = stored_hashes.map_or_else(read_hashes, Ok)?;
+    for blob in blobs.iter() {
+        for node in blob.list_new_nodes(&mut hashes) {
+            if !obsolete_hashes.remove(&node.id().get_hash()) {
+                table.insert(node.id().get_hash(), node.get_own_bytes())?;
+            }
         }
     }
-    Ok(transaction.commit()?)
+    obsolete_hashes.into_iter().try_for_each(|hash| table.remove(hash).map(drop))?;
+    drop(table);
+    Ok(transaction.commit().map(|()| hashes)?)
 }
 
 #[cfg(test)]
@@ -113,7 +125,7 @@ mod tests {
     use super::*;
 
     fn create_snapshot(text: &str) -> Snapshot {
-        let blob = Blob::encode(&text);
+        let blob = Blob::from_value(metaroute_policy::Sources::from_text("a.mr", text));
         let state = DurableState { tokens: Some(blob.id()), term: 3, ..DurableState::default() };
         Snapshot { state, blobs: [blob].into_iter().collect() }
     }
@@ -150,7 +162,7 @@ mod tests {
         let error = open_after_edit(|transaction, _| {
             transaction.open_table(STATE).unwrap().insert((), (FORMAT_VERSION + 1, &[][..])).unwrap();
         });
-        assert!(error.contains("the format version is 2, expected 1"), "{error}");
+        assert!(error.contains("the format version is 3, expected 1 to 2"), "{error}");
     }
 
     #[test]

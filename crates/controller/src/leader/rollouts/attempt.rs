@@ -1,37 +1,27 @@
 //! The merge and the dry run of one rollout.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use metaroute_analysis::JobOutput;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::EventScript;
-use metaroute_policy::Sources;
-use metaroute_protocol::{Configuration, Verdict, VerdictState};
+use metaroute_protocol::{Blob, Configuration, Verdict, VerdictState};
 
-use super::resolve_task::{Merge, ResolveOutput};
+use super::resolve_task::ResolveOutput;
 use super::{Action, Context, Proposal, ResolveTask, Resolved};
+use crate::history::decode_blob;
 use crate::leader::acknowledgments::WaitReason;
 use crate::leader::{Intent, JobPlan};
-use crate::resolution::{QueuedPolicy, Resolution};
+use crate::resolution::{MergedEdit, Resolution};
 use crate::state::{Change, Rollout, State, encode_json, format_bad_input_key};
 
 /// What a rollout is merged into and compared with.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) enum Parent {
     Version(u64),
     /// The result of an earlier rollout of the chain.
-    Queued(Arc<QueuedPolicy>),
-}
-
-impl PartialEq for Parent {
-    fn eq(&self, other: &Self) -> bool {
-        match (self, other) {
-            (Self::Version(left), Self::Version(right)) => left == right,
-            (Self::Queued(left), Self::Queued(right)) => left.id() == right.id(),
-            _ => false,
-        }
-    }
+    Queued(Blob),
 }
 
 /// What this leader has done for a rollout. None of it is replicated.
@@ -44,13 +34,13 @@ pub(super) struct Attempt {
     /// Set when the merge starts.
     pub(super) parent: Option<Parent>,
     /// The merged policy. The next rollout of the chain is merged into it while it is being proved.
-    pub(super) policy: Option<Arc<QueuedPolicy>>,
-    /// Keeps `policy` decoded while this rollout or the next may need it.
-    pub(super) sources: Option<Arc<Sources>>,
+    pub(super) policy: Option<Blob>,
     /// False if the merge was refused or changes the inventory.
     pub(super) can_be_parent: bool,
     /// Set between the end of the merge and the start of the proof.
-    unproved_merge: Option<Merge>,
+    unproved_merge: Option<Arc<MergedEdit>>,
+    /// Identifies the merge whose proof has started.
+    proved_merge: Weak<MergedEdit>,
     pub(super) resolution: Option<Arc<Resolution>>,
     pub(super) plan: Option<JobPlan>,
     pub(super) verdict: Option<ApiResult<Verdict>>,
@@ -94,10 +84,11 @@ impl Attempt {
 
     pub(super) fn start_proof(&mut self, context: &Context, rollout: &Rollout) -> Option<Action> {
         let merge = self.unproved_merge.take()?;
+        self.proved_merge = Arc::downgrade(&merge);
         self.create_task(context, rollout, Some(merge))
     }
 
-    fn create_task(&self, context: &Context, rollout: &Rollout, merge: Option<Merge>) -> Option<Action> {
+    fn create_task(&self, context: &Context, rollout: &Rollout, merge: Option<Arc<MergedEdit>>) -> Option<Action> {
         let (request_id, state) = (rollout.request_id.clone(), context.state.clone());
         Some(Action::Resolve(ResolveTask { request_id, parent: self.parent.clone()?, state, merge }.into()))
     }
@@ -106,13 +97,10 @@ impl Attempt {
         match result {
             _ if !self.is_resolving() || self.parent != Some(parent) => {}
             Ok(ResolveOutput::Merged(merge)) if self.policy.is_none() => {
-                self.can_be_parent = merge.edit.refusal.is_none() && merge.edit.inventory.is_none();
-                self.sources = merge.edit.policy.load_value().ok().cloned();
-                (self.policy, self.unproved_merge) = (Some(merge.policy.clone()), Some(merge));
+                self.can_be_parent = merge.refusal.is_none() && merge.inventory.is_none();
+                (self.policy, self.unproved_merge) = (Some(merge.policy.load_blob().clone()), Some(merge));
             }
-            Ok(ResolveOutput::Proved(policy, resolution))
-                if self.policy.as_ref().is_some_and(|own| Arc::ptr_eq(own, &policy)) =>
-            {
+            Ok(ResolveOutput::Proved(merge, resolution)) if self.proved_merge.ptr_eq(&merge) => {
                 self.verdict =
                     (resolution.verdict.state != VerdictState::Passed).then(|| Ok(resolution.verdict.clone()));
                 self.resolution = Some(resolution);
@@ -174,16 +162,16 @@ impl Attempt {
         };
         let mut base = intent.clone();
         if let Some(Parent::Queued(parent)) = &self.parent {
-            Arc::make_mut(&mut base).policy = parent.load_sources()?;
+            Arc::make_mut(&mut base).policy = Arc::new(decode_blob(parent)?);
         }
-        let (policy, assertions) = (self.get_policy().load_sources()?, intent.parse_assertions(None)?);
+        let (policy, assertions) = (Arc::new(decode_blob(self.get_policy())?), intent.parse_assertions(None)?);
         let mut plan = base.plan_dry_run(policy, EventScript::default(), assertions, &rollout.overrides, None);
         // The job is encoded, so the plan need not keep the parent's files.
         plan.intent = intent;
         Ok(plan)
     }
 
-    pub(super) fn get_policy(&self) -> &QueuedPolicy {
+    pub(super) fn get_policy(&self) -> &Blob {
         self.policy.as_ref().expect("a proved rollout has a merged policy")
     }
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use metaroute_analysis::PhaseReport;
-use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{Blob, BlobPatch, Configuration, Verdict, VerdictState};
+use metaroute_api::ApiError;
+use metaroute_protocol::{Blob, Configuration, Verdict, VerdictState};
 
 use super::attempt::{Attempt, Parent};
 use super::chain::Chain;
@@ -109,7 +109,8 @@ impl RolloutQueue {
             }
         });
         // Events must fit the prepared policy from now on.
-        let insertion = self.get_attempt(last).get_policy().plan_insertion(context.state)?;
+        let insertion =
+            context.state.plan_insertion(self.get_attempt(last).get_policy(), context.state.get_committed_policy());
         Ok(insertion.into_iter().chain([Change::ReserveVersions(reservations.collect())]).collect())
     }
 
@@ -117,7 +118,7 @@ impl RolloutQueue {
     fn plan_commit(&mut self, context: &Context, batch: &[&Rollout]) -> Result<Vec<Change>, Interruption> {
         let last = batch[batch.len() - 1];
         if self.find_proposal(last).is_none() {
-            self.get_attempt_mut(last).proposal = Some(create_proposal(context, last, self.get_attempt(last))?);
+            self.get_attempt_mut(last).proposal = Some(create_proposal(context, last, self.get_attempt(last)));
         }
         let proposal = self.find_proposal(last).expect("the proposal was just created");
         let phase = check_prepared_tables(context, proposal, self.get_attempt(last))?;
@@ -126,9 +127,13 @@ impl RolloutQueue {
             return Err(WaitReason { message: NO_WITNESSES.to_owned(), workers: Vec::new() }.into());
         }
 
-        let new_blobs = proposal.blobs.iter().filter(|blob| !context.state.blobs.contains(blob.id()));
-        let (mut changes, mut base_version) =
-            (Vec::from_iter(new_blobs.map(Change::InsertBlob)), context.state.get_committed_version());
+        let plan_insertion = |id| {
+            let is_inventory = id == proposal.configuration.network.inventory;
+            let committed = context.state.get_committed_inventory().filter(|_| is_inventory);
+            context.state.plan_insertion(&proposal.blobs.get(id)?, committed)
+        };
+        let mut changes = Vec::from_iter(proposal.configuration.list_blobs().filter_map(plan_insertion));
+        let mut base_version = context.state.get_committed_version();
         let mut others = Vec::from_iter(context.state.rollouts.iter().filter(|rollout| rollout.version.is_none()));
         // Each policy of a batch has the new chunks of those before it.
         let mut archived_keys = BTreeSet::new();
@@ -174,18 +179,21 @@ impl RolloutQueue {
     }
 }
 
-fn create_proposal(context: &Context, rollout: &Rollout, attempt: &Attempt) -> ApiResult<Proposal> {
-    let ((resolution, intent, _), sources) = (attempt.get_results(), attempt.get_policy().load_blob(context.state)?);
+fn create_proposal(context: &Context, rollout: &Rollout, attempt: &Attempt) -> Proposal {
+    let (resolution, intent, _) = attempt.get_results();
+    let committed = [context.state.get_committed_policy(), context.state.get_committed_inventory()];
     let mut blobs = intent.blobs.select_blobs(intent.reference.list_blobs());
     let configuration = Configuration {
         version: rollout.version.expect("a batch has version numbers"),
-        sources: blobs.insert(sources.clone()),
+        sources: blobs.insert(attempt.get_policy().clone()),
         epoch: intent.epoch + u64::from(resolution.inventory.is_some()),
         network: intent.reference.clone(),
         placement: blobs.insert(Blob::encode(&intent.placement)),
     };
-    let patch = context.state.get_committed_policy().and_then(|active| BlobPatch::compute(&active, &sources));
-    Ok(Proposal { configuration, blobs, patch, reservation_position: context.position, start_time: context.now })
+    let old_ids = committed.map(|blob| Some(blobs.insert(blob?)));
+    let pairs = old_ids.into_iter().zip([configuration.sources, configuration.network.inventory]);
+    let patches = pairs.filter_map(|(old, new)| blobs.insert_patch(old?, new)).collect();
+    Proposal { configuration, blobs, patches, reservation_position: context.position, start_time: context.now }
 }
 
 /// Returns the report of the prepared tables, once they are acknowledged and agree with the dry run of `attempt`.

@@ -116,7 +116,6 @@ impl RolloutQueue {
             if let Some(reason) = attempt.get_failure().filter(|_| parent.is_some()) {
                 // The chain continues without it. Behind a queued parent, the refusal waits for that parent's commit.
                 let reason = reason.to_owned();
-                attempt.sources = None;
                 refusals.extend(
                     (parent == Some(Parent::Version(newest)))
                         .then(|| attempt.plan_refusal(rollout, context.state.get_active(), reason)),
@@ -134,7 +133,6 @@ impl RolloutQueue {
             tip = attempt.policy.clone().filter(|_| is_in_chain && attempt.can_be_parent).map(Parent::Queued);
             chain_length += 1;
         }
-        verified.iter().rev().skip(1).for_each(|rollout| self.get_attempt_mut(rollout).sources = None);
         (Chain { verified, is_growing }, refusals)
     }
 }

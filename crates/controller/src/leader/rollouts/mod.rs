@@ -18,7 +18,7 @@ use std::time::Duration;
 use attempt::Attempt;
 use metaroute_analysis::JobOutput;
 use metaroute_api::ApiResult;
-use metaroute_protocol::{BlobPatch, BlobStore, Configuration, LogPosition, Verdict};
+use metaroute_protocol::{BlobStore, Configuration, LogPosition, PatchReference, Verdict};
 pub use resolve_task::{ResolveTask, Resolved};
 
 use super::acknowledgments::{WaitReason, WorkerView};
@@ -54,8 +54,8 @@ pub(super) enum Action {
 pub(super) struct Proposal {
     pub(super) configuration: Configuration,
     pub(super) blobs: BlobStore,
-    /// Turns the active sources into the proposed ones.
-    pub(super) patch: Option<BlobPatch>,
+    /// Each turns a committed blob into a proposed one, and is among `blobs`.
+    pub(super) patches: Vec<PatchReference>,
     /// An entry at which the version number was reserved.
     reservation_position: LogPosition,
     start_time: Duration,

@@ -1,14 +1,14 @@
 //! The merge of a rollout into its parent and the proof of the result, which are too slow for the leader's thread.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use metaroute_api::ApiResult;
-use metaroute_protocol::{BlobPatch, Verdict, VerdictState};
+use metaroute_api::{ApiError, ApiResult};
+use metaroute_protocol::{Blob, BlobPatch, Verdict, VerdictState};
 
 use super::attempt::Parent;
 use crate::history::HistoryReader;
 use crate::leader::{Environment, Input};
-use crate::resolution::{Content, Edit, MergedEdit, QueuedPolicy, Resolution};
+use crate::resolution::{Content, Edit, MergedEdit, Resolution};
 use crate::state::{Rollout, State};
 
 /// Work for another thread.
@@ -18,13 +18,7 @@ pub struct ResolveTask {
     pub(super) parent: Parent,
     pub(super) state: Arc<State>,
     /// The merge to prove. Without it, the task merges.
-    pub(super) merge: Option<Merge>,
-}
-
-#[derive(Clone, Debug)]
-pub(super) struct Merge {
-    pub(super) edit: Arc<MergedEdit>,
-    pub(super) policy: Arc<QueuedPolicy>,
+    pub(super) merge: Option<Arc<MergedEdit>>,
 }
 
 /// The result of a [`ResolveTask`].
@@ -37,8 +31,8 @@ pub struct Resolved {
 
 #[derive(Clone, Debug)]
 pub(super) enum ResolveOutput {
-    Merged(Merge),
-    Proved(Arc<QueuedPolicy>, Arc<Resolution>),
+    Merged(Arc<MergedEdit>),
+    Proved(Weak<MergedEdit>, Arc<Resolution>),
 }
 
 impl ResolveTask {
@@ -46,15 +40,15 @@ impl ResolveTask {
     pub fn resolve_edit(self, environment: &dyn Environment) -> Input {
         let history = HistoryReader { environment, state: &self.state };
         let result = match self.merge.clone() {
-            Some(Merge { edit, policy }) => {
-                edit.prove_rollout(history).map(|resolution| ResolveOutput::Proved(policy, resolution.into()))
-            }
+            Some(edit) => edit
+                .prove_rollout(history)
+                .map(|resolution| ResolveOutput::Proved(Arc::downgrade(&edit), resolution.into())),
             None => self.merge_edit(history).map(ResolveOutput::Merged),
         };
         Input::Resolved(Resolved { request_id: self.request_id, parent: self.parent, result })
     }
 
-    fn merge_edit(&self, history: HistoryReader) -> ApiResult<Merge> {
+    fn merge_edit(&self, history: HistoryReader) -> ApiResult<Arc<MergedEdit>> {
         let rollout = self.state.find_rollout(&self.request_id).expect("a task has the state that has its rollout");
         let is_checked = rollout.sources.is_some() && !rollout.needs_check;
         let edit = Edit {
@@ -62,7 +56,7 @@ impl ResolveTask {
             message: rollout.message.clone(),
             time: rollout.time.clone(),
             request_id: Some(rollout.request_id.clone()),
-            policy: read_submitted_policy(history, rollout)?,
+            policy: read_submitted_policy(history, rollout)?.map(Content::from),
             check: is_checked.then(|| Verdict { state: VerdictState::Passed, ..rollout.create_verdict() }),
             inventory: rollout.inventory.and_then(|id| self.state.blobs.get(id)).map(Content::from),
             rollback_version: rollout.rollback_version,
@@ -72,21 +66,15 @@ impl ResolveTask {
             queued_policy: if let Parent::Queued(queued) = &self.parent { Some(queued.clone()) } else { None },
             is_dry_run: false,
         };
-        let edit = edit.merge_into(history, self.state.get_committed_version())?;
-        // The state keeps the base of the submitted patch anyway, and a burst shares it.
-        let committed = rollout.sources_patch.and_then(|reference| self.state.blobs.get(reference.old));
-        let policy = QueuedPolicy::new(&edit.policy, committed.or(self.state.get_committed_policy()))?;
-        Ok(Merge { edit: edit.into(), policy: policy.into() })
+        edit.merge_into(history, self.state.get_committed_version()).map(Arc::new)
     }
 }
 
-fn read_submitted_policy(
-    history: HistoryReader,
-    rollout: &Rollout,
-) -> ApiResult<Option<Content<metaroute_policy::Sources>>> {
+fn read_submitted_policy(history: HistoryReader, rollout: &Rollout) -> ApiResult<Option<Blob>> {
     let Some(reference) = rollout.sources_patch else {
-        return rollout.sources.map(|id| Ok(history.read_content(id)?.into())).transpose();
+        return rollout.sources.map(|id| history.read_content(id)).transpose();
     };
     let patch = BlobPatch { reference, blob: history.read_content(reference.patch)? };
-    Ok(Some(QueuedPolicy::from_patch(history.read_content(reference.old)?, Some(patch)).load_sources()?.into()))
+    let policy = patch.apply(&history.read_content(reference.old)?);
+    policy.map(Some).ok_or_else(|| ApiError::internal(format!("the patch of policy {:?} is invalid", reference.new)))
 }

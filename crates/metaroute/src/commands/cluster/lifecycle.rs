@@ -112,7 +112,7 @@ impl UpArguments {
 pub(super) fn build_initial_request(sources: Sources, files: NetworkFiles, timeout: Timeout) -> RolloutRequest {
     RolloutRequest {
         policy: Some(sources),
-        network: Some(files),
+        network: Some(files.into_shared()),
         request_id: generate_request_id(),
         expect_version: Some(0),
         message: "Create the cluster".to_owned(),

@@ -5,12 +5,12 @@ use super::checkout::{BaseArguments, BaseRecord, NETWORK_DIRECTORY, read_network
 use anyhow::{Context, ensure};
 use metaroute_api::Base;
 use metaroute_network::{NetworkFiles, hash_text};
-use metaroute_policy::{Sources, read_source_file};
+use metaroute_policy::{SourceText, Sources, read_source_file};
 use std::path::{Path, PathBuf};
 
 pub(super) struct Submission {
     pub(super) policy: Option<Sources>,
-    pub(super) network: Option<NetworkFiles>,
+    pub(super) network: Option<NetworkFiles<SourceText>>,
     pub(super) base: Base,
 }
 
@@ -36,7 +36,11 @@ impl BaseArguments {
             policy_checkout: policy_record.map(|record| record.to_policy_checkout()),
             network_checkout: network_record.and_then(|record| record.to_network_checkout()),
         };
-        Ok(Submission { policy: sources, network: network.map(NetworkFiles::read).transpose()?, base })
+        Ok(Submission {
+            policy: sources,
+            network: network.map(NetworkFiles::read).transpose()?.map(NetworkFiles::into_shared),
+            base,
+        })
     }
 }
 

@@ -51,7 +51,7 @@ impl Arguments {
                 overrides: self.gate.overrides.to_overrides(),
                 timeout: self.cluster.timeout,
                 timings: self.timings,
-                policy_patch: None,
+                ..VerifyRequest::default()
             };
             timings.add_stages("client: read the files", start, &Timings::default());
             let (start, verdict) = (Instant::now(), self.cluster.connect("Verify")?.verify_policy(&request)?);

@@ -71,7 +71,10 @@ impl Arguments {
         match self.target.open_target()? {
             Target::Cluster(cluster) => {
                 let (base, timeout) = (cluster.find_recorded_base(&policy)?, cluster.get_explicit_timeout());
-                cluster.connect("Comparing")?.write_diff(&DiffRequest { policy, base, filter, timeout }, writer)
+                cluster.connect("Comparing")?.write_diff(
+                    &DiffRequest { policy: Some(policy), policy_patch: None, base, filter, timeout },
+                    writer,
+                )
             }
             Target::Files(runner) => {
                 let base = load_base_policy(self.base.as_deref().context("--network requires --base")?)?;

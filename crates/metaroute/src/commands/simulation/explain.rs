@@ -33,6 +33,7 @@ impl Arguments {
         let query = ExplainQuery { router: self.router, destination: self.destination };
         let explanation = match self.target.open_target()? {
             Target::Cluster(cluster) => cluster.connect("Explaining")?.explain_route(&ExplainRequest {
+                policy_patch: None,
                 base: policy.as_ref().map(|policy| cluster.find_recorded_base(policy)).transpose()?.unwrap_or_default(),
                 policy,
                 query,

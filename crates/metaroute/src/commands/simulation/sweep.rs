@@ -47,6 +47,7 @@ impl Arguments {
             Target::Cluster(cluster) => {
                 let assertions = self.assertions.as_deref().map(read_text).transpose()?;
                 cluster.connect("Sweeping")?.sweep_failures(&SweepRequest {
+                    policy_patch: None,
                     base: policy
                         .as_ref()
                         .map(|policy| cluster.find_recorded_base(policy))

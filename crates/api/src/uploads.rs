@@ -1,0 +1,292 @@
+//! A client has no copy of the base, so it names the chunks that the leader has, and sends only the others.
+
+use crate::{ApiError, ApiResult, ErrorKind, http::MAX_DEPLOY_BODY_BYTES};
+use itertools::Itertools;
+use metaroute_network::NetworkFiles;
+use metaroute_policy::{SourceText, Sources, TextBuilder, TextChunk, hash_content, limits::MAX_SOURCE_BYTES};
+use metaroute_protocol::{Blob, types::*};
+use rayon::prelude::*;
+use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+/// Less text is not worth a round trip.
+const MIN_PATCHED_BYTES: usize = 128 << 10;
+/// Less text is hashed faster than threads are started.
+const MIN_PARALLEL_BYTES: usize = 4 << 20;
+/// The base may be replaced between a client's two requests.
+const CACHED_INDEX_COUNT: usize = 2;
+
+/// The field of a request that has files, and the field that has their short form.
+type Fields<'a, F, P> = (&'a mut Option<F>, &'a mut Option<P>);
+
+/// A request that can have a policy.
+pub(crate) trait Upload: Send + 'static {
+    fn policy_mut(&mut self) -> Fields<'_, Sources, PolicyPatch>;
+
+    fn network_mut(&mut self) -> Option<Fields<'_, NetworkFiles<SourceText>, NetworkPatch>> {
+        None
+    }
+}
+
+macro_rules! implement_upload {
+    ($($request:ident $(with $network:ident)?),*) => {
+        $(impl Upload for $request {
+            fn policy_mut(&mut self) -> Fields<'_, Sources, PolicyPatch> {
+                (&mut self.policy, &mut self.policy_patch)
+            }
+
+            $(fn network_mut(&mut self) -> Option<Fields<'_, NetworkFiles<SourceText>, NetworkPatch>> {
+                Some((&mut self.$network, &mut self.network_patch))
+            })?
+        })*
+    };
+}
+
+implement_upload!(VerifyRequest with network, RolloutRequest with network, ExplainRequest, SweepRequest, DiffRequest);
+
+/// Replaces the large files of `request` with patches. `fetch_chunks` gets the path of an endpoint.
+pub(crate) fn shorten_request<R: Upload>(
+    mut request: R,
+    fetch_chunks: impl Fn(&str) -> ApiResult<PolicyChunks>,
+) -> ApiResult<R> {
+    // Files that are too large are sent whole, for the error that names their limit.
+    let fetch_base = |path, texts: Vec<&SourceText>, max_bytes| {
+        let byte_count = texts.iter().map(|text| text.len()).sum();
+        if byte_count >= MIN_PARALLEL_BYTES {
+            texts.par_iter().flat_map(|text| text.chunks()).for_each(|chunk| _ = chunk.id());
+        }
+        let chunks = (MIN_PATCHED_BYTES..=max_bytes).contains(&byte_count).then(|| fetch_chunks(path)).transpose();
+        chunks.map(|chunks| chunks.filter(|chunks| !chunks.hashes.is_empty()))
+    };
+    let (policy, patch) = request.policy_mut();
+    if let Some(Sources { root, files, .. }) = policy
+        && let Some(PolicyChunks { base, hashes }) =
+            fetch_base("/v1/policy-chunks", files.values().collect(), MAX_SOURCE_BYTES)?
+    {
+        let list_parts = create_encoder(&hashes);
+        let files = files.iter().map(|(name, text)| (name.clone(), list_parts(text.clone()))).collect();
+        (*patch, *policy) = (Some(PolicyPatch { base, root: root.clone(), files }), None);
+    }
+    if let Some((network, patch)) = request.network_mut()
+        && let Some(files) = network.clone()
+        && let Some(PolicyChunks { base, hashes }) =
+            fetch_base("/v1/network-chunks", files.list_texts().collect(), MAX_DEPLOY_BODY_BYTES)?
+    {
+        (*patch, *network) = (Some(NetworkPatch { base, files: files.map_texts(create_encoder(&hashes)) }), None);
+    }
+    Ok(request)
+}
+
+fn create_encoder(hashes: &[String]) -> impl Fn(SourceText) -> Vec<FilePart> {
+    let indexes: HashMap<_, _> = hashes.iter().zip(0..).collect();
+    move |text| {
+        let mut parts = Vec::new();
+        for (chunk, hash) in text.chunks().iter().map(|chunk| (chunk, format_hash(chunk))) {
+            match (parts.last_mut(), indexes.get(&hash)) {
+                (Some(FilePart::Chunks([_, end])), _) if hashes.get(*end) == Some(&hash) => *end += 1,
+                (_, Some(&index)) => parts.push(FilePart::Chunks([index, index + 1])),
+                (_, None) => parts.push(FilePart::Text(chunk.to_string())),
+            }
+        }
+        parts
+    }
+}
+
+fn format_hash(chunk: &TextChunk) -> String {
+    format!("{:032x}", chunk.id())
+}
+
+/// The chunks that patches may name.
+#[derive(Default)]
+pub(crate) struct ChunkIndexes {
+    /// Those of the last committed policies.
+    policies: RecentIndexes,
+    /// Those of the last submitted inventories. A version does not store its CSV texts.
+    inventories: RecentIndexes,
+}
+
+/// Newest first.
+#[derive(Default)]
+struct RecentIndexes(Mutex<VecDeque<Arc<ChunkIndex>>>);
+
+impl RecentIndexes {
+    fn lock_indexes(&self) -> MutexGuard<'_, VecDeque<Arc<ChunkIndex>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn find_index(&self, base: &str) -> Option<Arc<ChunkIndex>> {
+        self.lock_indexes()
+            .iter()
+            .find(|index| index.summary.base == base)
+            .cloned()
+            .or(base.is_empty().then(Arc::default))
+    }
+
+    fn insert_index(&self, index: ChunkIndex) -> Arc<ChunkIndex> {
+        let mut indexes = self.lock_indexes();
+        indexes.retain(|other| other.summary.base != index.summary.base);
+        indexes.push_front(index.into());
+        indexes.truncate(CACHED_INDEX_COUNT);
+        indexes[0].clone()
+    }
+}
+
+impl ChunkIndexes {
+    /// `newest` is a `Sources`.
+    pub(crate) fn list_policy_chunks(&self, newest: Option<Blob>) -> ApiResult<PolicyChunks> {
+        Ok(self.load_policy_index(newest)?.summary.clone())
+    }
+
+    pub(crate) fn list_network_chunks(&self) -> PolicyChunks {
+        self.inventories.lock_indexes().front().map(|index| index.summary.clone()).unwrap_or_default()
+    }
+
+    fn load_policy_index(&self, newest: Option<Blob>) -> ApiResult<Arc<ChunkIndex>> {
+        let Some(newest) = newest else { return Ok(Arc::default()) };
+        let base = format!("{:?}", newest.id());
+        if let Some(index) = self.policies.find_index(&base) {
+            return Ok(index);
+        }
+        let sources: Sources = newest.decode_shared().map_err(ApiError::internal)?;
+        Ok(self.policies.insert_index(ChunkIndex::new(Some(base), sources.files.values())))
+    }
+
+    /// The inverse of [`shorten_request`].
+    pub(crate) fn expand_request<R: Upload>(&self, mut request: R, newest: Option<Blob>) -> ApiResult<R> {
+        let (policy, patch) = request.policy_mut();
+        if let Some(PolicyPatch { base, root, files }) = patch.take() {
+            let index = self.policies.find_index(&base).map_or_else(|| self.load_policy_index(newest), Ok)?;
+            let mut build_file = index.create_decoder("policy", policy.is_some(), &base, MAX_SOURCE_BYTES)?;
+            let files = files.into_iter().map(|(name, parts)| build_file(parts).map(|text| (name, text)));
+            *policy = Some(Sources::from_texts(root, files.try_collect()?).normalize_files());
+        }
+        if let Some((network, patch)) = request.network_mut() {
+            if let Some(NetworkPatch { base, files }) = patch.take() {
+                let index = self.inventories.find_index(&base).unwrap_or_default();
+                let build_file = index.create_decoder("network", network.is_some(), &base, MAX_DEPLOY_BODY_BYTES)?;
+                *network = Some(files.try_map_texts(build_file)?);
+            }
+            network.as_ref().map(|files| self.inventories.insert_index(ChunkIndex::new(None, files.list_texts())));
+        }
+        Ok(request)
+    }
+}
+
+/// The chunks of one policy or inventory.
+#[derive(Default)]
+struct ChunkIndex {
+    summary: PolicyChunks,
+    chunks: Vec<(SourceText, Range<usize>)>,
+}
+
+impl ChunkIndex {
+    /// The default of `base` is a hash of the chunks.
+    fn new<'a>(base: Option<String>, texts: impl Iterator<Item = &'a SourceText>) -> Self {
+        let (mut chunks, mut hashes) = (Vec::new(), Vec::new());
+        for text in texts {
+            let offsets = (0..=text.chunks().len()).map(|index| text.get_chunk_offset(index));
+            chunks.extend(offsets.tuple_windows().map(|(start, end)| (text.clone(), start..end)));
+            hashes.extend(text.chunks().iter().map(format_hash));
+        }
+        let base = base.unwrap_or_else(|| format!("{:032x}", hash_content(hashes.concat().as_bytes())));
+        Self { summary: PolicyChunks { base, hashes }, chunks }
+    }
+
+    /// Returns the function that builds each file of the patch for `field`.
+    fn create_decoder(
+        &self,
+        field: &str,
+        has_field: bool,
+        base: &str,
+        max_bytes: usize,
+    ) -> ApiResult<impl FnMut(Vec<FilePart>) -> ApiResult<SourceText>> {
+        if has_field {
+            return Err(ApiError::bad_input(format!("the request has both `{field}` and `{field}_patch`")));
+        }
+        if base != self.summary.base {
+            return Err(ApiError::new(ErrorKind::StalePatch, format!("{field}_patch.base is not the newest {field}")));
+        }
+        let mut byte_count = 0;
+        Ok(move |parts: Vec<FilePart>| {
+            let mut builder = TextBuilder::default();
+            for part in &parts {
+                let (inserted, chunks) = match *part {
+                    FilePart::Text(ref text) => (text.as_str(), &[][..]),
+                    FilePart::Chunks([start, end]) => ("", self.get_chunks(field, start..end)?),
+                };
+                let length = inserted.len() + chunks.iter().map(|(_, range)| range.len()).sum::<usize>();
+                byte_count += length;
+                if byte_count > max_bytes {
+                    return Err(ApiError::bad_input(format!("{field}_patch expands to over {max_bytes} bytes")));
+                }
+                // An unchanged file is shared as a whole.
+                if parts.len() == 1
+                    && chunks.iter().rposition(|(_, range)| range.start == 0) == Some(0)
+                    && chunks[0].0.len() == length
+                {
+                    return Ok(chunks[0].0.clone());
+                }
+                builder.push_str(inserted);
+                chunks.iter().for_each(|(text, range)| builder.push_range(text, range.clone()));
+            }
+            Ok(builder.finish())
+        })
+    }
+
+    fn get_chunks(&self, field: &str, indexes: Range<usize>) -> ApiResult<&[(SourceText, Range<usize>)]> {
+        self.chunks.get(indexes.clone()).ok_or_else(|| {
+            ApiError::bad_input(format!("{field}_patch names chunks {indexes:?} of {}", self.chunks.len()))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_sources(files: &[(&str, &str)]) -> Sources {
+        Sources::new(files[0].0, files.iter().map(|&(name, text)| (name.to_owned(), text.to_owned())).collect())
+    }
+
+    fn create_rules() -> String {
+        (0..200_000).map(|index| format!("deny règle_{index} # 規則\n")).collect()
+    }
+
+    #[test]
+    fn patch_round_trips_and_omits_unchanged_chunks() {
+        let rules = create_rules();
+        let edited = rules.replace("_100000 ", "_x ");
+        let base = create_sources(&[("a.mr", &rules), ("b.mr", "b"), ("c.mr", ""), ("d.mr", "d")]);
+        let new = create_sources(&[("e.mr", "bd"), ("a.mr", &edited), ("c.mr", ""), ("moved.mr", &rules)]);
+        let (indexes, newest) = (ChunkIndexes::default(), Some(Blob::from_value(base.clone())));
+        let network = Some(NetworkFiles { links: edited.into(), ..NetworkFiles::default() });
+        let previous = Some(NetworkFiles { links: rules.as_str().into(), ..NetworkFiles::default() });
+        indexes.expand_request(VerifyRequest { network: previous, ..VerifyRequest::default() }, None).unwrap();
+        let request = VerifyRequest { policy: Some(new.clone()), network: network.clone(), ..VerifyRequest::default() };
+        let request = shorten_request(request, |path| match path {
+            "/v1/policy-chunks" => indexes.list_policy_chunks(newest.clone()),
+            _ => Ok(indexes.list_network_chunks()),
+        });
+        let body = serde_json::to_string(&request.unwrap()).unwrap();
+        assert!(body.len() < rules.len() / 20, "{} bytes", body.len());
+        let request: VerifyRequest = indexes.expand_request(serde_json::from_str(&body).unwrap(), newest).unwrap();
+        let result = request.policy.unwrap();
+        assert!(request.network == network);
+        assert!(result == new);
+        assert_eq!(result.files["moved.mr"].as_ptr(), base.files["a.mr"].as_ptr());
+    }
+
+    #[test]
+    fn invalid_patches_are_refused() {
+        let index = ChunkIndex::new(Some("1".to_owned()), [&create_rules().into()].into_iter());
+        let apply_parts = |base: &str, bounds, count| {
+            let decoder = index.create_decoder("policy", false, base, MAX_SOURCE_BYTES);
+            decoder.and_then(|mut build_file| build_file(vec![FilePart::Chunks(bounds); count])).err().unwrap()
+        };
+        assert_eq!(apply_parts("2", [0, 1], 1).kind, ErrorKind::StalePatch);
+        assert!(apply_parts("1", [0, 9_999], 1).message.contains("chunks 0..9999"));
+        assert!(apply_parts("1", [2, 1], 1).message.contains("chunks 2..1"));
+        assert!(apply_parts("1", [0, 50], 1_000).message.contains("expands to over"));
+    }
+}
