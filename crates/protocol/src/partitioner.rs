@@ -30,7 +30,39 @@ pub(crate) fn partition_graph(topology: &Topology, part_count: usize) -> Option<
         let weight = 1 + estimate_cost(0) + estimate_cost(1);
         [(ends[0], ends[1], weight), (ends[1], ends[0], weight)]
     });
-    Some(Graph::new(vec![1; router_count], arcs).partition(part_count, router_count / part_count))
+    let (graph, mean_size) = (Graph::new(vec![1; router_count], arcs), router_count / part_count);
+    let areas = find_areas(topology, mean_size + mean_size * TOLERANCE_PERCENT / 100);
+    Some(graph.partition_clusters(&areas, part_count, mean_size))
+}
+
+/// Returns the *area* of each router: the routers of its region to which links that pass all routes connect it. Routes change
+/// many times within an area, so a cut through it costs more than its links suggest. The routers of an area that has over
+/// `max_size` get one each.
+fn find_areas(topology: &Topology, max_size: usize) -> Vec<usize> {
+    let mut neighbors = vec![Vec::new(); topology.regions.len()];
+    for link in topology.links.iter().filter(|link| link.offered_percents == [100; 2]) {
+        let [left, right] = link.routers.map(|router| router as usize);
+        if topology.regions[left] == topology.regions[right] {
+            neighbors[left].push(right);
+            neighbors[right].push(left);
+        }
+    }
+    let (mut areas, mut area_count) = (vec![None; neighbors.len()], 0);
+    for root in 0..neighbors.len() {
+        let (mut stack, mut members) = (vec![root], Vec::new());
+        while let Some(router) = stack.pop() {
+            if areas[router].is_none() {
+                areas[router] = Some(area_count);
+                members.push(router);
+                stack.extend(&neighbors[router]);
+            }
+        }
+        for area in members.chunks(if members.len() > max_size { 1 } else { max_size }) {
+            area.iter().for_each(|&router| areas[router] = Some(area_count));
+            area_count += 1;
+        }
+    }
+    areas.into_iter().flatten().collect()
 }
 
 /// An undirected graph in which a vertex stands for some routers.
@@ -51,22 +83,28 @@ impl Graph {
         Self { sizes, edges: edges.into_iter().map(Vec::from_iter).collect() }
     }
 
-    /// Partitions a coarser graph, and refines the result.
+    /// Partitions the graph that has one vertex for each of `clusters`, and refines the result.
+    fn partition_clusters(&self, clusters: &[usize], part_count: usize, mean_size: usize) -> Vec<usize> {
+        let mut sizes = vec![0; count_clusters(clusters)];
+        clusters.iter().zip(&self.sizes).for_each(|(&cluster, size)| sizes[cluster] += size);
+        let arcs = self.list_arcs().map(|(source, target, weight)| (clusters[source], clusters[target], weight));
+        let coarse_parts = Self::new(sizes, arcs).partition(part_count, mean_size);
+        self.refine_parts(clusters.iter().map(|&cluster| coarse_parts[cluster]).collect(), part_count, mean_size)
+    }
+
     fn partition(&self, part_count: usize, mean_size: usize) -> Vec<usize> {
-        let (coarse_graph, coarse_vertices) = self.coarsen(mean_size / MIN_VERTICES_PER_PART);
-        if coarse_graph.sizes.len() * 20 < self.sizes.len() * 19 {
-            let coarse_parts = coarse_graph.partition(part_count, mean_size);
-            let parts = coarse_vertices.iter().map(|&vertex| coarse_parts[vertex]).collect();
-            return self.refine_parts(parts, part_count, mean_size);
+        let clusters = self.coarsen(mean_size / MIN_VERTICES_PER_PART);
+        if count_clusters(&clusters) * 20 < self.sizes.len() * 19 {
+            return self.partition_clusters(&clusters, part_count, mean_size);
         }
         let seeds = (0..ATTEMPT_COUNT).map(|attempt| attempt * self.sizes.len() / ATTEMPT_COUNT);
-        let attempts = seeds.map(|seed| self.refine_parts(self.grow_parts(seed, part_count), part_count, mean_size));
+        let attempts =
+            seeds.map(|seed| self.refine_parts(self.grow_parts(seed, part_count, mean_size), part_count, mean_size));
         attempts.min_by_key(|parts| self.compute_cut(parts)).expect("ATTEMPT_COUNT is positive")
     }
 
-    /// Joins each vertex to the cluster to which it has the most edge weight for each router. Returns the graph of the
-    /// clusters, and the cluster of each vertex.
-    fn coarsen(&self, max_size: usize) -> (Self, Vec<usize>) {
+    /// Joins each vertex to the cluster to which it has the most edge weight for each router. Returns the cluster of each.
+    fn coarsen(&self, max_size: usize) -> Vec<usize> {
         let (mut clusters, mut sizes) = (vec![None; self.sizes.len()], Vec::new());
         let mut vertices = Vec::from_iter(0..self.sizes.len());
         vertices.sort_by_key(|&vertex| (self.sizes[vertex], self.edges[vertex].len()));
@@ -87,13 +125,12 @@ impl Graph {
                 }
             }
         }
-        let clusters = &Vec::from_iter(clusters.into_iter().flatten());
-        let arcs = self.list_arcs().map(|(source, target, weight)| (clusters[source], clusters[target], weight));
-        (Self::new(sizes, arcs), clusters.clone())
+        clusters.into_iter().flatten().collect()
     }
 
     /// Fills one part after another, starting at `seed`, with the vertex that has most of its edge weight in that part.
-    fn grow_parts(&self, seed: usize, part_count: usize) -> Vec<usize> {
+    /// A part starts with a large vertex while there is one, since the last parts could not hold them all.
+    fn grow_parts(&self, seed: usize, part_count: usize, mean_size: usize) -> Vec<usize> {
         let total_weights =
             Vec::from_iter(self.edges.iter().map(|edges| edges.iter().map(|edge| edge.1).sum::<usize>()));
         let (mut parts, mut remaining_size) = (vec![0; self.sizes.len()], self.sizes.iter().sum::<usize>());
@@ -101,12 +138,14 @@ impl Graph {
         // The weights of the edges to the current part, and to all parts so far.
         let mut weights = vec![[0; 2]; self.sizes.len()];
         for part in 0..part_count {
-            let final_size = remaining_size - remaining_size / (part_count - part);
+            let (initial_size, final_size) = (remaining_size, remaining_size - remaining_size / (part_count - part));
             weights.iter_mut().for_each(|weights| weights[0] = 0);
             loop {
                 let fits = |&(_, &vertex): &(_, &usize)| final_size + self.sizes[vertex] / 2 < remaining_size;
                 let rank_vertex = |&(_, &vertex): &(_, &usize)| {
-                    Reverse(weights[vertex].map(|weight| (weight << 16) / (1 + total_weights[vertex])))
+                    let is_seed =
+                        remaining_size == initial_size && self.sizes[vertex] * MIN_VERTICES_PER_PART > mean_size;
+                    Reverse((is_seed, weights[vertex].map(|weight| (weight << 16) / (1 + total_weights[vertex]))))
                 };
                 let Some((index, _)) = unassigned.iter().enumerate().filter(fits).min_by_key(rank_vertex) else {
                     break;
@@ -157,4 +196,8 @@ impl Graph {
         (0..self.edges.len())
             .flat_map(|source| self.edges[source].iter().map(move |&(target, weight)| (source, target, weight)))
     }
+}
+
+fn count_clusters(clusters: &[usize]) -> usize {
+    clusters.iter().max().map_or(0, |last| last + 1)
 }

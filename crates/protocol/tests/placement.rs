@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use metaroute_network::{GeneratorOptions, generate_network};
-use metaroute_protocol::{Placement, Topology, WorkerId};
+use metaroute_protocol::{Placement, Topology, TopologyLink, WorkerId};
 
 fn create_topology() -> Topology {
     let options = GeneratorOptions { destination_count: 10, ..GeneratorOptions::default() };
@@ -14,7 +14,11 @@ fn place_routers(topology: &Topology, workers: impl Iterator<Item = WorkerId>, p
     let addresses = workers.map(|worker| (worker, String::new())).collect();
     let placement = Placement::compute(topology, &addresses, |router| previous.get(router as usize).copied());
     let hosts = BTreeSet::from_iter(&placement.owners);
-    assert_eq!(hosts.len(), addresses.len().min(topology.regions.len()).min(40), "the other workers stand by");
+    assert_eq!(
+        hosts.len(),
+        addresses.len().min(topology.regions.len()).min(32.max(topology.regions.len() / 150)),
+        "the other workers stand by"
+    );
     let mean_load = topology.regions.len() as f64 / hosts.len() as f64;
     for &worker in hosts {
         let load = placement.list_routers(worker).count() as f64;
@@ -81,5 +85,23 @@ fn regions_stay_whole_while_workers_are_added_and_evicted() {
     for workers in [1..=9, 2..=9, 2..=10, 3..=10, 4..=10, 4..=11, 4..=12, 5..=12] {
         placement = place_routers(&topology, workers, &placement.owners);
         assert_eq!(BTreeSet::from_iter(topology.regions.iter().zip(&placement.owners)).len(), region_count);
+    }
+}
+
+#[test]
+fn regions_stay_whole_if_other_networks_attach_to_several() {
+    let mut topology = create_topology();
+    let (internal_count, region_count) = (topology.regions.len() as u32, BTreeSet::from_iter(&topology.regions).len());
+    for customer in internal_count..internal_count * 5 / 2 {
+        topology.regions.push(customer as usize % region_count);
+        let providers = [7_919, 104_729].map(|factor| customer * factor / 7 % internal_count);
+        topology.links.extend(
+            providers.map(|provider| TopologyLink { routers: [provider, customer], offered_percents: [100, 3] }),
+        );
+    }
+    for worker_count in [16, 50, 72, 100] {
+        let placement = place_routers(&topology, 1..=worker_count, &[]);
+        let pairs = topology.regions.iter().zip(&placement.owners).take(internal_count as usize);
+        assert_eq!(BTreeSet::from_iter(pairs).len(), region_count, "{worker_count} workers");
     }
 }
