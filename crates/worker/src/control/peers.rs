@@ -28,6 +28,10 @@ struct Peer {
     sponsor_deadline: Duration,
     /// The state that routing was last given.
     state: PeerState,
+    /// The last periodic heartbeat, and its time.
+    last_heartbeat: Option<(Heartbeat, Duration)>,
+    /// Whether routing has sent a message since a heartbeat was last due.
+    has_traffic: bool,
 }
 
 #[derive(Debug)]
@@ -132,8 +136,10 @@ impl Peers {
                 self.outputs.push_back(Output::DisconnectPeer(id));
             }
             let is_unused = !self.peers[&id].is_neighbor && !self.peers[&id].is_requested;
-            if is_due || is_unused || !self.peers[&id].session.is_established() {
+            if is_unused || !self.peers[&id].session.is_established() {
                 self.send_heartbeat(id);
+            } else if is_due {
+                self.send_periodic_heartbeat(now, id);
             }
             if is_unused {
                 self.set_state(id, PeerState::Connecting);
@@ -200,26 +206,37 @@ impl Peers {
     /// Sends `message` unless routing computed it for an earlier session.
     pub(super) fn send_table_message(&mut self, id: WorkerId, session: u64, message: TableMessage) {
         if self.peers.get(&id).is_some_and(|peer| peer.state == PeerState::Up { session }) {
+            self.get_peer(id).has_traffic = true;
             self.transmit_payload(id, Payload::Table(message));
         }
     }
 
-    fn send_heartbeat(&mut self, id: WorkerId) {
+    fn create_heartbeat(&self, id: WorkerId) -> Heartbeat {
         let peer = &self.peers[&id];
         let stored = self.manifest.as_ref().map(|manifest| manifest.position);
-        let manifest = self.manifest.as_ref().filter(|_| peer.stored < stored).cloned().map(Box::new);
-        let address = peer.is_neighbor.then(|| self.address.clone());
-        self.transmit_payload(
-            id,
-            Payload::Heartbeat(Heartbeat {
-                address,
-                api_tokens: self.api_tokens,
-                stored,
-                is_version_confirmed: self.is_version_confirmed,
-                sponsor_depth: self.sponsor_depth,
-                manifest,
-            }),
-        );
+        Heartbeat {
+            address: peer.is_neighbor.then(|| self.address.clone()),
+            api_tokens: self.api_tokens,
+            stored,
+            is_version_confirmed: self.is_version_confirmed,
+            sponsor_depth: self.sponsor_depth,
+            manifest: self.manifest.as_ref().filter(|_| peer.stored < stored).cloned().map(Box::new),
+        }
+    }
+
+    fn send_heartbeat(&mut self, id: WorkerId) {
+        self.get_peer(id).last_heartbeat = None;
+        self.transmit_payload(id, Payload::Heartbeat(self.create_heartbeat(id)));
+    }
+
+    /// Every message acknowledges, so those of routing replace an unchanged heartbeat, for at most one failure timeout.
+    fn send_periodic_heartbeat(&mut self, now: Duration, id: WorkerId) {
+        let (heartbeat, max_age, peer) = (self.create_heartbeat(id), self.failure_timeout, self.get_peer(id));
+        let is_repeat = |(last, time): &(Heartbeat, Duration)| *last == heartbeat && now < *time + max_age;
+        if !(std::mem::take(&mut peer.has_traffic) && peer.last_heartbeat.as_ref().is_some_and(is_repeat)) {
+            peer.last_heartbeat = Some((heartbeat.clone(), now));
+            self.transmit_payload(id, Payload::Heartbeat(heartbeat));
+        }
     }
 
     fn transmit_payload(&mut self, id: WorkerId, payload: Payload) {
@@ -249,6 +266,8 @@ impl Peers {
                     sponsor_depth: None,
                     sponsor_deadline: now,
                     state,
+                    last_heartbeat: None,
+                    has_traffic: false,
                 },
             );
         }

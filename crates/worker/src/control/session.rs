@@ -49,7 +49,7 @@ pub(super) enum Payload {
     ApiTokens(LogPosition, Blob),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Heartbeat {
     /// The sender's address, if its placement makes the two workers neighbors. The receiver may not know that yet.
     pub(super) address: Option<String>,
