@@ -90,6 +90,7 @@ pub(crate) struct Cluster<L> {
     /// Every table that was ever reported as converged.
     pub(crate) convergences: BTreeMap<ViewId, BTreeMap<WorkerId, TableStatus>>,
     pub(crate) table_message_count: usize,
+    pub(crate) update_byte_count: usize,
     read_result: Option<Result<Box<LocalReport>, ReadError>>,
     processes: BTreeMap<WorkerId, Process<L>>,
     queue: BTreeMap<(Duration, u64), (WorkerId, Delivery<L>)>,
@@ -119,6 +120,7 @@ impl<L: ControlModel> Cluster<L> {
             fault_probability: 0.0,
             convergences: BTreeMap::new(),
             table_message_count: 0,
+            update_byte_count: 0,
             read_result: None,
             processes: BTreeMap::new(),
             queue: BTreeMap::new(),
@@ -278,6 +280,11 @@ impl<L: ControlModel> Cluster<L> {
         }
         let outputs: Vec<_> = std::iter::from_fn(|| process.worker.poll_output()).collect();
         let routing_outputs: Vec<_> = std::iter::from_fn(|| process.routing.poll_output()).collect();
+        for output in &routing_outputs {
+            if let RoutingOutput::Message { message, .. } = output {
+                self.update_byte_count += message.count_update_bytes();
+            }
+        }
         let timeout = process.worker.poll_timeout();
         if process.is_step_scheduled && !was_step_scheduled {
             self.send_ordered((id, id), id, Delivery::RoutingStep);

@@ -181,3 +181,24 @@ fn hundreds_of_workers_converge_on_both_sides_of_a_partition() {
     cluster.run_seconds(5);
     cluster.assert_converged();
 }
+
+#[test]
+fn a_healed_partition_goes_back_to_the_earlier_routes_unless_events_have_changed_them() {
+    let count_bytes_of_heal = |has_event: bool| {
+        let mut cluster = Cluster::start_converged();
+        cluster.partition_nodes(&[1, 2], &[3, 4]);
+        cluster.run_seconds(5);
+        if has_event {
+            cluster.withdraw_prefix(0);
+        }
+        cluster.run_seconds(2);
+        cluster.assert_converged();
+        cluster.update_byte_count = 0;
+        cluster.cuts.clear();
+        cluster.run_seconds(2);
+        cluster.assert_converged();
+        cluster.update_byte_count
+    };
+    assert_eq!(count_bytes_of_heal(false), 0);
+    assert_ne!(count_bytes_of_heal(true), 0);
+}

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metaroute_engine::{
-    BlockBases, Checkpoint, InitialState, Shard, ShardPlan, ShardRun, ShardSetup, Totals, UpdateError,
+    BlockBases, Checkpoint, InitialState, MissingSessions, Shard, ShardPlan, ShardRun, ShardSetup, Totals, UpdateError,
 };
 use metaroute_network::Network;
 use metaroute_protocol::{BlobId, Placement, WorkerId};
@@ -45,6 +45,7 @@ pub(super) struct Inputs<'a> {
     pub(super) partial_checkpoints: &'a [Checkpoint],
     /// Of stable states, the table's own first.
     pub(super) complete_checkpoints: Vec<&'a Checkpoint>,
+    pub(super) checkpoint_before_outage: Option<&'a Checkpoint>,
     /// The state that route changes are counted from.
     pub(super) previous: Option<&'a Shard>,
 }
@@ -101,8 +102,8 @@ impl ViewConvergence {
 
     /// Returns to the first stage, for another view. Returns the blocks that have been closed.
     pub(super) fn abandon_view(&mut self) -> Option<Checkpoint> {
-        let planned = self.planned.take();
-        match std::mem::replace(self, Self { planned, ..Self::default() }).stage {
+        let (planned, groups) = (self.planned.take(), self.groups.create_successor());
+        match std::mem::replace(self, Self { planned, groups, ..Self::default() }).stage {
             Stage::Running(run) => Some(run.create_checkpoint()),
             Stage::Comparing(shard) => Some(shard?.checkpoint().clone()),
             _ => None,
@@ -138,16 +139,19 @@ impl ViewConvergence {
 
     fn start_run(&mut self, decision: Start, inputs: &Inputs, (view, sessions): (&View, &mut PeerSessions)) -> Stage {
         let (Start { missing_sessions, base, has_routes, .. }, planned) = (decision, self.planned.take());
-        let initial_state = match base {
-            Some(_) => InitialState::CommonCheckpoint,
-            None if has_routes => InitialState::MixedCheckpoints,
-            None => InitialState::EmptyTables,
+        // If a session has returned, some members may go back to their routes from before its loss.
+        let initial_state = match &base {
+            Some(base) if is_subset(&base.missing_sessions, &missing_sessions) => InitialState::CommonCheckpoint,
+            _ if has_routes => InitialState::MixedCheckpoints,
+            _ => InitialState::EmptyTables,
         };
         if let Some(base) = base.filter(|base| base.missing_sessions == missing_sessions) {
             let create_run = |(plan, _)| ShardRun::with_workload(view.header.to_checkpoint_id(), plan, &base.workload);
             return planned.map_or(Stage::Relaying, |planned| Stage::Running(Box::new(create_run(planned))));
         }
-        let checkpoints = inputs.partial_checkpoints.iter().chain(inputs.complete_checkpoints.iter().copied());
+        let restored = inputs.checkpoint_before_outage.filter(|old| *old.missing_sessions() == missing_sessions);
+        let checkpoints =
+            inputs.partial_checkpoints.iter().chain(inputs.complete_checkpoints.iter().copied()).chain(restored);
         let plan = inputs
             .setup
             .map(|setup| ShardPlan::new(setup.clone(), missing_sessions, checkpoints.filter(|_| has_routes)));
@@ -236,4 +240,10 @@ impl ViewConvergence {
 
 fn get_checksum(shard: &Shard, session: [WorkerId; 2]) -> u64 {
     shard.closing_audit().imbalances.get(&session).copied().unwrap_or(0)
+}
+
+pub(super) fn is_subset(subset: &MissingSessions, superset: &MissingSessions) -> bool {
+    let mut union = superset.clone();
+    union.merge(subset.clone());
+    union == *superset
 }

@@ -56,9 +56,25 @@ pub(super) struct Groups {
     groups: BTreeMap<usize, Group>,
     opened_count: usize,
     closed_count: usize,
+    /// By how much the first limit on open groups is below the maximum. Each closed group raises the limit by one.
+    backoff: usize,
 }
 
 impl Groups {
+    /// Returns the state for the next view. The load of the open groups may have ended this one, so that starts with half as many.
+    pub(super) fn create_successor(&self) -> Self {
+        let limit = if self.opened_count > self.closed_count {
+            self.get_open_limit().div_ceil(2)
+        } else {
+            self.get_open_limit()
+        };
+        Self { backoff: MAX_OPEN_GROUP_COUNT - limit, ..Self::default() }
+    }
+
+    fn get_open_limit(&self) -> usize {
+        MAX_OPEN_GROUP_COUNT - self.backoff.saturating_sub(self.closed_count)
+    }
+
     pub(super) fn is_finished(&self, run: &ShardRun) -> bool {
         self.closed_count == run.group_count()
     }
@@ -88,7 +104,7 @@ impl Groups {
     ) -> Result<bool, UpdateError> {
         let position = TreePosition { local: sessions.local, parent: view.parent, children: &self.children };
         let open_count = match run {
-            Some(run) => run.group_count().min(self.closed_count + MAX_OPEN_GROUP_COUNT),
+            Some(run) => run.group_count().min(self.closed_count + self.get_open_limit()),
             None => self.groups.keys().last().map_or(0, |index| index + 1),
         };
         while self.opened_count < open_count {
@@ -180,5 +196,21 @@ impl Group {
             self.change_balance(peer, 1);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_interrupted_exchange_halves_the_open_groups_and_each_closed_group_adds_one() {
+        let mut groups = Groups::default();
+        let limits = [(0, 0), (8, 0), (4, 0), (0, 0), (2, 0), (1, 0), (3, 3), (9, 9)].map(|counts| {
+            (groups.opened_count, groups.closed_count) = counts;
+            groups = groups.create_successor();
+            groups.get_open_limit()
+        });
+        assert_eq!(limits, [8, 4, 2, 2, 1, 1, 4, 8]);
     }
 }

@@ -14,6 +14,16 @@ pub struct TableMessage {
     pub(super) body: Body,
 }
 
+impl TableMessage {
+    /// Returns the size of the advertisements and withdrawals in the message.
+    pub fn count_update_bytes(&self) -> usize {
+        let Body::Groups(batch) = &self.body else { return 0 };
+        let get_size =
+            |message: &_| if let GroupMessage::Updates { updates, .. } = message { updates.len() } else { 0 };
+        batch.iter().map(|(_, message)| get_size(message)).sum()
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Header {
     pub(super) version: u64,

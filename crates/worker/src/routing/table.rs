@@ -9,7 +9,7 @@ use metaroute_network::Network;
 use metaroute_policy::compile;
 use metaroute_protocol::{Blob, BlobStore, Configuration, Convergence, NetworkCache, Placement, TableStatus, WorkerId};
 
-use super::convergence::{Inputs, Progress, StableState, ViewConvergence};
+use super::convergence::{Inputs, Progress, StableState, ViewConvergence, is_subset};
 use super::message::Header;
 use super::peer_sessions::PeerSessions;
 use super::view::{TableIdentity, View};
@@ -26,7 +26,9 @@ pub(super) struct VersionTable {
     convergence: ViewConvergence,
     /// The last stable state, which may be of an earlier view, epoch or version.
     pub(super) stable: Option<Arc<StableState>>,
-    /// What the abandoned runs since then have closed, the newest first.
+    /// While sessions are missing, the routes from before their loss. They are stable again when all of those return.
+    checkpoint_before_outage: Option<Checkpoint>,
+    /// What the abandoned runs since the last stable state have closed, the newest first.
     checkpoints: Vec<Checkpoint>,
     /// Set if the next stable state must not continue from an earlier one.
     starts_empty: bool,
@@ -66,7 +68,8 @@ impl VersionTable {
             };
             setup = Some(Arc::new(ShardSetup::new(Arc::new(model), &placement.owners, local, base)));
         }
-        let (stable, checkpoints) = previous.map(|table| (table.stable, table.checkpoints)).unwrap_or_default();
+        let (stable, checkpoint_before_outage, checkpoints) =
+            previous.map(|table| (table.stable, table.checkpoint_before_outage, table.checkpoints)).unwrap_or_default();
         let identity = TableIdentity {
             version: configuration.version,
             epoch: configuration.epoch,
@@ -77,6 +80,7 @@ impl VersionTable {
             setup,
             network,
             stable,
+            checkpoint_before_outage,
             checkpoints,
             configuration,
             identity,
@@ -153,6 +157,7 @@ impl VersionTable {
             setup: self.setup.as_ref(),
             partial_checkpoints: &self.checkpoints,
             complete_checkpoints: states.filter(|_| !self.starts_empty).filter_map(StableState::checkpoint).collect(),
+            checkpoint_before_outage: self.checkpoint_before_outage.as_ref(),
             previous: previous.and_then(|state| state.shard.as_ref()),
         };
         match self.convergence.run_step((view, sessions), &inputs) {
@@ -163,6 +168,12 @@ impl VersionTable {
                 tracing::info!(version, epoch, duration = ?convergence_time, missing_peers = ?view.missing_peers, "converged");
                 let earlier = previous.filter(|state| state.configuration_hash == configuration_hash);
                 totals.route_change_count += earlier.map_or(0, |state| state.totals.route_change_count);
+                let precedes_outage = |old: &&Checkpoint| {
+                    let new = shard.as_ref().map(|shard| shard.checkpoint().missing_sessions());
+                    new.is_some_and(|new| old.missing_sessions() != new && is_subset(old.missing_sessions(), new))
+                };
+                let mut candidates = inputs.checkpoint_before_outage.into_iter().chain(inputs.complete_checkpoints);
+                self.checkpoint_before_outage = candidates.find(precedes_outage).cloned();
                 let (view, placement, network) = (view.clone(), self.placement.clone(), self.network.clone());
                 self.stable = Some(Arc::new(StableState {
                     configuration_hash,
@@ -178,7 +189,7 @@ impl VersionTable {
             Err(error) => {
                 tracing::error!(%error, version, "refused an update: recomputing the table");
                 self.leave_view();
-                (self.checkpoints, self.starts_empty) = (Vec::new(), true);
+                (self.checkpoints, self.checkpoint_before_outage, self.starts_empty) = (Vec::new(), None, true);
             }
         }
         true
