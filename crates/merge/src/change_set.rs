@@ -3,8 +3,9 @@
 use crate::conflict::MAX_EXCERPT_BYTES;
 use crate::inventory_merge::{align_cells, align_rows};
 use crate::source_diff::{
-    ChangedRegion, FileVersions, MAX_LINE_COUNT, abbreviate_text, align_files, count_lines, diff_sequences, list_hunks,
+    FileVersions, MAX_LINE_COUNT, abbreviate_text, align_files, count_region_lines, diff_sequences, list_hunks,
 };
+use crate::text_differences::list_changed_regions;
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_network::{Network, hash_text};
@@ -96,13 +97,15 @@ impl Comparison {
     pub fn from_sources(old: &Sources, new: &Sources) -> Self {
         let mut comparison = Self::default();
         for FileVersions { name, texts } in align_files([old, new]).filter(|file| file.texts[0] != file.texts[1]) {
-            let ChangedRegion { texts, skipped_line_count } = ChangedRegion::find(texts);
-            if texts.iter().any(|text| count_lines(text) > MAX_LINE_COUNT) {
+            let regions = list_changed_regions(texts);
+            if count_region_lines(&regions).iter().any(|&count| count > MAX_LINE_COUNT) {
                 comparison.is_truncated = true;
                 continue;
             }
-            let lines = texts.map(|text| {
-                let lines = text.lines().map(str::trim).zip(skipped_line_count + 1..);
+            let lines = [0, 1].map(|side| {
+                let lines = (regions.iter()).flat_map(|region| {
+                    region.texts[side].lines().map(str::trim).zip(region.skipped_line_counts[side] + 1..)
+                });
                 lines.filter(|(line, _)| line.contains(char::is_alphanumeric)).collect_vec()
             });
             comparison.add_file(

@@ -20,6 +20,7 @@ mod inventory_diff;
 mod inventory_merge;
 mod source_diff;
 mod source_merge;
+mod text_differences;
 
 pub use change_set::{ChangeSet, Comparison, ElementIndex};
 pub use conflict::{Conflict, Excerpt, Merge};

@@ -1,5 +1,6 @@
 //! The line diff of two policies.
 
+use crate::text_differences::{ChangedRegion, list_changed_regions};
 use imara_diff::{Algorithm, Diff, InternedInput};
 use itertools::Itertools;
 use metaroute_policy::{SourceText, Sources};
@@ -11,7 +12,7 @@ use utoipa::ToSchema;
 const MAX_TEXT_BYTES: usize = 32 << 10;
 /// A longer unchanged line is abbreviated, so that it does not displace the changed ones.
 const MAX_CONTEXT_LINE_BYTES: usize = 200;
-const CONTEXT_LINE_COUNT: usize = 3;
+pub(crate) const CONTEXT_LINE_COUNT: usize = 3;
 
 /// Bounds the memory of a diff or merge. More lines count as replaced.
 pub(crate) const MAX_LINE_COUNT: usize = 2_100_000;
@@ -66,23 +67,27 @@ impl SourceDiff {
         let mut result = Self::default();
         for FileVersions { name, texts } in files.filter(|file| file.texts[0] != file.texts[1]) {
             result.changed_file_count += 1;
-            let region = ChangedRegion::find(texts);
-            let [old_count, new_count] = region.texts.map(count_lines);
+            let regions = list_changed_regions(texts);
+            let [old_count, new_count] = count_region_lines(&regions);
             if old_count.max(new_count) > MAX_LINE_COUNT {
                 result.removed_line_count += old_count as u32;
                 result.added_line_count += new_count as u32;
                 result.is_truncated = true;
                 continue;
             }
-            let lines = region.texts.map(|text| text.split_inclusive('\n').collect_vec());
-            let diff = diff_sequences(lines.each_ref().map(|lines| lines.iter()));
-            result.added_line_count += diff.count_additions();
-            result.removed_line_count += diff.count_removals();
             if result.text.len() <= MAX_TEXT_BYTES {
                 let old_name = texts[0].map_or("/dev/null", |_| name.unwrap_or(&old.root));
                 let new_name = texts[1].map_or("/dev/null", |_| name.unwrap_or(&new.root));
                 result.text += &format!("--- {old_name}\n+++ {new_name}\n");
-                result.append_hunks(&diff, &lines, region.skipped_line_count);
+            }
+            for ChangedRegion { texts, skipped_line_counts } in regions {
+                let lines = texts.each_ref().map(|text| text.split_inclusive('\n').collect_vec());
+                let diff = diff_sequences(lines.each_ref().map(|lines| lines.iter()));
+                result.added_line_count += diff.count_additions();
+                result.removed_line_count += diff.count_removals();
+                if result.text.len() <= MAX_TEXT_BYTES {
+                    result.append_hunks(&diff, &lines, skipped_line_counts);
+                }
             }
         }
         result.is_truncated |= result.text.len() > MAX_TEXT_BYTES;
@@ -91,9 +96,9 @@ impl SourceDiff {
     }
 
     /// Appends `diff` in the unified format. The printer of `imara-diff` misnumbers a hunk near the start of a file.
-    fn append_hunks(&mut self, diff: &Diff, [old, new]: &[Vec<&str>; 2], skipped_line_count: usize) {
-        let format_range = |range: Range<usize>| {
-            format!("{},{}", skipped_line_count + range.start + usize::from(!range.is_empty()), range.len())
+    fn append_hunks(&mut self, diff: &Diff, [old, new]: &[Vec<&str>; 2], skipped_line_counts: [usize; 2]) {
+        let format_range = |side: usize, range: Range<usize>| {
+            format!("{},{}", skipped_line_counts[side] + range.start + usize::from(!range.is_empty()), range.len())
         };
         for changes in list_hunks(diff)
             .collect_vec()
@@ -102,7 +107,7 @@ impl SourceDiff {
             let (first, last) = (&changes[0], &changes[changes.len() - 1]);
             let [before, after] = [first[0].start, old.len() - last[0].end].map(|count| count.min(CONTEXT_LINE_COUNT));
             let [old_range, new_range] =
-                [0, 1].map(|side| format_range(first[side].start - before..last[side].end + after));
+                [0, 1].map(|side| format_range(side, first[side].start - before..last[side].end + after));
             self.text += &format!("@@ -{old_range} +{new_range} @@\n");
             let mut index = first[0].start - before;
             for [removed, added] in changes {
@@ -125,31 +130,6 @@ impl SourceDiff {
     }
 }
 
-/// The lines of two texts from their first difference to their last, with context.
-pub(crate) struct ChangedRegion<'a> {
-    pub(crate) texts: [&'a str; 2],
-    pub(crate) skipped_line_count: usize,
-}
-
-impl<'a> ChangedRegion<'a> {
-    pub(crate) fn find(texts: [Option<&'a SourceText>; 2]) -> Self {
-        const BLOCK_BYTES: usize = 256;
-        let texts = texts.map(|text| text.map_or("", SourceText::as_str));
-        let [old, new] = texts.map(str::as_bytes);
-        let count_equal = |(left, right): (&[u8], &[u8])| (left == right).then_some(left.len());
-        let prefix: usize = old.chunks(BLOCK_BYTES).zip(new.chunks(BLOCK_BYTES)).map_while(count_equal).sum();
-        let suffix: usize =
-            old[prefix..].rchunks(BLOCK_BYTES).zip(new[prefix..].rchunks(BLOCK_BYTES)).map_while(count_equal).sum();
-        let start = memchr::memrchr_iter(b'\n', &old[..prefix]).nth(CONTEXT_LINE_COUNT).map_or(0, |index| index + 1);
-        let mut line_ends = memchr::memchr_iter(b'\n', &old[old.len() - suffix..]);
-        let skipped_suffix = line_ends.nth(CONTEXT_LINE_COUNT).map_or(0, |index| suffix - index - 1);
-        Self {
-            texts: texts.map(|text| &text[start..text.len() - skipped_suffix]),
-            skipped_line_count: count_lines(&texts[0][..start]),
-        }
-    }
-}
-
 pub(crate) fn diff_sequences<T: Hash + Eq>([old, new]: [impl Iterator<Item = T>; 2]) -> Diff {
     let mut input =
         InternedInput { before: Vec::new(), after: Vec::new(), interner: imara_diff::Interner::new(old.size_hint().0) };
@@ -167,6 +147,10 @@ pub(crate) fn list_hunks(diff: &Diff) -> impl Iterator<Item = [Range<usize>; 2]>
 pub(crate) fn abbreviate_text(text: &str, max_bytes: usize) -> String {
     let (start, rest) = text.split_at(text.floor_char_boundary(max_bytes));
     format!("{start}{}", if rest.is_empty() { "" } else { " ..." })
+}
+
+pub(crate) fn count_region_lines(regions: &[ChangedRegion]) -> [usize; 2] {
+    [0, 1].map(|side| regions.iter().map(|region| count_lines(&region.texts[side])).sum())
 }
 
 pub(crate) fn count_lines(text: &str) -> usize {

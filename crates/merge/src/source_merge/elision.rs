@@ -7,8 +7,10 @@
 use super::FileKind;
 use super::tree::{Kind, Node, Tree};
 use crate::source_diff::{MAX_LINE_COUNT, count_lines};
+use crate::text_differences::list_differences;
 use itertools::Itertools;
 use memchr::memmem;
+use metaroute_policy::{SourceText, TextBuilder};
 use quick_cache::sync::Cache;
 use std::array::from_fn;
 use std::ops::Range;
@@ -31,7 +33,7 @@ static OUTLINES: LazyLock<Cache<String, Arc<Outline>>> = LazyLock::new(|| Cache:
 
 /// Some version of a file, with its runs in order. Consecutive runs of one list share an item.
 struct Outline {
-    text: String,
+    text: SourceText,
     runs: Vec<Run>,
 }
 
@@ -56,19 +58,20 @@ pub(super) struct Elision {
 
 impl Elision {
     /// Returns `None` if the file is small or has a syntax error.
-    pub(super) fn compute(name: &str, kind: FileKind, texts: [&str; 3]) -> Option<Self> {
-        let base = Some(texts[0]).filter(|base| base.len() >= MIN_FILE_BYTES && count_lines(base) <= MAX_LINE_COUNT)?;
+    pub(super) fn compute(name: &str, kind: FileKind, texts: [&SourceText; 3]) -> Option<Self> {
+        let base = Some(texts[0])
+            .filter(|base| base.len() >= MIN_FILE_BYTES && base.count_lines(0..base.len()) <= MAX_LINE_COUNT)?;
         let load_outline =
             || OUTLINES.get_or_insert_with(name, || Outline::build(kind, base).map(Arc::new).ok_or(())).ok();
         let elision = Self::from_outline(load_outline()?, texts);
-        if elision.texts[0].len() < base.len() / 4 || elision.outline.text == base {
+        if elision.texts[0].len() < base.len() / 4 || elision.outline.text == *base {
             return Some(elision);
         }
         OUTLINES.remove(name);
         Some(Self::from_outline(load_outline()?, texts))
     }
 
-    fn from_outline(outline: Arc<Outline>, texts: [&str; 3]) -> Self {
+    fn from_outline(outline: Arc<Outline>, texts: [&SourceText; 3]) -> Self {
         let offsets = texts.map(|text| outline.locate_runs(text));
         let common = outline.runs.iter().enumerate().filter_map(|(index, run)| {
             Some((run.clone(), [offsets[0][index]?, offsets[1][index]?, offsets[2][index]?]))
@@ -93,13 +96,13 @@ impl Elision {
         for (run, offsets) in joined {
             let (marker, first_length) = (run.format_marker(), run.middle.start - run.bytes.start);
             let offsets = from_fn(|side| {
-                shortened[side].extend([&texts[side][cursors[side]..offsets[side] + first_length], &marker]);
+                shortened[side].extend([&*texts[side].get_range(cursors[side]..offsets[side] + first_length), &marker]);
                 cursors[side] = offsets[side] + first_length + run.middle.len();
                 shortened[side].len() - marker.len() - first_length
             });
             runs.push((run, offsets));
         }
-        (0..3).for_each(|side| shortened[side] += &texts[side][cursors[side]..]);
+        (0..3).for_each(|side| shortened[side] += &texts[side].get_range(cursors[side]..texts[side].len()));
         Self { texts: shortened, outline, runs }
     }
 
@@ -115,18 +118,20 @@ impl Elision {
     }
 
     /// Puts the elided items into `merged`. Returns `None` if the merge has separated the ends of a run.
-    pub(super) fn restore_runs(&self, mut merged: &str) -> Option<String> {
+    pub(super) fn restore_runs(&self, mut merged: &str) -> Option<SourceText> {
         let text = &self.outline.text;
-        let mut restored =
-            String::with_capacity(merged.len() + self.runs.iter().map(|(run, _)| run.middle.len()).sum::<usize>());
+        let mut restored = TextBuilder::default();
         for (run, _) in &self.runs {
-            let ends = [&text[run.bytes.start..run.middle.start], &text[run.middle.end..run.bytes.end]];
+            let ends =
+                [run.bytes.start..run.middle.start, run.middle.end..run.bytes.end].map(|range| text.get_range(range));
             let stub = ends.join(&run.format_marker());
             let offset = memmem::find_iter(merged.as_bytes(), &stub).exactly_one().ok()?;
-            restored.extend([&merged[..offset], &text[run.bytes.start..run.middle.end]]);
+            restored.push_str(&merged[..offset]);
+            restored.push_range(text, run.bytes.start..run.middle.end);
             merged = &merged[offset + stub.len() - ends[1].len()..];
         }
-        Some(restored + merged)
+        restored.push_str(merged);
+        Some(restored.finish())
     }
 }
 
@@ -138,7 +143,8 @@ impl Run {
 }
 
 impl Outline {
-    fn build(kind: FileKind, text: &str) -> Option<Self> {
+    fn build(kind: FileKind, source: &SourceText) -> Option<Self> {
+        let text = &*source.to_text();
         let (tree, mut runs) =
             (Tree::parse_large_nodes(text, kind == FileKind::PrefixFile, MAX_ITEM_BYTES)?, Vec::new());
         collect_runs(&tree, &tree.root, &mut runs);
@@ -148,27 +154,42 @@ impl Outline {
             line
         };
         runs.iter_mut().for_each(|run| run.lines = find_line(run.middle.start)..find_line(run.middle.end));
-        Some(Self { text: text.to_owned(), runs })
+        Some(Self { text: source.clone(), runs })
     }
 
     /// Returns the offset in `text` of each run that it has. The offsets ascend, and the middles do not overlap.
-    fn locate_runs(&self, text: &str) -> Vec<Option<usize>> {
-        let text = text.as_bytes();
+    fn locate_runs(&self, text: &SourceText) -> Vec<Option<usize>> {
+        let differences = list_differences([&self.text, text]);
+        // Returns the offset in `text` after the run, or after a difference at its end, and whether the run has no difference.
+        let map_end = |run: &Run| match differences[..differences.partition_point(|[old, _]| old.start < run.bytes.end)]
+        {
+            [.., [ref old, ref new]] => (new.end + run.bytes.end.saturating_sub(old.end), old.end <= run.bytes.start),
+            [] => (run.bytes.end, true),
+        };
         // The end of the last middle that was found, in `text` and in the outline.
         let (mut cursor, mut outline_cursor, mut remaining_bytes) = (0, 0, MAX_SCAN_COUNT * text.len());
-        let locate_run = |run: &Run| {
-            let expected = self.text[run.bytes.clone()].as_bytes();
-            let window =
-                (run.bytes.end - outline_cursor + MAX_SHIFT_BYTES).min(text.len() - cursor).min(remaining_bytes);
-            let candidates =
-                memmem::find_iter(&text[cursor..cursor + window], &expected[..SEARCH_KEY_BYTES.min(expected.len())]);
-            let distance = candidates.into_iter().find(|distance| text[cursor + distance..].starts_with(expected));
-            remaining_bytes -= distance.unwrap_or(window);
-            let offset = cursor + distance?;
-            (cursor, outline_cursor) = (offset + run.middle.end - run.bytes.start, run.middle.end);
-            Some(offset)
-        };
-        self.runs.iter().map(locate_run).collect()
+        let mut offsets = Vec::with_capacity(self.runs.len());
+        for runs in self.runs.chunk_by(|left, right| map_end(left).1 == map_end(right).1) {
+            let (start, (end, is_unchanged)) = (cursor, map_end(&runs[runs.len() - 1]));
+            let searched = text.list_slices(start..if is_unchanged { start } else { end }).collect_vec().concat();
+            offsets.extend(runs.iter().map(|run| {
+                let offset = if is_unchanged {
+                    Some(map_end(run).0 - run.bytes.len()).filter(|&offset| offset >= cursor)?
+                } else {
+                    let (expected, rest) = (self.text.get_range(run.bytes.clone()), &searched[cursor - start..]);
+                    let window =
+                        (run.bytes.end - outline_cursor + MAX_SHIFT_BYTES).min(rest.len()).min(remaining_bytes);
+                    let key = &expected.as_bytes()[..SEARCH_KEY_BYTES.min(expected.len())];
+                    let distance = memmem::find_iter(&rest[..window], key)
+                        .find(|&distance| rest[distance..].starts_with(expected.as_bytes()));
+                    remaining_bytes -= distance.unwrap_or(window);
+                    cursor + distance?
+                };
+                (cursor, outline_cursor) = (offset + run.middle.end - run.bytes.start, run.middle.end);
+                Some(offset)
+            }));
+        }
+        offsets
     }
 }
 
@@ -233,18 +254,18 @@ mod tests {
                 let edited = versions[0][index].replacen('1', &(side + 1).to_string(), 1);
                 (versions[side][index], versions[3][index]) = (edited.clone(), edited);
             }
-            let [base, local, deployed, expected] = versions.map(|lines| lines.join("\n"));
+            let [base, local, deployed, expected] = versions.map(|lines| SourceText::from(lines.join("\n")));
             let elision = Elision::compute("large.mr", FileKind::Module, [&base, &local, &deployed]).unwrap();
             prop_assert!(elision.texts[1].len() < local.len() / 5);
             prop_assert!(elision.is_valid(&elision.texts.each_ref().map(|text| Tree::parse(text, false).unwrap())));
             prop_assert_eq!(elision.restore_runs(&elision.texts[1]), Some(local.clone()));
 
-            let [base, local, deployed] = [base, local, deployed].map(|text| Sources::from_text("large.mr", text));
+            let [base, local, deployed] = [base, local, deployed].map(|text| Sources::from_text("large.mr", text.as_str()));
             let merge = merge_sources(&base, &local, &deployed);
             if indexes[0] == indexes[1] {
                 prop_assert_eq!(merge.conflicts[0].local.as_ref().unwrap().line, Some(indexes[0] + 1));
             } else {
-                prop_assert_eq!((merge.conflicts, &*merge.result.files["large.mr"]), (Vec::new(), &expected));
+                prop_assert_eq!((merge.conflicts, &merge.result.files["large.mr"]), (Vec::new(), &expected));
             }
         }
     }
@@ -252,7 +273,7 @@ mod tests {
     #[test]
     fn a_run_whose_text_is_in_another_context_is_invalid() {
         let base = format!("let a = [\n{}\n]", (1..400).map(|number| format!("{number}::/16")).join(", "));
-        let commented = base.replace("[\n", "[\n# ");
+        let [commented, base] = [base.replace("[\n", "[\n# "), base].map(SourceText::from);
         let elision = Elision::compute("context.mr", FileKind::Module, [&base, &commented, &base]).unwrap();
         assert!(!elision.is_valid(&elision.texts.each_ref().map(|text| Tree::parse(text, false).unwrap())));
     }

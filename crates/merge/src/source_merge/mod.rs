@@ -54,7 +54,7 @@ fn parse_versions(kind: FileKind, texts: [&str; 3]) -> Option<[Tree<'_>; 3]> {
 }
 
 struct FileMerge {
-    text: String,
+    text: SourceText,
     conflicts: Vec<Conflict>,
     common_removals: Vec<String>,
 }
@@ -77,12 +77,10 @@ pub fn merge_sources(base: &Sources, local: &Sources, deployed: &Sources) -> Mer
         let text = match (merge_value(texts), texts) {
             (Some(None), _) => None,
             (_, [Some(base), Some(local), Some(deployed)]) if base != local && base != deployed => {
-                Some(merger.merge_file(file, kind, [base, local, deployed]).map(SourceText::from).unwrap_or_else(
-                    |conflict| {
-                        merger.conflicts.extend((local != deployed).then_some(conflict));
-                        local.clone()
-                    },
-                ))
+                Some(merger.merge_file(file, kind, [base, local, deployed]).unwrap_or_else(|conflict| {
+                    merger.conflicts.extend((local != deployed).then_some(conflict));
+                    local.clone()
+                }))
             }
             (Some(text), _) if !files.contains_key(file) => text.cloned(),
             _ => {
@@ -100,12 +98,13 @@ pub fn merge_sources(base: &Sources, local: &Sources, deployed: &Sources) -> Mer
 
 impl PolicyMerger<'_> {
     /// Merges a file that both sides changed. The error is a conflict of the whole file.
-    fn merge_file(&mut self, file: &str, kind: FileKind, texts: [&str; 3]) -> Result<String, Conflict> {
+    fn merge_file(&mut self, file: &str, kind: FileKind, texts: [&SourceText; 3]) -> Result<SourceText, Conflict> {
         if kind == FileKind::Records {
             return if texts[LOCAL] == texts[DEPLOYED] {
-                Ok(texts[LOCAL].to_owned())
+                Ok(texts[LOCAL].clone())
             } else {
-                records::merge_records(file, texts)
+                records::merge_records(file, texts.map(SourceText::to_text).each_ref().map(AsRef::as_ref))
+                    .map(SourceText::from)
             };
         }
         let merge_shortened = |elision: Elision| {
@@ -118,7 +117,8 @@ impl PolicyMerger<'_> {
         {
             Some(merge) => merge,
             None => {
-                let trees = parse_versions(kind, texts).ok_or_else(|| {
+                let texts = texts.map(SourceText::to_text);
+                let trees = parse_versions(kind, texts.each_ref().map(AsRef::as_ref)).ok_or_else(|| {
                     Conflict::describe_file(file, "a version of the file has a syntax error or is too large to merge")
                 })?;
                 self.merge_trees(file, kind, &trees).ok_or_else(|| Conflict::describe_file(file, CHECK_FAILURE))?
@@ -142,7 +142,7 @@ impl PolicyMerger<'_> {
         let is_correct =
             |merged: Tree| MergeCheck([&trees[BASE], &trees[LOCAL], &trees[DEPLOYED], &merged]).is_correct();
         (!conflicts.is_empty() || parse_file(kind, &text).is_some_and(is_correct)).then_some(FileMerge {
-            text,
+            text: text.into(),
             conflicts,
             common_removals,
         })
