@@ -56,7 +56,13 @@ impl Model {
         let change =
             base.zip(translation.as_ref()).and_then(|(base, translation)| Change::new(base, &bound, translation));
         let functions = Functions::new(&bound, change.as_ref());
-        let layout = Layout::new(bound.translator.list_registers(), &bound.network, &functions);
+        let layout = match change
+            .as_ref()
+            .filter(|change| change.has_same_arc_values && functions.has_same_usage(&change.old.functions))
+        {
+            Some(change) => change.old.layout.clone(),
+            None => Layout::new(bound.translator.list_registers(), &bound.network, &functions),
+        };
         let extensions = Extensions::build(&functions, &layout, change.as_ref());
         Ok(Self { bound, functions, layout, extensions, full_graph: OnceLock::new() })
     }
@@ -104,9 +110,8 @@ impl BoundPolicy {
         let (program, same_network) =
             (&policy.program, base.filter(|base| base.network.shares_attributes_with(&network)));
         let bindings =
-            Arc::new(network.rebind(program, same_network.map(|base| (&base.policy.program, &*base.bindings)))?);
-        let translator =
-            Arc::new(Translator::with_base(program, bindings.symbols(), base.map(|base| &*base.translator)));
+            Arc::new(network.rebind(program, same_network.map(|base| (&*base.policy.program, &*base.bindings)))?);
+        let translator = Arc::new(Translator::new(program, bindings.symbols()));
         let has_normal_symbols = program.symbols.iter().all(|symbol| normalize_unicode(symbol) == *symbol);
         Ok(Self { policy, network, bindings, translator, has_normal_symbols })
     }

@@ -154,9 +154,9 @@ fn validate_step(
             network.bind(&policy.program).map_err(|error| create_rollout_error(&sources.root, error))?;
             if let StepKind::Canary { attribute, values, .. } = step {
                 network.match_routers(attribute, values)?;
-                programs.push(Cow::Owned(policy.program));
+                programs.push(Cow::Owned(Program::clone(&policy.program)));
             } else if !network.is_isolated() && is_accepted(&policy) {
-                *programs = vec![Cow::Owned(policy.program)];
+                *programs = vec![Cow::Owned(Program::clone(&policy.program))];
             }
         }
     }

@@ -43,7 +43,7 @@ fn main() {
     println!("{:>6} {:>9} {:>10} {:>10} {:>12}", "rules", "prefixes", "compile", "index", "1M lookups");
     for rule_count in [1, 10, 100, 1000, 4000] {
         let sources = build_sources(rule_count);
-        let lists = compile(&sources).unwrap().program.prefix_lists;
+        let lists = compile(&sources).unwrap().program.prefix_lists.clone();
         let index = PrefixIndex::new(&lists);
         let prefix_count = rule_count * PREFIXES_PER_RULE;
         let compile_time = measure_median(|| compile(&sources));

@@ -1,6 +1,9 @@
 //! The tree of algebra expressions, and its lowering to components and denials.
 
 use std::ops::Range;
+use std::sync::Arc;
+
+use itertools::Itertools;
 
 use crate::{
     Action, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Condition, Denial, Operand, Operation,
@@ -39,7 +42,7 @@ pub enum AlgebraKind {
     },
     /// One child.
     Filter {
-        denials: Vec<Denial>,
+        denials: Arc<Vec<Denial>>,
     },
     /// The first component is the ranked `selector`, whose i-th value makes the i-th child active.
     /// The components of the other children hold [`Component::get_best_value`].
@@ -76,7 +79,7 @@ impl Algebra {
                 return (vec![component.clone()], Vec::new());
             }
             AlgebraKind::Lex => {}
-            AlgebraKind::Filter { denials } => parts.push((Vec::new(), denials.clone())),
+            AlgebraKind::Filter { denials } => parts.push((Vec::new(), denials.to_vec())),
             AlgebraKind::Scoped { condition } => {
                 for outer in &mut parts[0].0 {
                     outer.extend = Action::build_if(condition, outer.extend.clone(), keep());
@@ -96,7 +99,7 @@ impl Algebra {
             }
         }
         let (components, denials): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
-        (components.into_iter().flatten().collect(), denials.into_iter().flatten().collect())
+        (components.into_iter().flatten().collect(), denials.into_iter().filter(|denials| !denials.is_empty()).concat())
     }
 
     /// An arm extends while it stays active and resets when the route leaves it, so a route enters

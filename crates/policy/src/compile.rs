@@ -2,28 +2,31 @@
 
 use std::sync::Arc;
 
-use foldhash::HashSet;
-
-use crate::check::check_modules;
+use crate::check::{ModulePart, Origin, check_modules};
 use crate::diagnostic::DiagnosticSink;
-use crate::load::{FileKind, FileTable};
-use crate::memo::{Memoized, end_generation, get_or_compute};
-use crate::parsed_files::{SyntaxFile, prefetch_files};
+use crate::file_table::FileTable;
+use crate::load::FileKind;
+use crate::memo::{Memoized, count_compilation, get_or_compute};
+use crate::parsed_files::{FileContent, ParsedFile};
 use crate::syntax::SyntaxSize;
-use crate::syntax::ast::Module;
-use crate::{Algebra, Diagnostic, Diagnostics, Program, SourceText, Sources, Span};
+use crate::weak_cache::Retained;
+use crate::{Algebra, Diagnostic, Diagnostics, Program, Sources, Span};
 
 /// A policy that compiled. It has not yet been proved safe.
 #[derive(Clone, Debug)]
 pub struct Policy {
     pub name: String,
-    pub program: Program,
+    pub program: Arc<Program>,
     /// The expression after `policy NAME =`; `program` holds its [`Algebra::flatten`].
     pub algebra: Algebra,
     /// The text after `policy NAME =`. It differs from `algebra.span` if it is a name or a call.
     pub body_span: Span,
     pub warnings: Vec<Diagnostic>,
     pub sources: Sources,
+    /// The work of the type checker. It depends on the versions that were in memory, unlike the other fields.
+    pub checked_step_count: usize,
+    /// Keeps the parsed and checked parts of the sources, for the compilation of an edit.
+    pub(crate) _parts: Option<Retained>,
 }
 
 /// A use or declaration of a definition, parameter or attribute, or the path of a file.
@@ -55,8 +58,8 @@ pub fn compile_submission(sources: &Sources) -> Result<Policy, Diagnostics> {
 
 /// Parses, type-checks and lowers a policy. Whatever an earlier release stored compiles, with the same meaning.
 ///
-/// Compiling the same sources again takes one lookup in [`crate::memo`]. After an edit, the rules are checked again,
-/// but unchanged files and lists are not read.
+/// Compiling the same sources again takes one lookup in [`crate::memo`]. After an edit, only the rules near it and those
+/// that depend on it are parsed and checked, if another version of the policy is still in memory.
 pub fn compile(sources: &Sources) -> Result<Policy, Diagnostics> {
     compile_sources(sources, false)
 }
@@ -65,6 +68,8 @@ pub fn compile(sources: &Sources) -> Result<Policy, Diagnostics> {
 pub(crate) struct Compilation {
     pub analysis: Analysis,
     pub byte_count: usize,
+    /// See [`Policy::_parts`]. A version with an error has them too.
+    pub _parts: Retained,
 }
 
 impl Memoized for Compilation {
@@ -76,7 +81,7 @@ impl Memoized for Compilation {
 fn compile_sources(sources: &Sources, is_submission: bool) -> Result<Policy, Diagnostics> {
     let compilation = get_or_compute(&(&sources.root, &sources.files, &sources.read_errors), || {
         let compilation = check_sources(sources, false);
-        end_generation();
+        count_compilation(compilation.byte_count);
         compilation
     });
     let Analysis { policy, errors, submission_errors, .. } = &compilation.analysis;
@@ -105,37 +110,51 @@ fn check_sources(sources: &Sources, records_references: bool) -> Compilation {
         (Some(message), _) => message,
         (None, None) => format!("the sources lack their root file `{}`", sources.root),
         (None, Some(root)) => {
-            prefetch_files(&files);
-            let modules = parse_modules(&files, root, &mut size, &mut diagnostics);
-            return check_modules(&files, &modules, size, diagnostics, records_references);
+            let (modules, is_incomplete) = parse_modules(&files, root, &mut size, &mut diagnostics);
+            return check_modules(&files, modules, is_incomplete, size, diagnostics, records_references);
         }
     };
     let errors = vec![Diagnostic::error(sources.get_root_span(), message)];
-    Compilation { analysis: Analysis { errors, ..Analysis::default() }, byte_count: 0 }
+    Compilation { analysis: Analysis { errors, ..Analysis::default() }, byte_count: 0, _parts: Arc::new(()) }
 }
 
-/// Parses the root, then each file that it imports directly or indirectly, once.
+/// The index and the content of a policy file.
+pub(crate) struct ModuleFile(pub u32, Arc<ParsedFile>);
+
+impl ModuleFile {
+    /// Yields its first declarations, then those of each segment.
+    pub(crate) fn list_parts(&self) -> impl Iterator<Item = ModulePart<'_>> {
+        let Ok(FileContent::Module(module)) = &self.1.content else { unreachable!("the file was parsed as a module") };
+        let segments = module.segments.iter().map(|(offset, segment)| (*offset, &segment.content));
+        [(0, module)].into_iter().chain(segments).map(|(offset, part)| (Origin { file: self.0, offset }, part))
+    }
+}
+
+/// Parses the root, then each file that it imports directly or indirectly, once. Also returns whether a declaration was
+/// lost to an error.
 fn parse_modules(
     files: &FileTable,
-    root: (u32, &SourceText),
+    root: u32,
     size: &mut SyntaxSize,
     diagnostics: &mut DiagnosticSink,
-) -> Vec<Arc<Module>> {
-    let mut modules = Vec::new();
-    let mut visited = HashSet::from_iter([root.0]);
-    let mut pending = vec![root];
-    while let Some((index, text)) = pending.pop() {
-        let module = SyntaxFile { text, index, size, diagnostics }.parse_module();
-        modules.push(module.clone());
-        for (path, span) in &module.imports {
-            match files.find_dependency(*span, path, FileKind::Module) {
-                Ok(import) => pending.extend(visited.insert(import.0).then_some(import)),
-                Err(diagnostic) => {
-                    diagnostics.push(*diagnostic);
-                    modules.push(Module { is_incomplete: true, ..Module::default() }.into());
+) -> (Vec<ModuleFile>, bool) {
+    let (mut modules, mut is_incomplete) = (Vec::new(), false);
+    let (mut visited, mut pending) = (foldhash::HashSet::from_iter([root]), vec![root]);
+    while let Some(file) = pending.pop() {
+        let module = ModuleFile(file, files.load_syntax(file, FileKind::Module, size, diagnostics));
+        for (origin, part) in module.list_parts() {
+            is_incomplete |= part.is_incomplete;
+            for (path, span) in &part.imports {
+                match files.find_dependency(origin.locate_span(*span), path, FileKind::Module) {
+                    Ok(import) => pending.extend(visited.insert(import).then_some(import)),
+                    Err(diagnostic) => {
+                        diagnostics.push(*diagnostic);
+                        is_incomplete = true;
+                    }
                 }
             }
         }
+        modules.push(module);
     }
-    modules
+    (modules, is_incomplete)
 }

@@ -35,7 +35,8 @@ impl Condition {
     }
 
     fn combine_operands(operands: impl IntoIterator<Item = Self>, is_conjunction: bool) -> Self {
-        let mut flattened = Vec::new();
+        let operands = operands.into_iter();
+        let mut flattened = Vec::with_capacity(operands.size_hint().0);
         for operand in operands {
             match operand {
                 Self::Constant(value) if value == is_conjunction => {}
@@ -56,22 +57,16 @@ impl Condition {
 impl Action {
     /// `if condition then .. else ..`.
     pub(crate) fn build_if(condition: &Condition, then: Self, otherwise: Self) -> Self {
-        Self::build_first_match([(condition.clone(), then)], otherwise)
+        Self::build_first_match(vec![(condition.clone(), then)], otherwise)
     }
 
     /// `if .. then .. else if .. else otherwise`.
-    pub(crate) fn build_first_match(rules: impl IntoIterator<Item = (Condition, Self)>, mut otherwise: Self) -> Self {
-        let mut branches = Vec::new();
-        for (condition, action) in rules {
-            match condition {
-                Condition::Constant(false) => {}
-                Condition::Constant(true) => {
-                    otherwise = action;
-                    break;
-                }
-                _ => branches.push((condition, action)),
-            }
+    pub(crate) fn build_first_match(mut branches: Vec<(Condition, Self)>, mut otherwise: Self) -> Self {
+        if let Some(last) = branches.iter().position(|(condition, _)| matches!(condition, Condition::Constant(true))) {
+            otherwise = branches[last].1.clone();
+            branches.truncate(last);
         }
+        branches.retain(|(condition, _)| !matches!(condition, Condition::Constant(false)));
         match otherwise {
             _ if branches.is_empty() => otherwise,
             Self::If { branches: later_branches, otherwise } => {

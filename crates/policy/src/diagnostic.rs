@@ -180,6 +180,10 @@ pub(crate) struct DiagnosticSink {
 }
 
 impl DiagnosticSink {
+    pub(crate) fn report_count(&self) -> usize {
+        self.report_count
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.has_fatal_error || self.items.len() == MAX_DIAGNOSTIC_COUNT || self.report_count >= MAX_REPORT_COUNT
     }

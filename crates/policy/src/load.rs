@@ -6,16 +6,16 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use indexmap::IndexMap;
 use rayon::prelude::*;
 
 use crate::limits::{MAX_EXPORT_BYTES, MAX_FILE_COUNT, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
 use crate::memo::{Memoized, get_or_compute};
 use crate::parallel::run_in_pool;
-use crate::parsed_files::get_bgpq4_list;
+use crate::parsed_files::ParsedFile;
 use crate::registry::{has_extension, is_json, normalize_vrps};
 use crate::syntax::lexer::{Lexer, TokenKind, find_line_end};
-use crate::{Diagnostic, SourceText, Sources, Span};
+use crate::weak_cache::{Retained, get_or_build};
+use crate::{SourceText, Sources};
 
 /// The root file of a policy could not be read.
 #[derive(Debug, thiserror::Error)]
@@ -26,7 +26,7 @@ pub struct LoadError {
 }
 
 /// What a policy uses another file for.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum FileKind {
     Module,
     PrefixList,
@@ -52,27 +52,33 @@ impl FileKind {
         self.list_extensions().iter().any(|extension| has_extension(path, extension))
     }
 
-    /// The text to store for the file `name`. A `.json` or `.csv` file of another format must not become a source.
-    fn prepare_text(self, name: &str, text: SourceText) -> Result<SourceText, String> {
+    /// The text to store for the file `name`, and what has been parsed for that. A `.json` or `.csv` file of another format
+    /// must not become a source.
+    fn prepare_text(self, name: &str, text: SourceText) -> Result<(SourceText, Option<Retained>), String> {
         match self {
-            Self::Vrps => Result::clone(&get_or_compute(&(&text, is_json(name)), || {
-                Ok(CanonicalVrps(normalize_vrps(name, &text)?.into()))
-            }))
-            .map(|canonical| canonical.0),
-            Self::PrefixList if is_json(name) => {
-                Result::as_ref(&get_bgpq4_list(&text)).map(|_| text).map_err(String::clone)
+            Self::Vrps => {
+                let export = get_or_build(&(text.as_str(), is_json(name)), || normalize_vrps(name, &text));
+                Ok((Result::as_ref(&export)?.text.clone(), Some(export)))
             }
-            _ => Ok(text),
+            Self::PrefixList if is_json(name) => {
+                let parsed = ParsedFile::load(self, name, &text);
+                parsed.content.as_ref()?;
+                Ok((text, Some(parsed)))
+            }
+            _ => Ok((text, None)),
         }
     }
 }
 
-#[derive(Clone)]
-struct CanonicalVrps(SourceText);
+/// Keeps what loading a policy has parsed, until the compiler or the next load needs it.
+struct LoadedExports {
+    _exports: Vec<Retained>,
+    byte_count: usize,
+}
 
-impl Memoized for Result<CanonicalVrps, String> {
+impl Memoized for LoadedExports {
     fn count_bytes(&self) -> usize {
-        self.as_ref().map_or(0, |canonical| canonical.0.len())
+        self.byte_count
     }
 }
 
@@ -129,6 +135,7 @@ impl Sources {
         read_file: &(impl Fn(&Path) -> io::Result<String> + Sync),
     ) {
         let (byte_count, mut data_files) = (AtomicUsize::new(self.count_bytes()), Dependencies::new());
+        let mut exports = Vec::new();
         while !pending.is_empty() || !data_files.is_empty() {
             // Data files name no others, so all of them form the last level.
             data_files.extend(pending.extract_if(.., |(_, kind)| *kind != FileKind::Module));
@@ -139,7 +146,9 @@ impl Sources {
                 (byte_count.load(Ordering::Relaxed) <= MAX_SOURCE_BYTES).then_some(())?;
                 let text = read_file(&self.directory.join(&name)).map_err(|cause| cause.to_string());
                 let text = text.and_then(|text| kind.prepare_text(&name, text.into()));
-                let content = text.as_ref().map_or("", SourceText::as_str);
+                // Every use of the sources needs this hash, and here it is computed in parallel.
+                text.iter().for_each(|(text, _)| _ = text.fingerprint());
+                let content = text.as_ref().map_or("", |(text, _)| text);
                 byte_count.fetch_add(content.len(), Ordering::Relaxed);
                 Some((find_dependencies(&name, if kind == FileKind::Module { content } else { "" }), name, text))
             };
@@ -148,10 +157,16 @@ impl Sources {
             {
                 pending.extend(dependencies);
                 match text {
-                    Ok(text) => _ = self.files.entry(name).or_insert(text),
+                    Ok((text, export)) => {
+                        self.files.entry(name).or_insert(text);
+                        exports.extend(export);
+                    }
                     Err(cause) => _ = self.read_errors.insert(name, cause),
                 }
             }
+        }
+        if !exports.is_empty() {
+            get_or_compute(&self.files, || LoadedExports { _exports: exports, byte_count: self.count_bytes() });
         }
     }
 
@@ -203,56 +218,11 @@ impl Sources {
     }
 }
 
-/// The files of [`Sources`] by index and by key, because a `BTreeMap` finds a file by its index only in linear time.
-pub(crate) struct FileTable<'a> {
-    pub sources: &'a Sources,
-    /// The key and text of each file, sorted by key.
-    files: IndexMap<&'a str, &'a SourceText, foldhash::fast::RandomState>,
-}
-
-impl<'a> FileTable<'a> {
-    pub(crate) fn new(sources: &'a Sources) -> Self {
-        Self { sources, files: sources.files.iter().map(|(name, text)| (name.as_str(), text)).collect() }
-    }
-
-    pub(crate) fn get_text(&self, span: Span) -> &'a str {
-        &self.files[span.file as usize][span.range()]
-    }
-
-    /// The index and text of the file with the key `name`.
-    pub(crate) fn find_file(&self, name: &str) -> Option<(u32, &'a SourceText)> {
-        self.files.get_full(name).map(|(index, _, &text)| (index as u32, text))
-    }
-
-    /// The index, key and text of each file.
-    pub(crate) fn list_files(&self) -> impl Iterator<Item = (u32, &'a str, &'a SourceText)> {
-        (0..).zip(&self.files).map(|(index, (&name, &text))| (index, name, text))
-    }
-
-    /// The index and text of the file that `path`, written at `span`, refers to.
-    pub(crate) fn find_dependency(
-        &self,
-        span: Span,
-        path: &str,
-        kind: FileKind,
-    ) -> Result<(u32, &'a SourceText), Box<Diagnostic>> {
-        let name = resolve_path(self.files.keys()[span.file as usize], path, kind)
-            .map_err(|message| Diagnostic::error(span, message))?;
-        self.find_file(&name).ok_or_else(|| {
-            let cause =
-                self.sources.read_errors.get(&name).map_or("it was not submitted with the policy", String::as_str);
-            Diagnostic::error(span, format!("cannot read `{path}`: {cause}"))
-                .with_note("a path is relative to the file that names it")
-                .into()
-        })
-    }
-}
-
 /// The key of `path` as written in the file with the key `referrer`.
 ///
 /// The extension is required because sources are uploaded and quoted in errors: without it, a policy under
 /// review could make a CI job disclose a credentials file.
-fn resolve_path(referrer: &str, path: &str, kind: FileKind) -> Result<String, String> {
+pub(crate) fn resolve_path(referrer: &str, path: &str, kind: FileKind) -> Result<String, String> {
     if kind == FileKind::PrefixList && has_extension(path, ".csv") {
         return Err(format!(
             "`prefixes` reads no CSV; for an RPKI export, write `rpki_invalid(\"{path}\", ORIGIN_AS)`"
@@ -286,8 +256,8 @@ fn find_dependencies(name: &str, text: &str) -> Dependencies {
             offset = start + find_line_end(rest);
             continue;
         }
-        let token = Lexer::new(rest, 0).read_token();
-        let path = rest[token.span.range()].trim_matches('"');
+        let (token, path) = Lexer::new(rest, 0).read_token();
+        let path = path.trim_matches('"');
         if token.kind == TokenKind::String
             && [FileKind::Module, FileKind::PrefixList, FileKind::Vrps].iter().any(|kind| kind.allows_path(path))
             && let Some(kind) = find_path_kind(&text[previous_end..start])
@@ -304,8 +274,8 @@ fn find_dependencies(name: &str, text: &str) -> Dependencies {
 /// The kind of file that a string names if it follows `text`.
 fn find_path_kind(text: &str) -> Option<FileKind> {
     let mut lexer = Lexer::new(text, 0);
-    let tokens = std::iter::repeat_with(|| lexer.read_token()).take_while(|token| token.kind != TokenKind::End);
-    match tokens.fold(["", ""], |previous, token| [previous[1], &text[token.span.range()]]) {
+    let tokens = std::iter::repeat_with(|| lexer.read_token()).take_while(|(token, _)| token.kind != TokenKind::End);
+    match tokens.fold(["", ""], |previous, (_, text)| [previous[1], text]) {
         [_, word] if word.eq_ignore_ascii_case("import") => Some(FileKind::Module),
         [word, "("] if word.eq_ignore_ascii_case("prefixes") => Some(FileKind::PrefixList),
         [word, "("] if RPKI_CONDITIONS.iter().any(|name| word.eq_ignore_ascii_case(name)) => Some(FileKind::Vrps),

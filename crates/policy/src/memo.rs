@@ -1,9 +1,9 @@
-//! The one cache of the compiler and the prover. All threads of a process share it.
+//! The cache of recent compilations and proofs. All threads of a process share it.
 //!
 //! An entry is the result of a pure function, and its key is a fingerprint of that function's whole input. So no entry
 //! is ever stale, and an eviction costs only time.
 
-use std::any::{Any, TypeId};
+use std::any::Any;
 use std::hash::Hash;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
@@ -12,8 +12,8 @@ use std::time::Duration;
 use quick_cache::sync::{Cache, GuardResult};
 use quick_cache::{OptionsBuilder, Weighter};
 
-use crate::ir::compute_fingerprint;
 use crate::poll_cancellation;
+use crate::weak_cache::{clear_values, compute_key};
 
 /// Holds the data and a few versions of a policy of the largest size. Entries share memory, so less is in use.
 const CAPACITY_BYTES: u64 = 384 << 20;
@@ -21,15 +21,15 @@ const CAPACITY_BYTES: u64 = 384 << 20;
 const ENTRY_BYTES: u64 = 128;
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// An entry of this size is evicted once `MAX_IDLE_GENERATIONS` compilations have not used it. Each edit leaves such
-/// entries behind, whereas the many small ones make the next edit cheap.
-const LARGE_ENTRY_BYTES: usize = 256 << 10;
-const MAX_IDLE_GENERATIONS: u64 = 3;
+/// An entry of this size is evicted once compilations of `MAX_IDLE_RATIO` times its size have ended since its last use.
+/// So about that many versions of a policy stay, whatever smaller policies are compiled meanwhile.
+const LARGE_ENTRY_BYTES: usize = 32 << 10;
+const MAX_IDLE_RATIO: u64 = 2;
 
-/// The number of compilations that have ended.
-static GENERATION: AtomicU64 = AtomicU64::new(0);
+/// The total size of the compilations that have ended.
+static COMPILED_BYTES: AtomicU64 = AtomicU64::new(0);
 
-/// A value, its size, and the generation of its last use.
+/// A value, its size, and [`COMPILED_BYTES`] at its last use.
 type Entry = (Arc<dyn Any + Send + Sync>, usize, Arc<AtomicU64>);
 
 #[derive(Clone)]
@@ -59,10 +59,6 @@ pub trait Memoized: Any + Send + Sync {
     fn count_bytes(&self) -> usize;
 }
 
-fn compute_key<T: Memoized>(input: &impl Hash) -> u128 {
-    compute_fingerprint(&(TypeId::of::<T>(), input))
-}
-
 /// Returns the result of `compute`, which must depend only on `input`. Concurrent callers wait for one computation.
 pub fn get_or_compute<T: Memoized>(input: &impl Hash, compute: impl FnOnce() -> T) -> Arc<T> {
     get_or_try_compute(input, || Some(compute())).expect("the computation has a result")
@@ -73,14 +69,14 @@ pub fn get_or_try_compute<T: Memoized>(input: &impl Hash, compute: impl FnOnce()
     let key = compute_key::<T>(input);
     loop {
         match CACHE.get_value_or_guard(&key, Some(CANCELLATION_POLL_INTERVAL)) {
-            GuardResult::Value((value, _, generation)) => {
-                generation.store(GENERATION.load(Relaxed), Relaxed);
+            GuardResult::Value((value, _, last_use)) => {
+                last_use.store(COMPILED_BYTES.load(Relaxed), Relaxed);
                 return Some(value.downcast().expect("the key includes the type"));
             }
             GuardResult::Guard(guard) => {
                 let value = Arc::new(compute()?);
                 // This fails only if the cache was cleared meanwhile.
-                guard.insert((value.clone(), value.count_bytes(), Arc::new(GENERATION.load(Relaxed).into()))).ok();
+                guard.insert((value.clone(), value.count_bytes(), Arc::new(COMPILED_BYTES.load(Relaxed).into()))).ok();
                 return Some(value);
             }
             GuardResult::Timeout => poll_cancellation(),
@@ -89,10 +85,10 @@ pub fn get_or_try_compute<T: Memoized>(input: &impl Hash, compute: impl FnOnce()
 }
 
 /// Counts a compilation, and evicts the large entries that the last ones have not used.
-pub(crate) fn end_generation() {
-    let current = GENERATION.fetch_add(1, Relaxed);
-    CACHE.retain(|_, (_, byte_count, generation)| {
-        *byte_count < LARGE_ENTRY_BYTES || generation.load(Relaxed) + MAX_IDLE_GENERATIONS > current
+pub(crate) fn count_compilation(byte_count: usize) {
+    let total = COMPILED_BYTES.fetch_add(byte_count as u64, Relaxed);
+    CACHE.retain(|_, (_, byte_count, last_use)| {
+        *byte_count < LARGE_ENTRY_BYTES || last_use.load(Relaxed) + MAX_IDLE_RATIO * *byte_count as u64 > total
     });
 }
 
@@ -104,4 +100,5 @@ pub fn is_cached<T: Memoized>(input: &impl Hash) -> bool {
 /// Evicts every entry, so that a test or a benchmark can start cold.
 pub fn clear_cache() {
     CACHE.retain(|_, _| false);
+    clear_values();
 }

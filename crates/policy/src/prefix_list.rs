@@ -4,10 +4,11 @@ use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use compact_str::CompactString;
 use ipnet::IpNet;
 use itertools::{EitherOrBoth, Itertools};
 
-use crate::ir::Shared;
+use crate::ir::compute_fingerprint;
 use crate::{PrefixListId, Value, poll_cancellation};
 
 /// The prefixes within `prefix` whose length is in `min_length..=max_length`.
@@ -50,11 +51,28 @@ pub type ListKey = u64;
 
 /// A set of prefixes. That of a *VRP table* is the set that its entries cover, and each entry also authorizes an origin
 /// AS. Cloning, hashing and comparing take constant time, and the last two ignore the name.
-#[derive(Clone, Debug, Eq)]
+#[derive(Clone, Debug)]
 pub struct PrefixList {
+    key: ListKey,
+    /// Unlike `key`, this is the same in every process.
+    pub(crate) first_address_bits: u64,
+    content: Arc<NamedEntries>,
+}
+
+/// The content of a [`PrefixList`].
+#[derive(Debug)]
+pub struct NamedEntries {
     /// The name of its `let`, or an abbreviation of its source text.
-    pub name: Arc<str>,
-    entries: Shared<Entries>,
+    pub name: CompactString,
+    entries: Arc<Entries>,
+}
+
+impl std::ops::Deref for PrefixList {
+    type Target = NamedEntries;
+
+    fn deref(&self) -> &NamedEntries {
+        &self.content
+    }
 }
 
 #[derive(Debug, Hash)]
@@ -75,46 +93,104 @@ struct Authorization {
 
 impl PartialEq for PrefixList {
     fn eq(&self, other: &Self) -> bool {
-        self.entries == other.entries
+        self.key == other.key
     }
 }
 
+impl Eq for PrefixList {}
+
 impl Hash for PrefixList {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.entries.hash(state);
+        self.key.hash(state);
     }
+}
+
+/// An entry of a VRP table.
+type Vrp = (PrefixRange, Authorization);
+
+fn compare_vrps(left: &Vrp, right: &Vrp) -> Ordering {
+    left.0.compare(&right.0).then(left.1.cmp(&right.1))
+}
+
+fn sort_vrps(vrps: impl IntoIterator<Item = (u32, PrefixRange)>) -> Vec<Vrp> {
+    let create_entry = |(asn, range): (u32, PrefixRange)| {
+        let covered = PrefixRange { max_length: range.prefix.max_prefix_len(), ..range };
+        (covered, Authorization { asn, max_length: range.max_length })
+    };
+    sort_by_prefix(vrps.into_iter().map(create_entry).collect(), |(range, _)| range, compare_vrps)
+}
+
+/// Sorts by `compare`, which must order the ranges first. Sorting words that hold the leading bits of the address and an index
+/// is several times faster than sorting the entries.
+fn sort_by_prefix<T: Copy>(
+    entries: Vec<T>,
+    get_range: impl Fn(&T) -> &PrefixRange,
+    compare: impl Fn(&T, &T) -> Ordering,
+) -> Vec<T> {
+    if entries.is_sorted_by(|left, right| compare(left, right).is_le()) {
+        return entries;
+    }
+    let index_mask = entries.len().next_power_of_two() as u64 - 1;
+    let create_key = |(entry, index): (&T, u64)| {
+        let (family, address) = split_prefix(&get_range(entry).prefix);
+        ((family as u64) << 63 | (address >> 65) as u64) & !index_mask | index
+    };
+    let mut keys = entries.iter().zip(0..).map(create_key).collect_vec();
+    poll_cancellation();
+    keys.sort_unstable();
+    poll_cancellation();
+    let (mut sorted, mut start) = (keys.iter().map(|key| entries[(key & index_mask) as usize]).collect_vec(), 0);
+    for group in keys.chunk_by(|left, right| left ^ right <= index_mask) {
+        sorted[start..start + group.len()].sort_unstable_by(&compare);
+        start += group.len();
+    }
+    poll_cancellation();
+    sorted
 }
 
 impl PrefixList {
     /// The union of `ranges`, whose prefixes must have no host bits set.
-    pub fn new(name: String, mut ranges: Vec<PrefixRange>) -> Self {
-        ranges.sort_unstable_by(PrefixRange::compare);
-        ranges.dedup();
+    pub fn new(name: String, ranges: Vec<PrefixRange>) -> Self {
+        let mut ranges = sort_by_prefix(ranges, |range| range, PrefixRange::compare);
+        ranges.dedup_by(|left, right| left.compare(right).is_eq());
         Self::from_sorted(name, ranges, Vec::new())
     }
 
     /// The VRP table in which each AS of `vrps` may originate the prefixes of its range.
     pub fn from_vrps(name: String, vrps: impl IntoIterator<Item = (u32, PrefixRange)>) -> Self {
-        let create_entry = |(asn, range): (u32, PrefixRange)| {
-            let covered = PrefixRange { max_length: range.prefix.max_prefix_len(), ..range };
-            (covered, Authorization { asn, max_length: range.max_length })
-        };
-        let get_leading_bits = |range: &PrefixRange| {
-            let (family, address) = split_prefix(&range.prefix);
-            (family as u64) << 31 | (address >> 97) as u64
-        };
-        // Sorting words that hold the leading bits and an index first is several times faster than sorting the entries.
-        let vrps = vrps.into_iter().collect_vec();
-        let keys =
-            vrps.iter().zip(0..).map(|((_, range), index)| get_leading_bits(range) << 32 | index).sorted_unstable();
-        let mut entries = keys.map(|key| create_entry(vrps[key as u32 as usize])).collect_vec();
-        poll_cancellation();
-        for group in entries.chunk_by_mut(|left, right| get_leading_bits(&left.0) == get_leading_bits(&right.0)) {
-            group.sort_unstable_by(|left, right| left.0.compare(&right.0).then(left.1.cmp(&right.1)));
-        }
-        entries.dedup();
+        let mut entries = sort_vrps(vrps);
+        entries.dedup_by(|left, right| compare_vrps(left, right).is_eq());
         let (ranges, authorizations) = entries.into_iter().unzip();
         Self::from_sorted(name, ranges, authorizations)
+    }
+
+    /// This VRP table without `removed` and with `added`. Fails if it would lack a removed entry or have an added one twice.
+    pub(crate) fn replace_vrps(&self, [removed, added]: [Vec<(u32, PrefixRange)>; 2]) -> Option<Self> {
+        let (old, capacity) = (&*self.entries, self.ranges().len() + added.len().saturating_sub(removed.len()));
+        let (mut ranges, mut authorizations, mut start) =
+            (Vec::with_capacity(capacity), Vec::with_capacity(capacity), 0);
+        let changes = sort_vrps(removed).into_iter().merge_join_by(sort_vrps(added), compare_vrps);
+        for change in changes.filter(|change| !change.is_both()) {
+            let (is_removed, vrp) = (change.is_left(), change.into_left());
+            let first = start + old.ranges[start..].partition_point(|range| range.compare(&vrp.0).is_lt());
+            let count = old.ranges[first..].partition_point(|range| *range == vrp.0);
+            let position = old.authorizations[first..first + count].binary_search(&vrp.1);
+            let end = first + position.unwrap_or_else(|index| index);
+            ranges.extend_from_slice(&old.ranges[start..end]);
+            authorizations.extend_from_slice(&old.authorizations[start..end]);
+            let is_repeated = ranges.last().zip(authorizations.last()) == Some((&vrp.0, &vrp.1));
+            (position.is_ok() == is_removed && !is_repeated).then_some(())?;
+            ranges.extend((!is_removed).then_some(vrp.0));
+            authorizations.extend((!is_removed).then_some(vrp.1));
+            start = end + usize::from(is_removed);
+        }
+        ranges.extend_from_slice(&old.ranges[start..]);
+        authorizations.extend_from_slice(&old.authorizations[start..]);
+        Some(Self::from_sorted(self.name.to_string(), ranges, authorizations))
+    }
+
+    pub(crate) fn with_name(&self, name: &str) -> Self {
+        Self { content: NamedEntries { name: name.into(), entries: self.entries.clone() }.into(), ..*self }
     }
 
     fn from_sorted(name: String, ranges: Vec<PrefixRange>, authorizations: Vec<Authorization>) -> Self {
@@ -123,12 +199,18 @@ impl PrefixList {
             is_used[split_prefix(&range.prefix).0][usize::from(range.prefix.prefix_len())] = true;
         }
         let block_lengths = is_used.map(|is_used| (0..=128).filter(|&length| is_used[usize::from(length)]).collect());
-        Self { name: name.into(), entries: Shared::new(Entries { ranges, authorizations, block_lengths }) }
+        let first_address_bits = ranges.first().map_or(0, |range| (split_prefix(&range.prefix).1 >> 64) as u64);
+        let entries = Arc::new(Entries { ranges, authorizations, block_lengths });
+        Self {
+            key: compute_fingerprint(&entries) as ListKey,
+            first_address_bits,
+            content: NamedEntries { name: name.as_str().into(), entries }.into(),
+        }
     }
 
     #[inline]
     pub fn key(&self) -> ListKey {
-        self.entries.fingerprint() as ListKey
+        self.key
     }
 
     /// The ranges, sorted. They are distinct unless this is a VRP table.

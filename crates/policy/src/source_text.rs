@@ -95,7 +95,7 @@ impl SourceText {
     }
 
     /// Yields the index of each chunk that overlaps `range`, with the range within it.
-    fn list_overlaps(&self, range: Range<usize>) -> impl DoubleEndedIterator<Item = (usize, Range<usize>)> {
+    pub(crate) fn list_overlaps(&self, range: Range<usize>) -> impl DoubleEndedIterator<Item = (usize, Range<usize>)> {
         let ends = &self.load_chunks().ends;
         let first = ends.partition_point(|&end| end <= range.start);
         let last = if range.is_empty() { first } else { ends.partition_point(|&end| end < range.end) + 1 };

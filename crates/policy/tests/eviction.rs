@@ -13,13 +13,14 @@ impl Memoized for ByteCount {
 
 #[test]
 fn compilations_evict_only_large_unused_entries() {
-    let entries = [("used", 1 << 20), ("unused", 1 << 20), ("small", 1)];
+    let entries = [("used", 1 << 16), ("unused", 1 << 16), ("small", 1), ("much larger than the policy", 1 << 24)];
     let use_entry = |(key, byte_count): (&str, usize)| drop(get_or_compute(&key, || ByteCount(byte_count)));
     entries.into_iter().for_each(use_entry);
     for max in 1..=5 {
         use_entry(entries[0]);
-        let text = format!("policy hops = distance(max = {max}) {{ originate 0 extend add 1 }}");
+        let steps = "add 1, ".repeat(2000);
+        let text = format!("policy hops = distance(max = {max}) {{ originate 0 extend do {{ {steps} }} }}");
         compile(&Sources::from_text("hops.mr", text)).unwrap();
     }
-    assert_eq!(entries.map(|(key, _)| is_cached::<ByteCount>(&key)), [true, false, true]);
+    assert_eq!(entries.map(|(key, _)| is_cached::<ByteCount>(&key)), [true, false, true, true]);
 }

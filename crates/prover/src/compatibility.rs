@@ -96,7 +96,7 @@ impl Version<'_> {
         if invariant.is_empty() && derive_effect(program, algebra) == Effect::Worsens {
             return true;
         }
-        let mut program = program.clone();
+        let mut program = program.as_ref().clone();
         let invariant = invariant.translate_symbols(&owner.program, &mut program);
         for component in &mut program.components {
             if let ComponentKind::Tags { members, .. } | ComponentKind::Sequence { members, .. } = &mut component.kind {

@@ -3,6 +3,7 @@
 mod case;
 mod edit_sequence;
 mod events;
+mod long_lists;
 mod network;
 mod oracle;
 mod policy;
@@ -12,6 +13,7 @@ mod seeds;
 pub use case::{RandomCase, list_pairs};
 pub use edit_sequence::EditSequence;
 pub use events::generate_event;
+pub use long_lists::LongLists;
 pub use network::{NetworkShape, generate_network};
 pub use oracle::{Oracle, OracleRoute};
 pub use policy::{Safety, Scale, compile_policy, generate_policy};

@@ -17,7 +17,7 @@ impl Intent {
     /// Checks a whole events file, which may take seconds.
     pub(crate) fn validate_events(&self, state: &State, script: &EventScript) -> ApiResult<()> {
         let policies = compile_policies(state)?;
-        let programs = policies.iter().map(|policy| &policy.program).collect_vec();
+        let programs = policies.iter().map(|policy| &*policy.program).collect_vec();
         // A cancelled proof ends the validation with an error that no client reads.
         script.validate(&self.network, &programs, is_accepted).map_err(ApiError::bad_input)?;
         policies

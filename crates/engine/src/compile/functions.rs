@@ -1,6 +1,7 @@
 //! The core IR of each arc.
 
-use super::usage::Usage;
+use super::members::MIN_REDUNDANT_COUNT;
+use super::usage::{CountedUsage, Usage};
 use crate::IndexSet;
 use crate::model::{BoundPolicy, Change};
 use crate::translation::Translation;
@@ -16,7 +17,8 @@ pub(crate) struct PartTable {
     pub(crate) statements: IndexSet<Shared<Statement>>,
     /// The index of the statement of each arc.
     pub(crate) ids: Vec<u32>,
-    pub(crate) usage: Usage,
+    pub(crate) usage: Arc<Usage>,
+    counted_usage: CountedUsage,
 }
 
 /// Models share the tables that a change leaves the same.
@@ -49,6 +51,16 @@ impl Functions {
             parts: (0..=register_count).into_par_iter().map(build_part).collect(),
             origin_ranges: (0..register_count).into_par_iter().map(build_range).collect(),
         }
+    }
+
+    /// Whether both are known to have the same [`super::Layout`], for the same registers and arcs.
+    pub(crate) fn has_same_usage(&self, old: &Self) -> bool {
+        let has_same_part = |(new, old): (&Arc<PartTable>, _)| {
+            Arc::ptr_eq(new, old)
+                || (Arc::ptr_eq(&new.usage, &old.usage) && new.usage.excluded.len() < MIN_REDUNDANT_COUNT)
+        };
+        self.parts.iter().zip(&old.parts).all(has_same_part)
+            && self.origin_ranges.iter().zip(&old.origin_ranges).all(|(new, old)| Arc::ptr_eq(new, old))
     }
 
     /// Returns the index and the old and new table of each part in which the statement of some arc may differ.
@@ -102,7 +114,7 @@ impl PartTable {
         if let Some(old) = old.filter(|old| old.ids == ids) {
             return old.clone();
         }
-        let mut new_ids = vec![None; ids.iter().max().map_or(0, |&id| id as usize + 1)];
+        let mut new_ids = vec![None; ids.iter().fold(old_count, |count, id| count.max(id + 1)) as usize];
         let mut statements = IndexSet::with_capacity_and_hasher(old_count as usize, Default::default());
         for id in &mut ids {
             *id = *new_ids[*id as usize].get_or_insert_with(|| {
@@ -111,6 +123,17 @@ impl PartTable {
                     as u32
             });
         }
-        Arc::new(Self { usage: Usage::new(&statements), statements, ids })
+        let (kept_ids, added_ids) = new_ids.split_at(old_count as usize);
+        let removed = kept_ids.iter().positions(Option::is_none).collect_vec();
+        let counted_usage = match old.filter(|_| 2 * removed.len() < kept_ids.len()) {
+            Some(old) => {
+                let added = added_ids.iter().flatten().map(|&id| (&statements[id as usize], 1));
+                old.counted_usage
+                    .clone()
+                    .apply_changes(added.chain(removed.iter().map(|&id| (&old.statements[id], -1))))
+            }
+            None => CountedUsage::default().apply_changes(statements.iter().map(|statement| (statement, 1))),
+        };
+        Arc::new(Self { usage: counted_usage.usage.clone(), counted_usage, statements, ids })
     }
 }

@@ -8,7 +8,7 @@ use metaroute_policy::ComponentId;
 use metaroute_policy::ir::{Member, Statement, Update};
 
 /// With fewer excluded members than this, all are tracked. That takes at most one word.
-const MIN_REDUNDANT_COUNT: usize = 64;
+pub(super) const MIN_REDUNDANT_COUNT: usize = 64;
 
 pub(super) struct Members {
     /// Those that can occur and that can affect a rank or a condition. Sorted.

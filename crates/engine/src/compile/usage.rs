@@ -1,8 +1,11 @@
 //! What the statements of one part do, as far as the layout depends on it.
 
 use foldhash::{HashMap, HashSet};
-use metaroute_policy::ir::{Member, OriginAs, Predicate, Rank, RuleList, Shared, Statement, Update};
+use metaroute_policy::ir::{Fingerprint, Member, OriginAs, Predicate, Rank, RuleList, Shared, Statement, Update};
 use metaroute_policy::{ComponentId, poll_cancellation};
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
+use std::sync::Arc;
 
 #[derive(Default)]
 pub(crate) struct Usage {
@@ -24,24 +27,42 @@ pub(crate) struct Usage {
     pub(super) computes_ranks: bool,
 }
 
-#[derive(Default)]
-struct Visitor<'a> {
-    usage: Usage,
-    lists: HashSet<&'a RuleList>,
-    junctions: HashSet<&'a Shared<Vec<Predicate>>>,
+/// One thing that a statement adds to a [`Usage`].
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Use {
+    Test(ComponentId, Option<Member>),
+    Assign(Option<Rank>, Vec<Member>),
+    Insert(Member, u64),
+    Remove(Member, u64),
+    Exclude(Member),
+    Bound { rank: Rank, is_lower: bool },
+    ComputeRank { can_overflow: bool },
+}
+
+/// The [`Usage`] of some statements, with the reference counts that let an edit visit only those that it adds or removes.
+#[derive(Clone, Default)]
+pub(super) struct CountedUsage {
+    pub(super) usage: Arc<Usage>,
+    use_counts: HashMap<Use, u32>,
+    /// For each list of rules or operands. Its content is counted once.
+    list_counts: HashMap<Fingerprint, u32>,
+    is_outdated: bool,
+}
+
+/// Adds 1 or -1 to the count of `key`. Returns whether the count was or has become 0.
+fn update_count<K: Eq + Hash>(counts: &mut HashMap<K, u32>, key: K, change: i32) -> bool {
+    match counts.entry(key) {
+        Entry::Occupied(mut entry) if (*entry.get(), change) != (1, -1) => {
+            *entry.get_mut() = entry.get().strict_add_signed(change);
+            return false;
+        }
+        Entry::Occupied(entry) => _ = entry.remove(),
+        Entry::Vacant(entry) => _ = entry.insert(0u32.strict_add_signed(change)),
+    }
+    true
 }
 
 impl Usage {
-    pub(super) fn new<'a>(statements: impl IntoIterator<Item = &'a Shared<Statement>>) -> Self {
-        let mut visitor = Visitor::default();
-        for statement in statements {
-            poll_cancellation();
-            visitor.visit_statement(statement);
-        }
-        let assigned = visitor.usage.assignments.iter().flat_map(|(_, members)| members).cloned().collect();
-        Self { assigned, ..visitor.usage }
-    }
-
     /// Whether a statement can add `member` to a set, or if not `is_member`, take it out of one.
     pub(crate) fn can_set_membership(&self, member: &Member, is_member: bool) -> bool {
         match is_member {
@@ -55,52 +76,93 @@ impl Usage {
         !self.computes_ranks && self.bounds.is_empty() && self.assignments.is_empty()
     }
 
-    fn add_update(&mut self, update: &Update) {
-        self.computes_ranks |= !matches!(update, Update::AtLeast(_) | Update::AtMost(_));
-        self.has_lower_bound |= matches!(update, Update::AtLeast(_));
-        match update {
-            Update::AtLeast(rank) | Update::AtMost(rank) => _ = self.bounds.insert(*rank),
-            Update::Add { saturates, .. } => self.has_addition |= !saturates,
-            Update::Insert { member, cost } => _ = self.inserted.insert(member.clone(), *cost),
-            Update::Remove { member, cost } => _ = self.removed.insert(member.clone(), *cost),
-            Update::Exclude(member) => _ = self.excluded.insert(member.clone()),
-            Update::Map(_) | Update::Scale { .. } => {}
+    fn add_use(&mut self, used: Use) {
+        self.computes_ranks |= !matches!(used, Use::Test(..) | Use::Assign(..) | Use::Bound { .. });
+        match used {
+            Use::Test(register, member) => _ = self.tested.insert((register, member)),
+            Use::Assign(rank, members) => {
+                self.assigned.extend(members.iter().cloned());
+                self.assignments.insert((rank, members));
+            }
+            Use::Insert(member, cost) => _ = self.inserted.insert(member, cost),
+            Use::Remove(member, cost) => _ = self.removed.insert(member, cost),
+            Use::Exclude(member) => _ = self.excluded.insert(member),
+            Use::Bound { rank, is_lower } => {
+                self.bounds.insert(rank);
+                self.has_lower_bound |= is_lower;
+            }
+            Use::ComputeRank { can_overflow } => self.has_addition |= can_overflow,
         }
     }
 }
 
-impl<'a> Visitor<'a> {
-    fn visit_statement(&mut self, statement: &'a Statement) {
+impl CountedUsage {
+    /// Each statement has the change 1 if it is added, and -1 if it is removed. Additions should come first.
+    pub(super) fn apply_changes<'a>(mut self, changes: impl IntoIterator<Item = (&'a Shared<Statement>, i32)>) -> Self {
+        for (statement, change) in changes {
+            poll_cancellation();
+            self.count_statement(statement, change);
+        }
+        if std::mem::take(&mut self.is_outdated) {
+            let mut usage = Usage::default();
+            self.use_counts.keys().for_each(|used| usage.add_use(used.clone()));
+            self.usage = usage.into();
+        }
+        self
+    }
+
+    fn count_use(&mut self, used: Use, change: i32) {
+        self.is_outdated |= update_count(&mut self.use_counts, used, change);
+    }
+
+    fn count_statement(&mut self, statement: &Statement, change: i32) {
         match statement {
-            Statement::Sequence(statements) => statements.iter().for_each(|statement| self.visit_statement(statement)),
-            Statement::FirstMatch { lists, otherwise } => {
-                self.visit_lists(lists);
-                self.visit_statement(otherwise);
+            Statement::Sequence(statements) => {
+                statements.iter().for_each(|statement| self.count_statement(statement, change))
             }
-            Statement::EveryMatch { lists } => self.visit_lists(lists),
+            Statement::FirstMatch { lists, otherwise } => {
+                self.count_lists(lists, change);
+                self.count_statement(otherwise, change);
+            }
+            Statement::EveryMatch { lists } => self.count_lists(lists, change),
             Statement::Prohibit => {}
-            Statement::Assign { rank, members } => _ = self.usage.assignments.insert((*rank, members.clone())),
-            Statement::Update(update) => self.usage.add_update(update),
+            Statement::Assign { rank, members } => self.count_use(Use::Assign(*rank, members.clone()), change),
+            Statement::Update(update) => {
+                let used = match *update {
+                    Update::AtLeast(rank) => Use::Bound { rank, is_lower: true },
+                    Update::AtMost(rank) => Use::Bound { rank, is_lower: false },
+                    Update::Add { saturates, .. } => Use::ComputeRank { can_overflow: !saturates },
+                    Update::Map(_) | Update::Scale { .. } => Use::ComputeRank { can_overflow: false },
+                    Update::Insert { ref member, cost } => Use::Insert(member.clone(), cost),
+                    Update::Remove { ref member, cost } => Use::Remove(member.clone(), cost),
+                    Update::Exclude(ref member) => Use::Exclude(member.clone()),
+                };
+                self.count_use(used, change);
+            }
         }
     }
 
-    fn visit_predicate(&mut self, predicate: &'a Predicate) {
+    fn count_predicate(&mut self, predicate: &Predicate, change: i32) {
         match predicate {
-            Predicate::Not(operand) => self.visit_predicate(operand),
-            Predicate::All(operands) | Predicate::Any(operands) if self.junctions.insert(operands) => {
-                operands.iter().for_each(|operand| self.visit_predicate(operand))
+            Predicate::Not(operand) => self.count_predicate(operand, change),
+            Predicate::All(operands) | Predicate::Any(operands)
+                if update_count(&mut self.list_counts, operands.fingerprint(), change) =>
+            {
+                operands.iter().for_each(|operand| self.count_predicate(operand, change))
             }
-            Predicate::Has { register, member } => _ = self.usage.tested.insert((*register, Some(member.clone()))),
-            Predicate::Authorizes(_, OriginAs::Member(register)) => _ = self.usage.tested.insert((*register, None)),
+            Predicate::Has { register, member } => self.count_use(Use::Test(*register, Some(member.clone())), change),
+            Predicate::Authorizes(_, OriginAs::Member(register)) => self.count_use(Use::Test(*register, None), change),
             _ => {}
         }
     }
 
-    fn visit_lists(&mut self, lists: &'a [RuleList]) {
+    fn count_lists(&mut self, lists: &[RuleList], change: i32) {
         for list in lists {
-            for rule in if self.lists.insert(list) { list.as_slice() } else { &[] } {
-                self.visit_predicate(&rule.predicate);
-                self.visit_statement(&rule.statement);
+            for rule in
+                if update_count(&mut self.list_counts, list.fingerprint(), change) { list.as_slice() } else { &[] }
+            {
+                self.count_predicate(&rule.predicate, change);
+                self.count_statement(&rule.statement, change);
             }
         }
     }

@@ -6,6 +6,7 @@ use itertools::Itertools;
 use metaroute_engine::{Classes, Model, Progress, Simulation};
 use metaroute_network::{GeneratorOptions, Network, generate_network};
 use metaroute_policy::{Cancellation, Policy, Sources, compile};
+use metaroute_testing::{LongLists, create_rng, for_each_seed};
 
 use crate::{assert_stable_state, converge_simulation, derive_model, list_destinations};
 
@@ -123,6 +124,28 @@ fn edit_of_every_link_attempts_no_repair() {
     let base = converge_simulation(&compile_files(&format_filter("deny route.hops > 99"), &[]), &create_network());
     let (run_count, _) = measure_edit(&base, &compile_files(&format_filter("deny route.hops > 2"), &[]));
     assert_eq!(run_count, base.classes().len() as u64);
+}
+
+#[test]
+fn edits_of_lists_of_several_chunks_give_the_stable_state() {
+    let options = GeneratorOptions { destination_count: 6, ..GeneratorOptions::SMALL };
+    let network = generate_network(options).unwrap().files.parse().unwrap();
+    for_each_seed(8, |seed| {
+        let rng = &mut create_rng(seed);
+        let mut policy = LongLists::new(rng, &network, 2000);
+        let mut simulation = converge_simulation(&compile(&policy.to_sources()).unwrap().into(), &network);
+        for _ in 0..12 {
+            policy.apply_edit(rng);
+            let edited = compile(&policy.to_sources()).unwrap().into();
+            simulation = simulation.apply_model(
+                derive_model(&simulation, &edited, &network),
+                &list_destinations(&network),
+                &Progress::default(),
+            );
+            assert_eq!(simulation.totals().digest, converge_simulation(&edited, &network).totals().digest);
+        }
+        assert_stable_state(&simulation);
+    });
 }
 
 #[test]

@@ -164,7 +164,7 @@ impl<'a> Search<'a> {
     /// Returns prefixes that cover a prefix list on both sides.
     fn list_prefixes(&self, expression: &'a Expr) -> Option<Vec<IpNet>> {
         match &expression.kind {
-            ExprKind::Prefixes(entries) => Some(entries.iter().map(|entry| entry.range.prefix).collect()),
+            ExprKind::Prefixes(entries) => Some(entries.list_prefixes().collect()),
             ExprKind::Qualified(list, _) => self.list_prefixes(list),
             ExprKind::List(items) => self.concatenate_lists(items, Self::list_prefixes),
             ExprKind::Name(name) => {

@@ -5,7 +5,7 @@ use metaroute_policy::{Program, Sources};
 
 pub(crate) fn compile_declarations(declarations: &str) -> Program {
     let text = format!("{declarations} policy hops = distance(max = 9) {{ originate 0 extend add 1 }}");
-    metaroute_policy::compile(&Sources::from_text("test.mr", text)).unwrap().program
+    metaroute_policy::compile(&Sources::from_text("test.mr", text)).unwrap().program.as_ref().clone()
 }
 
 /// Returns a function from an origin profile to its cell in `column`, or to `-` if the cell is empty.

@@ -32,7 +32,7 @@ pub fn find_mixed_counterexample(policy: &Policy, base: &Policy, trial_count: u6
     // Each version must be able to carry the tags that only the other names.
     let programs = [(base, policy), (policy, base)].map(|(own, other)| {
         let symbols = own.program.symbols.iter().chain(&other.program.symbols).unique().cloned().collect();
-        Program { symbols, ..own.program.clone() }
+        Program { symbols, ..Program::clone(&own.program) }
     });
     let [base_candidates, candidates] =
         programs.each_ref().map(|program| Candidates::new(program, &WitnessValues::default()));

@@ -2,18 +2,36 @@
 
 use foldhash::HashMap;
 
+use super::allow_list::BareTests;
 use super::base::Signature;
+use super::trace::Relocate;
 use super::value::Absence;
 use super::{Checker, Phase, Term, ValueType, format_list};
 use crate::limits::MAX_INTEGER;
+use crate::renumbering::Renumbering;
+use crate::syntax::Items;
 use crate::syntax::ast::{Expr, ExprKind, Verb};
 use crate::{ABSENT, Action, Comparison, ComponentKind, Condition, Diagnostic, Operand, Operation};
+
+/// A branch of an `if`, with the tests in its condition.
+struct Branch(Condition, Action, BareTests);
+
+impl Relocate for Branch {
+    fn relocate(&self, renumbering: &impl Renumbering, has_symbols: bool) -> Self {
+        let tests = self.2.iter().map(|test| test.map_spans(renumbering)).collect();
+        Self(renumbering.map_condition(&self.0), renumbering.map_action(&self.1, has_symbols), tests)
+    }
+}
 
 impl<'a> Checker<'a> {
     /// Checks an action, or in `originate` a value, which is lowered to the action that sets it.
     pub(super) fn check_action(&mut self, term: Term<'a>, signature: &Signature) -> Option<Action> {
         let is_value = self.phase == Phase::Originate;
         let term = if is_value { self.expand_value(term, &signature.value_type)? } else { self.expand_term(term)? };
+        self.check_expanded(term, |checker| checker.check_expanded_action(term, signature))
+    }
+
+    fn check_expanded_action(&mut self, term: Term<'a>, signature: &Signature) -> Option<Action> {
         let operation = match term.kind() {
             ExprKind::If { branches, otherwise } => {
                 return self
@@ -23,7 +41,7 @@ impl<'a> Checker<'a> {
                 return self
                     .check_nested(1, term.span(), |checker| checker.check_match(term, subject, arms, signature));
             }
-            _ if is_value => self.check_origination(term, signature)?,
+            _ if self.phase == Phase::Originate => self.check_origination(term, signature)?,
             ExprKind::Do(steps) => {
                 return self.check_nested(1, term.span(), |checker| checker.check_steps(term, steps, signature));
             }
@@ -45,31 +63,33 @@ impl<'a> Checker<'a> {
     fn check_if(
         &mut self,
         term: Term<'a>,
-        branches: &'a [(Expr, Expr)],
+        branches: &'a Items<(Expr, Expr)>,
         otherwise: &'a Expr,
         signature: &Signature,
     ) -> Option<Action> {
-        let (mut bare_tests, mut narrowed) = (Vec::new(), Vec::new());
-        let branches = self.check_each(branches, |checker, (condition, then)| {
+        let present_count = self.present_operands.len();
+        let branches = self.check_items(term, branches, "if", |checker, term, (condition, then)| {
             let condition = checker.check_condition(term.with_expression(condition));
-            bare_tests.push(checker.allow_lists.take_pending());
+            let tests = checker.allow_lists.take_pending();
             let guard = condition.as_ref().unwrap_or(&Condition::Constant(true));
             let action = checker.check_guarded_action(guard, term.with_expression(then), signature);
-            narrowed.extend(checker.narrow_operands(guard, false));
-            condition.zip(action)
+            checker.narrow_operands(guard, false);
+            Some(Branch(condition?, action?, tests))
         });
         let otherwise = self.check_action(term.with_expression(otherwise), signature);
-        self.widen_operands(narrowed);
-        let (otherwise, branches) = (otherwise?, branches?);
-        let actions = branches.iter().map(|(_, action)| action);
-        self.allow_lists.finish_branches(bare_tests.into_iter().zip(actions), &otherwise, signature.span);
-        Some(Action::build_first_match(branches, otherwise))
+        self.present_operands.truncate(present_count);
+        let (otherwise, mut branches) = (otherwise?, branches?);
+        let tests = branches.iter_mut().map(|Branch(_, action, tests)| (std::mem::take(tests), &*action));
+        self.allow_lists.finish_branches(tests, &otherwise, self.component);
+        let branches = branches.into_iter().map(|Branch(condition, action, _)| (condition, action));
+        Some(Action::build_first_match(branches.collect(), otherwise))
     }
 
     fn check_guarded_action(&mut self, guard: &Condition, term: Term<'a>, signature: &Signature) -> Option<Action> {
-        let narrowed = self.narrow_operands(guard, true);
+        let present_count = self.present_operands.len();
+        self.narrow_operands(guard, true);
         let action = self.check_action(term, signature);
-        self.widen_operands(narrowed);
+        self.present_operands.truncate(present_count);
         action
     }
 
@@ -77,7 +97,7 @@ impl<'a> Checker<'a> {
         &mut self,
         term: Term<'a>,
         subject: &'a Expr,
-        arms: &'a [(Expr, Expr)],
+        arms: &'a Items<(Expr, Expr)>,
         signature: &Signature,
     ) -> Option<Action> {
         let subject = self.expand_term(term.with_expression(subject))?;
@@ -92,14 +112,15 @@ impl<'a> Checker<'a> {
                 signature,
             )
         };
-        let (arms, default) = self.check_table(term, arms, &value_type, self.is_optional(operand), check_arm)?;
+        let (arms, default) = self.check_table(term, arms, &value_type, Some(operand), check_arm)?;
         Some(Action::Match { operand, arms: arms.into(), default: default.map(Into::into) })
     }
 
-    fn check_steps(&mut self, term: Term<'a>, steps: &'a [Expr], signature: &Signature) -> Option<Action> {
+    fn check_steps(&mut self, term: Term<'a>, steps: &'a Items<Expr>, signature: &Signature) -> Option<Action> {
         self.require_action(term, "do", signature)?;
-        let mut steps =
-            self.check_each(steps, |checker, step| checker.check_action(term.with_expression(step), signature))?;
+        let mut steps = self.check_items(term, steps, "do", |checker, term, step| {
+            checker.check_action(term.with_expression(step), signature)
+        })?;
         Some(if steps.len() > 1 {
             Action::Steps(steps.into())
         } else {
@@ -107,15 +128,27 @@ impl<'a> Checker<'a> {
         })
     }
 
-    fn check_map(&mut self, term: Term<'a>, pairs: &'a [(Expr, Expr)], signature: &Signature) -> Option<Operation> {
+    fn check_map(
+        &mut self,
+        term: Term<'a>,
+        pairs: &'a Items<(Expr, Expr)>,
+        signature: &Signature,
+    ) -> Option<Operation> {
         self.require_action(term, "map", signature)?;
-        self.allow_lists.tested_components.insert(signature.span);
+        self.allow_lists.tested_components |= 1 << self.component?;
         let mut spans = HashMap::default();
-        let pairs = self.check_each(pairs, |checker, (key, result)| {
+        let segments =
+            pairs.segments().iter().map(|(offset, segment)| (term.enter_segment(*offset), &segment.content[..]));
+        let pairs = [(term, &*pairs.first)]
+            .into_iter()
+            .chain(segments)
+            .flat_map(|(term, pairs)| pairs.iter().map(move |pair| (term, pair)));
+        let pairs = self.check_each(pairs, |checker, (term, (key, result))| {
+            let span = term.locate_span(key.span);
             let [from, to] = [key, result]
                 .map(|value| checker.check_literal(term.with_expression(value), &signature.value_type, false));
-            match spans.insert(from?, key.span) {
-                Some(first) => checker.report_duplicate("pattern", key.span, first),
+            match spans.insert(from?, span) {
+                Some(first) => checker.report_duplicate("pattern", span, first),
                 None => from.zip(to),
             }
         });

@@ -3,11 +3,12 @@
 //! A bare prefix contains its more specific prefixes here, but only itself in the output of IRR tools and in router
 //! configurations. Where a match can only prohibit a route, the difference fails closed. Elsewhere it fails open.
 
-use foldhash::HashSet;
 use itertools::Itertools;
+use smallvec::SmallVec;
 
 use super::Checker;
-use crate::{Action, Diagnostic, Operation, Span};
+use crate::renumbering::Renumbering;
+use crate::{Action, ComponentId, Diagnostic, Operation, Span};
 
 /// An item of a prefix list that has bare prefixes and no `exact` or `orlonger`. The more severe variant sorts first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,15 +24,28 @@ pub(super) struct BareTest {
     is_negated: bool,
 }
 
-/// A component is identified by the span of its signature.
+impl BareTest {
+    pub(super) fn map_spans(&self, renumbering: &impl Renumbering) -> Self {
+        let item = match self.item {
+            BareItem::File(span) => BareItem::File(renumbering.map_span(span)),
+            BareItem::Literal(span) => BareItem::Literal(renumbering.map_span(span)),
+        };
+        Self { item, list_span: renumbering.map_span(self.list_span), ..*self }
+    }
+}
+
+pub(super) type BareTests = SmallVec<[BareTest; 1]>;
+
+const _: () = assert!(crate::limits::MAX_COMPONENT_COUNT <= u64::BITS as usize);
+
 #[derive(Default)]
 pub(super) struct AllowLists {
     /// The tests in the condition that is being checked.
-    pending: Vec<BareTest>,
+    pub pending: Vec<BareTest>,
     /// The tests that can admit a route: directly, or through the weight of the given component.
-    candidates: Vec<(BareTest, Option<Span>)>,
-    /// The components whose weight a condition or a `map` reads.
-    pub tested_components: HashSet<Span>,
+    pub candidates: Vec<(BareTest, Option<ComponentId>)>,
+    /// One bit for each component whose weight a condition or a `map` reads.
+    pub tested_components: u64,
 }
 
 impl AllowLists {
@@ -39,17 +53,13 @@ impl AllowLists {
         self.pending.push(BareTest { item, list_span, is_negated: false });
     }
 
-    pub(super) fn count_pending(&self) -> usize {
-        self.pending.len()
-    }
-
-    /// Applies a `not` to the tests recorded since [`Self::count_pending`] returned `start`.
+    /// Applies a `not` to the pending tests from the index `start`.
     pub(super) fn negate_pending(&mut self, start: usize) {
         self.pending[start..].iter_mut().for_each(|test| test.is_negated = !test.is_negated);
     }
 
-    pub(super) fn take_pending(&mut self) -> Vec<BareTest> {
-        std::mem::take(&mut self.pending)
+    pub(super) fn take_pending(&mut self) -> BareTests {
+        self.pending.drain(..).collect()
     }
 
     /// Ends the condition of a `deny`.
@@ -65,16 +75,16 @@ impl AllowLists {
     /// Ends an `if` of `component`. Each branch is the tests of its condition, and its action.
     pub(super) fn finish_branches<'a>(
         &mut self,
-        branches: impl DoubleEndedIterator<Item = (Vec<BareTest>, &'a Action)>,
+        branches: impl DoubleEndedIterator<Item = (BareTests, &'a Action)>,
         otherwise: &Action,
-        component: Span,
+        component: Option<ComponentId>,
     ) {
         let mut is_filter = can_prohibit(otherwise);
         for (tests, action) in branches.rev() {
             is_filter = is_filter || can_prohibit(action);
             let is_denial = matches!(action, Action::Apply(Operation::Prohibit, _));
             let admitting = tests.into_iter().filter(|test| test.is_negated || !is_denial);
-            self.candidates.extend(admitting.map(|test| (test, (!is_filter).then_some(component))));
+            self.candidates.extend(admitting.map(|test| (test, component.filter(|_| !is_filter))));
         }
     }
 }
@@ -89,7 +99,7 @@ impl Checker<'_> {
         let AllowLists { candidates, tested_components, .. } = std::mem::take(&mut self.allow_lists);
         let tests = candidates
             .into_iter()
-            .filter(|(_, component)| component.is_none_or(|component| tested_components.contains(&component)));
+            .filter(|(_, component)| component.is_none_or(|component| tested_components & 1 << component != 0));
         let (mut warning, mut literal_count) = (None, 0);
         let items = tests.map(|(test, _)| (test.item, test.list_span)).sorted_unstable();
         for (item, list_span) in items.dedup_by(|first, second| first.0 == second.0) {
@@ -99,7 +109,7 @@ impl Checker<'_> {
             };
             match item {
                 BareItem::File(span) => {
-                    self.submission_errors.push(add_use(describe_bare_file(span, self.files.get_text(span))))
+                    self.submission_errors.push(add_use(describe_bare_file(span, &self.files.get_text(span))))
                 }
                 BareItem::Literal(span) => {
                     warning.get_or_insert_with(|| add_use(describe_bare_literal(span)));

@@ -19,7 +19,7 @@ impl<'a> Checker<'a> {
     ) -> Option<SmallVec<[Option<Term<'a>>; 4]>> {
         let callee = &call.callee.text;
         let build_error = |span, message: String| {
-            Diagnostic::error(span, message)
+            Diagnostic::error(term.locate_span(span), message)
                 .with_note(format!("the signature is `{callee}({})`", parameters.join(", ")))
         };
         if let Some(excess) = call.positional.get(parameters.len()) {
@@ -34,7 +34,7 @@ impl<'a> Checker<'a> {
                     .report_in(term, build_error(name.span, format!("`{callee}` has no parameter `{}`", name.text)));
             };
             if let Some(first) = arguments[index].replace(term.with_expression(argument)) {
-                return self.report_duplicate("argument", name.span, first.span());
+                return self.report_duplicate("argument", term.locate_span(name.span), first.span());
             }
         }
         match arguments[..required_count].iter().position(Option::is_none) {
@@ -64,8 +64,10 @@ impl<'a> Checker<'a> {
         if call.block.is_none() {
             return Some(());
         }
-        let diagnostic =
-            Diagnostic::error(call.callee.span, format!("`{}` takes no `{{ ... }}` block", call.callee.text));
+        let diagnostic = Diagnostic::error(
+            term.locate_span(call.callee.span),
+            format!("`{}` takes no `{{ ... }}` block", call.callee.text),
+        );
         self.report_in(
             term,
             diagnostic.with_note("`originate` and `extend` follow a base algebra, and `deny` follows `filter(...)`"),

@@ -49,13 +49,13 @@ impl Signature {
     }
 
     pub(super) fn from_ranked_values(
-        span: Span,
+        term: Term,
         call: &Call,
         constructor: &'static Constructor,
         values: Vec<Value>,
     ) -> Self {
-        let value_type = Rc::new(ValueType::new(Domain::Enum(values.clone()), call.callee.span));
-        Self::new(span, constructor, ComponentKind::Ranked(values), value_type)
+        let value_type = Rc::new(ValueType::new(Domain::Enum(values.clone()), term.locate_span(call.callee.span)));
+        Self::new(term.span(), constructor, ComponentKind::Ranked(values), value_type)
     }
 }
 
@@ -68,12 +68,9 @@ impl<'a> Checker<'a> {
         constructor: &'static Constructor,
     ) -> Option<Signature> {
         match constructor.name {
-            "ranked" => Some(Signature::from_ranked_values(
-                term.span(),
-                call,
-                constructor,
-                self.check_enum_arguments(term, call)?,
-            )),
+            "ranked" => {
+                Some(Signature::from_ranked_values(term, call, constructor, self.check_enum_arguments(term, call)?))
+            }
             "tags" => {
                 let ([domain, rank], _) = self.bind_arguments(term, call, ["domain", "rank"], None)?;
                 let member_type = self.check_member_type(domain)?;
@@ -137,7 +134,7 @@ impl<'a> Checker<'a> {
             (_, Some("none")) => Some((Vec::new(), 0)),
             (ExprKind::Cost(rows), _) => {
                 let check_cost = |checker: &mut Self, cost, _| checker.check_integer(cost, "a cost", 0..=MAX_TAG_COST);
-                let (mut costs, default_cost) = self.check_table(rank, rows, member_type, false, check_cost)?;
+                let (mut costs, default_cost) = self.check_table(rank, rows, member_type, None, check_cost)?;
                 costs.sort_unstable();
                 Some((costs, default_cost.unwrap_or(0)))
             }

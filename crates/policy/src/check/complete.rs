@@ -38,22 +38,23 @@ impl<'a> Checker<'a> {
             }
             Body::Union(rules) => AlgebraKind::Union { selector: self.check_component(first, rules)? },
             Body::Filter(rules) => {
-                let denials = self.check_each(rules, |checker, (condition, span)| {
-                    let condition = checker.check_condition(outline.term.with_expression(condition));
+                let denials = self.check_items(outline.term, rules, "deny", |checker, term, (condition, span)| {
+                    let condition = checker.check_condition(term.with_expression(condition));
                     checker.allow_lists.finish_denial();
-                    Some(Denial { condition: condition?, span: *span })
+                    Some(Denial { condition: condition?, span: term.locate_span(*span) })
                 })?;
-                AlgebraKind::Filter { denials }
+                AlgebraKind::Filter { denials: denials.into() }
             }
         })
     }
 
     fn check_component(&mut self, id: ComponentId, rules: Rules<'a>) -> Option<Component> {
         let signature = self.signatures[id].clone();
-        self.phase = Phase::Originate;
+        (self.component, self.phase) = (Some(id), Phase::Originate);
         let originate = self.check_action(rules.originate, &signature);
         self.phase = Phase::Extend;
-        let extend = self.check_action(rules.extend, &signature)?;
+        let extend = self.check_action(rules.extend, &signature);
+        self.component = None;
         let kind = (*signature.kind).clone();
         Some(Component {
             name: signature.name?,
@@ -61,7 +62,7 @@ impl<'a> Checker<'a> {
             kind,
             absent: signature.absent,
             originate: originate?,
-            extend,
+            extend: extend?,
         })
     }
 }

@@ -45,17 +45,26 @@ fn swap_comparison(comparison: Comparison) -> Comparison {
 impl<'a> Checker<'a> {
     pub(super) fn check_condition(&mut self, term: Term<'a>) -> Option<Condition> {
         let term = self.expand_term(term)?;
-        let check_operand = |checker: &mut Self, operand| checker.check_condition(term.with_expression(operand));
+        self.check_expanded(term, |checker| checker.check_expanded_condition(term))
+    }
+
+    fn check_expanded_condition(&mut self, term: Term<'a>) -> Option<Condition> {
+        let check_operand =
+            |checker: &mut Self, term: Term<'a>, operand| checker.check_condition(term.with_expression(operand));
         self.check_nested(1, term.span(), |checker| match term.kind() {
             ExprKind::Name(name) if name == "true" || name == "false" => Some(Condition::Constant(name == "true")),
             ExprKind::Not(operand) => {
-                let start = checker.allow_lists.count_pending();
-                let operand = check_operand(checker, operand)?;
+                let start = checker.allow_lists.pending.len();
+                let operand = check_operand(checker, term, operand)?;
                 checker.allow_lists.negate_pending(start);
                 Some(operand.negate())
             }
-            ExprKind::And(operands) => checker.check_each(operands, check_operand).map(Condition::conjoin),
-            ExprKind::Or(operands) => checker.check_each(operands, check_operand).map(Condition::disjoin),
+            ExprKind::And(operands) => {
+                checker.check_items(term, operands, "operand", check_operand).map(Condition::conjoin)
+            }
+            ExprKind::Or(operands) => {
+                checker.check_items(term, operands, "operand", check_operand).map(Condition::disjoin)
+            }
             ExprKind::Compare(left, comparison, right) => {
                 checker.check_comparison(term, term.with_expression(left), *comparison, term.with_expression(right))
             }
@@ -185,18 +194,18 @@ impl<'a> Checker<'a> {
     /// Resolves `route.NAME`, where `NAME` is a `let`, or a parameter whose argument is the name of one.
     fn resolve_component(&mut self, term: Term<'a>, field: &'a Name) -> Option<ComponentId> {
         self.require_phase(term, Phase::Extend)?;
-        let (mut name, mut span, mut frame) = (field.text.as_str(), field.span, term.frame);
+        let (mut name, mut span, mut frame) = (field.text.as_str(), term.locate_span(field.span), term.frame);
         while let Some(argument) = self.find_argument(frame, name, span) {
             self.charge_size(1, span)?;
             name = argument.as_name().or_else(|| self.report_mismatch(argument, "the name of a component", &[]))?;
             (span, frame) = (argument.span(), argument.frame);
         }
-        if let Some(definition) = self.definitions.get(name) {
-            self.record_reference(span, definition);
+        if let Some(id) = self.definitions.get_index_of(name) {
+            self.record_reference(span, id);
         }
         let diagnostic = match self.bindings.get(name).map(|binding| binding.state) {
             Some(BindingState::Component(component)) => {
-                self.allow_lists.tested_components.insert(self.signatures[component].span);
+                self.allow_lists.tested_components |= 1 << component;
                 return Some(component);
             }
             Some(BindingState::Product) => Diagnostic::error(span, format!("`{name}` has several components"))

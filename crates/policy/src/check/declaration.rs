@@ -1,14 +1,16 @@
 //! Collects the definitions, attributes and policy of all files into one namespace.
 
 use std::rc::Rc;
-use std::sync::Arc;
 
 use itertools::Itertools;
 
 use super::outline::list_constructors;
-use super::{Checker, Phase, Term, ValueType, suggest_name};
+use super::trace::Event;
+use super::{Checker, Declared, Origin, Phase, Term, ValueType, suggest_name};
+use crate::compile::ModuleFile;
+use crate::ir::compute_fingerprint;
 use crate::load::FileKind;
-use crate::syntax::ast::{AttributeDeclaration, Definition, Module, Name, Verb};
+use crate::syntax::ast::{AttributeDeclaration, Definition, Name, Verb};
 use crate::{Attribute, AttributeId, Diagnostic, Domain, Operand, Reference, Scope, Span};
 
 /// Whether `name(...)` has a built-in meaning. A `let` without parameters may still have such a name.
@@ -18,57 +20,83 @@ pub(super) fn is_builtin(name: &str) -> bool {
 
 impl<'a> Checker<'a> {
     /// Declares everything in `modules`, and returns the root's policy.
-    pub(super) fn declare_modules(&mut self, modules: &'a [Arc<Module>]) -> Option<&'a Definition> {
-        for (path, span) in &modules[0].imports {
-            if self.references.is_some()
-                && let Ok((file, _)) = self.files.find_dependency(*span, path, FileKind::Module)
-            {
-                self.record_file_reference(*span, file);
+    pub(super) fn declare_modules(&mut self, modules: &'a [ModuleFile]) -> Option<Declared<'a>> {
+        // Imported files come first, so that a conflict is reported in the file that imports.
+        let parts = modules.iter().rev().flat_map(ModuleFile::list_parts).collect_vec();
+        self.definitions.reserve(parts.iter().map(|(_, part)| part.definitions.len()).sum());
+        for &(origin, part) in &parts {
+            crate::poll_cancellation();
+            part.definitions
+                .iter()
+                .for_each(|syntax| _ = self.declare_definition(self.locate_definition(syntax, origin)));
+        }
+        for &(origin, part) in &parts {
+            part.attributes.iter().for_each(|attribute| _ = self.declare_attribute(attribute, origin));
+        }
+        self.declared_attribute_count = self.program.attributes.len();
+        if self.references.is_some() {
+            self.record_declarations(&modules[0]);
+        }
+        let mut policy = None::<Declared>;
+        for (origin, syntax) in
+            parts.iter().flat_map(|&(origin, part)| part.policies.iter().map(move |syntax| (origin, syntax)))
+        {
+            let span = origin.locate_span(syntax.name.span);
+            if origin.file != modules[0].0 {
+                let diagnostic = Diagnostic::error(span, "an imported file cannot declare a policy");
+                self.diagnostics.push(diagnostic.with_help("move the shared definitions to a file without `policy`"));
+            } else if let Some(first) = policy {
+                let diagnostic = Diagnostic::error(span, "a file declares exactly one policy");
+                self.diagnostics.push(diagnostic.with_related(first.get_name_span(), "first policy"));
+            } else {
+                policy = Some(self.locate_definition(syntax, origin));
             }
         }
-        self.definitions.reserve(modules.iter().map(|module| module.definitions.len()).sum());
-        // Imported files come first, so that a conflict is reported in the file that imports.
-        for definition in modules.iter().rev().flat_map(|module| &module.definitions) {
-            self.declare_definition(definition);
-        }
-        for attribute in modules.iter().rev().flat_map(|module| &module.attributes) {
-            self.declare_attribute(attribute);
-        }
-        for imported in modules[1..].iter().flat_map(|module| &module.policies) {
-            let diagnostic = Diagnostic::error(imported.name.span, "an imported file cannot declare a policy");
-            self.diagnostics.push(diagnostic.with_help("move the shared definitions to a file without `policy`"));
-        }
-        let (policy, others) = modules[0].policies.split_first()?;
-        for other in others {
-            let diagnostic = Diagnostic::error(other.name.span, "a file declares exactly one policy");
-            self.diagnostics.push(diagnostic.with_related(policy.name.span, "first policy"));
-        }
-        Some(policy)
+        policy
     }
 
-    fn declare_definition(&mut self, definition: &'a Definition) -> Option<()> {
-        let Definition { name, parameters, .. } = definition;
-        let first = self.definitions.entry(&name.text).or_insert(definition).name.span;
-        if first != name.span {
-            return self.report_duplicate("definition", name.span, first);
+    fn locate_definition(&self, syntax: &'a Definition, origin: Origin) -> Declared<'a> {
+        let fingerprint = compute_fingerprint(&(syntax.fingerprint, self.files.get_directory(origin.file)));
+        Declared { syntax, origin, span: origin.locate_span(syntax.span), fingerprint, is_used: false, is_small: false }
+    }
+
+    /// Records the imports of `root`, and the name of each of its definitions as a reference to itself.
+    fn record_declarations(&mut self, root: &'a ModuleFile) {
+        for (origin, part) in root.list_parts() {
+            for (path, span) in &part.imports {
+                if let Ok(file) = self.files.find_dependency(origin.locate_span(*span), path, FileKind::Module) {
+                    self.record_file_reference(origin.locate_span(*span), file);
+                }
+            }
+            for syntax in part.definitions.iter().chain(&part.policies) {
+                let definition = self.locate_definition(syntax, origin);
+                self.add_reference(definition.to_reference(definition.get_name_span()));
+            }
+        }
+    }
+
+    fn declare_definition(&mut self, definition: Declared<'a>) -> Option<()> {
+        let (Definition { name, parameters, .. }, span) = (definition.syntax, definition.get_name_span());
+        let first = self.definitions.entry(name.text.clone()).or_insert(definition).get_name_span();
+        if first != span {
+            return self.report_duplicate("definition", span, first);
         }
         if let Some((first, second)) =
             parameters.iter().tuple_combinations().find(|(first, second)| first.text == second.text)
         {
-            return self.report_duplicate("parameter", second.span, first.span);
+            let [first, second] = [first, second].map(|parameter| definition.origin.locate_span(parameter.span));
+            return self.report_duplicate("parameter", second, first);
         }
         if !parameters.is_empty() && is_builtin(&name.text) {
-            return self.report_error(Diagnostic::error(
-                name.span,
-                format!("`{}` is built in and cannot be redefined", name.text),
-            ));
+            return self
+                .report_error(Diagnostic::error(span, format!("`{}` is built in and cannot be redefined", name.text)));
         }
         Some(())
     }
 
-    fn declare_attribute(&mut self, declaration: &'a AttributeDeclaration) -> Option<()> {
+    fn declare_attribute(&mut self, declaration: &'a AttributeDeclaration, origin: Origin) -> Option<()> {
         let (name, is_optional) = (declaration.name.text.as_str(), declaration.is_optional);
-        let span = declaration.scope.span.join(declaration.domain.span);
+        let span = origin.locate_span(declaration.scope.span.join(declaration.domain.span));
         let scope = match declaration.scope.text.as_str() {
             "router" if name == "name" => {
                 return self.report_error(Diagnostic::error(span, "`router.name` is built in"));
@@ -78,13 +106,13 @@ impl<'a> Checker<'a> {
             "origin" => Scope::Origin,
             other => {
                 let message = format!("expected `link`, `router` or `origin`, found `{other}`");
-                let diagnostic = Diagnostic::error(declaration.scope.span, message);
+                let diagnostic = Diagnostic::error(origin.locate_span(declaration.scope.span), message);
                 return self.report_error(diagnostic.with_note("`neighbor` has the attributes of `router`"));
             }
         };
         let existing =
             self.attribute_types.entry((scope, name)).or_default().as_ref().and_then(|existing| existing.attribute);
-        let domain = self.check_domain(Term::new(&declaration.domain))?;
+        let domain = self.check_domain(Term::new(&declaration.domain, origin))?;
         match existing.map(|id| &self.program.attributes[id]) {
             None => self.add_attribute(scope, name, domain, is_optional, span),
             // Each library declares the attributes that it reads.
@@ -106,6 +134,14 @@ impl<'a> Checker<'a> {
         self.attribute_types.insert((scope, name), Some(Rc::new(value_type)));
         let name = name.to_owned();
         self.program.attributes.push(Attribute { scope, name, domain, is_optional, span, quoted_symbols: Vec::new() });
+    }
+
+    /// The first use declares the attribute.
+    pub(super) fn use_router_name(&mut self, span: Span) {
+        self.tracer.log_event(Event::RouterName(span));
+        if self.program.attributes.len() == self.declared_attribute_count {
+            self.add_attribute(Scope::Router, "name", Domain::Symbol { capacity: u32::MAX.into() }, false, span);
+        }
     }
 
     /// Resolves `link.NAME`, `router.NAME`, `neighbor.NAME` or `origin.NAME`.
@@ -131,13 +167,13 @@ impl<'a> Checker<'a> {
             }
             other => {
                 let message = format!("expected `link`, `router`, `neighbor`, `origin` or `route`, found `{other}`");
-                return self.report_in(term, Diagnostic::error(base.span, message));
+                return self.report_in(term, Diagnostic::error(term.locate_span(base.span), message));
             }
         };
         let key = (scope, name.text.as_str());
         let is_router_name = key == (Scope::Router, "name");
-        if is_router_name && !self.attribute_types.contains_key(&key) {
-            self.add_attribute(scope, "name", Domain::Symbol { capacity: u32::MAX.into() }, false, term.span());
+        if is_router_name {
+            self.use_router_name(term.span());
         }
         let Some(value_type) = self.attribute_types.get(&key) else {
             return self.report_undeclared(term, scope, &name.text);

@@ -46,15 +46,16 @@ impl ValueType {
 }
 
 impl<'a> Checker<'a> {
-    pub(super) fn intern_symbol(&mut self, text: &str) -> Value {
-        self.symbol_values.get(text).copied().unwrap_or_else(|| {
+    /// Returns the entry of [`Checker::symbol_values`].
+    pub(super) fn intern_symbol(&mut self, text: &str) -> &mut (Value, Option<AttributeId>) {
+        self.symbol_values.entry(text.into()).or_insert_with(|| {
             self.program.symbols.push(text.to_owned());
-            *self.symbol_values.entry(text.to_owned()).or_insert(self.program.symbols.len() as Value - 1)
+            (self.program.symbols.len() as Value - 1, None)
         })
     }
 
     pub(super) fn find_enum_value(&self, name: &str, value_type: &ValueType) -> Option<Value> {
-        self.symbol_values.get(name).copied().filter(|value| value_type.enum_values.contains(value))
+        self.symbol_values.get(name).map(|&(value, _)| value).filter(|value| value_type.enum_values.contains(value))
     }
 
     /// Checks `MIN..MAX`, `enum(...)` or `symbol(N)`.
@@ -105,7 +106,7 @@ impl<'a> Checker<'a> {
     pub(super) fn check_enum_arguments(&mut self, term: Term<'a>, call: &'a Call) -> Option<Vec<Value>> {
         if !call.named.is_empty() || !(1..=MAX_ENUM_SIZE).contains(&call.positional.len()) {
             let message = format!("`{}` takes 1 to {MAX_ENUM_SIZE} values and no named argument", call.callee.text);
-            return self.report_in(term, Diagnostic::error(call.callee.span, message));
+            return self.report_in(term, Diagnostic::error(term.locate_span(call.callee.span), message));
         }
         let names = self.check_each(&call.positional, |checker, argument| {
             let value = checker.expand_unless(term.with_expression(argument), |_, _| true)?;
@@ -127,7 +128,7 @@ impl<'a> Checker<'a> {
             None if matches!(name, "absent" | "_") => {
                 checker.report_error(Diagnostic::error(span, format!("`{name}` cannot be an enum value")))
             }
-            None => Some(checker.intern_symbol(name)),
+            None => Some(checker.intern_symbol(name).0),
         })
     }
 }

@@ -3,6 +3,8 @@
 use smallvec::SmallVec;
 
 use super::Checker;
+use super::trace::Event;
+use crate::ir::Fingerprint;
 use crate::limits::{MAX_EXPANDED_SIZE, MAX_NESTING_DEPTH};
 use crate::syntax::ast::{Call, Definition, Expr, ExprKind};
 use crate::{Diagnostic, Reference, Span, poll_cancellation};
@@ -10,30 +12,86 @@ use crate::{Diagnostic, Reference, Span, poll_cancellation};
 /// An index into [`Checker::frames`].
 pub(super) type FrameId = usize;
 
+/// An index into [`Checker::definitions`].
+pub(super) type DefinitionId = usize;
+
+/// The position that the spans of some syntax count from.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub file: u32,
+    pub offset: u32,
+}
+
+impl Origin {
+    pub(crate) fn locate_span(self, span: Span) -> Span {
+        Span { file: self.file, start: self.offset + span.start, end: self.offset + span.end }
+    }
+}
+
+/// A `let` or a `policy` at its position in the sources.
+#[derive(Clone, Copy)]
+pub(super) struct Declared<'a> {
+    pub syntax: &'a Definition,
+    pub origin: Origin,
+    pub span: Span,
+    /// Identifies its text, and the directory that its paths are relative to.
+    pub fingerprint: Fingerprint,
+    pub is_used: bool,
+    /// Its last use was too small for a trace.
+    pub is_small: bool,
+}
+
+impl<'a> Declared<'a> {
+    pub(super) fn get_name_span(&self) -> Span {
+        self.origin.locate_span(self.syntax.name.span)
+    }
+
+    pub(super) fn get_body(&self) -> Term<'a> {
+        Term::new(&self.syntax.body, self.origin)
+    }
+
+    /// The use of its name at `span`.
+    pub(super) fn to_reference(self, span: Span) -> Reference {
+        let target = self.get_name_span();
+        Reference { span, target, declaration: target.join(self.get_body().span()) }
+    }
+}
+
 /// The arguments of one call of a definition. They are passed unevaluated, each with its caller's frame.
+#[derive(Clone, Copy)]
 pub(super) struct Frame<'a> {
     pub call_span: Span,
-    definition: &'a Definition,
+    pub caller: Option<FrameId>,
+    pub definition: &'a Definition,
+    origin: Origin,
     /// An index into [`Checker::arguments`].
-    first_argument: usize,
+    pub first_argument: usize,
 }
 
 /// An expression, and the frame that binds the parameters in it.
 #[derive(Clone, Copy)]
 pub(super) struct Term<'a> {
     expression: &'a Expr,
+    origin: Origin,
     pub frame: Option<FrameId>,
+    /// The definition whose whole body it is, if expansion has led to it.
+    pub definition: Option<DefinitionId>,
 }
 
 impl<'a> Term<'a> {
     /// An expression outside any definition with parameters.
-    pub(super) fn new(expression: &'a Expr) -> Self {
-        Self { expression, frame: None }
+    pub(super) fn new(expression: &'a Expr, origin: Origin) -> Self {
+        Self { expression, origin, frame: None, definition: None }
     }
 
-    /// A sub-expression of this term.
+    /// A sub-expression of this term that is in no further segment.
     pub(super) fn with_expression(self, expression: &'a Expr) -> Self {
-        Self { expression, ..self }
+        Self { expression, definition: None, ..self }
+    }
+
+    /// The term to take the sub-expressions in the segment at `offset` from. It has no span of its own.
+    pub(super) fn enter_segment(self, offset: u32) -> Self {
+        Self { origin: Origin { offset: self.origin.offset + offset, ..self.origin }, ..self }
     }
 
     pub(super) fn kind(self) -> &'a ExprKind {
@@ -41,7 +99,12 @@ impl<'a> Term<'a> {
     }
 
     pub(super) fn span(self) -> Span {
-        self.expression.span
+        self.locate_span(self.expression.span)
+    }
+
+    /// Converts a span of the syntax tree, of this term or of a part of it that is in no further segment.
+    pub(super) fn locate_span(self, span: Span) -> Span {
+        self.origin.locate_span(span)
     }
 
     pub(super) fn as_name(self) -> Option<&'a str> {
@@ -50,7 +113,7 @@ impl<'a> Term<'a> {
 }
 
 /// A `let` without parameters that expansion passed through, and where it was named.
-pub(super) type Alias<'a> = (&'a Definition, Span);
+pub(super) type Alias = (DefinitionId, Span);
 
 impl<'a> Checker<'a> {
     /// Replaces parameters and definitions until the outermost expression is neither.
@@ -70,7 +133,7 @@ impl<'a> Checker<'a> {
         }
     }
 
-    pub(super) fn expand_with_aliases(&mut self, term: Term<'a>) -> Option<(Term<'a>, SmallVec<[Alias<'a>; 2]>)> {
+    pub(super) fn expand_with_aliases(&mut self, term: Term<'a>) -> Option<(Term<'a>, SmallVec<[Alias; 2]>)> {
         let mut aliases = SmallVec::new();
         Some((self.expand_names(term, |_, _| false, |alias| aliases.push(alias))?, aliases))
     }
@@ -79,25 +142,24 @@ impl<'a> Checker<'a> {
         &mut self,
         mut term: Term<'a>,
         is_literal: impl Fn(&Self, &str) -> bool,
-        mut visit_alias: impl FnMut(Alias<'a>),
+        mut visit_alias: impl FnMut(Alias),
     ) -> Option<Term<'a>> {
         for _ in 0..MAX_NESTING_DEPTH {
             self.charge_size(1, term.span())?;
             term = match term.kind() {
-                ExprKind::Name(name) => {
-                    let argument = self.find_argument(term.frame, name, term.span());
-                    match (argument, argument.map_or_else(|| self.definitions.get(name.as_str()), |_| None)) {
-                        (Some(argument), _) => argument,
-                        (None, Some(&definition)) if !is_literal(self, name) => {
-                            visit_alias((definition, term.span()));
-                            self.expand_name(term, definition)?
+                ExprKind::Name(name) => match self.find_argument(term.frame, name, term.span()) {
+                    Some(argument) => argument,
+                    None => match self.find_definition(name) {
+                        Some(id) if !is_literal(self, name) => {
+                            visit_alias((id, term.span()));
+                            self.expand_name(term, id)?
                         }
                         _ => return Some(term),
-                    }
-                }
-                ExprKind::Call(call) => match self.definitions.get(call.callee.text.as_str()) {
-                    Some(definition) if !super::declaration::is_builtin(&call.callee.text) => {
-                        self.expand_call(term, call, definition)?
+                    },
+                },
+                ExprKind::Call(call) => match self.find_definition(&call.callee.text) {
+                    Some(id) if !super::declaration::is_builtin(&call.callee.text) => {
+                        self.expand_call(term, call, id)?
                     }
                     _ => return Some(term),
                 },
@@ -107,47 +169,63 @@ impl<'a> Checker<'a> {
         self.abort_at_max_depth(term.span())
     }
 
-    fn expand_name(&mut self, term: Term<'a>, definition: &'a Definition) -> Option<Term<'a>> {
-        self.record_reference(term.span(), definition);
-        if definition.parameters.is_empty() {
-            return Some(Term::new(&definition.body));
+    fn find_definition(&mut self, name: &compact_str::CompactString) -> Option<DefinitionId> {
+        let id = self.definitions.get_index_of(name);
+        if id.is_none() {
+            self.tracer.log_event(Event::UndefinedName(name.clone()));
         }
-        let diagnostic = Diagnostic::error(term.span(), format!("`{}` needs arguments", definition.name.text));
-        self.report_in(term, diagnostic.with_related(definition.name.span, "defined with parameters"))
+        id
     }
 
-    fn expand_call(&mut self, term: Term<'a>, call: &'a Call, definition: &'a Definition) -> Option<Term<'a>> {
-        self.record_reference(call.callee.span, definition);
+    /// Returns the body of the definition that is named at `span`.
+    fn enter_definition(&mut self, id: DefinitionId, span: Span) -> Term<'a> {
+        self.tracer.log_event(Event::Definition(id));
+        self.record_reference(span, id);
+        Term { definition: Some(id), ..self.definitions[id].get_body() }
+    }
+
+    fn expand_name(&mut self, term: Term<'a>, id: DefinitionId) -> Option<Term<'a>> {
+        let (body, definition) = (self.enter_definition(id, term.span()), &self.definitions[id]);
+        if definition.syntax.parameters.is_empty() {
+            return Some(body);
+        }
+        let diagnostic = Diagnostic::error(term.span(), format!("`{}` needs arguments", definition.syntax.name.text));
+        self.report_in(term, diagnostic.with_related(definition.get_name_span(), "defined with parameters"))
+    }
+
+    fn expand_call(&mut self, term: Term<'a>, call: &'a Call, id: DefinitionId) -> Option<Term<'a>> {
+        let body = self.enter_definition(id, term.locate_span(call.callee.span));
+        let Declared { syntax: definition, origin, .. } = self.definitions[id];
         self.charge_size(definition.parameters.len(), term.span())?;
         self.reject_block(term, call)?;
         let parameters: SmallVec<[_; 8]> =
             definition.parameters.iter().map(|parameter| parameter.text.as_str()).collect();
         let arguments = self.match_arguments(term, call, &parameters, parameters.len())?;
-        self.frames.push(Frame { call_span: term.span(), definition, first_argument: self.arguments.len() });
+        let first_argument = self.arguments.len();
+        self.frames.push(Frame { call_span: term.span(), caller: term.frame, definition, origin, first_argument });
         self.arguments.extend(arguments.iter().flatten());
-        Some(Term { expression: &definition.body, frame: Some(self.frames.len() - 1) })
+        Some(Term { frame: Some(self.frames.len() - 1), ..body })
     }
 
     /// The argument for the parameter `name`, which is used at `span`.
     pub(super) fn find_argument(&mut self, frame: Option<FrameId>, name: &str, span: Span) -> Option<Term<'a>> {
-        let Frame { definition, first_argument, .. } = self.frames[frame?];
-        let (parameter, &argument) = definition
-            .parameters
-            .iter()
-            .zip(&self.arguments[first_argument..])
-            .find(|(parameter, _)| parameter.text == name)?;
-        self.add_reference(Reference { span, target: parameter.span, declaration: parameter.span });
-        Some(argument)
+        let Frame { definition, origin, first_argument, .. } = self.frames[frame?];
+        let index = definition.parameters.iter().position(|parameter| parameter.text == name)?;
+        let target = origin.locate_span(definition.parameters[index].span);
+        self.add_reference(Reference { span, target, declaration: target });
+        self.tracer.log_event(Event::Argument(frame?, index));
+        Some(self.arguments[first_argument + index])
     }
 
     pub(super) fn add_reference(&mut self, reference: Reference) {
         self.references.iter_mut().for_each(|references| _ = references.insert(reference));
     }
 
-    pub(super) fn record_reference(&mut self, span: Span, definition: &Definition) {
-        let target = definition.name.span;
-        self.unused_definitions.remove(&target);
-        self.add_reference(Reference { span, target, declaration: target.join(definition.body.span) });
+    pub(super) fn record_reference(&mut self, span: Span, id: DefinitionId) {
+        self.definitions[id].is_used = true;
+        if self.references.is_some() {
+            self.add_reference(self.definitions[id].to_reference(span));
+        }
     }
 
     pub(super) fn record_file_reference(&mut self, span: Span, file: u32) {
@@ -167,6 +245,7 @@ impl<'a> Checker<'a> {
             return self.abort_at_max_depth(span);
         }
         self.depth += level_count;
+        self.tracer.max_depth = self.tracer.max_depth.max(self.depth);
         let result = check(self);
         self.depth -= level_count;
         result
@@ -176,6 +255,7 @@ impl<'a> Checker<'a> {
     #[inline]
     pub(super) fn charge_size(&mut self, size: usize, span: Span) -> Option<()> {
         self.expanded_size += size;
+        self.tracer.step_count += 1;
         if self.expanded_size > MAX_EXPANDED_SIZE && !self.is_aborted {
             self.abort_at_max_size(span);
         }

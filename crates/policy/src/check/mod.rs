@@ -2,7 +2,7 @@
 //!
 //! Definitions are expanded at each use (`expand`). The policy is then checked in two passes, because a
 //! condition may read a component that is declared later: `outline` determines every component's kind,
-//! and `complete` checks the actions and conditions.
+//! and `complete` checks the actions and conditions. The second pass reuses the work of earlier versions (`trace`).
 //!
 //! A method returns `None` after an error has been reported. Callers check all the operands of an
 //! expression before they give up, so that one run reports every error.
@@ -21,27 +21,40 @@ mod outline;
 mod pattern;
 mod prefix;
 mod rpki;
+mod trace;
 mod value;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use compact_str::CompactString;
 use foldhash::{HashMap, HashSet};
+use indexmap::IndexMap;
 use itertools::Itertools;
 
-use crate::compile::Compilation;
+use crate::compile::{Compilation, ModuleFile};
 use crate::diagnostic::DiagnosticSink;
-use crate::load::FileTable;
+use crate::file_table::FileTable;
+use crate::load::FileKind;
+use crate::parsed_files::ParsedFile;
 use crate::syntax::SyntaxSize;
-use crate::syntax::ast::{Definition, ExprKind, Module};
-use crate::{Algebra, Analysis, Diagnostic, Operand, Policy, Program, Reference, Scope, Sources, Span, Value};
+use crate::syntax::ast::{ExprKind, Module};
+use crate::{
+    Algebra, Analysis, AttributeId, ComponentId, Diagnostic, Operand, Policy, Program, Reference, Scope, Sources, Span,
+    Value,
+};
 use allow_list::AllowLists;
 use base::Signature;
 use domain::ValueType;
-use expand::{Frame, Term};
+pub(crate) use expand::Origin;
+use expand::{Declared, Frame, Term};
 use outline::Binding;
 use prefix::PrefixLists;
+use trace::Tracer;
+
+/// Some declarations of a file, and the position that their spans count from.
+pub(crate) type ModulePart<'a> = (Origin, &'a Module);
 
 /// An estimate of the memory of a program, for each unit of its expanded size.
 const BYTES_PER_EXPRESSION: usize = 24;
@@ -49,7 +62,7 @@ const BYTES_PER_EXPRESSION: usize = 24;
 const BYTES_PER_DIAGNOSTIC: usize = 4096;
 
 /// When an expression is evaluated, which determines what it may read.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Phase {
     Originate,
     Extend,
@@ -65,18 +78,21 @@ struct Checker<'a> {
     submission_errors: DiagnosticSink,
     /// The attributes, symbols and prefix lists so far.
     program: Program,
-    symbol_values: HashMap<String, Value>,
+    /// The id of each symbol, and the first attribute that has it in its [`crate::Attribute::quoted_symbols`].
+    symbol_values: HashMap<CompactString, (Value, Option<AttributeId>)>,
+    /// The attributes before `router.name`.
+    declared_attribute_count: usize,
     /// `None` for an attribute whose declaration has an error.
     attribute_types: HashMap<(Scope, &'a str), Option<Rc<ValueType>>>,
-    /// The `(attribute, symbol)` pairs already in [`crate::Attribute::quoted_symbols`].
+    /// The other `(attribute, symbol)` pairs in [`crate::Attribute::quoted_symbols`].
     quoted_symbols: HashSet<(usize, Value)>,
     prefix_lists: PrefixLists,
     allow_lists: AllowLists,
-    /// By the index of the exported file.
-    vrp_lists: HashMap<u32, crate::PrefixListId>,
+    /// The files of lists that count toward `syntax_size`. One that only traces have used is `None`.
+    data_files: HashMap<(u32, FileKind), Option<Arc<ParsedFile>>>,
     /// The optional attributes that the enclosing branches guarantee to have a value.
-    present_operands: HashSet<Operand>,
-    definitions: HashMap<&'a str, &'a Definition>,
+    present_operands: Vec<Operand>,
+    definitions: IndexMap<CompactString, Declared<'a>, foldhash::fast::RandomState>,
     frames: Vec<Frame<'a>>,
     /// The arguments of all frames.
     arguments: Vec<Term<'a>>,
@@ -86,8 +102,9 @@ struct Checker<'a> {
     bindings: BTreeMap<&'a str, Binding>,
     /// `None` unless the caller needs them.
     references: Option<HashSet<Reference>>,
-    /// The names of the root's definitions that nothing has referred to.
-    unused_definitions: HashSet<Span>,
+    tracer: Tracer,
+    /// The component whose actions are being checked.
+    component: Option<ComponentId>,
     phase: Phase,
     depth: usize,
     expanded_size: usize,
@@ -102,29 +119,43 @@ struct Checker<'a> {
 /// Checks a policy, and leaves its sources empty. `modules[0]` is the root file.
 pub(crate) fn check_modules(
     files: &FileTable,
-    modules: &[Arc<Module>],
+    modules: Vec<ModuleFile>,
+    is_incomplete: bool,
     syntax_size: SyntaxSize,
     diagnostics: DiagnosticSink,
     records_references: bool,
 ) -> Compilation {
-    let mut checker = Checker::new(files, syntax_size, diagnostics, modules.iter().any(|module| module.is_incomplete));
+    let modules = Arc::new(modules);
+    let mut checker = Checker::new(files, syntax_size, diagnostics, is_incomplete);
     checker.references = records_references.then(HashSet::default);
-    checker.unused_definitions = modules[0].definitions.iter().map(|definition| definition.name.span).collect();
-    let declaration = checker.declare_modules(modules);
-    let policy = declaration.and_then(|declaration| checker.check_policy(declaration));
+    let declaration = checker.declare_modules(&modules);
+    let algebra = declaration.and_then(|declaration| checker.check_algebra(declaration));
+    let is_unused = |definition: &Declared| !definition.is_used && definition.span.file == modules[0].0;
+    let unused = checker.definitions.values().copied().filter(is_unused).collect_vec();
+    let tables = if unused.is_empty() { std::mem::take(&mut checker.program) } else { checker.program.clone() };
     let mut warnings = checker.report_allow_lists();
     let submission_errors = std::mem::take(&mut checker.submission_errors).into_sorted();
-    warnings.extend(checker.check_unused_definitions(&modules[0]));
-    for definition in modules[0].definitions.iter().chain(declaration) {
-        checker.record_reference(definition.name.span, definition);
-    }
+    warnings.extend(checker.check_unused_definitions(unused));
     let errors = checker.diagnostics.into_sorted();
-    let policy = policy.filter(|_| errors.is_empty()).map(|policy| Policy { warnings, ..policy });
+    let data_files = checker.data_files.into_values().flatten().collect_vec();
+    let parts = Arc::new((modules.clone(), data_files, checker.tracer.retained));
+    let policy = declaration.zip(algebra).filter(|_| errors.is_empty()).map(|(declaration, algebra)| {
+        let (components, denials) = algebra.flatten();
+        Policy {
+            name: files.get_text(declaration.get_name_span()).into_owned(),
+            program: Program { components, denials, ..tables }.into(),
+            algebra,
+            body_span: declaration.get_body().span(),
+            warnings,
+            sources: Sources::default(),
+            checked_step_count: checker.tracer.step_count - checker.tracer.replayed_step_count,
+            _parts: Some(parts.clone()),
+        }
+    });
     let references = checker.references.into_iter().flatten().collect();
-    let vrp_count: usize = checker.vrp_lists.values().map(|&id| checker.program.prefix_lists[id].ranges().len()).sum();
-    let byte_count = (checker.expanded_size + vrp_count) * BYTES_PER_EXPRESSION
+    let byte_count = checker.expanded_size.max(checker.syntax_size.prefix_count) * BYTES_PER_EXPRESSION
         + (errors.len() + submission_errors.len()) * BYTES_PER_DIAGNOSTIC;
-    Compilation { analysis: Analysis { policy, errors, submission_errors, references }, byte_count }
+    Compilation { analysis: Analysis { policy, errors, submission_errors, references }, byte_count, _parts: parts }
 }
 
 impl<'a> Checker<'a> {
@@ -141,19 +172,21 @@ impl<'a> Checker<'a> {
             submission_errors: DiagnosticSink::default(),
             program: Program::default(),
             symbol_values: HashMap::default(),
+            declared_attribute_count: 0,
             attribute_types: HashMap::default(),
             quoted_symbols: HashSet::default(),
             prefix_lists: PrefixLists::default(),
             allow_lists: AllowLists::default(),
-            vrp_lists: HashMap::default(),
-            present_operands: HashSet::default(),
-            definitions: HashMap::default(),
+            data_files: HashMap::default(),
+            present_operands: Vec::new(),
+            definitions: IndexMap::default(),
             frames: Vec::new(),
             arguments: Vec::new(),
             signatures: Vec::new(),
             bindings: BTreeMap::new(),
             references: None,
-            unused_definitions: HashSet::default(),
+            tracer: Tracer::default(),
+            component: None,
             phase: Phase::Extend,
             depth: 0,
             expanded_size: 0,
@@ -163,42 +196,35 @@ impl<'a> Checker<'a> {
         }
     }
 
-    fn check_policy(&mut self, declaration: &'a Definition) -> Option<Policy> {
-        let name = self.files.get_text(declaration.name.span).to_owned();
-        let algebra = self.check_algebra(declaration)?;
-        let (components, denials) = algebra.flatten();
-        let program = Program { components, denials, ..self.program.clone() };
-        let sources = Sources::default();
-        Some(Policy { name, program, algebra, body_span: declaration.body.span, warnings: Vec::new(), sources })
-    }
-
-    fn check_algebra(&mut self, definition: &'a Definition) -> Option<Algebra> {
+    fn check_algebra(&mut self, definition: Declared<'a>) -> Option<Algebra> {
+        self.tracer.environment = None;
         self.signatures.clear();
         self.bindings.clear();
         self.phase = Phase::Extend;
-        let mut outline = self.outline_algebra(Term::new(&definition.body))?;
-        self.assign_name(&mut outline, definition.name.span);
+        let mut outline = self.outline_algebra(definition.get_body())?;
+        self.assign_name(&mut outline, definition.get_name_span());
         self.name_anonymous_components();
+        self.start_tracing();
         self.complete_algebra(outline)
     }
 
-    /// Returns a warning for each `let` of `root` that the policy does not use, and type-checks those that
+    /// Returns a warning for each `let` of the root that the policy does not use, and type-checks those that
     /// are algebras or conditions. The meaning of the others depends on where they are used.
-    fn check_unused_definitions(&mut self, root: &'a Module) -> Vec<Diagnostic> {
-        let unused = std::mem::take(&mut self.unused_definitions);
+    fn check_unused_definitions(&mut self, unused: Vec<Declared<'a>>) -> Vec<Diagnostic> {
         let mut warnings = DiagnosticSink::default();
         self.is_outside_policy = true;
-        for definition in root.definitions.iter().filter(|definition| unused.contains(&definition.name.span)) {
-            let name = &definition.name;
-            warnings.push(Diagnostic::warning(name.span, format!("the policy does not use `{}`", name.text)));
-            match &definition.body.kind {
-                _ if !definition.parameters.is_empty() => {}
+        for definition in unused {
+            let message = format!("the policy does not use `{}`", definition.syntax.name.text);
+            warnings.push(Diagnostic::warning(definition.get_name_span(), message));
+            self.allow_lists.pending.clear();
+            match &definition.syntax.body.kind {
+                _ if !definition.syntax.parameters.is_empty() => {}
                 ExprKind::Call(call) if outline::list_constructors().contains(call.callee.text.as_str()) => {
                     self.check_algebra(definition);
                 }
                 ExprKind::Not(_) | ExprKind::And(_) | ExprKind::Or(_) | ExprKind::Compare(..) | ExprKind::In(..) => {
                     self.phase = Phase::Unknown;
-                    self.check_condition(Term::new(&definition.body));
+                    self.check_condition(definition.get_body());
                 }
                 _ => {}
             }
@@ -226,15 +252,16 @@ impl<'a> Checker<'a> {
             ExprKind::Error => return None,
             ExprKind::Name(name) => Some((name, term.span())),
             ExprKind::Call(call) if !declaration::is_builtin(&call.callee.text) => {
-                Some((&call.callee.text, call.callee.span))
+                Some((&call.callee.text, term.locate_span(call.callee.span)))
             }
             _ => None,
         };
+        let definitions = self.definitions.keys().map(CompactString::as_str);
         let diagnostic = match name {
             Some(_) if self.is_incomplete => return None,
             Some((name, span)) => Diagnostic::error(span, format!("expected {expected}, found `{name}`"))
                 .with_label("no `let` or parameter has this name")
-                .with_optional_help(suggest_name(name, keywords.iter().chain(self.definitions.keys()).copied())),
+                .with_optional_help(suggest_name(name, keywords.iter().copied().chain(definitions))),
             None => {
                 Diagnostic::error(term.span(), format!("expected {expected}, found {}", term.kind().describe_syntax()))
             }

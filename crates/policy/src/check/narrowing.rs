@@ -26,18 +26,18 @@ fn collect_present(condition: &Condition, is_true: bool, operands: &mut Vec<Oper
 }
 
 impl Checker<'_> {
-    /// Narrows the attributes that have a value if `condition` is `is_true`. Returns those for [`Self::widen_operands`].
-    pub(super) fn narrow_operands(&mut self, condition: &Condition, is_true: bool) -> Vec<Operand> {
+    /// Appends to [`Self::present_operands`] the attributes that have a value if `condition` is `is_true`.
+    pub(super) fn narrow_operands(&mut self, condition: &Condition, is_true: bool) {
         let mut operands = Vec::new();
         collect_present(condition, is_true, &mut operands);
-        operands.retain(|&operand| {
-            operand.get_attribute().is_some() && self.is_optional(operand) && self.present_operands.insert(operand)
-        });
-        operands
-    }
-
-    pub(super) fn widen_operands(&mut self, operands: Vec<Operand>) {
-        operands.iter().for_each(|operand| _ = self.present_operands.remove(operand));
+        for operand in operands {
+            if operand.get_attribute().is_some()
+                && self.is_optional(operand)
+                && !self.present_operands.contains(&operand)
+            {
+                self.present_operands.push(operand);
+            }
+        }
     }
 
     /// The action that applies `operation`. It has its own test of the narrowed operands, so that code

@@ -8,6 +8,7 @@ use super::base::{BASE_CONSTRUCTORS, Signature, UNION_SELECTOR};
 use super::expand::Alias;
 use super::{Checker, Term};
 use crate::limits::MAX_COMPONENT_COUNT;
+use crate::syntax::Items;
 use crate::syntax::ast::{Block, Call, Expr, ExprKind};
 use crate::{AbsentRank, ComponentId, Diagnostic, Span};
 
@@ -28,7 +29,7 @@ pub(super) enum Body<'a> {
     Base(Rules<'a>),
     Lex,
     Scoped(Term<'a>),
-    Filter(&'a [(Expr, Span)]),
+    Filter(&'a Items<(Expr, Span)>),
     Union(Rules<'a>),
 }
 
@@ -44,7 +45,7 @@ pub(super) struct Binding {
     pub state: BindingState,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Hash)]
 pub(super) enum BindingState {
     InProgress,
     Failed,
@@ -82,14 +83,14 @@ impl<'a> Checker<'a> {
             &aliases,
             outline.find_named_component().map_or(BindingState::Product, BindingState::Component),
         );
-        if let Some((definition, _)) = aliases.last() {
-            self.assign_name(&mut outline, definition.name.span);
+        if let Some(&(id, _)) = aliases.last() {
+            self.assign_name(&mut outline, self.definitions[id].get_name_span());
         }
         Some(outline)
     }
 
-    fn check_single_use(&mut self, (definition, span): Alias<'a>) -> Option<()> {
-        let name = definition.name.text.as_str();
+    fn check_single_use(&mut self, (id, span): Alias) -> Option<()> {
+        let name = self.definitions[id].syntax.name.text.as_str();
         let diagnostic = match self.bindings.get(name) {
             Some(Binding { state: BindingState::InProgress, .. }) => {
                 Diagnostic::error(span, format!("`{name}` is defined in terms of itself"))
@@ -105,17 +106,18 @@ impl<'a> Checker<'a> {
         self.report_error(diagnostic)
     }
 
-    fn set_bindings(&mut self, aliases: &[Alias<'a>], state: BindingState) {
-        self.bindings
-            .extend(aliases.iter().map(|&(definition, span)| (definition.name.text.as_str(), Binding { span, state })));
+    fn set_bindings(&mut self, aliases: &[Alias], state: BindingState) {
+        for &(id, span) in aliases {
+            self.bindings.insert(&self.definitions[id].syntax.name.text, Binding { span, state });
+        }
     }
 
     /// Names an expression, and its component, after the text at `span`. The innermost name wins.
     pub(super) fn assign_name(&mut self, outline: &mut Outline<'a>, span: Span) {
         let name = self.files.get_text(span);
-        outline.name.get_or_insert_with(|| name.to_owned());
+        outline.name.get_or_insert_with(|| name.to_string());
         if let Some(component) = outline.find_named_component() {
-            self.signatures[component].name.get_or_insert_with(|| name.to_owned());
+            self.signatures[component].name.get_or_insert_with(|| name.to_string());
         }
     }
 
@@ -162,7 +164,7 @@ impl<'a> Checker<'a> {
         if self.signatures.len() == MAX_COMPONENT_COUNT {
             self.is_aborted = true;
             let message = format!("the policy has more than {MAX_COMPONENT_COUNT} components");
-            return self.report_in(term, Diagnostic::error(call.callee.span, message));
+            return self.report_in(term, Diagnostic::error(term.locate_span(call.callee.span), message));
         }
         self.signatures.push(signature);
         Some(Rules { originate: term.with_expression(originate), extend: term.with_expression(extend) })
@@ -218,15 +220,16 @@ impl<'a> Checker<'a> {
 
     fn outline_union(&mut self, term: Term<'a>, call: &'a Call) -> Option<(Body<'a>, Children<'a>)> {
         if call.named.is_empty() || !call.positional.is_empty() {
-            let diagnostic = Diagnostic::error(call.callee.span, "`union` takes one or more named algebras");
+            let diagnostic =
+                Diagnostic::error(term.locate_span(call.callee.span), "`union` takes one or more named algebras");
             return self.report_in(term, diagnostic.with_help("name each arm, as in `union(ospf = A, bgp = B)`"));
         }
-        let arms = self.declare_enum_values(call.named.iter().map(|(name, _)| (name.text.as_str(), name.span)))?;
-        let rules =
-            self.add_component(term, call, Signature::from_ranked_values(term.span(), call, &UNION_SELECTOR, arms))?;
+        let names = call.named.iter().map(|(name, _)| (name.text.as_str(), term.locate_span(name.span)));
+        let arms = self.declare_enum_values(names)?;
+        let rules = self.add_component(term, call, Signature::from_ranked_values(term, call, &UNION_SELECTOR, arms))?;
         let children = call.named.iter().map(|(name, arm)| {
             let mut outline = self.outline_algebra(term.with_expression(arm))?;
-            self.assign_name(&mut outline, name.span);
+            self.assign_name(&mut outline, term.locate_span(name.span));
             Some(outline)
         });
         Some((Body::Union(rules), children.collect()))

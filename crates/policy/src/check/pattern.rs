@@ -2,46 +2,70 @@
 
 use foldhash::HashMap;
 
+use super::trace::Relocate;
 use super::value::Absence;
 use super::{Checker, Term, ValueType, format_list};
+use crate::renumbering::Renumbering;
+use crate::syntax::Items;
 use crate::syntax::ast::{Expr, ExprKind};
-use crate::{ABSENT, Diagnostic, Domain, Span, Value};
+use crate::{ABSENT, Diagnostic, Domain, Operand, Span, Value};
 
 /// The rows with a literal pattern, and the result of the row `_`.
 pub(super) type Table<T> = (Vec<(Value, T)>, Option<T>);
 
+struct Pattern {
+    /// `None` after an error. The inner `None` is the pattern `_`.
+    value: Option<Option<Value>>,
+    is_symbol: bool,
+    span: Span,
+}
+
+impl Relocate for Pattern {
+    fn relocate(&self, renumbering: &impl Renumbering, _: bool) -> Self {
+        let value = self.value.map(|value| value.map(|value| renumbering.map_value(value, self.is_symbol)));
+        Self { value, span: renumbering.map_span(self.span), ..*self }
+    }
+}
+
 impl<'a> Checker<'a> {
-    /// Checks that the patterns of `rows` are distinct and cover `subject`, and `absent` if `is_optional`.
+    /// Checks that the patterns of `rows` are distinct and cover `subject`, and `absent` if the matched `operand` is optional.
     /// `check_result` is also told whether its row is the one for `absent`.
-    pub(super) fn check_table<T>(
+    pub(super) fn check_table<T: Relocate>(
         &mut self,
         term: Term<'a>,
-        rows: &'a [(Expr, Expr)],
+        rows: &'a Items<(Expr, Expr)>,
         subject: &ValueType,
-        is_optional: bool,
+        operand: Option<Operand>,
         mut check_result: impl FnMut(&mut Self, Term<'a>, bool) -> Option<T>,
     ) -> Option<Table<T>> {
-        // The key `None` is the pattern `_`.
-        let mut spans = HashMap::default();
-        let patterns = self.check_each(rows, |checker, (pattern, _)| {
+        let is_optional = operand.is_some_and(|operand| self.is_optional(operand));
+        let is_symbol = !matches!(subject.domain, Domain::Integer { .. });
+        let patterns = self.check_items(term, rows, operand, |checker, term, (pattern, _)| {
+            let pattern = term.with_expression(pattern);
+            let value = match pattern.as_name() {
+                Some("_") => Some(None),
+                _ => checker.check_pattern(pattern, subject, is_optional).map(Some),
+            };
+            Some(Pattern { value, is_symbol, span: pattern.span() })
+        })?;
+        let mut spans = HashMap::with_capacity_and_hasher(patterns.len(), Default::default());
+        let patterns = self.check_each(patterns, |checker, Pattern { value, span, .. }| {
             if let Some(&default) = spans.get(&None) {
-                let diagnostic = Diagnostic::error(pattern.span, "unreachable pattern");
+                let diagnostic = Diagnostic::error(span, "unreachable pattern");
                 return checker.report_in(term, diagnostic.with_related(default, "this matches every value"));
             }
-            let value = match term.with_expression(pattern).as_name() {
-                Some("_") => None,
-                _ => Some(checker.check_pattern(term.with_expression(pattern), subject, is_optional)?),
-            };
-            spans
-                .insert(value, pattern.span)
-                .map_or(Some(value), |first| checker.report_duplicate("pattern", pattern.span, first))
+            spans.insert(value?, span).map_or(value, |first| checker.report_duplicate("pattern", span, first))
         });
         let patterns = patterns.filter(|_| self.check_coverage(term, &spans, subject, is_optional).is_some());
-        let absent_pattern = spans.get(&Some(ABSENT)).or(spans.get(&None));
-        let results = self.check_each(rows, |checker, (pattern, result)| {
-            check_result(checker, term.with_expression(result), absent_pattern == Some(&pattern.span))
+        let absent_span = spans.get(&Some(ABSENT)).or(spans.get(&None)).filter(|_| is_optional);
+        let absent_pattern = absent_span.map(|&span| self.files.get_text(span));
+        let results = self.check_items(term, rows, (operand, &absent_pattern), |checker, term, (pattern, result)| {
+            let is_for_absent = absent_pattern
+                .as_ref()
+                .is_some_and(|text| *text == checker.files.get_text(term.locate_span(pattern.span)));
+            check_result(checker, term.with_expression(result), is_for_absent)
         });
-        let (mut listed, mut default) = (Vec::new(), None);
+        let (mut listed, mut default) = (Vec::with_capacity(spans.len()), None);
         for (pattern, result) in patterns?.into_iter().zip(results?) {
             match pattern {
                 Some(value) => listed.push((value, result)),

@@ -8,83 +8,86 @@ use smallvec::SmallVec;
 
 use super::allow_list::BareItem;
 use super::expand::FrameId;
+use super::trace::Event;
 use super::{Checker, Term};
+use crate::ir::compute_fingerprint;
 use crate::load::FileKind;
-use crate::memo::{Memoized, get_or_compute};
-use crate::parsed_files::{Export, ParsedExport, SyntaxFile, get_bgpq4_list};
+use crate::parsed_files::{FileContent, ParsedFile};
 use crate::registry::is_json;
 use crate::syntax::ast::{ExprKind, MatchType};
 use crate::syntax::{PrefixEntries, abbreviate_entries};
-use crate::{Diagnostic, PrefixList, PrefixListId, SourceText, Span};
+use crate::weak_cache::get_or_build;
+use crate::{Diagnostic, ListKey, PrefixList, PrefixListId, Span};
 
-/// Caches that make each file and each list count once toward the limits, however many rules use them.
+/// A list of at most this many expressions does not count them toward the limit, and is collected at each use. A larger one
+/// counts them at its first use.
+pub(super) const MAX_UNCHARGED_SIZE: usize = 64;
+
+/// Makes each list count once toward the limits, however many rules use it.
 #[derive(Default)]
 pub(super) struct PrefixLists {
-    entries_by_file: HashMap<u32, Arc<PrefixEntries>>,
-    by_term: HashMap<(Span, Option<FrameId>), (PrefixListId, Option<BareItem>)>,
-    ids_by_parts: HashMap<Parts<(Origin, Option<MatchType>)>, PrefixListId>,
-    ids_by_content: HashMap<PrefixList, PrefixListId>,
+    large_lists: HashMap<(Span, Option<FrameId>), (PrefixListId, Option<BareItem>)>,
+    /// By [`PrefixList::key`] and by [`ListCharge::key`].
+    ids: HashMap<ListKey, PrefixListId>,
+    /// The part of [`Checker::expanded_size`] that is prefixes.
+    pub charged_size: usize,
 }
 
-/// Where the entries of a part of a list are written.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Origin {
-    Literal(Span),
-    File(u32),
+/// What building a list counts toward the limit on the expanded size.
+#[derive(Clone, Copy)]
+pub(super) struct ListCharge {
+    /// Identifies the parts of the list. That of one part is the key of the list.
+    pub key: ListKey,
+    pub size: usize,
 }
 
 /// A file, or consecutive prefixes of a literal list.
 struct Part {
-    origin: Origin,
     entries: Arc<PrefixEntries>,
     match_type: Option<MatchType>,
-    /// Applies if there is no `match_type`.
-    bare_item: Option<BareItem>,
+    /// Applies if there is no `match_type` and `entries` has a bare block.
+    bare_item: BareItem,
 }
 
-type Parts<T = Part> = SmallVec<[T; 1]>;
+type Parts = SmallVec<[Part; 1]>;
 
 /// The union of several lists.
 struct Concatenation(PrefixList);
-
-impl Memoized for Concatenation {
-    fn count_bytes(&self) -> usize {
-        PrefixEntries::FIXED_BYTES + size_of_val(self.0.ranges())
-    }
-}
-
-fn concatenate_parts(parts: &[Part]) -> PrefixList {
-    if let [part] = parts {
-        return part.entries.get_list(part.match_type).clone();
-    }
-    let lists = parts.iter().map(|part| part.entries.get_list(part.match_type)).collect_vec();
-    let name = abbreviate_entries(parts.iter().flat_map(|part| part.entries.iter()));
-    let ranges = lists.iter().flat_map(|list| list.ranges()).copied();
-    get_or_compute(&(&name, &lists), || Concatenation(PrefixList::new(name.clone(), ranges.collect()))).0.clone()
-}
 
 impl<'a> Checker<'a> {
     /// Checks the right side of `prefix in`.
     pub(super) fn check_prefix_list(&mut self, list: Term<'a>) -> Option<PrefixListId> {
         let (term, aliases) = self.expand_with_aliases(list)?;
-        let key = (term.span(), term.frame);
-        let (id, bare_item) = match self.prefix_lists.by_term.get(&key) {
-            Some(&cached) => cached,
-            None => {
-                let mut parts = Parts::new();
-                self.collect_parts(term, None, &mut parts)?;
-                let bare_item =
-                    parts.iter().filter(|part| part.match_type.is_none()).filter_map(|part| part.bare_item).min();
-                let name = aliases.last().map(|(definition, _)| self.files.get_text(definition.name.span));
-                let checked = (self.intern_list(&parts, name, term.span())?, bare_item);
-                self.prefix_lists.by_term.insert(key, checked);
-                checked
+        let (id, bare_item) = match self.prefix_lists.large_lists.get(&(term.span(), term.frame)) {
+            Some(&known) => {
+                self.tracer.log_event(Event::Untraceable);
+                known
             }
+            None => self.build_list(term, aliases.last().map(|&(id, _)| self.definitions[id].get_name_span()))?,
         };
         if let Some(item) = bare_item {
             self.allow_lists.record_test(item, list.span());
         }
         Some(id)
+    }
+
+    fn build_list(&mut self, term: Term<'a>, name: Option<Span>) -> Option<(PrefixListId, Option<BareItem>)> {
+        let (initial_size, frame_count, argument_count) = (self.expanded_size, self.frames.len(), self.arguments.len());
+        let mut parts = Parts::new();
+        self.collect_parts(term, None, &mut parts)?;
+        self.frames.truncate(frame_count);
+        self.arguments.truncate(argument_count);
+        let is_large = self.expanded_size - initial_size > MAX_UNCHARGED_SIZE;
+        if !is_large {
+            self.expanded_size = initial_size;
+        }
+        let bare_parts = parts.iter().filter(|part| part.match_type.is_none() && part.entries.has_bare_block);
+        let result = (self.concatenate_parts(&parts, name, term.span())?, bare_parts.map(|part| part.bare_item).min());
+        if is_large {
+            self.tracer.log_event(Event::Untraceable);
+            self.prefix_lists.large_lists.insert((term.span(), term.frame), result);
+        }
+        Some(result)
     }
 
     /// Appends the parts of the expanded `term`. Of several match types around a part, the innermost applies.
@@ -94,15 +97,15 @@ impl<'a> Checker<'a> {
             ExprKind::List(items) => (items.as_slice(), match_type),
             ExprKind::Qualified(list, own_type) => (std::slice::from_ref(&**list), Some(*own_type)),
             ExprKind::Prefixes(entries) => {
-                let bare_item = entries.has_bare_block.then_some(BareItem::Literal(span));
-                parts.push(Part { origin: Origin::Literal(span), entries: entries.clone(), match_type, bare_item });
+                parts.push(Part { entries: entries.clone(), match_type, bare_item: BareItem::Literal(span) });
                 return Some(());
             }
             ExprKind::PrefixFile(path) => {
-                let file = self.parse_prefix_file(term, path)?;
-                let entries = self.prefix_lists.entries_by_file[&file].clone();
-                let bare_item = entries.has_bare_block.then_some(BareItem::File(span));
-                parts.push(Part { origin: Origin::File(file), entries, match_type, bare_item });
+                let parsed = self.load_data_file(term, path, FileKind::PrefixList)?;
+                let Ok(FileContent::PrefixList(entries)) = &parsed.content else {
+                    unreachable!("the file was parsed as a prefix list")
+                };
+                parts.push(Part { entries: entries.clone(), match_type, bare_item: BareItem::File(span) });
                 return Some(());
             }
             _ => return self.report_mismatch(term, "a prefix or a prefix list", &["prefixes"]),
@@ -114,70 +117,80 @@ impl<'a> Checker<'a> {
         self.check_nested(1, span, |checker| checker.check_each(items, collect_item)).map(drop)
     }
 
-    /// The index and text of the file `path`, which `term` names.
-    pub(super) fn open_file(&mut self, term: Term<'a>, path: &str, kind: FileKind) -> Option<(u32, &'a SourceText)> {
+    /// Returns the file `path`, which `term` names. Its content is no error.
+    pub(super) fn load_data_file(&mut self, term: Term<'a>, path: &str, kind: FileKind) -> Option<Arc<ParsedFile>> {
         let result = self.files.find_dependency(term.span(), path, kind);
-        let (file, text) = result.map_or_else(|diagnostic| self.report_in(term, *diagnostic), Some)?;
+        let file = result.map_or_else(|diagnostic| self.report_in(term, *diagnostic), Some)?;
         self.record_file_reference(term.span(), file);
-        Some((file, text))
+        let parsed = match self.data_files.get(&(file, kind)) {
+            Some(parsed) => parsed.clone().unwrap_or_else(|| self.files.load_file(file, kind)),
+            None if kind == FileKind::Vrps || is_json(path) => {
+                self.accept_export(term, path, self.files.load_file(file, kind))?
+            }
+            None if self.files.get_file_text(file).chunks().iter().all(|chunk| chunk.trim_start().is_empty()) => {
+                // A failed export must not silently disable a filter.
+                let diagnostic = Diagnostic::error(term.span(), format!("the prefix list `{path}` is an empty file"));
+                return self.report_in(
+                    term,
+                    diagnostic.with_help("if the list is meant to be empty, add a `#` comment to it"),
+                );
+            }
+            None => self.files.load_syntax(file, kind, &mut self.syntax_size, &mut self.diagnostics),
+        };
+        self.tracer.log_event(if parsed.defect.is_some() { Event::Untraceable } else { Event::File(file, kind) });
+        self.data_files.insert((file, kind), Some(parsed.clone()));
+        Some(parsed)
     }
 
     /// Counts the entries of an exported file toward the limit. An error is fatal, so that no rule parses it again.
-    pub(super) fn accept_export<T: Clone>(
-        &mut self,
-        term: Term<'a>,
-        path: &str,
-        result: &ParsedExport<T>,
-    ) -> Option<T> {
+    fn accept_export(&mut self, term: Term<'a>, path: &str, parsed: Arc<ParsedFile>) -> Option<Arc<ParsedFile>> {
         let describe_error = |cause| Diagnostic::error(term.span(), format!("cannot read `{path}`: {cause}"));
-        let Export { content, entry_count, defect } =
-            result.as_ref().map_err(|cause| self.diagnostics.push_fatal(describe_error(cause))).ok()?;
-        if let Some(defect) = defect {
+        parsed.content.as_ref().map_err(|cause| self.diagnostics.push_fatal(describe_error(cause))).ok()?;
+        if let Some(defect) = &parsed.defect {
             self.submission_errors.push(describe_error(defect));
         }
-        self.syntax_size.count_prefixes(*entry_count, term.span(), &mut self.diagnostics).map(|()| content.clone())
+        self.syntax_size.count_prefixes(parsed.size.prefix_count, term.span(), &mut self.diagnostics)?;
+        Some(parsed)
     }
 
-    /// Adds the file that `term` names to the cache, and returns its index.
-    fn parse_prefix_file(&mut self, term: Term<'a>, path: &str) -> Option<u32> {
-        let (file, text) = self.open_file(term, path, FileKind::PrefixList)?;
-        if self.prefix_lists.entries_by_file.contains_key(&file) {
-            return Some(file);
+    fn concatenate_parts(&mut self, parts: &[Part], name: Option<Span>, span: Span) -> Option<PrefixListId> {
+        let lists: SmallVec<[_; 1]> = parts.iter().map(|part| part.entries.get_list(part.match_type)).collect();
+        let key = lists.iter().exactly_one().map_or_else(|_| compute_fingerprint(&lists) as ListKey, |list| list.key());
+        let charge = ListCharge { key, size: lists.iter().map(|list| list.ranges().len()).sum() };
+        if !self.prefix_lists.ids.contains_key(&key) {
+            // The limit must apply before the list is built. `add_prefix_list` then counts it.
+            self.charge_size(charge.size, span)?;
+            self.expanded_size -= charge.size;
         }
-        if text.trim().is_empty() && !is_json(path) {
-            // A failed export must not silently disable a filter.
-            let diagnostic = Diagnostic::error(term.span(), format!("the prefix list `{path}` is an empty file"));
-            return self
-                .report_in(term, diagnostic.with_help("if the list is meant to be empty, add a `#` comment to it"));
-        }
-        let entries = if is_json(path) {
-            self.accept_export(term, path, &get_bgpq4_list(text))?
+        let name = name.map(|span| self.files.get_text(span));
+        let list = if let [list] = lists[..] {
+            name.map_or_else(|| list.clone(), |name| list.with_name(&name))
         } else {
-            SyntaxFile { text, index: file, size: &mut self.syntax_size, diagnostics: &mut self.diagnostics }
-                .parse_prefixes()
+            let ranges = lists.iter().flat_map(|list| list.ranges()).copied();
+            let union = get_or_build(&lists, || Concatenation(PrefixList::new(String::new(), ranges.collect())));
+            self.tracer.retained.push(union.clone());
+            union
+                .0
+                .with_name(&name.unwrap_or_else(|| abbreviate_entries(parts.iter().map(|part| &*part.entries)).into()))
         };
-        self.prefix_lists.entries_by_file.insert(file, entries);
-        Some(file)
+        Some(self.add_prefix_list(&list, charge))
     }
 
-    fn intern_list(&mut self, parts: &[Part], name: Option<&str>, span: Span) -> Option<PrefixListId> {
-        let key: Parts<_> = parts.iter().map(|part| (part.origin, part.match_type)).collect();
-        if let Some(&id) = self.prefix_lists.ids_by_parts.get(&key) {
-            return Some(id);
+    /// Adds `list` to the program, unless it has one with the same ranges. `charge` must be within the limit.
+    pub(super) fn add_prefix_list(&mut self, list: &PrefixList, charge: ListCharge) -> PrefixListId {
+        let (ids, lists) = (&mut self.prefix_lists.ids, &mut self.program.prefix_lists);
+        let key_count = ids.len();
+        let id = *ids.entry(list.key()).or_insert_with(|| {
+            lists.push(list.clone());
+            lists.len() - 1
+        });
+        ids.insert(charge.key, id);
+        if ids.len() > key_count {
+            self.expanded_size += charge.size;
+            self.prefix_lists.charged_size += charge.size;
         }
-        self.charge_size(parts.iter().map(|part| part.entries.len()).sum(), span)?;
-        let mut list = concatenate_parts(parts);
-        list.name = name.map_or(list.name, Arc::from);
-        let id = self.add_prefix_list(list);
-        self.prefix_lists.ids_by_parts.insert(key, id);
-        Some(id)
-    }
-
-    /// Adds `list` to the program, unless it has one with the same ranges.
-    pub(super) fn add_prefix_list(&mut self, list: PrefixList) -> PrefixListId {
-        *self.prefix_lists.ids_by_content.entry(list.clone()).or_insert_with(|| {
-            self.program.prefix_lists.push(list);
-            self.program.prefix_lists.len() - 1
-        })
+        let is_renamed = !std::ptr::eq(&*lists[id], &**list) && lists[id].name != list.name;
+        self.tracer.log_event(Event::List(id, charge, is_renamed.then(|| list.clone())));
+        id
     }
 }

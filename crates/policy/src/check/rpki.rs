@@ -1,9 +1,10 @@
 //! Origin validation (RFC 6811).
 
 use super::condition::Subject;
+use super::prefix::ListCharge;
 use super::{Checker, Term};
 use crate::load::FileKind;
-use crate::parsed_files::get_vrp_table;
+use crate::parsed_files::FileContent;
 use crate::syntax::ast::{Call, Expr, ExprKind};
 use crate::{ComponentId, ComponentKind, Condition, Diagnostic, Domain, PrefixListId, Source};
 
@@ -20,7 +21,7 @@ impl<'a> Checker<'a> {
         let Subject { source, value_type, .. } = self.check_subject(term.with_expression(origin))?;
         if !matches!(value_type.domain, Domain::Integer { .. }) {
             let message = format!("the origin AS must be an integer, but this is {}", value_type.describe_kind());
-            return self.report_in(term, Diagnostic::error(origin.span, message));
+            return self.report_in(term, Diagnostic::error(term.locate_span(origin.span), message));
         }
         if let Source::Route(id) = source {
             self.check_origin_component(term.with_expression(origin), id)?;
@@ -48,13 +49,8 @@ impl<'a> Checker<'a> {
     }
 
     fn load_vrps(&mut self, term: Term<'a>, path: &str) -> Option<PrefixListId> {
-        let (file, text) = self.open_file(term, path, FileKind::Vrps)?;
-        if let Some(&table) = self.vrp_lists.get(&file) {
-            return Some(table);
-        }
-        let table = self.accept_export(term, path, &get_vrp_table(path, text))?;
-        let table = self.add_prefix_list(table);
-        self.vrp_lists.insert(file, table);
-        Some(table)
+        let parsed = self.load_data_file(term, path, FileKind::Vrps)?;
+        let Ok(FileContent::Vrps(table)) = &parsed.content else { unreachable!("the file was parsed as VRPs") };
+        Some(self.add_prefix_list(&table.list, ListCharge { key: table.list.key(), size: 0 }))
     }
 }

@@ -2,9 +2,10 @@
 
 use std::mem::discriminant;
 
+use super::trace::Event;
 use super::{Checker, Phase, Term, ValueType, format_list, suggest_name};
 use crate::syntax::ast::ExprKind;
-use crate::{ABSENT, Diagnostic, Domain, Operand, Value};
+use crate::{ABSENT, AttributeId, Diagnostic, Domain, Operand, Span, Value};
 
 /// Whether an operand may be absent.
 #[derive(Clone, Copy, PartialEq)]
@@ -41,7 +42,9 @@ impl<'a> Checker<'a> {
             }
             (ExprKind::Name(name), _) if name == "absent" => Some(ABSENT),
             (ExprKind::Integer(value), Domain::Integer { .. }) => Some(*value),
-            (ExprKind::Symbol(text), Domain::Symbol { .. }) => Some(self.record_symbol(term, text, expected)),
+            (ExprKind::Symbol(text), Domain::Symbol { .. }) => {
+                Some(self.record_symbol(text, expected.attribute, term.span()))
+            }
             (ExprKind::Name(name), Domain::Enum(values)) => {
                 self.find_enum_value(name, expected).or_else(|| self.report_unknown_value(term, name, values))
             }
@@ -57,12 +60,17 @@ impl<'a> Checker<'a> {
         value.map(Operand::Constant)
     }
 
-    fn record_symbol(&mut self, term: Term<'a>, text: &str, expected: &ValueType) -> Value {
-        let value = self.intern_symbol(text);
-        if let Some(attribute) = expected.attribute.filter(|&attribute| self.quoted_symbols.insert((attribute, value)))
+    /// Returns the id of the symbol that is quoted at `span`, as a value of `attribute`.
+    pub(super) fn record_symbol(&mut self, text: &str, attribute: Option<AttributeId>, span: Span) -> Value {
+        let entry = self.intern_symbol(text);
+        let (value, first_attribute) = *entry;
+        entry.1 = first_attribute.or(attribute);
+        if let Some(id) = attribute
+            && first_attribute.is_none_or(|first| first != id && self.quoted_symbols.insert((id, value)))
         {
-            self.program.attributes[attribute].quoted_symbols.push((value, term.span()));
+            self.program.attributes[id].quoted_symbols.push((value, span));
         }
+        self.tracer.log_event(Event::Symbol(value, attribute, span));
         value
     }
 
@@ -87,7 +95,8 @@ impl<'a> Checker<'a> {
         absence: Absence,
     ) -> Option<Operand> {
         let operand = self.check_operand(term, expected)?;
-        let text = self.files.get_text(term.span());
+        let files = self.files;
+        let text = std::fmt::from_fn(|formatter| formatter.write_str(&files.get_text(term.span())));
         if absence == Absence::Forbidden && self.is_optional(operand) && !self.present_operands.contains(&operand) {
             let diagnostic = Diagnostic::error(
                 term.span(),

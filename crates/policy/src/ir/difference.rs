@@ -6,11 +6,12 @@
 use foldhash::{HashMap, HashSet};
 use itertools::{EitherOrBoth, Itertools};
 
-use super::alignment::{align_items, trim_common_ends};
+use super::alignment::align_items;
+use super::list::{List, Piece, list_middle_items};
 use super::shared::{Fingerprint, compute_fingerprint};
 use super::site::Site;
 use super::term::{
-    ActionKind, ActionTerm, ConditionKind, ConditionTerm, InputMask, List, RuleOrder, UNKNOWN_ATTRIBUTE, UNKNOWN_INPUT,
+    ActionKind, ActionTerm, ConditionKind, ConditionTerm, InputMask, RuleOrder, UNKNOWN_ATTRIBUTE, UNKNOWN_INPUT,
     get_input_bit,
 };
 use super::term_builder::Terms;
@@ -43,8 +44,8 @@ impl ProgramDifference {
         let find_id =
             |attribute| new.attributes.iter().position(|other| other == attribute).unwrap_or(UNKNOWN_ATTRIBUTE);
         let ids = old.attributes.iter().map(find_id).collect_vec();
-        let renumbered = (!new.attributes.starts_with(&old.attributes))
-            .then(|| Terms::new(old_program, &old.symbol_keys, &ids, &new.terms));
+        let renumbered =
+            (!new.attributes.starts_with(&old.attributes)).then(|| Terms::new(old_program, &old.symbol_keys, &ids));
         let (old_terms, mut differ) = (renumbered.as_ref().unwrap_or(&old.terms), Differ::default());
         let has_same_kind = |id: usize| old.components.get(id).is_none_or(|old| old.kind == new.components[id].kind);
         let has_same_order = old.has_same_order(new);
@@ -106,7 +107,7 @@ impl Guard {
         while let Some(term) = pending.pop() {
             match &term.kind {
                 ConditionKind::PrefixIn(list) | ConditionKind::Authorizes(list, _) => lists.push(list),
-                kind => pending.extend(kind.children().iter().filter(|child| visited.insert(child.fingerprint()))),
+                kind => pending.extend(kind.list_children().filter(|child| visited.insert(child.fingerprint()))),
             }
         }
         lists
@@ -114,6 +115,8 @@ impl Guard {
 }
 
 type Rule = (ConditionTerm, ActionTerm);
+
+static NO_RULES: List<Rule> = List::Short(Vec::new());
 
 #[derive(Default)]
 struct Differ {
@@ -148,7 +151,12 @@ impl Differ {
             let is_sequence =
                 |action: &ActionTerm| get_chain(action).is_none() && !matches!(action.kind, ActionKind::Apply(_));
             // A chain has become a step of a sequence, unless the sequence has become the default of the chain.
-            let has_common_step = || old_steps.iter().any(|step| new_steps.contains(step));
+            let has_common_step = || {
+                old_steps
+                    .iter()
+                    .flat_map(Piece::items)
+                    .any(|step| new_steps.iter().flat_map(Piece::items).contains(step))
+            };
             if (is_sequence(old) || is_sequence(new)) && (chains.iter().all(Option::is_none) || has_common_step()) {
                 let keep = Shared::new(ActionKind::Apply(Operation::Keep).into());
                 return differ.compare_rules(&old_steps, &new_steps, Some(&keep));
@@ -157,25 +165,40 @@ impl Differ {
                 return create_constant(true);
             }
             let ((old_rules, old), (new_rules, new)) =
-                (chains[0].unwrap_or((&[], old)), chains[1].unwrap_or((&[], new)));
+                (chains[0].unwrap_or((&NO_RULES, old)), chains[1].unwrap_or((&NO_RULES, new)));
             // A version that is one operation runs it in place of every rule.
             let replacement = [(old_rules, old), (new_rules, new)]
                 .into_iter()
-                .find(|(rules, action)| rules.is_empty() && matches!(action.kind, ActionKind::Apply(_)));
+                .find(|(rules, action)| rules.iter().next().is_none() && matches!(action.kind, ActionKind::Apply(_)));
             // Where a rule of either version matches, the comparison of the rules decides.
-            let rules =
-                [old_rules, new_rules].into_iter().filter(|rules| rules.len() <= MAX_NEGATED_RULE_COUNT).flatten();
+            let rules = [old_rules.as_parts().0, new_rules.as_parts().0]
+                .into_iter()
+                .filter(|rules| rules.len() <= MAX_NEGATED_RULE_COUNT)
+                .flatten();
             let negations = rules.map(|rule| Shared::new(ConditionKind::Not(rule.0.clone()).into()));
             let defaults = conjoin([differ.compare_actions(old, new)].into_iter().chain(negations));
-            disjoin([differ.compare_rules(old_rules, new_rules, replacement.map(|(_, action)| action)), defaults])
+            disjoin([
+                differ.compare_rules(
+                    &old_rules.list_pieces(),
+                    &new_rules.list_pieces(),
+                    replacement.map(|(_, action)| action),
+                ),
+                defaults,
+            ])
         })
     }
 
     /// `replacement` is the action that a version runs in place of a rule that it lacks, if that is known.
-    fn compare_rules(&mut self, old: &[Rule], new: &[Rule], replacement: Option<&ActionTerm>) -> ConditionTerm {
+    fn compare_rules(
+        &mut self,
+        old: &[Piece<Rule>],
+        new: &[Piece<Rule>],
+        replacement: Option<&ActionTerm>,
+    ) -> ConditionTerm {
+        let [old, new] = list_middle_items(old, new);
         let changes = align_items(
-            old,
-            new,
+            &old,
+            &new,
             &[&compute_fingerprint, &|rule| rule.0.fingerprint(), &|rule| rule.0.shape.into(), &|rule| {
                 rule.1.fingerprint()
             }],
@@ -223,13 +246,15 @@ impl Differ {
         is_conjunction: bool,
     ) -> Option<ConditionTerm> {
         let [old, new] = [old, new].map(|term| match &term.kind {
-            ConditionKind::Junction { is_conjunction: other, operands } if *other == is_conjunction => &operands.items,
-            _ => std::slice::from_ref(term),
+            ConditionKind::Junction { is_conjunction: other, operands } if *other == is_conjunction => {
+                operands.list_pieces()
+            }
+            _ => vec![Piece::Item(term.clone())],
         });
-        if old.len().max(new.len()) == 1 {
+        if let ([Piece::Item(_)], [Piece::Item(_)]) = (&old[..], &new[..]) {
             return None;
         }
-        let (old_rest, new_rest) = trim_common_ends(old, new);
+        let [old_rest, new_rest] = &list_middle_items(&old, &new);
         let [removed, added] =
             [(old_rest, new_rest), (new_rest, old_rest)].map(|(own, others)| subtract_terms(own, others));
         let (mut guards, mut rests) = (Vec::new(), [Vec::new(), Vec::new()]);
@@ -240,10 +265,11 @@ impl Differ {
                 EitherOrBoth::Right(new) => rests[1].push(new.clone()),
             }
         }
-        if added.len() == new.len() && guards.is_empty() {
+        if added.len() == new.iter().map(|piece| piece.items().len()).sum::<usize>() && guards.is_empty() {
             return None;
         }
-        let common = if is_conjunction { subtract_terms(new, &added) } else { Vec::new() };
+        let common =
+            if is_conjunction { subtract_terms(new.iter().flat_map(Piece::items), &added) } else { Vec::new() };
         let is_replacement = rests.iter().all(|rest| rest.len() == 1);
         let [old, new] = rests.map(|rest| join_operands(rest, is_conjunction));
         guards.push(if is_replacement || old == new {
@@ -255,9 +281,12 @@ impl Differ {
     }
 }
 
-fn subtract_terms(terms: &[ConditionTerm], others: &[ConditionTerm]) -> Vec<ConditionTerm> {
+fn subtract_terms<'a>(
+    terms: impl IntoIterator<Item = &'a ConditionTerm>,
+    others: &[ConditionTerm],
+) -> Vec<ConditionTerm> {
     let others = HashSet::from_iter(others);
-    terms.iter().filter(|term| !others.contains(term)).cloned().collect()
+    terms.into_iter().filter(|term| !others.contains(term)).cloned().collect()
 }
 
 /// Listing the changes of other pairs would not narrow a guard, and one large list can be in many of them.
@@ -267,26 +296,26 @@ fn have_similar_sizes(old: &PrefixList, new: &PrefixList) -> bool {
 }
 
 /// Returns the rules and the default of a first-match chain.
-fn get_chain(action: &ActionTerm) -> Option<(&[Rule], &ActionTerm)> {
+fn get_chain(action: &ActionTerm) -> Option<(&List<Rule>, &ActionTerm)> {
     match &action.kind {
-        ActionKind::Rules { order, rules, otherwise } if order.stops_at_match() => Some((&rules.items, otherwise)),
+        ActionKind::Rules { order, rules, otherwise } if order.stops_at_match() => Some((rules, otherwise)),
         _ => None,
     }
 }
 
 /// Returns `action` as steps, each with the condition under which it runs.
-fn list_steps(action: &ActionTerm) -> Vec<Rule> {
+fn list_steps(action: &ActionTerm) -> Vec<Piece<'_, Rule>> {
     match &action.kind {
         ActionKind::Rules { order: RuleOrder::Steps, rules, .. } => {
-            rules.items.iter().flat_map(|rule| list_steps(&rule.1)).collect()
+            rules.iter().flat_map(|rule| list_steps(&rule.1)).collect()
         }
         ActionKind::Rules { order, rules, otherwise }
-            if otherwise.kind.is_keep() && (*order == RuleOrder::Every || rules.items.len() == 1) =>
+            if otherwise.kind.is_keep() && (*order == RuleOrder::Every || rules.as_parts().0.len() == 1) =>
         {
-            rules.items.clone()
+            rules.list_pieces()
         }
         kind if kind.is_keep() => Vec::new(),
-        _ => vec![(create_constant(true), action.clone())],
+        _ => vec![Piece::Item((create_constant(true), action.clone()))],
     }
 }
 

@@ -1,10 +1,11 @@
 //! Insertions that cannot change a tag set.
 
-use crate::{Action, AttributeId, Component, Operand, Operation};
+use crate::{Action, AttributeId, Component, ComponentKind, Operand, Operation};
 
 /// Finds a router attribute whose value at any router is in the tag set of each route of that router. Inserting the
 /// neighbor's value of it then changes nothing, as on a link inside a region.
 pub(super) fn find_invariant_member(component: &Component) -> Option<AttributeId> {
+    matches!(component.kind, ComponentKind::Tags { .. } | ComponentKind::Sequence { .. }).then_some(())?;
     let mut originations = list_operations(&component.originate, false);
     originations.retain(|operation| **operation != Operation::Prohibit);
     let can_remove = |operation| matches!(operation, &Operation::Remove(_) | &Operation::SetMembers(_));
@@ -28,15 +29,10 @@ fn list_operations(action: &Action, is_last_only: bool) -> Vec<&Operation> {
     let (mut operations, mut stack) = (Vec::new(), vec![action]);
     while let Some(action) = stack.pop() {
         match action {
-            Action::If { branches, otherwise } => {
-                stack.extend(branches.iter().map(|(_, action)| action).chain([&**otherwise]))
-            }
-            Action::Match { arms, default, .. } => {
-                stack.extend(arms.iter().map(|(_, action)| action).chain(default.as_deref()))
-            }
             Action::Steps(steps) if is_last_only => stack.extend(steps.last()),
-            Action::Steps(steps) => stack.extend(steps.iter()),
+
             Action::Apply(operation, _) => operations.push(operation),
+            _ => stack.extend(action.list_children()),
         }
     }
     operations

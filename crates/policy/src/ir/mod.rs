@@ -6,15 +6,19 @@
 mod alignment;
 mod difference;
 mod invariant;
+mod list;
 mod origination;
 mod predicate;
+mod runs;
 mod shared;
 mod site;
+mod source_rules;
 mod specialize;
 mod term;
 mod term_builder;
 mod translate;
 mod tuple_set;
+mod value_classes;
 
 use std::sync::Arc;
 
@@ -23,6 +27,7 @@ use crate::AbsentRank;
 pub use difference::{Guard, ProgramDifference};
 pub use origination::OriginRange;
 pub use predicate::{OriginAs, Predicate};
+pub(crate) use shared::Fingerprinter;
 pub use shared::{Fingerprint, Shared, compute_fingerprint};
 pub use specialize::{ConditionSpecializer, Part, PredicateId, Specializer, StatementId};
 pub use translate::Translator;

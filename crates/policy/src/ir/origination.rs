@@ -1,6 +1,7 @@
 //! Originations. They read no route, so each is evaluated for its prefix instead of being specialized.
 
 use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
 
 use super::site::Site;
 use super::term::ActionKind;
@@ -44,7 +45,7 @@ impl Translator {
             match &action.kind {
                 ActionKind::Apply(operation) => _ = operations.insert(operation),
                 ActionKind::Rules { rules, otherwise, .. } if visited.insert(action) => {
-                    pending.extend(rules.items.iter().map(|rule| &rule.1).chain([otherwise]))
+                    pending.extend(rules.iter().map(|rule| &rule.1).dedup().chain([otherwise]))
                 }
                 _ => {}
             }
@@ -56,7 +57,8 @@ impl Translator {
     pub fn has_same_origin_range(&self, other: &Self, register: ComponentId) -> bool {
         self.attributes == other.attributes
             && self.components[register].kind == other.components[register].kind
-            && self.list_assignments(register) == other.list_assignments(register)
+            && (self.terms.originations[register] == other.terms.originations[register]
+                || self.list_assignments(register) == other.list_assignments(register))
     }
 
     /// `get_column` returns the values that an attribute has in the network.

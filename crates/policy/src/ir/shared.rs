@@ -11,17 +11,48 @@ pub type Fingerprint = u128;
 
 #[inline]
 pub fn compute_fingerprint(value: &impl Hash) -> Fingerprint {
-    static SEEDS: LazyLock<[(u64, SharedSeed); 2]> = LazyLock::new(|| {
-        let random = RandomState::new();
-        [0, 2].map(|index| (random.hash_one(index), SharedSeed::from_u64(random.hash_one(index + 1))))
-    });
-    let compute_hash = |(seed, shared_seed): &(u64, SharedSeed)| {
-        let mut hasher = FoldHasher::with_seed(*seed, shared_seed);
-        value.hash(&mut hasher);
-        hasher.finish()
-    };
-    let [first, second] = &*SEEDS;
-    u128::from(compute_hash(first)) << 64 | u128::from(compute_hash(second))
+    let mut hasher = Fingerprinter::new();
+    value.hash(&mut hasher);
+    hasher.to_fingerprint()
+}
+
+/// Computes a [`Fingerprint`] in one pass over its input.
+pub(crate) struct Fingerprinter([FoldHasher<'static>; 2]);
+
+impl Fingerprinter {
+    #[inline]
+    pub(crate) fn new() -> Self {
+        static SEEDS: LazyLock<[(u64, SharedSeed); 2]> = LazyLock::new(|| {
+            let random = RandomState::new();
+            [0, 2].map(|index| (random.hash_one(index), SharedSeed::from_u64(random.hash_one(index + 1))))
+        });
+        let [first, second] = &*SEEDS;
+        Self([FoldHasher::with_seed(first.0, &first.1), FoldHasher::with_seed(second.0, &second.1)])
+    }
+
+    #[inline]
+    pub(crate) fn to_fingerprint(&self) -> Fingerprint {
+        u128::from(self.0[0].finish()) << 64 | u128::from(self.0[1].finish())
+    }
+}
+
+macro_rules! write_to_both {
+    ($($method:ident($type:ty)),*) => {$(
+        #[inline]
+        fn $method(&mut self, value: $type) {
+            self.0[0].$method(value);
+            self.0[1].$method(value);
+        }
+    )*};
+}
+
+impl Hasher for Fingerprinter {
+    write_to_both!(write(&[u8]), write_u8(u8), write_u32(u32), write_u64(u64), write_u128(u128), write_usize(usize));
+
+    #[inline]
+    fn finish(&self) -> u64 {
+        self.0[1].finish()
+    }
 }
 
 /// A reference-counted value with a fingerprint of its content, which `Eq` and `Hash` use.

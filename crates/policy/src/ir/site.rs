@@ -3,7 +3,8 @@
 use itertools::Either;
 
 use super::Translator;
-use super::term::{ActionKind, ActionTerm, ConditionKind, ConditionTerm, Item, List};
+use super::list::{Item, List};
+use super::term::{ActionKind, ActionTerm, ConditionKind, ConditionTerm};
 use crate::rule_index::Input;
 use crate::{ABSENT, Fact, Operand, Operation, PrefixList, Source, Value};
 
@@ -52,15 +53,18 @@ impl<'a, R: Fn(Operand) -> Value> Site<'a, R> {
         result: bool,
         mut is_match: impl FnMut(&T) -> bool,
     ) -> Option<&'l T> {
-        let Some(index) = list.load_index(result, self.facts.is_some()) else {
-            return list.items.iter().find(|item| is_match(item));
+        let chunks = match list {
+            List::Short(items) => return items.iter().find(|item| is_match(item)),
+            List::Long(chunks) => chunks,
         };
-        let mut first = u32::MAX;
-        for bucket in index.list_buckets(|input| self.list_values(input)) {
-            let mut indexes = index.buckets[bucket as usize].iter().copied().take_while(|&index| index < first);
-            first = indexes.find(|&index| is_match(&list.items[index as usize])).unwrap_or(first);
-        }
-        list.items.get(first as usize)
+        chunks.iter().find_map(|chunk| {
+            let (index, mut first) = (chunk.load_index(result, self.facts.is_some()), u32::MAX);
+            for bucket in index.list_buckets(|input| self.list_values(input)) {
+                let mut indexes = index.buckets[bucket as usize].iter().copied().take_while(|&index| index < first);
+                first = indexes.find(|&index| is_match(&chunk.items[index as usize])).unwrap_or(first);
+            }
+            chunk.items.get(first as usize)
+        })
     }
 
     /// Returns the value of `term`, unless it depends on the route or on an unknown prefix.

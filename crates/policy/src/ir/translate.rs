@@ -69,11 +69,6 @@ fn convert_component(component: &Component, symbol_keys: &[Value]) -> Component 
 impl Translator {
     /// `symbols` extends [`Program::symbols`] with those of the network.
     pub fn new(program: &Program, symbols: &[String]) -> Self {
-        Self::with_base(program, symbols, None)
-    }
-
-    /// As [`Self::new`], but shares the terms that `base` has too.
-    pub fn with_base(program: &Program, symbols: &[String], base: Option<&Self>) -> Self {
         let symbol_keys = symbols.iter().map(|symbol| compute_fingerprint(symbol) as Value >> 1).collect_vec();
         let has_symbol_set =
             |component: &Component| component.kind.has_symbols() && !matches!(component.kind, ComponentKind::Ranked(_));
@@ -100,9 +95,9 @@ impl Translator {
             |bit: u32| link_operands.iter().copied().filter(|&operand| get_input_bit(operand) == 1 << bit).collect();
         let known_members =
             program.components.iter().map(|component| find_invariant_member(component).map(Operand::Neighbor));
-        let (ids, no_terms) = ((0..attributes.len()).collect_vec(), Terms::default());
+
         Self {
-            terms: Terms::new(program, &symbol_keys, &ids, base.map_or(&no_terms, |base| &base.terms)),
+            terms: Terms::new(program, &symbol_keys, &(0..attributes.len()).collect_vec()),
             components: program.components.iter().map(|component| convert_component(component, &symbol_keys)).collect(),
             known_members: known_members.chain([None]).collect(),
             symbols: symbol_keys.iter().zip(members).map(|(&key, symbol)| (key, symbol.as_str().into())).collect(),

@@ -2,6 +2,7 @@
 
 mod mapping;
 
+use crate::renumbering::Renumbering;
 use crate::{Action, Attribute, ComponentKind, Condition, Denial, Domain, Operand, Policy, Scope, Value};
 use itertools::Itertools;
 use mapping::Mapping;
@@ -12,7 +13,7 @@ impl Policy {
     /// network must fit the declarations of both. The result can run; its `sources` and `algebra` do not describe it.
     pub fn mix_version(&self, other: &Self, routers: &[&str]) -> Result<Self, String> {
         let mut mixed = self.clone();
-        let (program, files) = (&mut mixed.program, &mut mixed.sources.files);
+        let (program, files) = (std::sync::Arc::make_mut(&mut mixed.program), &mut mixed.sources.files);
         let mut symbol_ids: HashMap<_, _> = self.program.symbols.iter().cloned().zip(0..).collect();
         let mut intern_symbol = |text: &str| {
             *symbol_ids.entry(text.to_owned()).or_insert_with(|| {
@@ -72,9 +73,8 @@ impl Policy {
             for (action, added_action) in
                 [(&mut component.originate, &added.originate), (&mut component.extend, &added.extend)]
             {
-                let mut branch = (runs_other.clone(), added_action.clone());
-                mapping.map_action(&mut branch.1, added.kind.has_symbols());
-                *action = Action::build_first_match([branch], action.clone());
+                let branch = (runs_other.clone(), mapping.map_action(added_action, added.kind.has_symbols()));
+                *action = Action::build_first_match(vec![branch], action.clone());
             }
         }
         program.denials = mix_denials(&self.program.denials, &mapping, runs_other);
@@ -84,11 +84,7 @@ impl Policy {
 
 /// A rule that both versions have applies to every router.
 fn mix_denials(own: &[Denial], mapping: &Mapping, runs_other: Condition) -> Vec<Denial> {
-    let mut added = mapping.source.denials.clone();
-    for denial in &mut added {
-        mapping.map_condition(&mut denial.condition);
-        denial.span = mapping.map_span(denial.span);
-    }
+    let added = mapping.source.denials.iter().map(|denial| mapping.map_denial(denial)).collect_vec();
     let [own_conditions, added_conditions] =
         [own, &added].map(|denials| denials.iter().map(|denial| &denial.condition).collect::<HashSet<_>>());
     let restrict_denial = |denial: &Denial, guard: &Condition| Denial {

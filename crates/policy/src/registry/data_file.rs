@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::fmt::{self, Write};
+use std::sync::Arc;
 
 use ipnet::IpNet;
 use itertools::Itertools;
 use rayon::prelude::*;
 
-use super::stored_vrps::{CSV_ROW, JSON_ROW};
+use super::stored_vrps::{CSV_ROW, JSON_ROW, StoredVrps};
 use super::{bgpq4, is_json, rpki};
-use crate::PrefixRange;
 use crate::parallel::run_in_pool;
+use crate::{PrefixRange, SourceText};
 
 /// The number of rows that one thread renders at a time.
 const ROWS_PER_CHUNK: usize = 8192;
@@ -60,10 +61,15 @@ impl DataFile {
 }
 
 /// The [`DataFile::render`] of the RPKI export `path`.
-pub(crate) fn normalize_vrps(path: &str, text: &str) -> Result<String, String> {
+pub(crate) fn normalize_vrps(path: &str, text: &str) -> Result<Arc<StoredVrps>, String> {
     let (vrps, format) = (rpki::parse_vrps(path, text)?.refuse_defect()?, DataFormat::from_vrp_path(path));
     let chunks = vrps.par_chunks(ROWS_PER_CHUNK).map(|chunk| format.render_rows(chunk.iter().copied().map_into()));
-    Ok(format.render_file(&run_in_pool(vrps.len() > ROWS_PER_CHUNK, || chunks.collect::<Vec<_>>())))
+    let text = run_in_pool(vrps.len() > ROWS_PER_CHUNK, || {
+        let text = SourceText::from(format.render_file(&chunks.collect::<Vec<_>>()));
+        text.chunks().par_iter().for_each(|chunk| _ = chunk.id());
+        text
+    });
+    Ok(StoredVrps::register(text, vrps))
 }
 
 impl DataFormat {

@@ -17,6 +17,7 @@ use crate::syntax::parse_prefix_text;
 
 pub(crate) use data_file::normalize_vrps;
 pub use data_file::{DataFile, DataFormat, DataRecord};
+pub(crate) use stored_vrps::VrpTable;
 
 /// The content of an exported file.
 pub(crate) struct Entries<T> {

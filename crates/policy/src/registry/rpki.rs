@@ -5,7 +5,7 @@ use metaroute_csv::{CsvFile, CsvProblem, Row, RowProblem, normalize_file};
 use rayon::prelude::*;
 use serde::Deserialize;
 
-use super::stored_vrps::parse_stored_vrps;
+use super::stored_vrps::parse_stored_rows;
 use super::{Entries, build_range, is_json, parse_json};
 use crate::parallel::{MIN_PARALLEL_BYTES, run_in_pool};
 use crate::prefix_list::split_prefix;
@@ -45,7 +45,7 @@ enum Asn {
 
 /// The payloads of the file `path`, sorted and distinct.
 pub(crate) fn parse_vrps(path: &str, text: &str) -> Result<Entries<Vrp>, String> {
-    if let Some(items) = parse_stored_vrps(path, text) {
+    if let Some(items) = parse_stored_rows(is_json(path), text, [true; 2]).filter(|vrps| vrps.is_sorted_by(Vrp::lt)) {
         return Ok(Entries { items, defect: None });
     }
     run_in_pool(text.len() >= MIN_PARALLEL_BYTES, || parse_export(path, text))

@@ -1,50 +1,157 @@
 //! The reader of the form in which a policy stores an RPKI export. Every node reads it after each refresh, and its fixed
 //! syntax needs no CSV or JSON parser.
 
-use super::rpki::{Vrp, build_vrp};
+use std::sync::Arc;
+
+use foldhash::HashMap;
+
+use super::rpki::{Vrp, build_vrp, parse_vrps};
 use super::{DataFormat, is_json};
-use crate::poll_cancellation;
-use crate::syntax::parse_prefix_text;
+use crate::syntax::{parse_prefix_text, split_usual_prefix};
+use crate::weak_cache::{find_value, insert_value};
+use crate::{PrefixList, PrefixRange, SourceText, TextChunk, poll_cancellation};
+
+/// A table is derived from another if at most one chunk in this many differs.
+const MAX_CHANGED_FRACTION: usize = 2;
 
 /// The text before the AS number, the prefix and the maximum length of a row, and after them.
 pub(super) const CSV_ROW: [&str; 4] = ["AS", ",", ",", ""];
 pub(super) const JSON_ROW: [&str; 4] = [r#"{"asn":"#, r#","prefix":""#, r#"","maxLength":"#, "}"];
 
-/// Returns the result of [`super::rpki::parse_vrps`] if `text` has the stored form, and otherwise `None`.
-pub(super) fn parse_stored_vrps(path: &str, text: &str) -> Option<Vec<Vrp>> {
-    let format = DataFormat::from_vrp_path(path);
+/// An export that this process has converted to the stored form, and so need not read.
+pub(crate) struct StoredVrps {
+    pub text: SourceText,
+    vrps: Vec<Vrp>,
+}
+
+impl StoredVrps {
+    pub(super) fn register(text: SourceText, vrps: Vec<Vrp>) -> Arc<Self> {
+        let stored = Arc::new(Self { text, vrps });
+        insert_value(&stored.text, &stored);
+        stored
+    }
+}
+
+/// The table of an RPKI export.
+pub(crate) struct VrpTable {
+    pub list: PrefixList,
+    text: SourceText,
+}
+
+/// Whether some lines are the first of a file, and whether they are the last.
+type Position = [bool; 2];
+
+impl VrpTable {
+    /// Also returns the [`super::Entries::defect`]. After a refresh, this reads only the rows that have changed.
+    pub(crate) fn parse(path: &str, text: &SourceText) -> Result<(Arc<Self>, Option<String>), String> {
+        let (is_json, create_table) = (is_json(path), |list| Arc::new(Self { list, text: text.clone() }));
+        let Some(list) = Self::parse_stored_form(is_json, path, text) else {
+            let entries = parse_vrps(path, &text.get_range(0..text.len()))?;
+            return Ok((create_table(build_list(&entries.items)), entries.defect));
+        };
+        let table = create_table(list);
+        // An older table is kept, because it is the more likely to be that of a deployed version.
+        let keys = text.chunks().iter().map(|chunk| (chunk.id(), is_json));
+        keys.filter(|key| find_value::<Self>(key).is_none()).for_each(|key| insert_value(&key, &table));
+        insert_value(&(path, is_json), &table);
+        Ok((table, None))
+    }
+
+    /// Fails unless `text` has the stored form, apart from the order of its rows. The list then has one entry for each row.
+    fn parse_stored_form(is_json: bool, path: &str, text: &SourceText) -> Option<PrefixList> {
+        let mut bases = text.chunks().iter().filter_map(|chunk| find_value::<Self>(&(chunk.id(), is_json)));
+        let mut bases = [find_value::<Self>(&(path, is_json)), bases.next()].into_iter().flatten();
+        if let Some(list) =
+            bases.find_map(|base| base.list.replace_vrps(list_changed_rows(is_json, [&base.text, text])?))
+        {
+            return Some(list);
+        }
+        let build_distinct =
+            |vrps: &[Vrp]| Some(build_list(vrps)).filter(|list| !vrps.is_empty() && list.ranges().len() == vrps.len());
+        if let Some(stored) = find_value::<StoredVrps>(text).filter(|_| text.chunks()[0].starts_with('{') == is_json) {
+            return build_distinct(&stored.vrps);
+        }
+        let mut vrps = Vec::with_capacity(text.count_lines(0..text.len()));
+        for (chunk, position) in list_chunks(text) {
+            vrps.extend(parse_stored_rows(is_json, chunk, position)?);
+        }
+        build_distinct(&vrps)
+    }
+}
+
+fn build_list(vrps: &[Vrp]) -> PrefixList {
+    PrefixList::from_vrps("rpki_covered".to_owned(), vrps.iter().map(|vrp| (vrp.asn, vrp.range)))
+}
+
+fn list_chunks(text: &SourceText) -> impl Iterator<Item = (&TextChunk, Position)> {
+    let chunks = text.chunks();
+    chunks.iter().enumerate().map(|(index, chunk)| (chunk, [index == 0, index + 1 == chunks.len()]))
+}
+
+/// Returns the rows that only the first text has, and those that only the second has, possibly with common ones in both. Fails
+/// if many chunks differ, or unless the second has the stored form. The first must have it.
+fn list_changed_rows(is_json: bool, texts: [&SourceText; 2]) -> Option<[Vec<(u32, PrefixRange)>; 2]> {
+    let mut balances = HashMap::<_, (isize, &TextChunk)>::default();
+    for (text, sign) in texts.into_iter().zip([-1, 1]) {
+        list_chunks(text)
+            .for_each(|(chunk, position)| balances.entry((chunk.id(), position)).or_insert((0, chunk)).0 += sign);
+    }
+    balances.retain(|_, (balance, _)| *balance != 0);
+    (balances.len() / 2 < texts[1].chunks().len() / MAX_CHANGED_FRACTION).then_some(())?;
+    let mut rows = [Vec::new(), Vec::new()];
+    for ((_, position), (balance, chunk)) in balances {
+        let vrps = parse_stored_rows(is_json, chunk, position).filter(|_| balance.abs() == 1)?;
+        rows[usize::from(balance > 0)].extend(vrps.iter().map(|vrp| (vrp.asn, vrp.range)));
+    }
+    Some(rows)
+}
+
+/// Parses whole lines of the stored form, of which at least one is a row.
+pub(super) fn parse_stored_rows(is_json: bool, text: &str, [is_first, is_last]: Position) -> Option<Vec<Vrp>> {
+    let format = if is_json { DataFormat::VrpJson } else { DataFormat::VrpCsv };
     let ((header, footer), separator) = (format.get_header_and_footer(), format.get_separator());
-    let [before_asn, before_prefix, before_length, after_length] = if is_json(path) { JSON_ROW } else { CSV_ROW };
-    let (mut rest, mut vrps) = (text.strip_prefix(&header)?.strip_suffix(footer)?, Vec::new());
+    let [before_asn, before_prefix, before_length, after_length] = if is_json { JSON_ROW } else { CSV_ROW };
+    let rows = text.strip_prefix(if is_first { &header } else { "" })?.strip_suffix(if is_last {
+        footer
+    } else {
+        separator
+    })?;
+    let (mut rest, mut vrps) = (rows.as_bytes(), Vec::new());
     loop {
         poll_cancellation();
-        let asn = parse_number(take_field(&mut rest, before_asn)?)?;
-        let prefix = parse_prefix_text(take_field(&mut rest, before_prefix)?)?;
-        let vrp = build_vrp(asn, prefix, parse_number(take_field(&mut rest, before_length)?)?).ok()?;
-        vrps.last().is_none_or(|previous| *previous < vrp).then(|| vrps.push(vrp))?;
-        match skip_text(rest, after_length)? {
-            "" => return Some(vrps),
+        let (asn, after) = split_number(skip_text(rest, before_asn)?)?;
+        let (prefix, after) = split_any_prefix(skip_text(after, before_prefix)?)?;
+        let (max_length, after) = split_number(skip_text(after, before_length)?)?;
+        vrps.push(build_vrp(asn, prefix, max_length).ok()?);
+        match skip_text(after, after_length)? {
+            [] => return Some(vrps),
             next_rows => rest = skip_text(next_rows, separator)?,
         }
     }
 }
 
 /// `strip_prefix` without a call of `memcmp`.
-fn skip_text<'a>(text: &'a str, expected: &str) -> Option<&'a str> {
-    text.get(expected.len()..).filter(|_| expected.bytes().zip(text.bytes()).all(|(left, right)| left == right))
+#[inline]
+fn skip_text<'a>(bytes: &'a [u8], expected: &str) -> Option<&'a [u8]> {
+    bytes.get(expected.len()..).filter(|_| expected.bytes().zip(bytes).all(|(left, &right)| left == right))
 }
 
-/// Consumes `expected_start` and the number or prefix after it, and returns the latter.
-fn take_field<'a>(rest: &mut &'a str, expected_start: &str) -> Option<&'a str> {
-    let text = skip_text(rest, expected_start)?;
-    let length = text.bytes().take_while(|byte| matches!(byte, b'.'..=b':' | b'a'..=b'f')).count();
-    *rest = &text[length..];
-    Some(&text[..length])
+#[inline]
+fn split_any_prefix(bytes: &[u8]) -> Option<(ipnet::IpNet, &[u8])> {
+    split_usual_prefix(bytes).or_else(|| {
+        let (text, rest) =
+            bytes.split_at(bytes.iter().take_while(|byte| matches!(byte, b'.'..=b':' | b'a'..=b'f')).count());
+        Some((parse_prefix_text(str::from_utf8(text).ok()?)?, rest))
+    })
 }
 
-/// JSON allows no leading zero.
-fn parse_number<T: std::str::FromStr>(text: &str) -> Option<T> {
-    text.parse().ok().filter(|_| text.len() == 1 || !text.starts_with('0'))
+/// Returns the number that starts `bytes`, and the bytes after it. JSON allows no leading zero.
+#[inline]
+fn split_number<T: TryFrom<u64>>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    let digits = bytes.iter().take(u32::MAX.ilog10() as usize + 2).take_while(|byte| byte.is_ascii_digit());
+    let (value, length) =
+        digits.fold((0, 0), |(value, length), digit| (value * 10 + u64::from(digit - b'0'), length + 1));
+    (length == 1 || (length > 1 && bytes[0] != b'0')).then_some((value.try_into().ok()?, &bytes[length..]))
 }
 
 #[cfg(test)]
@@ -59,13 +166,14 @@ mod tests {
     fn agrees_with_the_general_reader_after_any_change_of_one_byte() {
         let csv = "ASN,Prefix,Max Length\n0,10.0.0.0/8,8\n64500,2001:db8::/32,128\n64500,192.0.2.0/24,32".to_owned();
         for (path, export) in [("a.json", format!(r#"{{"roas":[{ROWS}]}}"#)), ("a.csv", csv)] {
-            let stored = normalize_vrps(path, &export).unwrap();
-            assert_eq!(parse_stored_vrps(path, &stored).unwrap().len(), 3);
+            let stored = normalize_vrps(path, &export).unwrap().text.to_string();
+            let parse_rows = |text: &str| parse_stored_rows(is_json(path), text, [true; 2]);
+            assert_eq!(parse_rows(&stored).unwrap().len(), 3);
             for (index, replacement) in
                 itertools::iproduct!(0..stored.len(), ["", "0", "9", "00", "a", ",", ":", "\"", "\n"])
             {
                 let text = [&stored[..index], replacement, &stored[index + 1..]].concat();
-                if let Some(vrps) = parse_stored_vrps(path, &text) {
+                if let Some(vrps) = parse_rows(&text).filter(|vrps| vrps.is_sorted_by(Vrp::lt)) {
                     assert!(
                         rpki::parse_export(path, &text).and_then(|entries| entries.refuse_defect()) == Ok(vrps),
                         "{text}"

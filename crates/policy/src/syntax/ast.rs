@@ -2,12 +2,16 @@
 //!
 //! Algebras, actions, conditions, values and domains share one expression grammar, so a `let` or a
 //! parameter can stand for any of them. The checker tells them apart by where they are used.
+//!
+//! A span counts from the start of the innermost segment around it, or else of the file. Its `file` is 0.
 
 use std::sync::Arc;
 
 use compact_str::CompactString;
 
-use super::PrefixEntries;
+use super::segment::Segments;
+use super::{Items, PrefixEntries};
+use crate::ir::Fingerprint;
 use crate::{Comparison, PrefixRange, Span};
 
 /// An identifier in lower case.
@@ -26,6 +30,8 @@ pub struct Module {
     pub policies: Vec<Definition>,
     /// A declaration was lost to an error, so an unknown name may be a consequence of that error.
     pub is_incomplete: bool,
+    /// The declarations that follow these.
+    pub(crate) segments: Segments<Module>,
 }
 
 #[derive(Debug)]
@@ -42,6 +48,9 @@ pub struct Definition {
     pub name: Name,
     pub parameters: Vec<Name>,
     pub body: Expr,
+    /// The text from its name to its last token, and the fingerprint of that.
+    pub(crate) span: Span,
+    pub(crate) fingerprint: Fingerprint,
 }
 
 #[derive(Debug)]
@@ -68,25 +77,25 @@ pub enum ExprKind {
     PrefixFile(String),
     List(Vec<Expr>),
     Set(Vec<Expr>),
-    Cost(Vec<(Expr, Expr)>),
+    Cost(Items<(Expr, Expr)>),
     Call(Box<Call>),
     Not(Box<Expr>),
-    And(Vec<Expr>),
-    Or(Vec<Expr>),
+    And(Items<Expr>),
+    Or(Items<Expr>),
     Compare(Box<Expr>, Comparison, Box<Expr>),
     In(Box<Expr>, Box<Expr>),
     Has(Box<Expr>, Box<Expr>),
     /// A whole `if .. else if ..` chain, so that its length does not count as nesting.
     If {
-        branches: Vec<(Expr, Expr)>,
+        branches: Items<(Expr, Expr)>,
         otherwise: Box<Expr>,
     },
     Match {
         subject: Box<Expr>,
-        arms: Vec<(Expr, Expr)>,
+        arms: Items<(Expr, Expr)>,
     },
-    Do(Vec<Expr>),
-    Map(Vec<(Expr, Expr)>),
+    Do(Items<Expr>),
+    Map(Items<(Expr, Expr)>),
     /// `add X`, or `prepend X times COUNT`.
     Operation {
         verb: Verb,
@@ -111,6 +120,12 @@ pub enum MatchType {
 }
 
 impl PrefixEntry {
+    #[inline]
+    pub(super) fn from_bare_prefix(prefix: ipnet::IpNet) -> Self {
+        let range = PrefixRange { prefix, min_length: prefix.prefix_len(), max_length: prefix.max_prefix_len() };
+        Self { range, is_bare: true }
+    }
+
     /// The range of the entry in a list that has `match_type`. The default is `orlonger`.
     pub(crate) fn to_range(self, match_type: Option<MatchType>) -> PrefixRange {
         match match_type {
@@ -136,7 +151,7 @@ pub enum Block {
         extend: Expr,
     },
     /// Each condition with the span of its whole `deny` rule.
-    Denials(Vec<(Expr, Span)>),
+    Denials(Items<(Expr, Span)>),
 }
 
 /// An action that takes an operand.

@@ -9,18 +9,20 @@ impl Parser<'_> {
     /// Parses a policy file. After an error, it resumes at the next declaration.
     pub(crate) fn parse_module(mut self) -> Module {
         let mut module = Module::default();
-        while !self.is_at_end() {
-            if self.parse_declaration(&mut module).is_none() {
+        let parse_item = |parser: &mut Self, module: &mut Module| {
+            if parser.parse_declaration(module).is_none() {
                 module.is_incomplete = true;
-                self.skip_until(None);
+                parser.skip_until(None);
             }
-        }
-        module
+            Some(())
+        };
+        let segments = self.parse_segments("file", &mut module, |parser| !parser.is_at_end(), parse_item);
+        Module { segments: segments.expect("`parse_item` does not fail"), ..module }
     }
 
     fn parse_declaration(&mut self, module: &mut Module) -> Option<()> {
         if self.consume_if("import") {
-            let span = self.peek_token(0).span;
+            let span = self.peek_span();
             module.imports.push((self.parse_string("a quoted path")?, span));
         } else if self.consume_if("attribute") {
             module.attributes.push(self.parse_attribute()?);
@@ -43,6 +45,7 @@ impl Parser<'_> {
     }
 
     fn parse_definition(&mut self, allows_parameters: bool) -> Option<Definition> {
+        let start = self.peek_token(0).span;
         let name = self.parse_name("a name")?;
         let mut parameters = Vec::new();
         if allows_parameters && self.is_at("(") {
@@ -53,12 +56,14 @@ impl Parser<'_> {
             return self.report_error(Diagnostic::error(excess.span, message));
         }
         self.expect_token("=")?;
-        Some(Definition { name, parameters, body: self.parse_body() })
+        let body = self.parse_body();
+        let (span, fingerprint) = (self.close_span(start), self.hash_text_since(start.start as usize));
+        Some(Definition { name, parameters, body, span, fingerprint })
     }
 
     /// A declaration whose body has an error still declares its name.
     fn parse_body(&mut self) -> Expr {
-        let span = self.peek_token(0).span;
+        let span = self.peek_span();
         self.parse_expression().unwrap_or_else(|| {
             self.skip_until(None);
             Expr { kind: ExprKind::Error, span }

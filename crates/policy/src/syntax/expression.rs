@@ -1,8 +1,8 @@
 //! The grammar of expressions.
 
-use super::Parser;
 use super::ast::{Block, Call, Expr, ExprKind, Name, Verb};
 use super::lexer::TokenKind;
+use super::{Items, Parser};
 use crate::{Comparison, Span};
 
 const COMPARISONS: [(&str, Comparison); 6] = [
@@ -29,7 +29,7 @@ impl Parser<'_> {
     fn parse_chain(
         &mut self,
         operator: &str,
-        build: fn(Vec<Expr>) -> ExprKind,
+        build: fn(Items<Expr>) -> ExprKind,
         parse_operand: impl Fn(&mut Self) -> Option<Expr>,
     ) -> Option<Expr> {
         let start = self.peek_token(0).span;
@@ -37,10 +37,11 @@ impl Parser<'_> {
         if !self.is_at(operator) {
             return Some(first);
         }
-        let mut operands = vec![first];
-        while self.consume_if(operator) {
-            operands.push(parse_operand(self)?);
-        }
+        let append_operand = |parser: &mut Self, operands: &mut Vec<Expr>| {
+            parser.consume_token();
+            parse_operand(parser).map(|operand| operands.push(operand))
+        };
+        let operands = self.parse_items(operator, vec![first], |parser| parser.is_at(operator), append_operand)?;
         Some(Expr { kind: build(operands), span: self.close_span(start) })
     }
 
@@ -122,7 +123,7 @@ impl Parser<'_> {
         let verb = Verb::ALL.into_iter().find(|verb| verb.as_str() == name.text);
         match (name.text.as_str(), verb) {
             (_, Some(verb)) if has_block || self.is_at_operand() => self.parse_operation(verb),
-            ("do", _) if has_block => self.parse_delimited(["{", "}"], Self::parse_expression).map(ExprKind::Do),
+            ("do", _) if has_block => self.parse_braced("do", Self::parse_expression).map(ExprKind::Do),
             ("map", _) if has_block => self.parse_pairs("->").map(ExprKind::Map),
             ("cost", _) if has_block => self.parse_pairs(":").map(ExprKind::Cost),
             ("prefixes", _) if self.consume_if("(") => {
@@ -152,13 +153,14 @@ impl Parser<'_> {
     }
 
     fn parse_if(&mut self) -> Option<ExprKind> {
-        let mut branches = Vec::new();
-        while self.consume_if("if") {
-            let condition = self.parse_expression()?;
-            self.expect_token("then")?;
-            branches.push((condition, self.parse_expression()?));
-            self.expect_token("else")?;
-        }
+        let append_branch = |parser: &mut Self, branches: &mut Vec<_>| {
+            parser.consume_token();
+            let condition = parser.parse_expression()?;
+            parser.expect_token("then")?;
+            branches.push((condition, parser.parse_expression()?));
+            parser.expect_token("else")
+        };
+        let branches = self.parse_items("if", Vec::new(), |parser| parser.is_at("if"), append_branch)?;
         Some(ExprKind::If { branches, otherwise: Box::new(self.parse_expression()?) })
     }
 
@@ -168,8 +170,8 @@ impl Parser<'_> {
         Some(ExprKind::Match { subject, arms: self.parse_pairs("=>")? })
     }
 
-    fn parse_pairs(&mut self, separator: &str) -> Option<Vec<(Expr, Expr)>> {
-        self.parse_delimited(["{", "}"], |parser| {
+    fn parse_pairs(&mut self, separator: &str) -> Option<Items<(Expr, Expr)>> {
+        self.parse_braced(separator, |parser| {
             let key = parser.parse_primary(TrailingBrace::Consume)?;
             parser.expect_token(separator)?;
             Some((key, parser.parse_expression()?))
@@ -205,18 +207,21 @@ impl Parser<'_> {
     }
 
     fn parse_denials(&mut self) -> Option<Block> {
-        let mut denials = Vec::new();
-        while !self.consume_if("}") {
-            let start = self.peek_token(0).span;
-            if self.consume_if("deny") {
-                denials.push((self.parse_or_resume_at("deny")?, self.close_span(start)));
-            } else {
-                self.report_unexpected::<()>("`deny` or `}`");
-                // The previous rule probably continues here, so type-checking its first part would mislead.
-                denials.pop();
-                self.skip_until(Some("deny")).then_some(())?;
+        let denials = self.parse_items("deny", Vec::new(), |parser| !parser.is_at("}"), Self::append_denial)?;
+        self.expect_token("}").map(|()| Block::Denials(denials))
+    }
+
+    fn append_denial(&mut self, denials: &mut Vec<(Expr, Span)>) -> Option<()> {
+        let start = self.peek_token(0).span;
+        if self.consume_if("deny") {
+            let denial = (self.parse_or_resume_at("deny")?, self.close_span(start));
+            if self.is_at("deny") || self.is_at("}") {
+                denials.push(denial);
+                return Some(());
             }
         }
-        Some(Block::Denials(denials))
+        // The rule probably continues here, so type-checking its first part would mislead.
+        self.report_unexpected::<()>("`deny` or `}`");
+        self.skip_until(Some("deny")).then_some(())
     }
 }

@@ -1,5 +1,6 @@
 //! Splits text into tokens. It never fails: the parser validates literals and reports stray characters.
 
+use super::LineBlocks;
 use crate::Span;
 use crate::limits::MAX_TOKEN_BYTES;
 
@@ -33,8 +34,12 @@ pub struct Token {
 
 /// Produces tokens on demand, so its memory does not depend on the size of the text.
 pub(crate) struct Lexer<'a> {
+    /// The whole text, or the current one of `blocks`, and its offset in the file.
     text: &'a str,
+    text_start: usize,
+    blocks: Option<&'a LineBlocks<'a>>,
     file: u32,
+    /// An index into `text`.
     offset: usize,
     /// The end of the last token, which is the position of [`TokenKind::End`].
     last_end: u32,
@@ -43,7 +48,34 @@ pub(crate) struct Lexer<'a> {
 
 impl<'a> Lexer<'a> {
     pub(crate) fn new(text: &'a str, file: u32) -> Self {
-        Self { text, file, offset: 0, last_end: 0, has_comments: false }
+        Self { text, text_start: 0, blocks: None, file, offset: 0, last_end: 0, has_comments: false }
+    }
+
+    pub(crate) fn from_blocks(blocks: &'a LineBlocks<'a>, file: u32) -> Self {
+        Self { blocks: Some(blocks), ..Self::new("", file) }
+    }
+
+    pub(super) fn get_source_text(&self) -> Option<&'a crate::SourceText> {
+        self.blocks.map(|blocks| blocks.text)
+    }
+
+    /// The offset in the file up to which it has been split into tokens.
+    pub(super) fn get_offset(&self) -> usize {
+        self.text_start + self.offset
+    }
+
+    /// The text from `offset` to the end of some line. It may be empty.
+    pub(super) fn peek_lines(&self, offset: usize) -> &'a str {
+        offset.checked_sub(self.text_start).map_or("", |start| &self.text[start..])
+    }
+
+    /// Returns `false` at the end of the file.
+    #[cold]
+    fn load_block(&mut self, offset: usize) -> bool {
+        let block = self.blocks.and_then(|blocks| blocks.find_block(offset));
+        (self.text_start, self.text) = block.unwrap_or((offset, ""));
+        self.offset = offset - self.text_start;
+        block.is_some()
     }
 
     pub(super) fn with_comments(text: &'a str) -> Self {
@@ -51,32 +83,41 @@ impl<'a> Lexer<'a> {
     }
 
     /// Continues after a token that ends at `offset`.
-    pub(super) fn skip_to(&mut self, offset: u32) {
-        (self.offset, self.last_end) = (offset as usize, offset);
+    pub(super) fn skip_to(&mut self, offset: usize) {
+        self.last_end = offset as u32;
+        match offset.checked_sub(self.text_start).filter(|&index| index <= self.text.len()) {
+            Some(index) => self.offset = index,
+            None => _ = self.load_block(offset),
+        }
     }
 
-    /// The next token. At the end of the text, it is [`TokenKind::End`] on every call.
+    /// The next token and its text. At the end of the text, it is [`TokenKind::End`] on every call.
     #[inline(always)]
-    pub(crate) fn read_token(&mut self) -> Token {
+    pub(crate) fn read_token(&mut self) -> (Token, &'a str) {
         loop {
             self.offset += self.text.as_bytes()[self.offset..].iter().take_while(|&&byte| byte == b' ').count();
             let rest = &self.text[self.offset..];
-            self.offset += match rest.chars().next() {
+            let skipped_length = match rest.chars().next() {
+                None if self.blocks.is_some() && self.load_block(self.get_offset()) => 0,
                 None => {
                     let span = Span { file: self.file, start: self.last_end, end: self.last_end };
-                    return Token { kind: TokenKind::End, span };
+                    return (Token { kind: TokenKind::End, span }, "");
                 }
                 Some('#') if !self.has_comments => find_line_end(rest),
                 Some(first) if first.is_whitespace() || first == '\u{feff}' => first.len_utf8(),
                 Some(first) => {
                     let (kind, length) = scan_token(rest, first);
                     let kind = if length > MAX_TOKEN_BYTES && first != '#' { TokenKind::Oversized } else { kind };
-                    let start = self.offset as u32;
+                    let start = self.get_offset() as u32;
                     self.offset += length;
-                    self.last_end = self.offset as u32;
-                    return Token { kind, span: Span { file: self.file, start, end: self.last_end } };
+                    self.last_end = start + length as u32;
+                    return (
+                        Token { kind, span: Span { file: self.file, start, end: self.last_end } },
+                        &rest[..length],
+                    );
                 }
             };
+            self.offset += skipped_length;
         }
     }
 }

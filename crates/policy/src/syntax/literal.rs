@@ -6,24 +6,16 @@ use ipnet::{IpNet, Ipv4Net};
 
 use super::ast::{MatchType, PrefixEntry};
 use super::lexer::TokenKind;
-use super::{Parser, PrefixEntries, SyntaxSize, parse_text};
+use super::{Parser, PrefixEntries, SyntaxSize, hash_range};
+use crate::ir::{Fingerprint, Fingerprinter};
 use crate::limits::MAX_INTEGER;
-use crate::memo::{Memoized, get_or_try_compute};
+use crate::weak_cache::{find_value, insert_value};
 use crate::{Diagnostic, PrefixRange, Span};
 
-/// Consecutive prefixes of a list.
-struct PrefixRun {
-    entries: Arc<PrefixEntries>,
-    /// The bytes from the start of its first token to the end of its last.
-    length: u32,
-    size: SyntaxSize,
-}
-
-impl Memoized for PrefixRun {
-    fn count_bytes(&self) -> usize {
-        PrefixEntries::FIXED_BYTES + self.size.count_bytes()
-    }
-}
+/// Consecutive prefixes of this length are not parsed again after an edit beside them.
+const MIN_SHARED_RUN_BYTES: usize = 16 << 10;
+/// The limit on prefixes and the cancellation are checked after this many bytes of them.
+const MAX_BYPASS_BYTES: usize = 4 << 10;
 
 impl Parser<'_> {
     pub(super) fn parse_integer(&mut self) -> Option<u64> {
@@ -68,34 +60,74 @@ impl Parser<'_> {
         if self.item_start != Some(self.peek_token(0).span) {
             return Some(PrefixEntries::new(vec![self.parse_prefix_entry()?]).into());
         }
-        self.reuse_prefix_run().or_else(|| self.parse_prefix_run())
+        let (start, key) = (self.get_offset(), self.hash_long_run());
+        let known = key.and_then(|key| find_value::<PrefixEntries>(&key));
+        let entries =
+            match known.filter(|known| self.try_count_syntax(SyntaxSize::from_prefix_count(known.entry_count), 0)) {
+                Some(known) => {
+                    self.skip_to(start + known.text_length);
+                    known
+                }
+                None => self.parse_prefix_run()?,
+            };
+        // These tokens have ended the run.
+        let last_token = self.peek_token(usize::from(!self.is_at("]")));
+        if let Some(key) =
+            key.filter(|_| last_token.kind != TokenKind::End && last_token.span.end as usize <= self.searched_end)
+        {
+            insert_value(&key, &entries);
+            self.record_fingerprint(start, key);
+        }
+        Some(entries)
     }
 
     fn parse_prefix_run(&mut self) -> Option<Arc<PrefixEntries>> {
-        let mut entries = vec![self.parse_prefix_entry()?];
-        while self.peek_token(1).kind == TokenKind::Prefix && self.consume_if(",") {
+        let (start, mut entries) = (self.get_offset(), Vec::new());
+        while entries.is_empty() || (self.peek_token(1).kind == TokenKind::Prefix && self.consume_if(",")) {
+            self.consume_bare_prefixes(",", &mut entries);
             entries.push(self.parse_prefix_entry()?);
         }
-        Some(PrefixEntries::new(entries).into())
+        Some(PrefixEntries::new(entries).with_text_length(self.get_end() - start).into())
     }
 
-    /// [`Self::parse_prefix_run`], memoized by the text up to the next `]`. Returns `None`, and consumes nothing, if the
-    /// run has an error or may continue after that text.
-    fn reuse_prefix_run(&mut self) -> Option<Arc<PrefixEntries>> {
-        let start = Some(self.peek_token(0).span.start as usize).filter(|&start| start >= self.searched_end)?;
-        let length = memchr::memchr(b']', &self.text.as_bytes()[start..]);
-        self.searched_end = length.map_or(self.text.len(), |length| start + length + 1);
-        let text = &self.text[start..self.searched_end];
-        let run = get_or_try_compute(&text, || {
-            let (result, size) = parse_text(text, 0, |mut parser| {
-                let entries = parser.parse_prefix_run()?;
-                let is_complete = parser.is_at("]") || parser.peek_token(1).kind != TokenKind::End;
-                is_complete.then(|| (entries, parser.close_span(Span::default()).end))
-            })?;
-            result.map(|(entries, length)| PrefixRun { entries, length, size })
+    /// Returns the fingerprint of the text up to the next `]`, if that is long.
+    fn hash_long_run(&mut self) -> Option<Fingerprint> {
+        let (text, start) = (self.text?, Some(self.get_offset()).filter(|&start| start >= self.searched_end)?);
+        self.searched_end = start;
+        text.list_slices(start..text.len()).find(|slice| {
+            let index = memchr::memchr(b']', slice);
+            self.searched_end += index.map_or(slice.len(), |index| index + 1);
+            index.is_some()
         })?;
-        self.size.try_add(&run.size).then(|| self.skip_to(start as u32 + run.length))?;
-        Some(run.entries.clone())
+        let mut state = Fingerprinter::new();
+        (self.searched_end - start >= MIN_SHARED_RUN_BYTES)
+            .then(|| hash_range(text, start..self.searched_end, &mut state))?;
+        Some(state.to_fingerprint())
+    }
+
+    /// Consumes the valid prefixes of the usual forms that `separator` and another such prefix follow. They are most of a
+    /// large policy's text, so they bypass the lexer.
+    fn consume_bare_prefixes(&mut self, separator: &str, entries: &mut Vec<PrefixEntry>) {
+        if self.peek_token(1).kind == TokenKind::Word {
+            return;
+        }
+        let (text, initial_count) = (self.lexer.peek_lines(self.get_offset()).as_bytes(), entries.len());
+        let (mut rest, mut previous, mut length) = (text, None, 0);
+        while let Some((prefix, after)) =
+            split_usual_prefix(rest.trim_ascii_start()).filter(|(prefix, _)| *prefix == prefix.trunc())
+        {
+            entries.extend(previous.replace(prefix).map(PrefixEntry::from_bare_prefix));
+            length = text.len() - rest.len();
+            match after.strip_prefix(separator.as_bytes()).filter(|_| length < MAX_BYPASS_BYTES) {
+                Some(next) if !separator.is_empty() || next.first() == Some(&b'\n') => rest = next,
+                _ => break,
+            }
+        }
+        if length > 0 && self.try_count_syntax(SyntaxSize::from_prefix_count(entries.len() - initial_count), 0) {
+            self.skip_to(self.get_offset() + length);
+        } else {
+            entries.truncate(initial_count);
+        }
     }
 
     /// Parses `PREFIX exact`, `PREFIX orlonger` or `PREFIX [ge LENGTH] [le LENGTH]`.
@@ -103,8 +135,7 @@ impl Parser<'_> {
         let start = self.peek_token(0).span;
         self.count_prefix()?;
         let prefix = self.parse_prefix()?;
-        let range = PrefixRange { prefix, min_length: prefix.prefix_len(), max_length: prefix.max_prefix_len() };
-        let bare = PrefixEntry { range, is_bare: true };
+        let bare = PrefixEntry::from_bare_prefix(prefix);
         if self.peek_token(0).kind != TokenKind::Word {
             return Some(bare);
         }
@@ -123,7 +154,8 @@ impl Parser<'_> {
         if ![shortest, min_length, max_length, longest].is_sorted() {
             let message = format!("invalid length range {min_length}..{max_length} for `{prefix}`");
             let label = format!("expected {shortest} <= ge <= le <= {longest}");
-            return self.report_error(Diagnostic::error(self.close_span(start), message).with_label(label));
+            let span = Span { end: self.get_end() as u32, ..start };
+            return self.report_error(Diagnostic::error(span, message).with_label(label));
         }
         Some(PrefixRange { prefix, min_length: min_length as u8, max_length: max_length as u8 })
     }
@@ -148,6 +180,7 @@ impl Parser<'_> {
         let mut is_recovering = false;
         while !self.is_at_end() {
             if self.peek_token(0).kind == TokenKind::Prefix {
+                self.consume_bare_prefixes("", &mut ranges);
                 let range = self.parse_prefix_entry();
                 is_recovering = range.is_none();
                 ranges.extend(range);
@@ -166,38 +199,50 @@ impl Parser<'_> {
 /// Parses a prefix in CIDR form, which may have host bits set.
 #[inline]
 pub(crate) fn parse_prefix_text(text: &str) -> Option<IpNet> {
-    parse_ipv4_prefix(text).or_else(|| parse_ipv6_prefix(text)).or_else(|| text.parse().ok())
+    match split_usual_prefix(text.as_bytes()) {
+        Some((prefix, [])) => Some(prefix),
+        _ => text.parse().ok(),
+    }
 }
 
-/// Parses a valid `GROUP:GROUP::/LENGTH`, the form of nearly every IPv6 prefix, in one pass.
-fn parse_ipv6_prefix(text: &str) -> Option<IpNet> {
-    let (mut rest, mut groups) = (text.as_bytes(), [0u16; 8]);
+/// Parses a prefix of a usual form at the start of `bytes` in one pass, and returns the bytes after it, of which the first
+/// is no digit. The parser of [`IpNet`] backtracks.
+#[inline]
+pub(crate) fn split_usual_prefix(bytes: &[u8]) -> Option<(IpNet, &[u8])> {
+    let result = split_ipv4_prefix(bytes).or_else(|| split_ipv6_prefix(bytes));
+    result.filter(|(_, rest)| !rest.first().is_some_and(u8::is_ascii_digit))
+}
+
+/// Parses `GROUP:GROUP::/LENGTH`.
+fn split_ipv6_prefix(mut rest: &[u8]) -> Option<(IpNet, &[u8])> {
+    let mut groups = [0u16; 8];
     for index in 0..6 {
         let (digits, after) = rest.split_at(rest.iter().take(4).take_while(|byte| byte.is_ascii_hexdigit()).count());
         let values = digits.iter().filter_map(|&digit| char::from(digit).to_digit(16));
         groups[index] = values.reduce(|group, value| group << 4 | value)? as u16;
         rest = after.strip_prefix(b":")?;
         if let Some(length) = rest.strip_prefix(b":/") {
-            let (length, _) = split_decimal(length).filter(|(_, trailing)| trailing.is_empty())?;
-            return IpNet::new(groups.into(), length).ok();
+            let (length, after) = split_decimal(length)?;
+            return Some((IpNet::new(groups.into(), length).ok()?, after));
         }
     }
     None
 }
 
-/// Parses a valid `A.B.C.D/LENGTH` in one pass. Such prefixes are most of a large policy's text, and the parser of
-/// [`IpNet`] backtracks.
-fn parse_ipv4_prefix(text: &str) -> Option<IpNet> {
-    let (mut rest, mut octets) = (text.as_bytes(), [0; 4]);
-    for (octet, separator) in octets.iter_mut().zip(*b".../") {
-        (*octet, rest) = split_decimal(rest)?;
-        rest = rest.strip_prefix(&[separator])?;
+/// Parses `A.B.C.D/LENGTH`.
+#[inline]
+fn split_ipv4_prefix(mut rest: &[u8]) -> Option<(IpNet, &[u8])> {
+    let mut address = 0;
+    for separator in *b".../" {
+        let (octet, after) = split_decimal(rest)?;
+        (address, rest) = (address << 8 | u32::from(octet), after.strip_prefix(&[separator])?);
     }
-    let (length, _) = split_decimal(rest).filter(|(_, trailing)| trailing.is_empty() && rest.len() <= 2)?;
-    Ipv4Net::new(octets.into(), length).ok().map(IpNet::V4)
+    let (length, after) = split_decimal(rest)?;
+    Some((Ipv4Net::new(address.into(), length).ok()?.into(), after))
 }
 
 /// The number of one to three digits, without a leading zero, that starts `bytes`, and the bytes after it.
+#[inline]
 fn split_decimal(bytes: &[u8]) -> Option<(u8, &[u8])> {
     let (digits, rest) = match *bytes {
         [hundreds @ b'1'..=b'9', tens @ b'0'..=b'9', units @ b'0'..=b'9', ref rest @ ..] => {

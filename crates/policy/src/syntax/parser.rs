@@ -2,14 +2,16 @@
 //!
 //! A `parse_*` method returns `None` after it has reported an error.
 
+use std::ops::Range;
+
 use compact_str::CompactString;
 
-use super::PrefixEntries;
 use super::ast::{Expr, ExprKind, Name};
 use super::lexer::{Lexer, Token, TokenKind};
 use crate::diagnostic::DiagnosticSink;
+use crate::ir::Fingerprint;
 use crate::limits::{MAX_EXPANDED_SIZE, MAX_NESTING_DEPTH, MAX_PREFIX_COUNT, MAX_TOKEN_BYTES};
-use crate::{Diagnostic, Span, poll_cancellation};
+use crate::{Diagnostic, SourceText, Span, poll_cancellation};
 
 /// Every other keyword is recognized by its position, so that it can also be a name or an enum value.
 const RESERVED_WORDS: [&str; 10] = ["if", "then", "else", "match", "and", "or", "not", "has", "originate", "extend"];
@@ -17,20 +19,23 @@ const RESERVED_WORDS: [&str; 10] = ["if", "then", "else", "match", "and", "or", 
 const LOOKAHEAD_COUNT: usize = 4;
 
 /// How much has been parsed in all the files of a policy. Its limits bound the memory of the syntax trees.
-#[derive(Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct SyntaxSize {
     node_count: usize,
-    prefix_count: usize,
+    pub prefix_count: usize,
 }
 
 impl SyntaxSize {
-    /// An estimate of the memory of what has been parsed.
-    pub(crate) fn count_bytes(&self) -> usize {
-        self.node_count * size_of::<Expr>() + self.prefix_count * PrefixEntries::ENTRY_BYTES
+    pub(crate) fn from_prefix_count(prefix_count: usize) -> Self {
+        Self { node_count: 0, prefix_count }
+    }
+
+    pub(super) fn subtract(self, other: Self) -> Self {
+        Self { node_count: self.node_count - other.node_count, prefix_count: self.prefix_count - other.prefix_count }
     }
 
     /// Adds `other`, unless the sum exceeds a limit. Returns whether it did.
-    pub(crate) fn try_add(&mut self, other: &Self) -> bool {
+    pub(crate) fn try_add(&mut self, other: Self) -> bool {
         let sum = Self {
             node_count: self.node_count + other.node_count,
             prefix_count: self.prefix_count + other.prefix_count,
@@ -55,34 +60,43 @@ fn check_limit(count: usize, limit: usize, unit: &str, span: Span, diagnostics: 
 }
 
 pub(crate) struct Parser<'a> {
-    pub(super) text: &'a str,
-    lexer: Lexer<'a>,
+    /// `None` if the tree shares nothing with other versions, and so has no segments.
+    pub(super) text: Option<&'a SourceText>,
+    pub(super) lexer: Lexer<'a>,
     /// A ring buffer of the next tokens, which starts at `index` modulo its length.
-    lookahead: [Token; LOOKAHEAD_COUNT],
+    lookahead: [(Token, &'a str); LOOKAHEAD_COUNT],
     index: usize,
     /// The span of the last consumed token.
     last_span: Span,
-    depth: usize,
+    /// The offset of the innermost segment that is being parsed.
+    pub(super) origin: u32,
+    pub(super) depth: usize,
+    /// The largest `depth` within that segment.
+    pub(super) max_depth: usize,
+    /// Disjoint parts of the consumed text whose fingerprints are known, in ascending order.
+    pub(super) hashed_ranges: Vec<(Range<usize>, Fingerprint)>,
     /// The span of the first token of the latest list item.
     pub(super) item_start: Option<Span>,
     /// The end of the text that was last looked up as a run of prefixes. No text is looked up twice.
     pub(super) searched_end: usize,
     pub(super) size: &'a mut SyntaxSize,
-    diagnostics: &'a mut DiagnosticSink,
+    pub(super) diagnostics: &'a mut DiagnosticSink,
 }
 
 impl<'a> Parser<'a> {
-    pub(crate) fn new(text: &'a str, file: u32, size: &'a mut SyntaxSize, diagnostics: &'a mut DiagnosticSink) -> Self {
-        let mut lexer = Lexer::new(text, file);
-        let lookahead: [Token; LOOKAHEAD_COUNT] = std::array::from_fn(|_| lexer.read_token());
-        let last_span = lookahead[0].span;
+    pub(crate) fn new(mut lexer: Lexer<'a>, size: &'a mut SyntaxSize, diagnostics: &'a mut DiagnosticSink) -> Self {
+        let lookahead: [_; LOOKAHEAD_COUNT] = std::array::from_fn(|_| lexer.read_token());
+        let last_span = lookahead[0].0.span;
         Self {
-            text,
+            text: lexer.get_source_text(),
             lexer,
             lookahead,
             index: 0,
             last_span,
+            origin: 0,
             depth: 0,
+            max_depth: 0,
+            hashed_ranges: Vec::new(),
             item_start: None,
             searched_end: 0,
             size,
@@ -92,16 +106,26 @@ impl<'a> Parser<'a> {
 
     pub(super) fn peek_token(&self, offset: usize) -> Token {
         debug_assert!(offset < LOOKAHEAD_COUNT);
-        self.lookahead[(self.index + offset) % LOOKAHEAD_COUNT]
+        self.lookahead[(self.index + offset) % LOOKAHEAD_COUNT].0
     }
 
     pub(super) fn peek_text(&self, offset: usize) -> &'a str {
-        &self.text[self.peek_token(offset).span.range()]
+        self.lookahead[(self.index + offset) % LOOKAHEAD_COUNT].1
+    }
+
+    /// The start of the next token.
+    pub(super) fn get_offset(&self) -> usize {
+        self.peek_token(0).span.start as usize
+    }
+
+    /// The end of the last consumed token.
+    pub(super) fn get_end(&self) -> usize {
+        self.last_span.end as usize
     }
 
     #[inline]
     pub(super) fn is_at(&self, text: &str) -> bool {
-        self.text.as_bytes()[self.peek_token(0).span.range()].eq_ignore_ascii_case(text.as_bytes())
+        self.peek_text(0).eq_ignore_ascii_case(text)
     }
 
     pub(super) fn is_at_end(&self) -> bool {
@@ -137,8 +161,9 @@ impl<'a> Parser<'a> {
     }
 
     /// Consumes the tokens before `offset`, which must be the end of one.
-    pub(super) fn skip_to(&mut self, offset: u32) {
-        self.last_span = Span { end: offset, ..self.peek_token(0).span };
+    pub(super) fn skip_to(&mut self, offset: usize) {
+        poll_cancellation();
+        self.last_span = Span { end: offset as u32, ..self.peek_token(0).span };
         self.lexer.skip_to(offset);
         (self.lookahead, self.index) = (std::array::from_fn(|_| self.lexer.read_token()), 0);
     }
@@ -161,14 +186,33 @@ impl<'a> Parser<'a> {
             return self.report_unexpected(expected);
         }
         self.count_node()?;
-        let (span, text) = (self.peek_token(0).span, self.consume_token());
+        let (span, text) = (self.peek_span(), self.consume_token());
         let is_lowercase = text.bytes().all(|byte| byte.is_ascii() && !byte.is_ascii_uppercase());
         Some(Name { span, text: if is_lowercase { text.into() } else { CompactString::from_str_to_lowercase(text) } })
     }
 
-    /// The span from `start` to the last consumed token.
+    /// The span of the next token, for the syntax tree.
+    pub(super) fn peek_span(&self) -> Span {
+        self.to_relative_span(self.peek_token(0).span)
+    }
+
+    /// The span from the token `start` to the last consumed one, for the syntax tree.
     pub(super) fn close_span(&self, start: Span) -> Span {
-        start.join(self.last_span)
+        self.to_relative_span(start.join(self.last_span))
+    }
+
+    fn to_relative_span(&self, span: Span) -> Span {
+        Span { file: 0, start: span.start - self.origin, end: span.end - self.origin }
+    }
+
+    /// Counts syntax that has been parsed before, unless parsing it here would report an error. Returns whether it did.
+    pub(super) fn try_count_syntax(&mut self, size: SyntaxSize, depth: usize) -> bool {
+        let is_counted =
+            self.depth + depth <= MAX_NESTING_DEPTH && !self.diagnostics.is_full() && self.size.try_add(size);
+        if is_counted {
+            self.max_depth = self.max_depth.max(self.depth + depth);
+        }
+        is_counted
     }
 
     fn count_node(&mut self) -> Option<()> {
@@ -225,12 +269,33 @@ impl<'a> Parser<'a> {
         let mut items = Vec::new();
         while !self.consume_if(close) {
             items.push(parse_item(self)?);
-            if !self.consume_if(",") && !self.is_at(close) {
-                let diagnostic = self.describe_unexpected(&format!("`,` or `{close}`"));
-                return self.report_error(diagnostic.with_related(open_span, "opened here"));
-            }
+            self.expect_separator(open_span, close)?;
         }
         Some(items)
+    }
+
+    /// As [`Self::parse_delimited`], for a list that can have segments.
+    pub(super) fn parse_braced<T: Send + Sync + 'static>(
+        &mut self,
+        grammar: &str,
+        parse_item: impl Fn(&mut Self) -> Option<T>,
+    ) -> Option<super::Items<T>> {
+        let open_span = self.peek_token(0).span;
+        self.expect_token("{")?;
+        let append_item = |parser: &mut Self, items: &mut Vec<T>| {
+            items.push(parse_item(parser)?);
+            parser.expect_separator(open_span, "}")
+        };
+        let items = self.parse_items(grammar, Vec::new(), |parser| !parser.is_at("}"), append_item)?;
+        self.expect_token("}").map(|()| items)
+    }
+
+    fn expect_separator(&mut self, open_span: Span, close: &str) -> Option<()> {
+        if self.consume_if(",") || self.is_at(close) {
+            return Some(());
+        }
+        let diagnostic = self.describe_unexpected(&format!("`,` or `{close}`"));
+        self.report_error(diagnostic.with_related(open_span, "opened here"))
     }
 
     /// Runs `parse` one nesting level deeper. Every recursive cycle of the grammar passes through here.
@@ -259,7 +324,7 @@ impl<'a> Parser<'a> {
 
     /// Parses an expression. After an error, resumes at `keyword` if this declaration has one.
     pub(super) fn parse_or_resume_at(&mut self, keyword: &str) -> Option<Expr> {
-        let span = self.peek_token(0).span;
+        let span = self.peek_span();
         self.parse_expression()
             .or_else(|| self.skip_until(Some(keyword)).then_some(Expr { kind: ExprKind::Error, span }))
     }

@@ -1,57 +1,77 @@
 //! The prefixes of a file or of a literal list, which every version of a policy with the same text shares.
 
-use std::ops::Deref;
 use std::sync::OnceLock;
 
-use super::ast::{MatchType, PrefixEntry};
-use crate::{PrefixList, PrefixRange};
+use ipnet::IpNet;
 
-/// Entries in the order in which they are written.
+use super::ast::{MatchType, PrefixEntry};
+use crate::PrefixList;
+
+/// A set of [`PrefixEntry`].
 #[derive(Debug)]
 pub struct PrefixEntries {
-    entries: Box<[PrefixEntry]>,
+    /// The number of entries as they are written, and the prefix of the first.
+    pub(crate) entry_count: usize,
+    first_prefix: Option<IpNet>,
+    /// The bytes from the first entry to the end of the last, in a literal list.
+    pub(super) text_length: usize,
     /// A match type would change their meaning.
     pub(crate) has_bare_block: bool,
-    /// The results of [`Self::get_list`] for `orlonger` and for `exact`.
-    lists: [OnceLock<PrefixList>; 2],
+    /// The results of [`Self::get_list`]. That for `exact` is built on demand if all entries are bare.
+    list: PrefixList,
+    exact_list: OnceLock<PrefixList>,
 }
 
 impl PrefixEntries {
-    /// The memory of an entry, and of its range in one list.
-    pub(crate) const ENTRY_BYTES: usize = size_of::<PrefixEntry>() + size_of::<PrefixRange>();
-    /// The memory of an empty instance and one list.
-    pub(crate) const FIXED_BYTES: usize = 320;
-
     pub(crate) fn new(entries: Vec<PrefixEntry>) -> Self {
+        let (entry_count, first_prefix) = (entries.len(), entries.first().map(|entry| entry.range.prefix));
         let has_bare_block =
             entries.iter().any(|entry| entry.is_bare && entry.range.min_length < entry.range.max_length);
-        Self { entries: entries.into(), has_bare_block, lists: Default::default() }
+        let build_list = |match_type| {
+            let ranges = entries.iter().map(|entry| entry.to_range(Some(match_type)));
+            PrefixList::new(format_abbreviation(first_prefix, entry_count), ranges.collect())
+        };
+        let is_mixed = has_bare_block && entries.iter().any(|entry| !entry.is_bare);
+        let exact_list = if is_mixed { build_list(MatchType::Exact).into() } else { OnceLock::new() };
+        Self {
+            entry_count,
+            first_prefix,
+            text_length: 0,
+            has_bare_block,
+            list: build_list(MatchType::OrLonger),
+            exact_list,
+        }
+    }
+
+    pub(super) fn with_text_length(self, text_length: usize) -> Self {
+        Self { text_length, ..self }
+    }
+
+    /// Yields the prefix of each entry, in no particular order.
+    pub fn list_prefixes(&self) -> impl Iterator<Item = IpNet> {
+        self.list.ranges().iter().map(|range| range.prefix)
     }
 
     /// The list of these entries under `match_type`, named after the first.
     pub(crate) fn get_list(&self, match_type: Option<MatchType>) -> &PrefixList {
-        self.lists[usize::from(self.has_bare_block && match_type == Some(MatchType::Exact))].get_or_init(|| {
-            PrefixList::new(
-                abbreviate_entries(self.iter()),
-                self.iter().map(|entry| entry.to_range(match_type)).collect(),
-            )
-        })
-    }
-}
-
-impl Deref for PrefixEntries {
-    type Target = [PrefixEntry];
-
-    fn deref(&self) -> &[PrefixEntry] {
-        &self.entries
+        if !self.has_bare_block || match_type != Some(MatchType::Exact) {
+            return &self.list;
+        }
+        let ranges = self.list.ranges().iter().map(|&range| PrefixEntry { range, is_bare: true }.to_range(match_type));
+        self.exact_list.get_or_init(|| PrefixList::new(self.list.name.to_string(), ranges.collect()))
     }
 }
 
 /// The name of a list that no `let` binds.
-pub(crate) fn abbreviate_entries<'a>(mut entries: impl Iterator<Item = &'a PrefixEntry>) -> String {
-    match (entries.next(), entries.next()) {
-        (None, _) => "[]".to_owned(),
-        (Some(only), None) => format!("[{}]", only.range.prefix),
-        (Some(first), _) => format!("[{}, ...]", first.range.prefix),
+pub(crate) fn abbreviate_entries<'a>(mut parts: impl Iterator<Item = &'a PrefixEntries> + Clone) -> String {
+    let entry_count = parts.clone().map(|part| part.entry_count).sum();
+    format_abbreviation(parts.find_map(|part| part.first_prefix), entry_count)
+}
+
+fn format_abbreviation(first_prefix: Option<IpNet>, entry_count: usize) -> String {
+    match first_prefix {
+        None => "[]".to_owned(),
+        Some(only) if entry_count == 1 => format!("[{only}]"),
+        Some(first) => format!("[{first}, ...]"),
     }
 }

@@ -72,7 +72,7 @@ fn exponential_expansion_is_refused() {
 #[test]
 fn component_count_is_limited() {
     let build_product = |count| format!("policy test = lex({})", vec![HOPS; count].join(", "));
-    let components = compile_text(&build_product(MAX_COMPONENT_COUNT)).program.components;
+    let components = &compile_text(&build_product(MAX_COMPONENT_COUNT)).program.components;
     assert_eq!(components.iter().map(|component| &component.name).unique().count(), MAX_COMPONENT_COUNT);
     assert_refused(&build_product(MAX_COMPONENT_COUNT + 1), "more than 64 components");
 }

@@ -42,7 +42,7 @@ fn dependencies_resolve_relative_to_the_file_that_names_them() {
         Vec::from_iter(sources.files.keys()),
         ["../lib/a.mr", "../lib/b.mr", "../lib/lists/bogons.txt", "main.mr"]
     );
-    let lists = compile(&sources).unwrap().program.prefix_lists;
+    let lists = &compile(&sources).unwrap().program.prefix_lists;
     assert_eq!((&*lists[0].name, lists[0].ranges().len()), ("bogons", 2));
 }
 

@@ -2,6 +2,7 @@
 
 mod allow_lists;
 mod diagnostics;
+mod edit_cost;
 mod examples;
 mod fuzz;
 mod limits;

@@ -1,14 +1,16 @@
 //! Partial evaluation of conditions for the attribute values of a link.
 
-use std::hash::{Hash, Hasher};
+use std::hash::Hasher;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use super::Interner;
-use crate::ir::shared::{Fingerprint, compute_fingerprint};
+use crate::ir::list::List;
+use crate::ir::shared::{Fingerprint, Fingerprinter};
 use crate::ir::site::Site;
 use crate::ir::term::{ConditionKind, ConditionTerm, InputMask, RuleOrder};
+use crate::ir::value_classes::ValueClasses;
 use crate::ir::{Guard, Predicate, Shared, Translator};
 use crate::{Operand, Value, poll_cancellation};
 
@@ -44,27 +46,37 @@ impl Default for ConditionSpecializer {
     }
 }
 
-/// The values that some inputs have at a link.
-struct InputValues<'a, R>(&'a Site<'a, R>, InputMask);
-
-impl<R: Fn(Operand) -> Value> Hash for InputValues<'_, R> {
+impl<R: Fn(Operand) -> Value> Site<'_, R> {
     #[inline]
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        let mut inputs = self.1;
+    fn hash_inputs(&self, term: Fingerprint, mut inputs: InputMask) -> Fingerprinter {
+        let mut state = Fingerprinter::new();
+        state.write_u128(term);
         while inputs != 0 {
-            let operands = &self.0.translator.link_inputs[inputs.trailing_zeros() as usize];
-            operands.iter().for_each(|&operand| state.write_u64(self.0.read_value(operand)));
+            let operands = &self.translator.link_inputs[inputs.trailing_zeros() as usize];
+            operands.iter().for_each(|&operand| state.write_u64(self.read_value(operand)));
             inputs &= inputs - 1;
         }
+        state
     }
-}
 
-impl<R: Fn(Operand) -> Value> Site<'_, R> {
-    /// Returns the key of the result of a term, or of one `group` of it, which reads only `inputs`.
+    /// Returns the key of the result of a term that reads only `inputs`.
     #[inline]
-    pub(super) fn compute_key(&self, term: Fingerprint, group: Option<u64>, inputs: InputMask) -> Fingerprint {
-        let key = term.wrapping_add(group.map_or(0, |id| Fingerprint::from(id) + 1));
-        if inputs == 0 { key } else { compute_fingerprint(&(key, InputValues(self, inputs))) }
+    pub(super) fn compute_key(&self, term: Fingerprint, inputs: InputMask) -> Fingerprint {
+        if inputs == 0 { term } else { self.hash_inputs(term, inputs).to_fingerprint() }
+    }
+
+    /// Returns the key of the result of one group of a term, which has `classes` and also reads `inputs`.
+    #[inline]
+    pub(super) fn compute_group_key(
+        &self,
+        (term, chunk_index, group_id): (Fingerprint, usize, u64),
+        classes: &ValueClasses,
+        inputs: InputMask,
+    ) -> Fingerprint {
+        let group = term ^ ((chunk_index as u128 + 1) << 64 | u128::from(group_id));
+        let mut state = self.hash_inputs(group, inputs | classes.exact_inputs);
+        classes.hash_classes(|operand| self.read_value(operand), &mut state);
+        state.to_fingerprint()
     }
 }
 
@@ -110,23 +122,32 @@ impl ConditionSpecializer {
                 self.negate(id)
             }
             ConditionKind::Junction { is_conjunction, ref operands } => {
-                let Some(index) = operands.load_index(!is_conjunction, false) else {
-                    return self.join(is_conjunction, &operands.items, |this, operand| {
-                        this.specialize_condition(operand, site)
-                    });
+                let chunks = match operands {
+                    List::Short(items) => {
+                        return self
+                            .join(is_conjunction, items, |this, operand| this.specialize_condition(operand, site));
+                    }
+                    List::Long(chunks) => chunks,
                 };
-                let join_items = |this: &mut Self, indexes: &[u32]| {
-                    this.join(is_conjunction, indexes, |this, &index| {
-                        this.specialize_condition(&operands.items[index as usize], site)
-                    })
-                };
-                self.join(is_conjunction, index.list_buckets(|input| site.list_values(input)), |this, bucket| {
-                    let Some(groups) = operands.load_groups(index, bucket, RuleOrder::Any) else {
-                        return join_items(this, &index.buckets[bucket as usize]);
+                self.join(is_conjunction, chunks.iter().enumerate(), |this, (chunk_index, chunk)| {
+                    let index = chunk.load_index(!is_conjunction, false);
+                    let join_items = |this: &mut Self, indexes: &[u32]| {
+                        this.join(is_conjunction, indexes, |this, &index| {
+                            this.specialize_condition(&chunk.items[index as usize], site)
+                        })
                     };
-                    this.join(is_conjunction, groups, |this, group| {
-                        let key = site.compute_key(term.fingerprint(), Some(group.id), group.inputs);
-                        this.get_or_compute(key, |this| join_items(this, &group.indexes))
+                    this.join(is_conjunction, index.list_buckets(|input| site.list_values(input)), |this, bucket| {
+                        let Some(groups) = chunk.load_groups(index, bucket, RuleOrder::Any) else {
+                            return join_items(this, &index.buckets[bucket as usize]);
+                        };
+                        this.join(is_conjunction, groups, |this, group| {
+                            let key = site.compute_group_key(
+                                (term.fingerprint(), chunk_index, group.id),
+                                chunk.load_classes(group),
+                                0,
+                            );
+                            this.get_or_compute(key, |this| join_items(this, &group.indexes))
+                        })
                     })
                 })
             }

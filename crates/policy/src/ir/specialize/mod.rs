@@ -9,9 +9,10 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
+use super::list::List;
 use super::shared::{Fingerprint, compute_fingerprint};
 use super::site::Site;
-use super::term::{ActionKind, ActionTerm, ConditionTerm, InputMask, List, RuleOrder, get_input_bit};
+use super::term::{ActionKind, ActionTerm, ConditionTerm, InputMask, RuleOrder, get_input_bit};
 use super::{Rule, RuleList, Shared, Statement, Translator};
 use crate::{ComponentId, Operand, Operation, Value, poll_cancellation};
 pub use conditions::{ConditionSpecializer, PredicateId};
@@ -26,8 +27,8 @@ pub type StatementId = u32;
 type Interner<T> = indexmap::IndexSet<T, foldhash::fast::RandomState>;
 /// The rules of one section that remain for a link, or some of them, each with its index in the list.
 type Fragment = SmallVec<[(u32, PredicateId, StatementId); 2]>;
-/// A section, and an index into [`Specializer::fragments`].
-type SectionFragment = (u64, u32);
+/// The index of a chunk and a section of it, and an index into [`Specializer::fragments`].
+type SectionFragment = ((usize, u64), u32);
 const EMPTY_FRAGMENT: u32 = 0;
 
 /// A part of a program that is specialized on its own.
@@ -118,7 +119,7 @@ impl<'a> Specializer<'a> {
     fn specialize_action(&mut self, term: &ActionTerm, site: &Site<impl Fn(Operand) -> Value>) -> StatementId {
         match term.kind {
             ActionKind::Rules { .. } if term.inputs == 0 => self
-                .get_or_compute(site.compute_key(term.fingerprint(), None, self.implicit_inputs), |this| {
+                .get_or_compute(site.compute_key(term.fingerprint(), self.implicit_inputs), |this| {
                     this.compute_action(term, site)
                 }),
             _ => self.compute_action(term, site),
@@ -131,7 +132,7 @@ impl<'a> Specializer<'a> {
             ActionKind::Apply(Operation::Keep) => Self::KEEP,
             ActionKind::Apply(Operation::Insert(tag)) if self.known_member.map(read) == Some(read(tag)) => Self::KEEP,
             ActionKind::Apply(ref operation) => {
-                self.get_or_compute(site.compute_key(term.fingerprint(), None, term.inputs), |this| {
+                self.get_or_compute(site.compute_key(term.fingerprint(), term.inputs), |this| {
                     let statements = site.translator.translate_operation(this.part_index, operation, &read);
                     let ids = statements.into_iter().map(|statement| this.intern_statement(statement)).collect();
                     this.intern_sequence(ids)
@@ -158,31 +159,46 @@ impl<'a> Specializer<'a> {
         site: &Site<impl Fn(Operand) -> Value>,
     ) -> (SmallVec<[SectionFragment; 8]>, Option<StatementId>) {
         let mut fragments = SmallVec::new();
-        let Some(index) = rules.load_index(true, false) else {
-            let mut fragment = self.specialize_rules(order, &rules.items, 0..rules.items.len() as u32, site);
+        let (items, chunks) = rules.as_parts();
+        if chunks.is_empty() {
+            let mut fragment = self.specialize_rules(order, (0..).zip(items), site);
             let last = fragment.last().filter(|rule| rule.1 == TRUE && order.stops_at_match()).map(|rule| rule.2);
             fragment.truncate(fragment.len() - usize::from(last.is_some()));
-            fragments.extend((!fragment.is_empty()).then(|| (0, self.intern_fragment(fragment))));
+            fragments.extend((!fragment.is_empty()).then(|| ((0, 0), self.intern_fragment(fragment))));
             return (fragments, last);
-        };
-        let compute_fragment = |this: &mut Self, indexes: &[u32]| {
-            let fragment = this.specialize_rules(order, &rules.items, indexes.iter().copied(), site);
-            this.intern_fragment(fragment)
-        };
-        let sections = rules.load_sections(index, order);
-        let mut add_fragment =
-            |index: u32, id| fragments.extend((id != EMPTY_FRAGMENT).then(|| (sections[index as usize], id)));
-        for bucket in index.list_buckets(|input| site.list_values(input)) {
-            let Some(groups) = rules.load_groups(index, bucket, order) else {
-                index.buckets[bucket as usize]
-                    .iter()
-                    .for_each(|&index| add_fragment(index, compute_fragment(self, &[index])));
-                continue;
+        }
+        let mut offset = 0;
+        for (chunk_index, chunk) in chunks.iter().enumerate() {
+            let compute_fragment = |this: &mut Self, indexes: &[u32]| {
+                let rules = indexes.iter().map(|&index| (offset + index, &chunk.items[index as usize]));
+                let fragment = this.specialize_rules(order, rules, site);
+                this.intern_fragment(fragment)
             };
-            for group in groups {
-                let key = site.compute_key(fingerprint, Some(group.id), group.inputs | self.implicit_inputs);
-                add_fragment(group.indexes[0], self.get_or_compute(key, |this| compute_fragment(this, &group.indexes)));
+            let index = chunk.load_index(true, false);
+            let mut add_fragment = |position: u32, id| {
+                let get_section = || (chunk_index, chunk.load_sections(index, order)[position as usize]);
+                fragments.extend((id != EMPTY_FRAGMENT).then(|| (get_section(), id)))
+            };
+            for bucket in index.list_buckets(|input| site.list_values(input)) {
+                let Some(groups) = chunk.load_groups(index, bucket, order) else {
+                    index.buckets[bucket as usize]
+                        .iter()
+                        .for_each(|&index| add_fragment(index, compute_fragment(self, &[index])));
+                    continue;
+                };
+                for group in groups {
+                    let key = site.compute_group_key(
+                        (fingerprint, chunk_index, group.id),
+                        chunk.load_classes(group),
+                        self.implicit_inputs,
+                    );
+                    add_fragment(
+                        group.indexes[0],
+                        self.get_or_compute(key, |this| compute_fragment(this, &group.indexes)),
+                    );
+                }
             }
+            offset += chunk.items.len() as u32;
         }
         (fragments, None)
     }
@@ -192,16 +208,14 @@ impl<'a> Specializer<'a> {
     }
 
     #[inline]
-    fn specialize_rules(
+    fn specialize_rules<'r>(
         &mut self,
         order: RuleOrder,
-        rules: &[(ConditionTerm, ActionTerm)],
-        indexes: impl Iterator<Item = u32>,
+        rules: impl Iterator<Item = (u32, &'r (ConditionTerm, ActionTerm))>,
         site: &Site<impl Fn(Operand) -> Value>,
     ) -> Fragment {
         let mut fragment = Fragment::new();
-        for index in indexes {
-            let (condition, action) = &rules[index as usize];
+        for (index, (condition, action)) in rules {
             let predicate =
                 if order == RuleOrder::Steps { TRUE } else { self.conditions.specialize_condition(condition, site) };
             let id = (predicate != FALSE).then(|| self.specialize_action(action, site));
