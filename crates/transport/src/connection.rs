@@ -18,7 +18,7 @@ pub const MAX_FRAME_BYTES: usize = 1 << 30;
 /// A buffer would otherwise keep the capacity of the largest message for as long as its connection lasts.
 const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
 /// The most bytes of a bulk message that are written ahead of a control message.
-pub(crate) const FRAGMENT_BYTES: usize = 32 << 10;
+pub(crate) const FRAGMENT_BYTES: usize = 56 << 10;
 
 /// The first byte of a frame: whether it is a whole message, or the last or another fragment of a bulk message.
 const WHOLE_TAG: u8 = 0;
@@ -94,8 +94,10 @@ impl FrameSender {
                     Lane::Bulk => bulk_queue.push_back(message),
                 }
             }
-            if let Some(message) = bulk_queue.front_mut() {
-                let fragment = message.split_to(message.len().min(FRAGMENT_BYTES));
+            let mut bulk_budget = FRAGMENT_BYTES;
+            while let Some(message) = bulk_queue.front_mut().filter(|_| bulk_budget > 0) {
+                let fragment = message.split_to(message.len().min(bulk_budget));
+                bulk_budget -= fragment.len();
                 let is_last = bulk_queue.pop_front_if(|message| message.is_empty()).is_some();
                 self.append_frame(if is_last { LAST_FRAGMENT_TAG } else { FRAGMENT_TAG }, &fragment)?;
             }
@@ -115,7 +117,7 @@ impl FrameSender {
     async fn flush_buffer(&mut self) -> io::Result<()> {
         self.writer.write_all(&self.buffer).await?;
         self.buffer.clear();
-        self.buffer.shrink_to(4 * FRAGMENT_BYTES);
+        self.buffer.shrink_to(2 * FRAGMENT_BYTES);
         self.writer.flush().await
     }
 }
@@ -148,7 +150,7 @@ impl FrameReceiver {
                 *self.frames.read_buffer_mut() = BytesMut::from(&self.frames.read_buffer()[..]);
             }
             let tag = frame.try_get_u8()?;
-            if tag == WHOLE_TAG {
+            if tag == WHOLE_TAG || tag == LAST_FRAGMENT_TAG && self.fragments.is_empty() {
                 return Ok(frame.freeze());
             }
             self.fragments.extend_from_slice(&frame);

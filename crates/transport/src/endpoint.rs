@@ -1,7 +1,7 @@
 //! Dialing and accepting connections, with mutual TLS.
 
 use crate::{
-    ClusterConfig, Connection, NodeId, Settings,
+    ClusterConfig, Connection, NodeId, Role, Settings,
     protocol_version::{check_protocol_version, explain_handshake_error},
 };
 use anyhow::Context;
@@ -24,6 +24,10 @@ const MAX_PENDING_HANDSHAKES: usize = 2048;
 /// The delay after a failed `accept`, whose usual cause is the limit of open files.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// In a larger cluster, the default send buffers of a worker's connections could together fill the queue of its network
+/// interface for seconds. No keepalive overtakes that queue.
+const MAX_SMALL_WORKER_COUNT: usize = 32;
+const LARGE_CLUSTER_SEND_BUFFER_BYTES: usize = 192 << 10;
 
 /// One node's means to reach the others. Clones are cheap.
 #[derive(Clone)]
@@ -31,6 +35,8 @@ pub struct Endpoint {
     connector: TlsConnector,
     server_config: Arc<ServerConfig>,
     listen_address: Arc<str>,
+    /// For connections from this worker to others.
+    send_buffer_bytes: Option<usize>,
     settings: Settings,
 }
 
@@ -39,7 +45,9 @@ impl Endpoint {
     pub fn new(config: &ClusterConfig, id: NodeId) -> anyhow::Result<Self> {
         let listen_address = config.get_node(id)?.get_listen_address().into();
         let (client_config, server_config) = config.credentials().load_peer_configs(id)?;
+        let has_many_peers = id.role == Role::Worker && config.get_nodes(Role::Worker).count() > MAX_SMALL_WORKER_COUNT;
         Ok(Self {
+            send_buffer_bytes: has_many_peers.then_some(LARGE_CLUSTER_SEND_BUFFER_BYTES),
             connector: Arc::new(client_config).into(),
             server_config: Arc::new(server_config),
             listen_address,
@@ -59,6 +67,9 @@ impl Endpoint {
             let stream = TcpStream::connect(address).await?;
             configure_socket(&stream, &self.settings)?;
             configure_node_socket(&stream, &self.settings)?;
+            if let Some(size) = self.send_buffer_bytes.filter(|_| peer.role == Role::Worker) {
+                socket2::SockRef::from(&stream).set_send_buffer_size(size)?;
+            }
             self.connector.connect(server_name, stream).await.map_err(|error| explain_handshake_error(peer, error))
         };
         let stream = timeout(self.settings.connect_timeout(), handshake).await??;

@@ -202,3 +202,19 @@ fn a_healed_partition_goes_back_to_the_earlier_routes_unless_events_have_changed
     assert_eq!(count_bytes_of_heal(false), 0);
     assert_ne!(count_bytes_of_heal(true), 0);
 }
+
+#[test]
+fn updates_that_occupy_an_uplink_for_longer_than_the_failure_timeout_end_no_session() {
+    let mut cluster = Cluster::new(0, load_policy("rasmark"), create_network(200, 2_000), 2);
+    cluster.run_seconds(2);
+    let first_view = get_view(&cluster, 1).unwrap();
+    cluster.get_uplink(1).bytes_per_second = Some(100e3);
+    cluster.leader.commit_epoch(|Intent { network, placement, .. }| {
+        *placement = place_routers(network, 1..=2, &Vec::from_iter((0..200).map(|router| 1 + router % 2)));
+    });
+    cluster.run_for(2 * FAILURE_TIMEOUT);
+    assert_eq!(get_view(&cluster, 1), None, "the uplink must be too slow to finish");
+    cluster.run_seconds(300);
+    cluster.assert_converged();
+    assert_eq!(get_view(&cluster, 1).unwrap().counter, first_view.counter + 1);
+}

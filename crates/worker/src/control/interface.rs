@@ -41,7 +41,11 @@ pub enum PeerMessage {
 
 impl PeerMessage {
     pub fn get_lane(&self) -> Lane {
-        if matches!(self, Self::Chunk(_)) { Lane::Bulk } else { Lane::Control }
+        match self {
+            Self::Session(envelope) => envelope.get_lane(),
+            Self::FetchChunk { .. } => Lane::Control,
+            Self::Chunk(_) => Lane::Bulk,
+        }
     }
 }
 

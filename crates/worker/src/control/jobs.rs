@@ -109,11 +109,18 @@ impl JobQueue {
         has_changed
     }
 
-    /// Starts the most urgent job that has its blobs and a free slot.
-    pub(super) fn poll_task(&mut self, now: Duration, blobs: &BlobStore) -> Option<(TaskId, WorkerTask)> {
+    /// Starts the most urgent job that has its blobs and a free slot. A background job waits while routing `is_converging`,
+    /// because all workers wait for the slowest.
+    pub(super) fn poll_task(
+        &mut self,
+        now: Duration,
+        blobs: &BlobStore,
+        is_converging: bool,
+    ) -> Option<(TaskId, WorkerTask)> {
         let can_start = |job: &QueuedJob| {
             let can_overtake = job.request.priority <= JobPriority::Verdict;
             job.state == JobState::Queued
+                && !(is_converging && job.get_pool() == Pool::Background)
                 && self.list_started(job.get_pool()).all(|state| can_overtake && state == JobState::Long)
                 && job.request.list_blobs().all(|blob| blobs.contains(blob))
         };

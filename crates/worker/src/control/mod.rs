@@ -205,6 +205,7 @@ impl Worker {
                 return false;
             }
             Payload::ApiTokens(position, tokens) => self.replica.handle_api_tokens(position, tokens),
+            Payload::Keepalive => return false,
         }
         true
     }
@@ -323,7 +324,9 @@ impl Worker {
         if self.jobs.mark_long_jobs(self.now) {
             self.send_held_jobs();
         }
-        while let Some((id, task)) = self.jobs.poll_task(self.now, &self.replica.blobs) {
+        let is_converging =
+            self.tables.active.is_some() && self.status.active.as_ref().is_none_or(|table| table.convergence.is_none());
+        while let Some((id, task)) = self.jobs.poll_task(self.now, &self.replica.blobs, is_converging) {
             self.outputs.push_back(Output::StartTask(id, Box::new(task)));
         }
     }

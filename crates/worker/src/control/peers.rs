@@ -12,6 +12,8 @@ use metaroute_protocol::{BlobId, LogPosition, Manifest, WorkerId};
 /// [`MIN_HEARTBEATS_PER_TIMEOUT`].
 const MAX_SMALL_PEER_COUNT: usize = 32;
 const MIN_HEARTBEATS_PER_TIMEOUT: u32 = 8;
+/// Keepalives start when acknowledgments lag by this fraction of the failure timeout.
+const KEEPALIVE_LAG_DIVISOR: u32 = 4;
 
 #[derive(Debug)]
 struct Peer {
@@ -140,6 +142,9 @@ impl Peers {
                 self.send_heartbeat(id);
             } else if is_due {
                 self.send_periodic_heartbeat(now, id);
+                if self.peers[&id].session.has_lag(now, self.failure_timeout / KEEPALIVE_LAG_DIVISOR) {
+                    self.transmit_payload(id, Payload::Keepalive);
+                }
             }
             if is_unused {
                 self.set_state(id, PeerState::Connecting);

@@ -2,11 +2,12 @@
 //!
 //! Each end has a token, which is paired with at most one token of the other end. A gap in the sequence numbers, a
 //! timeout or a new remote token replaces the local token. So when either end loses a message, both start again.
-//! Only acknowledgments count as signs of life, so a one-way cut or a peer that stops reading fails on both ends.
+//! Only echoes count as signs of life, so a one-way cut or a peer that stops reading fails on both ends. While messages
+//! wait in a queue, keepalives overtake them.
 
 use std::time::Duration;
 
-use metaroute_protocol::{Blob, BlobId, LogPosition, Manifest};
+use metaroute_protocol::{Blob, BlobId, Lane, LogPosition, Manifest};
 use serde::{Deserialize, Serialize};
 
 use crate::{PeerState, TableMessage};
@@ -28,22 +29,30 @@ pub(super) struct Token {
 pub struct Envelope {
     sender: Token,
     receiver: Option<Token>,
-    /// Counted from 1 once the sender has established the session; 0 before.
+    /// Counted from 1 once the sender has established the session; 0 before, and in a keepalive.
     sequence: u64,
     acknowledged: u64,
+    /// Counts keepalives too. `echo` is the greatest that the sender has received.
+    transmission: u64,
+    echo: u64,
     pub(super) payload: Payload,
 }
 
 impl Envelope {
-    /// Returns true for a heartbeat, which is sent periodically even while the cluster is idle.
+    /// Returns true for a heartbeat or a keepalive, which are sent even while the cluster is idle.
     pub fn is_heartbeat(&self) -> bool {
-        matches!(self.payload, Payload::Heartbeat(_))
+        matches!(self.payload, Payload::Heartbeat(_) | Payload::Keepalive)
+    }
+
+    pub(super) fn get_lane(&self) -> Lane {
+        if self.sequence == 0 { Lane::Control } else { Lane::Bulk }
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Payload {
     Heartbeat(Heartbeat),
+    Keepalive,
     Table(TableMessage),
     /// The API tokens as of a log position, for a peer whose heartbeat names an older list.
     ApiTokens(LogPosition, Blob),
@@ -82,8 +91,11 @@ pub(super) struct Session {
     is_established: bool,
     sent_count: u64,
     received_count: u64,
-    acknowledged_count: u64,
-    /// When an acknowledgment last arrived, or the wait for the first one began.
+    transmission_count: u64,
+    /// The greatest `transmission` and the greatest `echo` received.
+    remote_transmission: u64,
+    remote_echo: u64,
+    /// When a new echo last arrived, or the wait for the first one began.
     progress_time: Duration,
     /// A sequence number that is not acknowledged yet, and a time no later than its transmission.
     probe: (u64, Duration),
@@ -97,7 +109,9 @@ impl Session {
             is_established: false,
             sent_count: 0,
             received_count: 0,
-            acknowledged_count: 0,
+            transmission_count: 0,
+            remote_transmission: 0,
+            remote_echo: 0,
             progress_time: now,
             probe: (1, now),
         }
@@ -123,13 +137,27 @@ impl Session {
     }
 
     pub(super) fn has_expired(&self, now: Duration, timeout: Duration) -> bool {
-        now >= self.progress_time + timeout || (self.is_established && now >= self.probe.1 + timeout * MAX_LAG_FACTOR)
+        now >= self.progress_time + timeout || self.has_lag(now, timeout * MAX_LAG_FACTOR)
+    }
+
+    /// Whether a message may have been unacknowledged for `lag`.
+    pub(super) fn has_lag(&self, now: Duration, lag: Duration) -> bool {
+        self.is_established && now >= self.probe.1 + lag
     }
 
     pub(super) fn wrap_payload(&mut self, payload: Payload) -> Envelope {
-        self.sent_count += u64::from(self.is_established);
-        let Self { local: sender, remote: receiver, sent_count: sequence, received_count: acknowledged, .. } = *self;
-        Envelope { sender, receiver, sequence, acknowledged, payload }
+        let is_sequenced = self.is_established && !matches!(payload, Payload::Keepalive);
+        self.sent_count += u64::from(is_sequenced);
+        self.transmission_count += u64::from(self.is_established);
+        Envelope {
+            sender: self.local,
+            receiver: self.remote,
+            sequence: if is_sequenced { self.sent_count } else { 0 },
+            acknowledged: self.received_count,
+            transmission: self.transmission_count,
+            echo: self.remote_transmission,
+            payload,
+        }
     }
 
     pub(super) fn handle_envelope(&mut self, now: Duration, envelope: &Envelope) -> Disposition {
@@ -151,8 +179,9 @@ impl Session {
         if !self.is_established || envelope.acknowledged >= self.probe.0 {
             self.probe = (self.sent_count + 1, now);
         }
-        if !self.is_established || envelope.acknowledged > self.acknowledged_count {
-            (self.is_established, self.acknowledged_count, self.progress_time) = (true, envelope.acknowledged, now);
+        self.remote_transmission = self.remote_transmission.max(envelope.transmission);
+        if !self.is_established || envelope.echo > self.remote_echo {
+            (self.is_established, self.remote_echo, self.progress_time) = (true, envelope.echo, now);
         }
         if envelope.sequence <= self.received_count {
             return otherwise;
