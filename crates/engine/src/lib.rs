@@ -30,6 +30,7 @@ mod external;
 mod graph;
 mod lane_codec;
 mod lane_hashes;
+mod lane_slots;
 mod merge;
 mod model;
 mod parallel_links;
@@ -49,13 +50,14 @@ mod translation;
 mod varint;
 
 pub use classes::{ClassId, Classes};
+pub use lane_slots::{vectorize, visit_slot_lanes};
 pub use model::Model;
 pub use progress::Progress;
 pub use shard::{
     BlockBases, Checkpoint, CheckpointId, InitialState, MissingSessions, Shard, ShardAudit, ShardPlan, ShardRun,
     ShardSetup, UpdateError, WorkerIndex, Workload,
 };
-pub use simd::LANE_COUNT;
+pub use simd::{LANE_COUNT, LaneMask, iterate_lanes};
 pub use simulation::Simulation;
 pub use sweep::{Failure, FailureSweeper};
 pub use table::{FIRST_ARC_SLOT, Findings, Selection, Table};

@@ -63,20 +63,21 @@ impl SetLanes {
         self.keys.fill(None);
     }
 
-    /// Returns those of `lanes` whose set in `bits` has any of the sorted `members`.
+    /// Returns a Bloom filter of `members`. It is 0 for most tests, whose members no set of the block has.
+    #[inline(always)]
+    pub(crate) fn compute_test_filter(&self, members: &[u32]) -> u64 {
+        if members.len() > MAX_FILTERED_MEMBER_COUNT { u64::MAX } else { self.table.compute_filter(members) }
+    }
+
+    /// Returns those of `lanes` whose set in `bits` has any of the sorted `members`, which have `filter`.
     #[inline(always)]
     pub(crate) fn find_member_lanes<S: Simd>(
         &mut self,
         simd: S,
         (word, bits): (&Word, Bits),
-        members: &[u32],
+        (members, filter): (&[u32], u64),
         lanes: LaneMask,
     ) -> LaneMask {
-        let filter =
-            if members.len() > MAX_FILTERED_MEMBER_COUNT { u64::MAX } else { self.table.compute_filter(members) };
-        if filter == 0 {
-            return 0;
-        }
         let filters =
             self.map_sets(simd, (Operation::GetFilter, 0), (word, bits), lanes, |table, set| table.get_filter(set));
         let (candidates, mut passed) = (lanes & !simd.match_bits(filters, filter, 0), 0);

@@ -1,10 +1,11 @@
 //! Decides whether any policy could satisfy an `avoid` without losing the route or creating a valley.
 
 use super::measure::{SEQUENCE_LIMIT, Triggers, advance_sequence};
-use crate::forwarding::Origin;
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
+use metaroute_engine::LaneMask;
 use metaroute_network::{ArcId, Network, RouterId};
+use smallvec::SmallVec;
 use std::sync::OnceLock;
 
 /// The number of nodes for which the results of searches are kept. It bounds their memory.
@@ -64,13 +65,27 @@ impl AlternativeGraph {
         }
     }
 
-    /// Returns a predicate: whether a router has a path to one of `origins` with neither forbidden sequence.
-    pub(super) fn find_alternatives(&self, origins: &[Origin]) -> impl Fn(RouterId) -> bool {
-        let starts = origins
-            .iter()
-            .map(|origin| (self.nodes[origin.router as usize] as usize, 0, u64::from(origin.is_upstream)));
-        let reached = self.find_reachable_nodes(starts.collect(), true);
-        move |router| reached.contains(self.nodes[router as usize] as usize)
+    /// Returns a function that gives the lanes in which a router has a path to one of `origins` with neither forbidden
+    /// sequence. An origin is a router, whether its route counts as one from upstream, and its lanes.
+    pub(super) fn find_alternatives(
+        &self,
+        origins: impl Iterator<Item = ((RouterId, bool), LaneMask)>,
+    ) -> impl Fn(RouterId) -> LaneMask {
+        let mut starts = SmallVec::<[(State, LaneMask); 16]>::new();
+        for ((router, is_upstream), lanes) in origins {
+            let state = (self.nodes[router as usize] as usize, 0, u64::from(is_upstream));
+            match starts.iter_mut().rfind(|(other, _)| *other == state) {
+                Some((_, other_lanes)) => *other_lanes |= lanes,
+                None => starts.push((state, lanes)),
+            }
+        }
+        starts.sort_unstable_by_key(|&(_, lanes)| lanes);
+        let mut node_lanes = vec![0; self.edges.len()];
+        for starts in starts.chunk_by(|left, right| left.1 == right.1) {
+            let reached = self.find_reachable_nodes(starts.iter().map(|&(state, _)| state).collect(), true);
+            reached.ones().for_each(|node| node_lanes[node] |= starts[0].1);
+        }
+        move |router| node_lanes[self.nodes[router as usize] as usize]
     }
 
     fn find_reachable_nodes(&self, mut stack: Vec<State>, uses_hubs: bool) -> FixedBitSet {

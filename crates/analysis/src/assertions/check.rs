@@ -127,6 +127,10 @@ impl Check {
         matches!(self.test, Test::Avoid(_))
     }
 
+    pub(crate) fn selects_all_prefixes(&self) -> bool {
+        self.prefixes.is_none()
+    }
+
     pub(crate) fn contains_prefix(&self, prefix: IpNet) -> bool {
         self.prefixes.as_ref().is_none_or(|list| list.contains(&prefix))
     }
@@ -257,11 +261,11 @@ impl Checks {
                 && !violations.is_empty()
                 && is_selected(index + 1)
             {
-                let has_alternative =
-                    set.load_alternatives(forwarding.network).find_alternatives(forwarding.candidates);
+                let origins = forwarding.candidates.iter().map(|origin| ((origin.router, origin.is_upstream), 1));
+                let find_alternatives = set.load_alternatives(forwarding.network).find_alternatives(origins);
                 add_result(
                     index + 1,
-                    violations.iter().copied().filter(|violation| !has_alternative(violation.router)).collect(),
+                    violations.iter().copied().filter(|violation| find_alternatives(violation.router) == 0).collect(),
                 );
             }
             add_result(index, violations);

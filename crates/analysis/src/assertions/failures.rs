@@ -12,15 +12,11 @@ impl Assertions {
         })
     }
 
-    pub(crate) fn has_increase_limits(&self) -> bool {
-        self.items.iter().any(|assertion| matches!(assertion.rule, Rule::MaximumIncrease { .. }))
-    }
-
-    /// Returns the indexes of the checks that the paths of one state decide.
+    /// Returns the indexes of the checks that read whole paths.
     pub(crate) fn list_path_checks(&self) -> Vec<usize> {
         let checks = self.items.iter().zip(self.list_check_indexes());
         let checks = checks.filter(|(assertion, _)| {
-            !assertion.needs_base() && !matches!(assertion.rule, Rule::Survives(_) | Rule::Utilization(_))
+            !matches!(assertion.rule, Rule::OnlyChange(_) | Rule::Survives(_) | Rule::Utilization(_))
         });
         checks.map(|(_, index)| index).collect()
     }

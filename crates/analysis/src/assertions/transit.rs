@@ -2,7 +2,7 @@
 
 use super::alternatives::AlternativeGraph;
 use super::measure::Triggers;
-use crate::forwarding::PathForest;
+use crate::forwarding::{LanePaths, PathForest, RouterLanes};
 use fixedbitset::FixedBitSet;
 use metaroute_network::{ArcId, Network, RouterId};
 use std::sync::{Arc, OnceLock};
@@ -16,8 +16,8 @@ const MAX_COMPARISON_SORT_LENGTH: usize = 32;
 pub(super) struct AvoidedSet {
     pub(super) is_inside: Arc<[bool]>,
     member_count: usize,
-    /// The arcs over which a router outside learns from one inside, each with that receiver.
-    exits: Vec<(ArcId, RouterId)>,
+    /// The arcs over which a router outside learns from one inside, each with its receiver and sender.
+    exits: Vec<(ArcId, RouterId, RouterId)>,
     valley_triggers: Arc<[Triggers]>,
     alternatives: OnceLock<AlternativeGraph>,
 }
@@ -30,8 +30,9 @@ impl AvoidedSet {
         valley_triggers: Arc<[Triggers]>,
     ) -> Self {
         let arcs = members.iter().flat_map(|&router| network.get_incoming_arcs(router));
-        let exits =
-            arcs.map(|&arc| (arc ^ 1, network.get_sender(arc))).filter(|&(_, receiver)| !is_inside[receiver as usize]);
+        let exits = arcs
+            .map(|&arc| (arc ^ 1, network.get_sender(arc), network.get_receiver(arc)))
+            .filter(|&(_, receiver, _)| !is_inside[receiver as usize]);
         Self {
             exits: exits.collect(),
             is_inside,
@@ -64,13 +65,36 @@ impl AvoidedSet {
         has_entered.into()
     }
 
+    /// Sets `routers` to those whose path crosses the set. `origins` are the routers at which `paths` end.
+    pub(super) fn find_crossing_lanes(
+        &self,
+        paths: &mut LanePaths,
+        origins: &[RouterLanes],
+        routers: &mut Vec<RouterLanes>,
+    ) {
+        // The paths that are entirely inside have not entered the set.
+        let mut inner: Vec<_> =
+            origins.iter().copied().filter(|&(router, _)| self.is_inside[router as usize]).collect();
+        if !inner.is_empty() {
+            paths.add_subtrees(&mut inner, |router| self.is_inside[router as usize]);
+            inner.sort_unstable();
+        }
+        routers.clear();
+        routers.extend(self.exits.iter().map(|&(arc, receiver, sender)| {
+            let inner_lanes =
+                inner.binary_search_by_key(&sender, |&(router, _)| router).map_or(0, |index| inner[index].1);
+            (receiver, paths.get_arc_lanes(arc) & !inner_lanes)
+        }));
+        paths.add_subtrees(routers, |_| true);
+    }
+
     /// Returns those of `routers`, which are loaded and sorted, whose path crosses the set. It may add other routers.
     pub(super) fn list_crossing_routers(&self, forest: &mut PathForest, routers: &[RouterId]) -> Vec<RouterId> {
         if routers.len() * EXITS_PER_PATH < self.exits.len() {
             return routers.iter().copied().filter(|&router| self.measure_path(forest, router) == 2).collect();
         }
         let mut crossing = Vec::new();
-        for &(arc, receiver) in &self.exits {
+        for &(arc, receiver, _) in &self.exits {
             // The first exit after an entry has all later violations in its subtree.
             if forest.find_sender(receiver, arc).is_some_and(|sender| self.measure_path(forest, sender) == 1) {
                 forest.visit_subtree(receiver, |router| crossing.push(router));

@@ -9,6 +9,7 @@ mod overloads;
 mod paths;
 mod rebalancing;
 mod side;
+mod side_checks;
 mod side_traffic;
 mod traffic;
 
@@ -87,6 +88,7 @@ fn compare_with_base(
     let [base_network, network] = pair.networks;
     let (old, new, prefixes) = load_sides(base, &pair, assertions, progress)?;
     poll_cancellation();
+    old.load_summaries(prefixes.iter().filter_map(|prefix| prefix.destinations[OLD]));
     let comparison = PathComparison::new(&pair, [&old, &new], exemptions);
     let (mut counts, mut demand_changes) = comparison.compare_prefixes(&prefixes);
     counts.violations.merge(AssertionOutputs::new(assertions, network, &new.state.checks, Some(&old.state.checks)));

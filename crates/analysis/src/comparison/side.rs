@@ -2,15 +2,13 @@
 
 use super::group::list_heads;
 use super::latency::list_region_ids;
+use crate::Assertions;
 use crate::assertions::CheckDifference;
-use crate::assertions::{AssertionOutputs, Checks, Margins, Violation};
+use crate::assertions::{Checks, Margins, Violation};
 use crate::diff::{NEW, OLD, PrefixPair, SimulationPair, match_destination};
 use crate::forwarding::{PacketClassId, PacketClasses, PathForest, Zones};
-use crate::gate::{Exemptions, PairSet};
 use crate::groups::Groups;
-use crate::path::list_names;
 use crate::traffic::{DemandIndex, Flows, Loads, ParallelLinks};
-use crate::{Assertions, FindingKind};
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use metaroute_engine::{Progress, Simulation};
@@ -147,12 +145,16 @@ impl Side {
     /// Returns a summary for each check that the packet class of `destination` violates, at least if the check
     /// applies to a destination of that class. `forest` is a buffer.
     pub(super) fn load_summary(&self, destination: DestinationId, forest: &mut PathForest) -> &ClassSummary {
-        self.summaries[self.get_class(destination) as usize]
+        self.get_summary_cell(destination)
             .get_or_init(|| self.summarize_routers(destination, &self.all_routers, forest))
     }
 
+    pub(super) fn get_summary_cell(&self, destination: DestinationId) -> &OnceLock<ClassSummary> {
+        &self.summaries[self.get_class(destination) as usize]
+    }
+
     /// Returns the checks of the destinations that have the same routes as `destination`.
-    fn select_class_checks(&self, destination: DestinationId) -> FixedBitSet {
+    pub(super) fn select_class_checks(&self, destination: DestinationId) -> FixedBitSet {
         let classes = self.classes.simulations[0].classes();
         let members = classes.get_class(destination).map_or(&[][..], |id| classes.get_destinations(id));
         self.state.checks.select_checks(members.iter().copied())
@@ -247,52 +249,5 @@ impl Side {
     pub(super) fn group_destinations(&self) -> Groups<DestinationId> {
         let destinations = self.classes.simulations[0].classes().iter().flatten().copied().collect_vec();
         Groups::new(&destinations, |&destination| self.get_class(destination))
-    }
-
-    /// Counts every violation as new, for a simulation that has no base.
-    pub(super) fn count_violations(&self, exemptions: &Exemptions) -> AssertionOutputs {
-        let network = self.classes.network();
-        let groups = self.group_destinations();
-        let create_state = || (AssertionOutputs::default(), PathForest::new(network));
-        let states = groups.par_iter().fold(create_state, |(mut outputs, mut forest), group| {
-            poll_cancellation();
-            self.check_group(group, exemptions, &mut forest, &mut outputs);
-            (outputs, forest)
-        });
-        states.map(|(outputs, _)| outputs).reduce(AssertionOutputs::default, |mut outputs, other| {
-            outputs.merge(other);
-            outputs
-        })
-    }
-
-    fn check_group(
-        &self,
-        group: &[DestinationId],
-        exemptions: &Exemptions,
-        forest: &mut PathForest,
-        outputs: &mut AssertionOutputs,
-    ) {
-        let (network, checks) = (self.classes.network(), &self.state.checks);
-        let list_members = |index| group.iter().filter(move |&&member| self.is_checked(index, member));
-        let mut selected = checks.select_checks(group.iter().copied());
-        selected.remove(Checks::LEAK_INDEX);
-        if selected.is_clear() {
-            return;
-        }
-        let forwarding = self.classes.get_forwarding(Some(self.get_class(group[0])), true);
-        forest.load_paths(&forwarding, &self.all_routers);
-        for (index, violations) in
-            checks.find_violations(&forwarding, forest, &self.all_routers, |index| selected.contains(index)).violations
-        {
-            let prefixes = list_members(index).map(|&member| network.get_prefix(member)).sorted().collect_vec();
-            let list_paths = &|router| {
-                [
-                    Vec::new(),
-                    list_names(forwarding.trace_path(router, checks.items[index].judges_packets).as_ref(), network),
-                ]
-            };
-            let pairs = PairSet { prefixes: &prefixes, violations: &violations, list_paths };
-            exemptions.count_findings(FindingKind::Assertion, pairs, &mut outputs.get_counters(index).new);
-        }
     }
 }

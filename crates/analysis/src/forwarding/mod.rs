@@ -6,12 +6,14 @@
 
 mod classes;
 mod forest;
+mod lanes;
 mod owners;
 mod zones;
 
 use crate::path::Path;
 pub(crate) use classes::{PacketClassId, PacketClasses};
 pub(crate) use forest::PathForest;
+pub(crate) use lanes::{ArcIndex, LanePaths, RouterLanes};
 pub(crate) use zones::Zones;
 
 use metaroute_engine::{Selection, Table};

@@ -2,7 +2,7 @@
 
 use super::{Allowance, FindingCounter, FindingKind, Overrides};
 use crate::Assertions;
-use crate::assertions::Violation;
+use crate::assertions::{LaneViolations, Violation};
 use crate::error::{AnalysisError, Result};
 use crate::route_counter::RouteCounter;
 use crate::selector::{VersionRule, select_in_versions, select_routers};
@@ -11,9 +11,10 @@ use itertools::Itertools;
 use metaroute_network::{Network, RouterId};
 use metaroute_policy::PrefixList;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
-/// Each pair of one of `prefixes`, which are in ascending order, and the router of one of `violations`, which are /// distinct. The routers of the base follow those of the changed network, see [`Exemptions::locate_router`].
+/// Each pair of one of `prefixes`, which are in ascending order, and the router of one of `violations`, which are
+/// distinct. The routers of the base follow those of the changed network, see [`Exemptions::locate_router`].
 #[derive(Clone, Copy)]
 pub(crate) struct PairSet<'a> {
     pub(crate) prefixes: &'a [IpNet],
@@ -112,15 +113,41 @@ impl<'a> Exemptions<'a> {
         if !pairs.violations.is_empty() && !pairs.prefixes.is_empty() {
             self.count_pairs(pairs, &mut counter.refused);
             counter.extent.add_prefixes(pairs.prefixes);
-            let unseen = pairs
-                .violations
-                .iter()
-                .map(|violation| violation.router)
-                .filter(|&router| !counter.seen_routers.contains(router as usize));
-            let unseen = unseen.collect_vec();
+            self.add_routers(pairs.violations.iter().map(|violation| violation.router), counter);
+        }
+    }
+
+    fn add_routers(&self, routers: impl Iterator<Item = RouterId>, counter: &mut FindingCounter) {
+        if counter.extent.can_select_routers() {
+            let unseen = routers.filter(|&router| !counter.seen_routers.contains(router as usize)).collect_vec();
             counter.extent.add_routers(unseen.iter().map(|&router| self.locate_router(router)));
             counter.seen_routers.extend(unseen.into_iter().map(|router| router as usize));
         }
+    }
+
+    /// Counts the `violations` of an assertion in each lane as [`Self::count_findings`] does.
+    pub(crate) fn count_lanes<'b>(
+        &self,
+        violations: LaneViolations,
+        list_prefixes: impl Fn(usize) -> Cow<'b, [IpNet]>,
+        list_paths: impl Fn(usize, RouterId) -> [Vec<String>; 2],
+        counter: &mut FindingCounter,
+    ) {
+        let (has_exemptions, mut refused_lanes) = (self.list_items(FindingKind::Assertion).next().is_some(), 0);
+        for (lane, count, worst) in violations.summarize_lanes() {
+            let (prefixes, list_paths) = (&*list_prefixes(lane), &|router| list_paths(lane, router));
+            if has_exemptions {
+                let pairs = PairSet { prefixes, violations: &violations.list_violations(lane), list_paths };
+                self.count_findings(FindingKind::Assertion, pairs, counter);
+            } else if !prefixes.is_empty() {
+                self.count_pairs(PairSet { prefixes, violations: &[worst], list_paths }, &mut counter.refused);
+                counter.refused.count += ((count - 1) * prefixes.len()) as u64;
+                counter.extent.add_prefixes(prefixes);
+                refused_lanes |= 1 << lane;
+            }
+        }
+        let refused = violations.routers.iter().filter(|&&(_, lanes)| lanes & refused_lanes != 0);
+        self.add_routers(refused.map(|&(router, _)| router), counter);
     }
 
     /// Counts all of `pairs`.

@@ -80,6 +80,11 @@ impl Extent {
         }
     }
 
+    /// Returns false once further routers cannot change the extent.
+    pub(super) fn can_select_routers(&self) -> bool {
+        self.names.0.is_some() || self.regions.0.is_some()
+    }
+
     pub(super) fn add_prefixes(&mut self, prefixes: &[IpNet]) {
         self.prefixes.add_values(prefixes.iter().map(Some));
         prefixes.iter().for_each(|&prefix| self.add_hull(Hull::new(prefix)));

@@ -1,45 +1,83 @@
 //! Checks assertions under a failure, on only the paths that it changes.
 
+use super::failed_paths::{PathTracker, list_lane_routers};
+use super::failed_side::FailedSide;
 use super::groups::Group;
 use super::output::FailureOutput;
 use super::routes::list_paths;
-use super::side::{CHANGE, FailedSide, Side};
-use crate::assertions::{Checks, Violation};
-use crate::forwarding::{Forwarding, PathForest};
+use super::side::{CHANGE, Side};
+use crate::assertions::{Checks, Violation, ViolationScreen};
+use crate::forwarding::{Forwarding, PathForest, RouterLanes};
 use itertools::Itertools;
 use metaroute_network::RouterId;
 
 pub(super) struct PathChecker<'a> {
-    /// The checks that judge one state, in ascending order.
-    check_indexes: &'a [usize],
-    /// A buffer for each side.
+    /// For each side, like the other fields.
+    pub(super) trackers: Vec<PathTracker<'a>>,
+    /// One for each part of the tracker, with the routers that it has not excluded under the current failure.
+    screens: Vec<Vec<(ViolationScreen<'a>, Vec<RouterLanes>)>>,
     forests: Vec<PathForest>,
-    routers: Vec<RouterId>,
 }
 
 impl<'a> PathChecker<'a> {
-    pub(super) fn new(sides: &[Side], check_indexes: &'a [usize]) -> Self {
-        let forests = sides.iter().map(|side| PathForest::new(side.network())).collect();
-        Self { check_indexes, forests, routers: Vec::new() }
+    /// Tracks the paths of the groups to which one of `check_indexes` applies.
+    pub(super) fn new(sides: &'a [Side], batch: &[Group], check_indexes: &[usize]) -> Self {
+        let list_checks = |group: &Group| {
+            check_indexes.iter().copied().filter(|&index| group.checked_prefixes[index].is_some()).collect_vec()
+        };
+        let groups = batch
+            .iter()
+            .map(|group| (group, list_checks(group)))
+            .filter(|(_, indexes)| !indexes.is_empty())
+            .collect_vec();
+        let create_screens = |(side_index, side): (usize, &'a Side)| {
+            let tracker = PathTracker::new(side, groups.iter().filter_map(|(group, _)| group.get_class(side_index)));
+            let mut selected_lanes = vec![vec![0; side.checks.items.len()]; tracker.0.len()];
+            for (group, indexes) in &groups {
+                if let Some((part, lane)) = group.get_class(side_index).and_then(|class| tracker.locate_class(class)) {
+                    indexes.iter().for_each(|&index| selected_lanes[part][index] |= 1 << lane);
+                }
+            }
+            let screens = tracker.0.iter().zip(&selected_lanes).map(|(part, selected_lanes)| {
+                let forwardings = part.classes.iter().map(|&class| side.get_forwarding(class)).collect_vec();
+                (ViolationScreen::new(&side.checks, &part.paths, &forwardings, selected_lanes), Vec::new())
+            });
+            (screens.collect(), tracker)
+        };
+        let (screens, trackers) = sides.iter().enumerate().map(create_screens).unzip();
+        Self { trackers, screens, forests: sides.iter().map(|side| PathForest::new(side.network())).collect() }
+    }
+
+    /// Must follow each change of the failure of `sides`.
+    pub(super) fn apply_failure(&mut self, sides: &[FailedSide]) {
+        for (side, tracker, screens) in itertools::izip!(sides, &mut self.trackers, &mut self.screens) {
+            tracker.apply_failure(side);
+            for (part, (screen, suspects)) in tracker.0.iter_mut().zip(screens) {
+                *suspects = screen.list_suspects(&mut part.paths, &part.affected_routers, |lane| {
+                    side.get_forwarding(part.classes[lane])
+                });
+            }
+        }
     }
 
     /// Counts the pairs that violate a check with the failure and not without it. With two `sides`, counts only those
     /// that violate it on one of them.
     pub(super) fn check_group(&mut self, sides: &[FailedSide], group: &Group, output: &mut FailureOutput) {
         let is_selected = |index: usize| group.checked_prefixes[index].is_some();
-        if !self.check_indexes.iter().copied().any(is_selected) {
-            return;
-        }
         for (side_index, side) in sides.iter().enumerate() {
-            let Some(class) = group.get_class(side_index) else { continue };
+            let has_suspects = self.screens[side_index].iter().any(|(_, suspects)| !suspects.is_empty());
+            let Some(class) = group.get_class(side_index).filter(|_| has_suspects) else { continue };
+            let Some((part, lane)) = self.trackers[side_index].locate_class(class) else { continue };
+            let routers = list_lane_routers(&self.screens[side_index][part].1, lane);
+            let routers = routers.filter(|&router| side.is_router_live(router)).sorted_unstable().collect_vec();
+            if routers.is_empty() {
+                continue;
+            }
             let (old, new, checks) =
                 (side.intact.get_forwarding(class), side.get_forwarding(class), &side.intact.checks);
-            side.list_affected_routers(class, &mut self.routers);
-            self.routers.retain(|&router| side.is_router_live(router));
-            self.routers.sort_unstable();
-            self.forests[side_index].load_paths(&new, &self.routers);
+            self.forests[side_index].load_paths(&new, &routers);
             for (index, mut violations) in
-                checks.find_violations(&new, &mut self.forests[side_index], &self.routers, is_selected).violations
+                checks.find_violations(&new, &mut self.forests[side_index], &routers, is_selected).violations
             {
                 let prefixes = group.checked_prefixes[index].expect("the check is selected");
                 remove_shared(&mut violations, (checks, index), &old, &mut self.forests[side_index], Some);

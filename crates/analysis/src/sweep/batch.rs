@@ -1,12 +1,13 @@
-//! Applies failures to batches of destinations, and judges each before it is undone.
+//! Applies failures to batches of destinations, and judges each.
 
 use super::Plan;
 use super::assertions::PathChecker;
+use super::failed_side::FailedSide;
 use super::failures::match_arc;
-use super::groups::{Group, build_batches, load_batch};
-use super::loads::IntactLoads;
+use super::groups::{Group, build_batches};
+use super::loads::{IntactLoads, LoadChange};
 use super::output::{FailureOutput, SweepOutput};
-use super::side::{BASE, CHANGE, FailedSide, Side, Version};
+use super::side::{BASE, CHANGE, Side, Version};
 use super::traffic::{BatchTraffic, TrafficInputs};
 use super::{increases, routes};
 use crate::error::Result;
@@ -24,7 +25,6 @@ pub(super) struct Sweep<'a> {
     /// For the judged sides.
     traffic: Vec<TrafficInputs>,
     path_checks: Vec<usize>,
-    follows_packets: bool,
     /// Whether the only side stands for both versions, so that nothing but its loads matters.
     is_shared: bool,
 }
@@ -32,8 +32,7 @@ pub(super) struct Sweep<'a> {
 impl<'a> Sweep<'a> {
     pub(super) fn new(plan: &'a Plan, versions: &[Version], destinations: &[DestinationId], is_shared: bool) -> Self {
         let path_checks = plan.assertions.list_path_checks();
-        let follows_packets =
-            !plan.demands.is_empty() || !path_checks.is_empty() || plan.assertions.has_increase_limits();
+        let follows_packets = !plan.demands.is_empty() || !path_checks.is_empty();
         let sides = Side::create_sides(versions, if follows_packets { destinations } else { &[] }, plan.progress);
         let check_indexes = plan.assertions.list_check_indexes().filter(|_| !is_shared).collect_vec();
         let judged_side_count = if plan.is_comparison { sides.len() } else { 1 };
@@ -43,7 +42,7 @@ impl<'a> Sweep<'a> {
             .map(|(side, index)| TrafficInputs::new(index.clone(), side.network()))
             .collect();
         let batches = build_batches(&sides, destinations.to_vec(), &check_indexes);
-        Self { plan, sides, batches, judged_side_count, traffic, path_checks, follows_packets, is_shared }
+        Self { plan, sides, batches, judged_side_count, traffic, path_checks, is_shared }
     }
 
     /// Simulates the failures at `indexes` of the whole sweep.
@@ -56,7 +55,7 @@ impl<'a> Sweep<'a> {
         let outputs = parts.into_par_iter().with_max_len(1).map(|(batch, part)| {
             self.run_batch(
                 batch,
-                indexes.iter().copied().skip(part).step_by(part_count),
+                &indexes[indexes.len() * part / part_count..indexes.len() * (part + 1) / part_count],
                 part == 0 && self.plan.counts_intact_loads,
             )
         });
@@ -92,34 +91,29 @@ impl<'a> Sweep<'a> {
         output
     }
 
-    fn run_batch(
-        &self,
-        batch: &[Group],
-        indexes: impl Iterator<Item = usize>,
-        counts_intact_loads: bool,
-    ) -> Result<SweepOutput> {
-        let load_side = |index| load_batch(&self.sides, index, batch, self.follows_packets);
+    fn run_batch(&self, batch: &[Group], indexes: &[usize], counts_intact_loads: bool) -> Result<SweepOutput> {
+        let load_side = |side: usize| {
+            let failures = indexes.iter().map(|&index| &self.plan.failures[side][index]).collect();
+            FailedSide::new(&self.sides[side], batch.iter().filter_map(|group| group.get_class(side)), failures)
+        };
         let mut sides = (0..self.sides.len()).map(load_side).collect_vec();
         let (mut output, mut traffic) = (SweepOutput::default(), Vec::new());
         for (index, inputs) in self.traffic.iter().enumerate() {
-            traffic.push(BatchTraffic::new(inputs, &mut sides[index], index, batch, self.sides[CHANGE].network()));
+            traffic.push(BatchTraffic::new(inputs, &sides[index], index, batch, self.sides[CHANGE].network()));
             output.loads[index] =
                 counts_intact_loads.then(|| IntactLoads { loads: traffic[index].sum_loads(), ..Default::default() });
         }
-        let mut checker = PathChecker::new(&self.sides, &self.path_checks);
-        for index in indexes {
+        let mut checker = PathChecker::new(&self.sides, batch, &self.path_checks);
+        for (position, &index) in indexes.iter().enumerate() {
             poll_cancellation();
-            let results =
-                sides.iter_mut().zip(&self.plan.failures).map(|(side, failures)| side.set_failure(&failures[index]));
-            if results.fold(false, |has_effect, other| has_effect | other) {
-                let mut failure = if self.is_shared {
-                    FailureOutput::default()
-                } else {
-                    self.judge_routes(&sides, batch, &mut checker)
-                };
-                for (index, traffic) in traffic.iter_mut().enumerate() {
-                    failure.loads[index] = traffic.move_flows(&mut sides[index]);
-                }
+            let has_effect = sides.iter_mut().fold(false, |has_effect, side| side.set_failure(position) | has_effect);
+            let is_judged = has_effect && !self.is_shared;
+            let mut failure =
+                if is_judged { self.judge_routes(&sides, batch, &mut checker) } else { FailureOutput::default() };
+            for (index, traffic) in traffic.iter_mut().enumerate() {
+                failure.loads[index] = traffic.move_flows(&sides[index]);
+            }
+            if is_judged || failure.loads != <[LoadChange; 2]>::default() {
                 output.failures.insert(index, failure);
             }
         }
@@ -128,6 +122,7 @@ impl<'a> Sweep<'a> {
 
     fn judge_routes(&self, sides: &[FailedSide], batch: &[Group], checker: &mut PathChecker) -> FailureOutput {
         let (mut output, judged_sides) = (FailureOutput::default(), &sides[..self.judged_side_count]);
+        checker.apply_failure(sides);
         let is_affected =
             |group: &&Group| sides.iter().enumerate().any(|(index, side)| side.affects_class(group.get_class(index)));
         for group in batch.iter().filter(is_affected) {
@@ -142,7 +137,7 @@ impl<'a> Sweep<'a> {
             }
             checker.check_group(judged_sides, group, &mut output);
             if let [side, base] = sides {
-                increases::check_increases([side, base], group, &mut output);
+                increases::check_increases([side, base], &checker.trackers, group, &mut output);
             }
         }
         output

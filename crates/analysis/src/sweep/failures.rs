@@ -14,7 +14,7 @@ const SRLG_COLUMN: &str = "srlg";
 /// Slightly less than four blocks of classes, because a slice's boundaries are not exact.
 const SLICE_ORIGIN_SET_COUNT: usize = 4 * LANE_COUNT - 4;
 /// The failed links of all failures in a slice. It bounds how long a verdict waits behind a sweep.
-const SLICE_FAILED_LINK_COUNT: usize = 6000;
+const SLICE_FAILED_LINK_COUNT: usize = 20_000;
 /// The most links whose pairs a sweep tries.
 const MAX_PAIRED_LINK_COUNT: usize = 1000;
 

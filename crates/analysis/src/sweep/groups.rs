@@ -1,6 +1,6 @@
 //! Groups of destinations that every failure affects alike, and batches of them that fit in memory.
 
-use super::side::{BASE, CHANGE, FailedSide, Side, Version};
+use super::side::{BASE, CHANGE, Side, Version};
 use crate::diff::match_destination;
 use crate::forwarding::PacketClassId;
 use foldhash::HashSet;
@@ -96,9 +96,4 @@ pub(super) fn build_batches(
         batches.last_mut().expect("a batch is open").push(group);
     }
     batches
-}
-
-/// Loads the tables of `batch` on the side at `index`.
-pub(super) fn load_batch<'a>(sides: &'a [Side], index: usize, batch: &[Group], tracks_paths: bool) -> FailedSide<'a> {
-    FailedSide::new(&sides[index], batch.iter().filter_map(|group| group.get_class(index)), tracks_paths)
 }

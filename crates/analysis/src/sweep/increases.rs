@@ -1,9 +1,11 @@
 //! `max-increase` under a failure: compares each path with that of the base under the same failure.
 
+use super::failed_paths::PathTracker;
+use super::failed_side::FailedSide;
 use super::failures::match_arc;
 use super::groups::Group;
 use super::output::FailureOutput;
-use super::side::{BASE, CHANGE, FailedSide};
+use super::side::{BASE, CHANGE};
 use crate::assertions::{UNKNOWN_SUM, Violation};
 use crate::forwarding::Forwarding;
 use crate::path::{Path, list_names};
@@ -12,16 +14,20 @@ use metaroute_network::RouterId;
 use std::cmp::Reverse;
 
 /// Counts the pairs whose increase exceeds a limit with the failure, and exceeds their increase without it.
-pub(super) fn check_increases(sides @ [side, base]: [&FailedSide; 2], group: &Group, output: &mut FailureOutput) {
+pub(super) fn check_increases(
+    sides @ [side, base]: [&FailedSide; 2],
+    trackers: &[PathTracker],
+    group: &Group,
+    output: &mut FailureOutput,
+) {
     let limits = side.intact.checks.increase_limits.iter();
     let mut limits =
         limits.filter_map(|&limit @ (_, index, _)| Some((limit, group.checked_prefixes[index]?))).peekable();
     let Some(base_class) = limits.peek().and(group.base_class) else { return };
-    let (classes, mut routers, mut base_routers) = ([group.class, base_class], Vec::new(), Vec::new());
-    side.list_affected_routers(group.class, &mut routers);
-    base.list_affected_routers(base_class, &mut base_routers);
-    routers.extend(base_routers.into_iter().filter_map(|router| base.intact.find_counterpart(router)));
-    let routers = routers.into_iter().sorted_unstable().dedup().collect_vec();
+    let (classes, base_routers) = ([group.class, base_class], trackers[BASE].list_affected_routers(base_class));
+    let routers = base_routers.filter_map(|router| base.intact.find_counterpart(router));
+    let routers =
+        routers.chain(trackers[CHANGE].list_affected_routers(group.class)).sorted_unstable().dedup().collect_vec();
     let intact = [CHANGE, BASE].map(|index| sides[index].intact.get_forwarding(classes[index]));
     let failed = [CHANGE, BASE].map(|index| sides[index].get_forwarding(classes[index]));
     // `None` unless both sides deliver the packets.

@@ -1,10 +1,12 @@
 //! Failure sweeps: which failures lose routes, drop traffic, overload a link or break an assertion.
 //!
-//! The destinations are divided into batches whose weights fit in memory. Each failure is applied to one batch, on the
-//! change and on its base together, and is judged before it is undone.
+//! The destinations are divided into batches whose weights fit in memory. The engine records what each failure does
+//! to a batch, on the change and on its base. The failures are then judged one by one.
 
 mod assertions;
 mod batch;
+mod failed_paths;
+mod failed_side;
 mod failures;
 mod groups;
 mod increases;
@@ -66,8 +68,9 @@ pub(crate) fn sweep_slice(
         progress,
     };
     let Slice { index, count } = failure_slice.unwrap_or(Slice::WHOLE);
-    let (indexes, mut destinations) =
-        ((index as usize..cases.len()).step_by(count as usize).collect_vec(), list_destinations(&versions));
+    // Adjacent failures are near each other, and so can share a convergence.
+    let [start, end] = [index, index + 1].map(|index| cases.len() * index as usize / count as usize);
+    let (indexes, mut destinations) = ((start..end).collect_vec(), list_destinations(&versions));
     if plan.is_comparison {
         retain_affected_destinations(&versions, &mut destinations);
     }

@@ -1,12 +1,11 @@
 //! Counts the routes of one group that a failure loses or changes.
 
+use super::failed_side::FailedSide;
 use super::groups::Group;
 use super::output::FailureOutput;
-use super::side::{BASE, CHANGE, FailedSide};
-
+use super::side::{BASE, CHANGE};
 use crate::forwarding::Forwarding;
 use crate::path::{get_next_hop, list_names};
-
 use itertools::Itertools;
 use metaroute_engine::Selection;
 use metaroute_network::RouterId;

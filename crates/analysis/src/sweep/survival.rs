@@ -1,9 +1,11 @@
 //! The assertion `survives`: packets that are delivered still are after any single failure of some kinds.
 
+use super::failed_paths::PathTracker;
+use super::failed_side::FailedSide;
 use super::failures::{Case, list_former_groups, list_kind, match_failures};
-use super::groups::{Group, build_batches, list_destinations, load_batch, retain_affected_destinations};
+use super::groups::{Group, build_batches, list_destinations, retain_affected_destinations};
 use super::routes::list_paths;
-use super::side::{BASE, CHANGE, FailedSide, Side, Version};
+use super::side::{BASE, CHANGE, Side, Version};
 use crate::assertions::{AssertionOutputs, Violation};
 use crate::derivation::is_model_of;
 use crate::error::Result;
@@ -22,6 +24,15 @@ struct Outage {
     /// Whether the base does not deliver them under this failure either.
     is_preexisting: bool,
     case_index: usize,
+}
+
+/// The routers whose packets to one group one failure stops.
+struct Stop {
+    case_index: usize,
+    group_index: usize,
+    routers: Vec<RouterId>,
+    /// False if the failure is exempt unless the base survives it.
+    counts_if_preexisting: bool,
 }
 
 /// Counts the violations of each `survives` among the destinations of the change that may differ from the base.
@@ -89,66 +100,92 @@ impl<'a> SurvivalChecker<'a> {
     }
 
     fn check_batch(&self, batch: &[Group]) -> Result<AssertionOutputs> {
-        let (mut side, mut base) = (
-            load_batch(self.sides, CHANGE, batch, !batch.iter().all(|group| self.is_originated_by_owner(group))),
-            None,
-        );
-        let mut outages = vec![BTreeMap::<RouterId, Outage>::new(); batch.len()];
-        for (case_index, case) in self.cases.iter().enumerate() {
-            poll_cancellation();
-            if !side.set_failure(&case.failure) {
-                continue;
-            }
-            let mut has_base_failed = false;
-            for (group, outages) in batch.iter().zip(&mut outages) {
-                let routers = self.list_stopped_routers(&side, group);
-                if routers.is_empty() {
-                    continue;
-                }
-                let owner = side.intact.get_forwarding(group.class).owner;
-                let has_live_owner = owner.iter().any(|origin| side.is_router_live(origin.router));
-                for router in routers.into_iter().take_while(|_| has_live_owner || self.removes_origins(group)) {
-                    let is_preexisting =
-                        group.base_class.zip(side.intact.find_counterpart(router)).is_some_and(|(class, router)| {
-                            let base = base.get_or_insert_with(|| load_batch(self.sides, BASE, batch, false));
-                            if !std::mem::replace(&mut has_base_failed, true) {
-                                base.set_failure(&self.base_failures[case_index]);
-                            }
-                            !base.get_forwarding(class).delivers_from(router)
-                        });
-                    if !is_preexisting || (has_live_owner && case_index < self.current_case_count) {
-                        let outage = Outage { is_preexisting, case_index };
-                        outages.entry(router).and_modify(|first| *first = outage.min(*first)).or_insert(outage);
-                    }
-                }
-            }
-        }
+        let failures = self.cases.iter().map(|case| &case.failure).collect();
+        let mut side = FailedSide::new(&self.sides[CHANGE], batch.iter().map(|group| group.class), failures);
+        let outages = self.find_outages(batch, self.list_stops(&mut side, batch));
         let mut outputs = AssertionOutputs::default();
         let pairs = outages
             .into_iter()
             .enumerate()
             .flat_map(|(index, outages)| outages.into_iter().map(move |(router, outage)| ((outage, index), router)));
         for ((outage, index), routers) in pairs.into_group_map() {
-            side.set_failure(&self.cases[outage.case_index].failure);
+            side.set_failure(outage.case_index);
             self.count_outage(&side, &batch[index], (outage, &routers), &mut outputs);
         }
         Ok(outputs)
     }
 
+    /// Returns them in the order of the cases.
+    fn list_stops(&self, side: &mut FailedSide, batch: &[Group]) -> Vec<Stop> {
+        let tracked = batch.iter().filter(|group| !self.delivers_exactly_by_route(group));
+        let (mut tracker, mut stops) = (PathTracker::new(side.intact, tracked.map(|group| group.class)), Vec::new());
+        for case_index in 0..self.cases.len() {
+            poll_cancellation();
+            if !side.set_failure(case_index) {
+                continue;
+            }
+            tracker.apply_failure(side);
+            for (group_index, group) in batch.iter().enumerate() {
+                let routers = self.list_stopped_routers(side, &tracker, group);
+                if routers.is_empty() {
+                    continue;
+                }
+                let owner = side.intact.get_forwarding(group.class).owner;
+                let has_live_owner = owner.iter().any(|origin| side.is_router_live(origin.router));
+                if has_live_owner || self.removes_origins(group) {
+                    let counts_if_preexisting = has_live_owner && case_index < self.current_case_count;
+                    stops.push(Stop { case_index, group_index, routers, counts_if_preexisting });
+                }
+            }
+        }
+        stops
+    }
+
+    /// Returns, for each group, the outage to report for each router. The base is swept only under the cases of `stops`.
+    fn find_outages(&self, batch: &[Group], stops: Vec<Stop>) -> Vec<BTreeMap<RouterId, Outage>> {
+        let cases = stops.chunk_by(|left, right| left.case_index == right.case_index).collect_vec();
+        let mut base = self.sides.get(BASE).filter(|_| !stops.is_empty()).map(|base| {
+            let classes = stops.iter().filter_map(|stop| batch[stop.group_index].base_class);
+            FailedSide::new(base, classes, cases.iter().map(|stops| &self.base_failures[stops[0].case_index]).collect())
+        });
+        let mut outages = vec![BTreeMap::<RouterId, Outage>::new(); batch.len()];
+        for (position, stops) in cases.into_iter().enumerate() {
+            poll_cancellation();
+            base.as_mut().map(|base| base.set_failure(position));
+            for &Stop { case_index, group_index, ref routers, counts_if_preexisting } in stops {
+                let forwarding =
+                    base.as_ref().zip(batch[group_index].base_class).map(|(base, class)| base.get_forwarding(class));
+                for &router in routers {
+                    let counterpart = forwarding.as_ref().zip(self.sides[CHANGE].find_counterpart(router));
+                    let is_preexisting =
+                        counterpart.is_some_and(|(forwarding, router)| !forwarding.delivers_from(router));
+                    if !is_preexisting || counts_if_preexisting {
+                        let outage = Outage { is_preexisting, case_index };
+                        outages[group_index]
+                            .entry(router)
+                            .and_modify(|first| *first = outage.min(*first))
+                            .or_insert(outage);
+                    }
+                }
+            }
+        }
+        outages
+    }
+
     /// Returns the selected routers whose packets the failure of `side` stops.
-    fn list_stopped_routers(&self, side: &FailedSide, group: &Group) -> Vec<RouterId> {
+    fn list_stopped_routers(&self, side: &FailedSide, tracker: &PathTracker, group: &Group) -> Vec<RouterId> {
         if !side.affects_class(Some(group.class)) {
             return Vec::new();
         }
         let checks = self.check_indexes.iter().filter(|&&index| group.checked_prefixes[index].is_some());
         let is_checked =
             |router| checks.clone().any(|&index| side.intact.checks.items[index].is_router_checked[router as usize]);
-        let mut routers = Vec::new();
-        match self.is_originated_by_owner(group) {
-            true => routers.extend(
-                side.list_losing_routers(group.class).chain(side.get_covered_routers(group.class).iter().copied()),
-            ),
-            false => side.list_affected_routers(group.class, &mut routers),
+        let mut routers = match tracker.locate_class(group.class) {
+            Some(_) => tracker.list_affected_routers(group.class).collect_vec(),
+            None => side.list_losing_routers(group.class).collect_vec(),
+        };
+        if routers.is_empty() {
+            return routers;
         }
         let (intact, failed) = (side.intact.get_forwarding(group.class), side.get_forwarding(group.class));
         routers.retain(|&router| {
@@ -170,10 +207,11 @@ impl<'a> SurvivalChecker<'a> {
         owner.len() < base_owner.len() && owner.iter().all(|origin| was_origin(origin.router))
     }
 
-    /// Returns whether every route to the destinations of `group` delivers their packets.
-    fn is_originated_by_owner(&self, group: &Group) -> bool {
+    /// Returns whether the packets of `group` are delivered exactly where their destination has a route.
+    fn delivers_exactly_by_route(&self, group: &Group) -> bool {
         let forwarding = self.sides[CHANGE].get_forwarding(group.class);
-        forwarding.tables[0].origins.iter().all(|origin| origin.belongs_to(forwarding.owner))
+        forwarding.tables.len() == 1
+            && forwarding.tables[0].origins.iter().all(|origin| origin.belongs_to(forwarding.owner))
     }
 
     /// Counts `routers`, which are in ascending order. `side` must have the failure of `outage`.

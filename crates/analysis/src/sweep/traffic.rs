@@ -1,11 +1,12 @@
 //! Moves the demands whose path a failure changes.
 
+use super::failed_side::FailedSide;
 use super::groups::Group;
 use super::loads::LoadChange;
-use super::side::FailedSide;
 use crate::diff::match_destination;
-use crate::forwarding::PacketClassId;
+use crate::forwarding::{Forwarding, PacketClassId};
 use crate::traffic::DemandIndex;
+use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use metaroute_engine::Selection;
 use metaroute_network::{ArcId, Network, Rate, RouterId};
@@ -34,11 +35,19 @@ struct Flow {
     hops: Range<usize>,
 }
 
+/// The flows to one group that has demands.
+struct GroupFlows {
+    class: PacketClassId,
+    flows: Vec<Flow>,
+    /// Each router on the path of a flow, with the index of that flow. Sorted.
+    visits: Vec<(RouterId, u32)>,
+    visited_routers: FixedBitSet,
+}
+
 /// The traffic to one batch of groups on one side.
 pub(super) struct BatchTraffic<'a> {
     inputs: &'a TrafficInputs,
-    /// The packet class of each group that has demands, and its flows, sorted by router.
-    flows: Vec<(PacketClassId, Vec<Flow>)>,
+    groups: Vec<GroupFlows>,
     hops: Vec<(ArcId, Rate)>,
     /// By arc. All are zero between calls.
     rates: Vec<Rate>,
@@ -48,7 +57,7 @@ impl<'a> BatchTraffic<'a> {
     /// `side` must have no failure. The destinations of `batch` are those of `network`.
     pub(super) fn new(
         inputs: &'a TrafficInputs,
-        side: &mut FailedSide,
+        side: &FailedSide,
         side_index: usize,
         batch: &[Group],
         network: &Network,
@@ -59,16 +68,25 @@ impl<'a> BatchTraffic<'a> {
             let destinations = group.destinations.iter().filter_map(|&id| match_destination(network, id, own_network));
             let demands = destinations.flat_map(|destination| inputs.index.list_demands(destination as usize));
             let rates = demands.map(|(_, demand)| (demand.router, demand.rate)).into_grouping_map().sum();
+            let forwarding = side.get_forwarding(class);
             let flows = rates.into_iter().sorted_unstable().map(|(router, rate)| {
                 let start = hops.len();
-                let is_delivered =
-                    forward_rate(inputs, side, class, (router, rate), |arc, rate| hops.push((arc, rate)));
+                let is_delivered = forward_rate(inputs, side, (class, &forwarding), (router, rate), |arc, rate| {
+                    hops.push((arc, rate))
+                });
                 Flow { router, rate, is_delivered, hops: start..hops.len() }
             });
-            Some((class, flows.collect_vec())).filter(|(_, flows)| !flows.is_empty())
+            let flows = flows.collect_vec();
+            let visits = flows.iter().zip(0..).flat_map(|(flow, index)| {
+                let senders = hops[flow.hops.clone()].iter().map(|&(arc, _)| own_network.get_sender(arc));
+                senders.chain([flow.router]).map(move |router| (router, index))
+            });
+            let visits = visits.sorted_unstable().collect_vec();
+            let visited_routers = visits.iter().rev().map(|&(router, _)| router as usize).collect();
+            (!flows.is_empty()).then_some(GroupFlows { class, flows, visits, visited_routers })
         };
-        let flows = batch.iter().filter_map(list_flows).collect();
-        Self { inputs, flows, hops, rates: vec![0; own_network.arc_count()] }
+        let groups = batch.iter().filter_map(list_flows).collect();
+        Self { inputs, groups, hops, rates: vec![0; own_network.arc_count()] }
     }
 
     /// Returns the loads with no failure, as a change from no traffic.
@@ -78,23 +96,31 @@ impl<'a> BatchTraffic<'a> {
     }
 
     /// Returns what the failure of `side` changes.
-    pub(super) fn move_flows(&mut self, side: &mut FailedSide) -> LoadChange {
-        let (mut routers, mut arcs, mut dropped_rate) = (Vec::new(), Vec::new(), 0);
+    pub(super) fn move_flows(&mut self, side: &FailedSide) -> LoadChange {
+        let (mut indexes, mut arcs, mut dropped_rate) = (Vec::new(), Vec::new(), 0);
         let mut add_rate = |arc: ArcId, rate| {
             arcs.extend((self.rates[arc as usize] == 0).then_some(arc));
             self.rates[arc as usize] += rate;
         };
-        for &(class, ref flows) in &self.flows {
-            if !side.affects_class(Some(class)) {
+        // The failure of a parallel link moves traffic even if it changes no route.
+        let bundles =
+            side.failure.links.iter().map(|link| 2 * link).filter(|&arc| self.inputs.has_parallel_link[arc as usize]);
+        let bundle_routers = bundles.map(|arc| side.intact.network().get_receiver(arc)).collect_vec();
+        for &GroupFlows { class, ref flows, ref visits, ref visited_routers } in &self.groups {
+            let routers = side.list_changed_routers(class).chain(bundle_routers.iter().copied());
+            routers.filter(|&router| visited_routers.contains(router as usize)).for_each(|router| {
+                let visits = &visits[visits.partition_point(|visit| visit.0 < router)..];
+                indexes.extend(visits.iter().take_while(|visit| visit.0 == router).map(|&(_, index)| index));
+            });
+            if indexes.is_empty() {
                 continue;
             }
-            side.list_affected_routers(class, &mut routers);
-            for flow in routers
-                .iter()
-                .filter_map(|router| Some(&flows[flows.binary_search_by_key(router, |flow| flow.router).ok()?]))
-            {
+            indexes.sort_unstable();
+            let forwarding = side.get_forwarding(class);
+            for flow in indexes.drain(..).dedup().map(|index| &flows[index as usize]) {
                 self.hops[flow.hops.clone()].iter().for_each(|&(arc, rate)| add_rate(arc, -rate));
-                let is_delivered = forward_rate(self.inputs, side, class, (flow.router, flow.rate), &mut add_rate);
+                let is_delivered =
+                    forward_rate(self.inputs, side, (class, &forwarding), (flow.router, flow.rate), &mut add_rate);
                 dropped_rate += flow.rate * (Rate::from(flow.is_delivered) - Rate::from(is_delivered));
             }
         }
@@ -111,23 +137,22 @@ impl<'a> BatchTraffic<'a> {
 #[inline]
 fn forward_rate(
     inputs: &TrafficInputs,
-    side: &mut FailedSide,
-    class: PacketClassId,
+    side: &FailedSide,
+    (class, forwarding): (PacketClassId, &Forwarding),
     (mut router, rate): (RouterId, Rate),
     mut visit: impl FnMut(ArcId, Rate),
 ) -> bool {
     let network = side.intact.network();
-    while let Some((table_index, selection)) = side.find_match(class, router) {
-        let Selection::Learned(arc) = selection else { return side.get_forwarding(class).delivers_at(router) };
+    while let Selection::Learned(arc) = forwarding.find_match(router).0 {
         if inputs.has_parallel_link[arc as usize] {
             let arcs = network.find_arcs(router, network.get_sender(arc)).iter().copied();
             let arcs: smallvec::SmallVec<[_; 8]> =
-                arcs.filter(|&other| other == arc || side.offers_equal_route(table_index, other)).collect();
+                arcs.filter(|&other| other == arc || side.shares_packets(class, other)).collect();
             arcs.iter().for_each(|&arc| visit(arc, rate / arcs.len() as Rate));
         } else {
             visit(arc, rate);
         }
         router = network.get_sender(arc);
     }
-    false
+    forwarding.delivers_at(router)
 }

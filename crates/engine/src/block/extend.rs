@@ -18,22 +18,44 @@ const PREFETCHED_CODE_LENGTH: usize = 128;
 static FULL_OPERAND_MASKS: [Word; MAX_KEY_WORD_COUNT] = [Word([u64::MAX; LANE_COUNT]); MAX_KEY_WORD_COUNT];
 static NO_OPERANDS: [u64; MAX_KEY_WORD_COUNT] = [0; MAX_KEY_WORD_COUNT];
 
+/// The steps whose result for one sender is in the scratch row. The edges of a router often differ only in their filters.
+#[derive(Default)]
+pub(super) struct LastSteps {
+    /// Indexes into the instructions of all extensions.
+    indexes: Range<usize>,
+    lanes: LaneMask,
+    permitted_lanes: LaneMask,
+}
+
 impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     /// Calls `visit` with the index of each of the outgoing edges `indexes` of `sender`, the edge, and the extension over
     /// it of `lanes` of `source`, which must be routed.
     #[inline(always)]
     pub(super) fn for_each_offer(
         self,
-        (sender, indexes): (NodeIndex, Range<usize>),
+        edges: (NodeIndex, Range<usize>),
         source: &[Word],
         lanes: LaneMask,
         scratch: &mut [Word],
+        visit: impl FnMut(usize, &Edge, &Offer),
+    ) {
+        self.continue_offers(edges, source, lanes, (scratch, &mut LastSteps::default()), visit);
+    }
+
+    /// Like [`Self::for_each_offer`], after other edges of the same sender.
+    #[inline(always)]
+    pub(super) fn continue_offers(
+        self,
+        (sender, indexes): (NodeIndex, Range<usize>),
+        source: &[Word],
+        lanes: LaneMask,
+        (scratch, last_steps): (&mut [Word], &mut LastSteps),
         mut visit: impl FnMut(usize, &Edge, &Offer),
     ) {
         let adjacency = &self.graph.outgoing;
         let (edges, mut index) = (&adjacency.edges[..indexes.end], indexes.start);
         while let Some(&Edge { extension, .. }) = edges.get(index) {
-            let mut offer = self.run_steps(extension, source, lanes, scratch);
+            let mut offer = self.run_steps(extension, source, lanes, scratch, last_steps);
             offer.leading_operands = &self.model.extensions.operand_bounds;
             offer.last_operand = self.graph.properties[sender as usize].operand_bound;
             let get_edge = |index| edges.get(index).filter(|edge: &&Edge| edge.extension == extension);
@@ -59,8 +81,9 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     /// Loads what an outgoing edge after `index` needs. Wide rows do not fit the cache, and evict the steps too.
     #[inline(always)]
     pub(super) fn prefetch_edges(self, routes: &[Word], index: usize) {
-        if let Some(edge) = self.graph.outgoing.edges.get(index + PREFETCH_DISTANCE).filter(|_| V::WORDS == 0) {
-            prefetch_slice(&self.model.extensions.code.instructions[edge.extension as usize..], PREFETCHED_CODE_LENGTH);
+        if let Some(edge) = self.graph.outgoing.edges.get(index + PREFETCH_DISTANCE).filter(|_| self.word_count() > 2) {
+            let instructions = self.model.extensions.code.instructions.get(edge.extension as usize..);
+            prefetch_slice(instructions.unwrap_or_default(), PREFETCHED_CODE_LENGTH);
             for word in self.get_row(routes, edge.node) {
                 prefetch_slice(&word.0, usize::MAX);
             }
@@ -71,7 +94,7 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     fn has_insertion(self, extension: ExtensionId) -> bool {
         self.word_count() > self.key_word_count()
             && extension != Extensions::ADDITIVE
-            && self.model.extensions.code.get_extension(extension).1
+            && self.model.extensions.code.get_extension(self.inputs.resolve_extension(extension).0).1
     }
 
     /// Extends `lanes` of `source`, which must be routed, over edge `index` of `adjacency`.
@@ -84,7 +107,8 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
         lanes: LaneMask,
         scratch: &'a mut [Word],
     ) -> Offer<'a> {
-        let mut offer = self.run_steps(adjacency.edges[index].extension, source, lanes, scratch);
+        let mut offer =
+            self.run_steps(adjacency.edges[index].extension, source, lanes, scratch, &mut LastSteps::default());
         self.complete_offer(&mut offer, adjacency, index);
         offer
     }
@@ -110,19 +134,32 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
         source: &'a [Word],
         lanes: LaneMask,
         scratch: &'a mut [Word],
+        last_steps: &mut LastSteps,
     ) -> Offer<'a> {
-        let is_additive = extension == Extensions::ADDITIVE;
-        let mut instructions = if is_additive { &[] } else { self.model.extensions.code.get_extension(extension).0 };
-        let lanes = self.create_interpreter(source).run_leading_filters(&mut instructions, lanes);
+        let (is_additive, code) = (extension == Extensions::ADDITIVE, &self.model.extensions.code);
+        let (mut instructions, mut lanes, mut end) = (&[][..], lanes, 0);
+        if !is_additive {
+            let (extension, closed_lanes) = self.inputs.resolve_extension(extension);
+            instructions = code.get_extension(extension).0;
+            end = extension as usize + 1 + instructions.len();
+            lanes = self.create_interpreter(source).run_leading_filters(&mut instructions, lanes & !closed_lanes);
+        }
         let (words, operand_masks, lanes): (&[Word], &[Word], _) = match instructions {
             [] => (source, &FULL_OPERAND_MASKS, lanes),
             _ => {
-                scratch[..self.word_count()].copy_from_slice(source);
-                if !V::ONLY_ADDS {
-                    scratch[self.word_count()..][..self.key_word_count()].fill(FULL_OPERAND_MASKS[0]);
+                let last_lanes =
+                    if code.instructions[last_steps.indexes.clone()] == *instructions { last_steps.lanes } else { 0 };
+                if lanes & !last_lanes != 0 {
+                    let lanes = lanes | last_lanes;
+                    self.simd.copy_words(&mut scratch[..self.word_count()], &source[..self.word_count()]);
+                    if !V::ONLY_ADDS {
+                        scratch[self.word_count()..][..self.key_word_count()].fill(FULL_OPERAND_MASKS[0]);
+                    }
+                    let permitted_lanes =
+                        self.create_interpreter(source).run_instructions(instructions, scratch, lanes);
+                    *last_steps = LastSteps { indexes: end - instructions.len()..end, lanes, permitted_lanes };
                 }
-                let lanes = self.create_interpreter(source).run_instructions(instructions, scratch, lanes);
-                (scratch, &scratch[self.word_count()..], lanes)
+                (scratch, &scratch[self.word_count()..], lanes & last_steps.permitted_lanes)
             }
         };
         Offer { is_isotonic: V::ONLY_ADDS && is_additive, ..self.create_offer(words, operand_masks, lanes) }

@@ -1,23 +1,28 @@
 //! What the classes of a block determine: their prefix lists, rules and originations.
 
 use super::{Block, NO_ROUTES};
-use crate::compile::{ActiveRules, PrefixInputs};
+use crate::compile::{ActiveRules, ExtensionId, PrefixInputs};
 use crate::graph::Graph;
 use crate::set_lanes::SetLanes;
-use crate::simd::Word;
+use crate::simd::{LaneMask, Word};
 use crate::{ClassId, Classes, Model};
-use std::sync::{Mutex, MutexGuard};
+use std::cell::{RefCell, RefMut};
+
+/// The ids of real extensions are smaller.
+pub(super) const FIRST_FAILED_EXTENSION: ExtensionId = 1 << 31;
 
 pub(super) struct Inputs {
     /// The class in each lane.
     pub(super) classes: Vec<ClassId>,
     pub(super) prefixes: PrefixInputs,
     pub(super) active_rules: ActiveRules,
-    /// Steps add to it while the rest is borrowed. The lock is never contended.
-    sets: Mutex<SetLanes>,
+    /// Steps add to it while the rest is borrowed.
+    sets: RefCell<SetLanes>,
     /// The row of `originations` for each node. Row 0 has no routes.
     pub(super) origination_rows: Vec<u32>,
     pub(super) originations: Vec<Word>,
+    /// For each id from [`FIRST_FAILED_EXTENSION`] on: the real extension of an arc, and the lanes in which it has failed.
+    pub(super) failed_extensions: Vec<(ExtensionId, LaneMask)>,
 }
 
 impl Inputs {
@@ -26,15 +31,24 @@ impl Inputs {
             classes: Vec::new(),
             prefixes: PrefixInputs::default(),
             active_rules: ActiveRules::default(),
-            sets: Mutex::new(SetLanes::new(model.layout.constant_sets.clone())),
+            sets: RefCell::new(SetLanes::new(model.layout.constant_sets.clone())),
             origination_rows: vec![0; graph.node_count],
             originations: Vec::new(),
+            failed_extensions: Vec::new(),
         }
     }
 
-    #[inline]
-    pub(super) fn lock_sets(&self) -> MutexGuard<'_, SetLanes> {
-        self.sets.lock().expect("no thread panics with the lock")
+    /// Returns the real extension of an edge, and the lanes in which its arc has failed.
+    #[inline(always)]
+    pub(super) fn resolve_extension(&self, extension: ExtensionId) -> (ExtensionId, LaneMask) {
+        extension
+            .checked_sub(FIRST_FAILED_EXTENSION)
+            .map_or((extension, 0), |index| self.failed_extensions[index as usize])
+    }
+
+    #[inline(always)]
+    pub(super) fn lock_sets(&self) -> RefMut<'_, SetLanes> {
+        self.sets.borrow_mut()
     }
 }
 
@@ -53,7 +67,7 @@ impl Block {
         let signatures = class_ids.iter().map(|&class| classes.get_signature(class));
         inputs.prefixes.load_signatures(&extensions.prefix_tests, &model.layout, signatures);
         extensions.rule_lists.activate_rules(&mut inputs.active_rules, &inputs.prefixes.active_facts);
-        let sets = inputs.sets.get_mut().expect("no thread panics with the lock");
+        let sets = inputs.sets.get_mut();
         sets.truncate(model.layout.constant_sets.len());
 
         inputs.origination_rows.fill(0);

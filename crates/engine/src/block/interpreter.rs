@@ -176,11 +176,10 @@ impl<S: Simd> Interpreter<'_, S> {
     /// prohibited. Most rules match no lane or only prohibit, and the offer then needs no copy of the route.
     #[inline(always)]
     pub(super) fn run_leading_filters(&self, instructions: &mut &[Instruction], mut lanes: LaneMask) -> LaneMask {
+        let first_instructions = *instructions;
         while let [instruction, rest @ ..] = *instructions {
             lanes &= match *instruction {
-                Instruction::ProhibitMember { set, member, .. } => {
-                    !self.find_member_lanes(self.source, self.get_set_bits(set), &[member], lanes)
-                }
+                Instruction::ProhibitMember { .. } => lanes,
                 Instruction::Run(index) => match self.get_step(index) {
                     Step::Prohibit(test) => !self.run_test(test, self.source, lanes),
                     Step::Rules { lists, otherwise }
@@ -194,6 +193,14 @@ impl<S: Simd> Interpreter<'_, S> {
                 _ => break,
             };
             *instructions = if lanes == 0 { &[] } else { rest };
+        }
+        // A test for one member, such as the receiver's own AS, prohibits few lanes and costs a lookup for each.
+        if lanes != 0 && !self.model.layout.dynamic_sets.is_empty() {
+            for instruction in &first_instructions[..first_instructions.len() - instructions.len()] {
+                if let Instruction::ProhibitMember { set, member, .. } = *instruction {
+                    lanes &= !self.find_member_lanes(self.source, self.get_set_bits(set), &[member], lanes);
+                }
+            }
         }
         lanes
     }
@@ -312,8 +319,14 @@ impl<S: Simd> Interpreter<'_, S> {
     }
 
     /// Returns those of `lanes` whose interned set has any of `members`.
-    #[inline(never)]
+    #[inline(always)]
     fn find_member_lanes(&self, row: &[Word], bits: Bits, members: &[u32], lanes: LaneMask) -> LaneMask {
+        let filter = self.inputs.lock_sets().compute_test_filter(members);
+        if filter == 0 { 0 } else { self.search_sets(row, bits, (members, filter), lanes) }
+    }
+
+    #[inline(never)]
+    fn search_sets(&self, row: &[Word], bits: Bits, members: (&[u32], u64), lanes: LaneMask) -> LaneMask {
         self.simd.vectorize(
             #[inline(always)]
             || self.inputs.lock_sets().find_member_lanes(self.simd, (&row[bits.word], bits), members, lanes),

@@ -53,6 +53,9 @@ macro_rules! dispatch_kernel {
                     (1, 3, false) => dispatch_kernel!(@run <1, 3, false>, simd, $block, $model, $graph, $kernel, $body),
                     (2, 2, true) => dispatch_kernel!(@run <2, 2, true>, simd, $block, $model, $graph, $kernel, $body),
                     (2, 2, false) => dispatch_kernel!(@run <2, 2, false>, simd, $block, $model, $graph, $kernel, $body),
+                    (2, 3, true) => dispatch_kernel!(@run <2, 3, true>, simd, $block, $model, $graph, $kernel, $body),
+                    (2, 4, true) => dispatch_kernel!(@run <2, 4, true>, simd, $block, $model, $graph, $kernel, $body),
+                    (3, 4, true) => dispatch_kernel!(@run <3, 4, true>, simd, $block, $model, $graph, $kernel, $body),
                     (_, _, true) => dispatch_kernel!(@run <0, 0, true>, simd, $block, $model, $graph, $kernel, $body),
                     (_, _, false) => dispatch_kernel!(@run <0, 0, false>, simd, $block, $model, $graph, $kernel, $body),
                 }
@@ -88,7 +91,8 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
         match index {
             _ if V::KEYS == 0 => self.model.layout.key_masks[index],
             0 => self.first_key_masks,
-            _ => self.last_key_masks,
+            _ if index + 1 == V::KEYS => self.last_key_masks,
+            _ => self.model.layout.key_masks[index],
         }
     }
 

@@ -103,17 +103,17 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     fn advertise(self, state: &mut State, sender: NodeIndex, lanes: LaneMask, reach: Reach) {
         let (routes, mut worklist) = (state.routes.as_mut_slice(), state.worklist.borrow_tasks());
         let (source, scratch) = state.scratch.split_at_mut(self.word_count());
-        source.copy_from_slice(self.get_row(routes, sender));
+        self.simd.copy_words(source, self.get_row(routes, sender));
         let offered = &mut state.offered_lanes[sender as usize][reach as usize];
         let repeated = lanes & std::mem::replace(offered, *offered | lanes);
         let change_counts = &mut state.change_counts;
-        let mut remaining = self.graph.outgoing.get_part(sender, reach);
+        let (mut remaining, mut last_steps) = (self.graph.outgoing.get_part(sender, reach), Default::default());
         while let Some((indexes, lanes)) = self.split_off_edges(&mut remaining, (source, routes), lanes) {
-            self.for_each_offer(
+            self.continue_offers(
                 (sender, indexes),
                 source,
                 lanes,
-                scratch,
+                (scratch, &mut last_steps),
                 #[inline(always)]
                 |index, edge, offer| {
                     self.prefetch_edges(routes, index);
@@ -193,7 +193,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     #[inline(always)]
     fn reselect(self, state: &mut State, node: NodeIndex, lanes: LaneMask) -> LaneMask {
         let (best, scratch) = state.scratch.split_at_mut(self.word_count());
-        best.copy_from_slice(self.get_row(&state.routes, node));
+        self.simd.copy_words(best, self.get_row(&state.routes, node));
         if let Some(originations) = self.offer_originations(node, lanes) {
             self.accept_offer(best, &originations);
         }

@@ -1,26 +1,19 @@
-//! Temporary failures in a block, which are reverted to a snapshot.
+//! Temporary failures in a block, which are reverted to a snapshot. Each lane can have its own.
 
+use super::inputs::FIRST_FAILED_EXTENSION;
 use super::kernel::{Kernel, dispatch_kernel};
 use super::{Block, NO_ROUTES};
 use crate::Model;
 use crate::graph::{Graph, NodeIndex};
-use crate::simd::{LaneMask, Simd, Word, dispatch_simd};
-
-#[inline(always)]
-fn add_unvisited(queue: &mut Vec<(NodeIndex, LaneMask)>, visited: &mut [LaneMask], node: NodeIndex, lanes: LaneMask) {
-    let lanes = lanes & !visited[node as usize];
-    if lanes != 0 {
-        visited[node as usize] |= lanes;
-        queue.push((node, lanes));
-    }
-}
+use crate::simd::{LaneMask, Simd, Word, with_simd};
+use metaroute_network::ArcId;
 
 #[derive(Default)]
 pub(super) struct Snapshot {
     routes: Vec<Word>,
-    origination_rows: Vec<u32>,
-    /// By node. All are zero outside `list_path_changes`.
-    visited_lanes: Vec<LaneMask>,
+    /// The nodes that `advance_snapshot` has changed in `routes`, and their earlier rows.
+    advanced_nodes: Vec<NodeIndex>,
+    earlier_routes: Vec<Word>,
 }
 
 impl Block {
@@ -28,93 +21,98 @@ impl Block {
     pub(crate) fn take_snapshot(&mut self) {
         self.state.changes.clear();
         self.snapshot.routes.clone_from(&self.state.routes);
-        self.snapshot.origination_rows.clone_from(&self.inputs.origination_rows);
     }
 
-    /// Makes the next `converge` withdraw the routes that `node` has selected from `slot`.
-    pub(crate) fn withdraw_slot(&mut self, model: &Model, graph: &Graph, node: NodeIndex, slot: u32) {
-        let row = self.get_routes(model, node);
-        let lanes = dispatch_kernel!(self, model, graph, |kernel| kernel.find_slot_lanes(row, slot));
-        self.request_withdrawal(node, lanes);
+    /// Returns the lanes in which `node` has selected `slot`.
+    pub(crate) fn find_slot_lanes(&self, model: &Model, node: NodeIndex, slot: u32) -> LaneMask {
+        let keys = &self.get_routes(model, node)[model.layout.key_word_count - 1];
+        with_simd!(|simd| simd.match_bits(keys, model.layout.slot_mask, slot.into()))
     }
 
-    /// Makes the next `converge` withdraw the routes of `node`, and stops its originations.
-    pub(crate) fn crash_node(&mut self, node: NodeIndex) {
-        self.inputs.origination_rows[node as usize] = 0;
-        self.request_withdrawal(node, self.used_lanes());
+    /// Converges while each of the distinct `arcs` has failed in its lanes. `graph` is unchanged afterwards.
+    pub(crate) fn converge_without(&mut self, model: &Model, graph: &mut Graph, arcs: &[(ArcId, LaneMask)]) {
+        let set_extension = |graph: &mut Graph, arc, extension| {
+            let receiver = graph.get_node(model.network().get_receiver(arc));
+            graph.set_extension(receiver, arc, extension).map(|edge| (receiver, edge.get_slot(model.layout.slot_mask)))
+        };
+        self.inputs.failed_extensions.splice(.., arcs.iter().map(|&(arc, lanes)| (model.get_extension(arc), lanes)));
+        for (&(arc, lanes), extension) in arcs.iter().zip(FIRST_FAILED_EXTENSION..) {
+            if let Some((receiver, slot)) = set_extension(graph, arc, extension) {
+                self.request_withdrawal(receiver, lanes & self.find_slot_lanes(model, receiver, slot));
+            }
+        }
+        self.converge(model, graph);
+        arcs.iter().for_each(|&(arc, _)| _ = set_extension(graph, arc, model.get_extension(arc)));
     }
 
-    /// Returns the nodes that may differ from the snapshot, each with the lanes in which its slot does.
-    pub(crate) fn list_slot_changes(&self, model: &Model) -> impl Iterator<Item = (NodeIndex, LaneMask)> {
-        self.state.changes.iter().map(|(node, _)| {
-            let layout = &model.layout;
+    /// Returns the routes whose weight may differ from the snapshot.
+    pub(crate) fn list_changes(&self) -> impl Iterator<Item = (NodeIndex, LaneMask)> {
+        self.state.changes.iter()
+    }
+
+    /// Visits each node and slot that differ from the snapshot, with their lanes.
+    #[inline]
+    pub(crate) fn for_each_slot_change(&self, model: &Model, mut visit: impl FnMut(NodeIndex, u32, LaneMask)) {
+        let layout = &model.layout;
+        with_simd!(|simd| for (node, _) in self.state.changes.iter() {
             let index = node as usize * layout.word_count + layout.key_word_count - 1;
-            let (old, new) = (&self.snapshot.routes[index], &self.state.routes[index]);
-            let unchanged = dispatch_simd!(self.instruction_set, |simd| simd.vectorize(
-                #[inline(always)]
-                || simd.compare_equal(
-                    &simd.mask_and_add(old, layout.slot_mask, 0),
-                    &simd.mask_and_add(new, layout.slot_mask, 0)
-                )
-            ));
-            (node, !unchanged)
+            let old = simd.mask_and_add(&self.snapshot.routes[index], layout.slot_mask, 0);
+            let new = simd.mask_and_add(&self.state.routes[index], layout.slot_mask, 0);
+            simd.for_each_value(&new, u64::MAX, !simd.compare_equal(&old, &new), |slot, lanes| {
+                visit(node, slot as u32, lanes)
+            });
         })
     }
 
-    /// Returns the routes whose path contains a changed slot or one of `slots`. No lane of a node occurs twice.
-    pub(crate) fn list_path_changes(
-        &mut self,
-        model: &Model,
-        graph: &Graph,
-        slots: &[(NodeIndex, u32)],
-    ) -> Vec<(NodeIndex, LaneMask)> {
-        let mut changes: Vec<_> = self.list_slot_changes(model).filter(|&(_, lanes)| lanes != 0).collect();
-        let (visited, routes) = (&mut self.snapshot.visited_lanes, &self.state.routes);
-        visited.resize(graph.routers.len(), 0);
-        changes.iter().for_each(|&(node, lanes)| visited[node as usize] = lanes);
-        dispatch_kernel!(self, model, graph, |kernel| {
-            for &(node, slot) in slots {
-                add_unvisited(&mut changes, visited, node, kernel.find_slot_lanes(kernel.get_row(routes, node), slot));
-            }
-            let mut index = 0;
-            while let Some(&(node, lanes)) = changes.get(index) {
-                index += 1;
-                for edge in &graph.outgoing.edges[graph.outgoing.get_range(node)] {
-                    let selected = kernel
-                        .find_slot_lanes(kernel.get_row(routes, edge.node), edge.get_slot(model.layout.slot_mask));
-                    add_unvisited(&mut changes, visited, edge.node, lanes & selected);
-                }
-            }
-        });
-        changes.iter().for_each(|&(node, _)| visited[node as usize] = 0);
-        changes
-    }
-
-    /// Returns those of `lanes` in which incoming edge `index` of `node` offers a route that ranks equal to its own.
+    /// Returns the lanes in which incoming edge `index` of `node` offers a route that ranks equal to its own.
     pub(crate) fn find_equal_offers(
         &mut self,
         model: &Model,
         graph: &Graph,
-        (node, index): (NodeIndex, usize),
-        lanes: LaneMask,
+        node: NodeIndex,
+        index: usize,
     ) -> LaneMask {
         let (routes, (row, scratch)) = (&self.state.routes, self.state.scratch.split_at_mut(model.layout.word_count));
         row.fill(NO_ROUTES);
         dispatch_kernel!(self, model, graph, |kernel| {
             let source = kernel.get_row(routes, graph.incoming.edges[index].node);
-            let offer =
-                kernel.extend(&graph.incoming, index, source, lanes & kernel.find_routed_lanes(source), scratch);
-            lanes & kernel.accept_offer(row, &offer) & !kernel.compare_ranks(kernel.get_row(routes, node), row)
+            let offer = kernel.extend(&graph.incoming, index, source, kernel.find_routed_lanes(source), scratch);
+            kernel.accept_offer(row, &offer) & !kernel.compare_ranks(kernel.get_row(routes, node), row)
         })
     }
 
     pub(crate) fn revert_changes(&mut self, model: &Model) {
+        with_simd!(|simd| while let Some((node, _)) = self.state.changes.pop() {
+            let row = get_row_range(model, node);
+            simd.copy_words(&mut self.state.routes[row.clone()], &self.snapshot.routes[row]);
+            self.state.offered_lanes[node as usize] = [LaneMask::MAX; 2];
+        })
+    }
+
+    /// Makes the current routes the snapshot, until `restore_snapshot`.
+    pub(crate) fn advance_snapshot(&mut self, model: &Model) {
         while let Some((node, _)) = self.state.changes.pop() {
-            let (node, word_count) = (node as usize, model.layout.word_count);
-            let row = node * word_count..(node + 1) * word_count;
-            self.state.routes[row.clone()].copy_from_slice(&self.snapshot.routes[row]);
-            self.state.offered_lanes[node] = [LaneMask::MAX; 2];
-            self.inputs.origination_rows[node] = self.snapshot.origination_rows[node];
+            let (snapshot, row) = (&mut self.snapshot, get_row_range(model, node));
+            snapshot.advanced_nodes.push(node);
+            snapshot.earlier_routes.extend_from_slice(&snapshot.routes[row.clone()]);
+            snapshot.routes[row.clone()].copy_from_slice(&self.state.routes[row]);
+            self.state.offered_lanes[node as usize] = [LaneMask::MAX; 2];
         }
     }
+
+    /// Undoes `advance_snapshot` in the snapshot and the routes, which must have no changes.
+    pub(crate) fn restore_snapshot(&mut self, model: &Model) {
+        let Snapshot { routes, advanced_nodes, earlier_routes } = &mut self.snapshot;
+        for (node, earlier) in advanced_nodes.drain(..).zip(earlier_routes.chunks(model.layout.word_count)) {
+            routes[get_row_range(model, node)].copy_from_slice(earlier);
+            self.state.changes.insert(node, LaneMask::MAX);
+        }
+        earlier_routes.clear();
+        self.revert_changes(model);
+    }
+}
+
+#[inline(always)]
+fn get_row_range(model: &Model, node: NodeIndex) -> std::ops::Range<usize> {
+    node as usize * model.layout.word_count..(node as usize + 1) * model.layout.word_count
 }

@@ -59,6 +59,7 @@ impl<'a> Lowering<'a> {
     pub(super) fn find_operand(&self, register: ComponentId, statement: &Statement) -> Option<u64> {
         let field = self.get_field(register);
         match *statement {
+            _ if let Some((_, sum)) = sum_final_additions(statement) => self.find_operand(register, &sum),
             Statement::Sequence(ref statements) => self.find_operand(register, statements.last()?),
             Statement::FirstMatch { ref otherwise, .. } => {
                 let exceptions = statement.list_rules().rev().take(MAX_INLINE_RULE_COUNT).map(|rule| &rule.statement);
@@ -95,7 +96,9 @@ impl<'a> Lowering<'a> {
         let mut steps = match statement {
             Statement::Prohibit => return vec![Step::PROHIBIT],
             Statement::Sequence(statements) if let [earlier @ .., last] = statements.as_slice() => {
-                let targets = earlier.iter().map(|statement| (statement, inner)).chain([(last, target)]);
+                let sum = sum_final_additions(statement);
+                let (earlier, last) = sum.as_ref().map_or((earlier, &**last), |(earlier, sum)| (earlier, sum));
+                let targets = earlier.iter().map(|statement| (&**statement, inner)).chain([(last, target)]);
                 return targets.flat_map(|(statement, target)| self.lower_statement(statement, target)).collect();
             }
             Statement::Sequence(_) => Vec::new(),
@@ -175,4 +178,17 @@ impl<'a> Lowering<'a> {
         let steps = self.lower_statement(statement, target);
         *self.ids.actions.entry(key).or_insert(self.rule_lists.insert_action(steps))
     }
+}
+
+/// If a sequence ends with several additions that do not saturate, returns the statements before them and one addition of
+/// their sum, which can be an operand.
+fn sum_final_additions(statement: &Statement) -> Option<(&[Shared<Statement>], Statement)> {
+    let Statement::Sequence(statements) = statement else { return None };
+    let amounts = statements.iter().rev().map_while(|statement| match **statement {
+        Statement::Update(Update::Add { amount, saturates: false }) => Some(amount),
+        _ => None,
+    });
+    let (count, amount) = amounts.fold((0, 0), |(count, sum), amount| (count + 1, amount.saturating_add(sum)));
+    (count > 1)
+        .then(|| (&statements[..statements.len() - count], Statement::Update(Update::Add { amount, saturates: false })))
 }

@@ -20,6 +20,16 @@ impl Avx2 {
     }
 }
 
+/// As a method of the closure, each instance is compiled in the closure's module, in parallel with the others.
+trait Body<R>: FnOnce() -> R + Sized {
+    #[target_feature(enable = "avx2,popcnt,bmi1,bmi2,lzcnt")]
+    unsafe fn call_vectorized(self) -> R {
+        self()
+    }
+}
+
+impl<R, F: FnOnce() -> R> Body<R> for F {}
+
 impl Simd for Avx2 {
     const WIDTH: usize = 4;
     type Register = __m256i;
@@ -27,11 +37,7 @@ impl Simd for Avx2 {
 
     #[inline(always)]
     fn vectorize<R>(self, body: impl FnOnce() -> R) -> R {
-        #[target_feature(enable = "avx2,popcnt,bmi1,bmi2,lzcnt")]
-        fn call_body<R>(body: impl FnOnce() -> R) -> R {
-            body()
-        }
-        unsafe { call_body(body) }
+        unsafe { body.call_vectorized() }
     }
 
     #[inline(always)]

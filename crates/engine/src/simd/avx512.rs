@@ -19,6 +19,16 @@ impl Avx512 {
     }
 }
 
+/// As a method of the closure, each instance is compiled in the closure's module, in parallel with the others.
+trait Body<R>: FnOnce() -> R + Sized {
+    #[target_feature(enable = "avx512f,avx512dq,avx512bw,popcnt,bmi1,bmi2,lzcnt")]
+    unsafe fn call_vectorized(self) -> R {
+        self()
+    }
+}
+
+impl<R, F: FnOnce() -> R> Body<R> for F {}
+
 impl Simd for Avx512 {
     const WIDTH: usize = 8;
     type Register = __m512i;
@@ -26,11 +36,7 @@ impl Simd for Avx512 {
 
     #[inline(always)]
     fn vectorize<R>(self, body: impl FnOnce() -> R) -> R {
-        #[target_feature(enable = "avx512f,avx512dq,avx512bw,popcnt,bmi1,bmi2,lzcnt")]
-        fn call_body<R>(body: impl FnOnce() -> R) -> R {
-            body()
-        }
-        unsafe { call_body(body) }
+        unsafe { body.call_vectorized() }
     }
 
     #[inline(always)]

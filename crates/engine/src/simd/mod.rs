@@ -13,7 +13,7 @@ use std::sync::LazyLock;
 pub const LANE_COUNT: usize = 32;
 
 /// A set of lanes, with lane 0 in the lowest bit.
-pub(crate) type LaneMask = u32;
+pub type LaneMask = u32;
 
 /// One word of a packed weight in each lane. Values stay below 2^63, so signed comparisons order them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,7 +21,8 @@ pub(crate) type LaneMask = u32;
 pub(crate) struct Word(pub(crate) [u64; LANE_COUNT]);
 
 /// Returns the indexes of the lanes in `mask`, in ascending order.
-pub(crate) fn iterate_lanes(mut mask: LaneMask) -> impl Iterator<Item = usize> {
+#[inline]
+pub fn iterate_lanes(mut mask: LaneMask) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {
         let lane = (mask != 0).then(|| mask.trailing_zeros() as usize);
         mask &= mask.wrapping_sub(1);
@@ -158,6 +159,16 @@ pub(crate) trait Simd: Copy {
             *value = high.0[lane] << left_shift | low.0[lane] >> right_shift;
         }
         word
+    }
+
+    /// Unlike `copy_from_slice`, it makes no call, which would spill every register.
+    #[inline(always)]
+    fn copy_words(self, target: &mut [Word], source: &[Word]) {
+        for (target, source) in target.iter_mut().zip(source) {
+            for lane in Self::list_first_lanes() {
+                self.store(target, lane, self.load(source, lane));
+            }
+        }
     }
 
     #[inline(always)]

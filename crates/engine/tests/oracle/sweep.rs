@@ -1,9 +1,9 @@
 //! `FailureSweeper` against solving each failure alone.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
-use metaroute_engine::{Failure, FailureSweeper, Selection};
-use metaroute_network::{Event, RouterId};
+use metaroute_engine::{Failure, FailureSweeper};
+use metaroute_network::Event;
 use metaroute_testing::{Oracle, RandomCase, for_each_seed};
 use rand::Rng;
 
@@ -11,7 +11,8 @@ use crate::converge_simulation;
 
 /// May repeat a link or router, and may name one that is already down.
 fn generate_failure(case: &mut RandomCase) -> Failure {
-    let (link_count, router_count) = [(1, 0), (1, 0), (0, 1), (3, 0), (2, 2)][case.rng.random_range(0..5)];
+    let (link_count, router_count) =
+        [(1, 0), (1, 0), (0, 1), (2, 0), (2, 0), (3, 0), (2, 2)][case.rng.random_range(0..7)];
     let mut choose_ids = |count, bound: usize| (0..count).map(|_| case.rng.random_range(0..bound as u32)).collect();
     Failure {
         links: choose_ids(link_count, case.network.link_count()),
@@ -32,27 +33,22 @@ fn each_outcome_matches_the_oracle() {
     for_each_seed(250, |seed| {
         let mut case = RandomCase::new(seed);
         case.apply_random_events();
-        let failures: Vec<_> = (0..8).map(|_| generate_failure(&mut case)).collect();
+        let failures: Vec<_> = (0..12).map(|_| generate_failure(&mut case)).collect();
         let oracles: Vec<_> = failures.iter().map(|failure| solve_failure(&case, failure)).collect();
         let simulation = converge_simulation(&case.policy, &case.network);
 
         let classes: Vec<_> = (0..simulation.classes().len() as u32).rev().collect();
-        let mut sweeper = FailureSweeper::new(&simulation, &classes);
-        for (failure, oracle) in failures.iter().zip(oracles) {
-            sweeper.set_failure(failure);
-            oracle.assert_selections(|router, destination| {
-                sweeper.get_selection(router, simulation.get_class(destination).unwrap())
+        let sweeper = FailureSweeper::new(&simulation, &classes, &Vec::from_iter(&failures));
+        for (index, oracle) in oracles.into_iter().enumerate() {
+            let mut changes = HashMap::new();
+            sweeper.for_each_change(index, |router, class, selection| {
+                assert_ne!(selection, simulation.get_table(class).get_selection(router));
+                assert_eq!(changes.insert((router, class), selection), None);
             });
-            let (mut changes, mut path_changes) = (HashSet::new(), HashSet::new());
-            sweeper.for_each_change(|router, class| assert!(changes.insert((router, class))));
-            sweeper.for_each_path_change(|router, class| assert!(path_changes.insert((router, class))));
-            for (&class, router) in itertools::iproduct!(&classes, 0..case.network.router_count() as RouterId) {
-                let selection = sweeper.get_selection(router, class);
-                let is_changed = selection != simulation.get_table(class).get_selection(router);
-                assert_eq!(changes.contains(&(router, class)), is_changed);
-                let has_changed_tail = matches!(selection, Selection::Learned(arc) if path_changes.contains(&(case.network.get_sender(arc), class)));
-                assert!(path_changes.contains(&(router, class)) || !(is_changed || has_changed_tail));
-            }
+            oracle.assert_selections(|router, destination| {
+                let change = changes.get(&(router, simulation.get_class(destination).unwrap()));
+                change.copied().unwrap_or_else(|| simulation.get_selection(router, destination))
+            });
         }
     });
 }

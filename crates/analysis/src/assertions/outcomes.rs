@@ -1,0 +1,159 @@
+//! The outcome and the measures of each path, in lanes.
+
+use super::Checks;
+use super::measure::{Measure, SEQUENCE_LIMIT};
+use crate::forwarding::{Forwarding, LanePaths};
+use metaroute_engine::{LANE_COUNT, LaneMask, iterate_lanes, vectorize};
+use metaroute_network::RouterId;
+
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+pub(crate) struct LaneValues(pub(crate) [u64; LANE_COUNT]);
+
+impl LaneValues {
+    /// Replaces the value in each of `lanes` by the result of `compute` for that lane.
+    #[inline(always)]
+    pub(super) fn update_lanes(&mut self, lanes: LaneMask, compute: impl Fn(usize, u64) -> u64) {
+        for (lane, value) in self.0.iter_mut().enumerate() {
+            *value = std::hint::select_unpredictable(u64::from(lanes) & 1 << lane != 0, compute(lane, *value), *value);
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn find_lanes_over(&self, limit: u64) -> LaneMask {
+        let mut lanes = 0u64;
+        for (lane, &value) in self.0.iter().enumerate() {
+            lanes |= u64::from(value > limit) << lane;
+        }
+        lanes as LaneMask
+    }
+}
+
+/// The lanes in which the path of one router has each property.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PathMasks {
+    pub(crate) delivered: LaneMask,
+    /// The route was learned from a peer or provider.
+    upstream: LaneMask,
+    pub(crate) valley: LaneMask,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct LaneOutcomes {
+    /// By router.
+    pub(crate) masks: Vec<PathMasks>,
+    /// By measure and router. Empty for a measure that is no sum.
+    sums: Vec<Vec<LaneValues>>,
+    /// By measure: at least the value of any path of the last [`Self::fold_paths`].
+    pub(super) maxima: Vec<LaneValues>,
+}
+
+impl LaneOutcomes {
+    /// Computes the outcomes of the sorted `paths`. The values of each measure are valid in its `measured_lanes`.
+    pub(crate) fn fold_paths(
+        &mut self,
+        checks: &Checks,
+        paths: &LanePaths,
+        measured_lanes: &[LaneMask],
+        describe_origin: impl Fn(usize, RouterId) -> [bool; 2],
+    ) {
+        self.masks.resize(paths.routers.len(), PathMasks::default());
+        let masks = &mut self.masks[..];
+        let set_masks = |masks: &mut PathMasks, lanes: LaneMask, values: [LaneMask; 3]| {
+            let targets = [&mut masks.delivered, &mut masks.upstream, &mut masks.valley];
+            targets.into_iter().zip(values).for_each(|(target, value)| *target = *target & !lanes | value & lanes);
+        };
+        for &(router, lanes) in &paths.roots {
+            set_masks(&mut masks[router as usize], lanes, [0; 3]);
+            for lane in iterate_lanes(lanes & paths.routers[router as usize].originated) {
+                let [delivered, upstream] = describe_origin(lane, router).map(to_mask);
+                set_masks(&mut masks[router as usize], 1 << lane, [delivered, upstream, 0]);
+            }
+        }
+        self.sums.resize(checks.measures.len(), Vec::new());
+        self.maxima.clear();
+        for (((measure, _), sums), &lanes) in checks.measures.iter().zip(&mut self.sums).zip(measured_lanes) {
+            let mut maxima = LaneValues::default();
+            match measure {
+                // There always is one such measure.
+                Measure::Valley(triggers) => {
+                    let mut valley_lanes = 0;
+                    for step in paths.steps() {
+                        let PathMasks { delivered, upstream, valley } = masks[step.sender as usize];
+                        let [first, second] = triggers[step.arc as usize].map(to_mask);
+                        let valley = valley | upstream & second;
+                        set_masks(
+                            &mut masks[step.receiver as usize],
+                            step.lanes,
+                            [delivered, upstream | first, valley],
+                        );
+                        valley_lanes |= valley & step.lanes;
+                    }
+                    maxima = measure_valleys(valley_lanes);
+                }
+                Measure::Sum(costs) if lanes != 0 => maxima = sum_costs(paths, costs, lanes, sums),
+                Measure::Sum(_) => {}
+            }
+            self.maxima.push(maxima);
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn copy_router(&mut self, source: &Self, router: RouterId) {
+        self.masks[router as usize] = source.masks[router as usize];
+        for (sums, source) in self.sums.iter_mut().zip(&source.sums) {
+            if let Some(values) = source.get(router as usize) {
+                sums[router as usize] = *values;
+            }
+        }
+    }
+
+    /// Returns the values of the measure at `index` on the paths of `router`. A valley-free path has the limit.
+    #[inline(always)]
+    pub(crate) fn get_values(&self, index: usize, router: RouterId) -> LaneValues {
+        match index {
+            Checks::LEAK_INDEX => measure_valleys(self.masks[router as usize].valley),
+            _ => self.sums[index][router as usize],
+        }
+    }
+}
+
+/// Returns whether the packets that end at `router` are delivered, and whether its route counts as one from upstream.
+pub(crate) fn describe_origin(forwarding: &Forwarding, router: RouterId) -> [bool; 2] {
+    [forwarding.delivers_at(router), forwarding.tables[0].find_origin(router).is_some_and(|origin| origin.is_upstream)]
+}
+
+#[inline(always)]
+fn to_mask(is_set: bool) -> LaneMask {
+    LaneMask::from(is_set).wrapping_neg()
+}
+
+#[inline(always)]
+fn measure_valleys(lanes: LaneMask) -> LaneValues {
+    let mut values = LaneValues([SEQUENCE_LIMIT; LANE_COUNT]);
+    values.update_lanes(lanes, |_, value| value + 1);
+    values
+}
+
+/// Returns the highest sum in each of `lanes`.
+fn sum_costs(paths: &LanePaths, costs: &[u64], lanes: LaneMask, sums: &mut Vec<LaneValues>) -> LaneValues {
+    sums.resize(paths.routers.len(), LaneValues::default());
+    vectorize(
+        #[inline(always)]
+        || {
+            let (sums, mut maxima) = (&mut sums[..], LaneValues::default());
+            for &(router, lanes) in &paths.roots {
+                sums[router as usize].update_lanes(lanes, |_, _| 0);
+            }
+            for step in paths.steps() {
+                if step.lanes & lanes != 0 {
+                    let (mut values, cost) = (sums[step.sender as usize], costs[step.arc as usize]);
+                    values.update_lanes(LaneMask::MAX, |_, value| value.saturating_add(cost));
+                    sums[step.receiver as usize].update_lanes(step.lanes, |lane, _| values.0[lane]);
+                    maxima.update_lanes(step.lanes, |lane, maximum| maximum.max(values.0[lane]));
+                }
+            }
+            maxima
+        },
+    )
+}

@@ -1,0 +1,95 @@
+//! Packs failures that affect different lanes of the same routers into one convergence.
+//!
+//! A link near the origin of one class carries its routes to every router, and nothing in the other lanes. A router costs
+//! the same whichever of its lanes change.
+
+use crate::simd::{LANE_COUNT, LaneMask, iterate_lanes};
+use crate::{ClassId, Selection, Simulation};
+use foldhash::HashMap;
+use metaroute_network::{ArcId, RouterId};
+use std::cmp::Reverse;
+
+/// A set of sample routers, which are spread evenly over the network.
+type Samples = u128;
+
+/// The lanes of a task have at least one in this many of the samples of its largest.
+const MAX_SIZE_RATIO: u32 = 4;
+/// A task with fewer samples runs alone.
+const MIN_SAMPLE_COUNT: u32 = 2;
+
+/// One failure in some lanes.
+#[derive(Clone, Copy)]
+pub(super) struct Task {
+    pub(super) failure_index: usize,
+    pub(super) lanes: LaneMask,
+}
+
+pub(super) struct RoundPlanner {
+    /// By arc and lane: the samples whose path has that arc.
+    arc_samples: HashMap<ArcId, Box<[Samples; LANE_COUNT]>>,
+    large_tasks: Vec<(Task, Samples)>,
+}
+
+impl RoundPlanner {
+    pub(super) fn new(simulation: &Simulation, class_ids: &[ClassId]) -> Self {
+        let (network, mut arc_samples) = (simulation.model().network(), HashMap::<_, Box<[Samples; _]>>::default());
+        let routers =
+            (0..network.router_count() as RouterId).step_by(network.router_count().div_ceil(Samples::BITS as usize));
+        for ((lane, &class), (sample, router)) in
+            itertools::iproduct!(class_ids.iter().enumerate(), routers.enumerate())
+        {
+            let find_arc = |router| match simulation.get_table(class).get_selection(router) {
+                Selection::Learned(arc) => Some(arc),
+                _ => None,
+            };
+            let arcs = std::iter::successors(find_arc(router), |&arc| find_arc(network.get_sender(arc)));
+            // The limit ends a loop, which only a table that fails the audit has.
+            arcs.take(network.router_count()).for_each(|arc| {
+                arc_samples.entry(arc).or_insert_with(|| Box::new([0; LANE_COUNT]))[lane] |= 1 << sample
+            });
+        }
+        Self { arc_samples, large_tasks: Vec::new() }
+    }
+
+    /// Returns an estimate of the number of routes whose path has one of `arcs`, in an arbitrary unit.
+    pub(super) fn estimate_size(&self, arcs: impl Iterator<Item = ArcId>) -> u32 {
+        let samples = arcs.filter_map(|arc| self.arc_samples.get(&arc)).flat_map(|samples| samples.iter());
+        samples.map(|samples| samples.count_ones()).sum()
+    }
+
+    /// Queues the lanes of `task` in which the failed `arcs` carry many routes. Returns the other lanes.
+    pub(super) fn queue_large_lanes(&mut self, task: Task, arcs: impl Iterator<Item = ArcId>) -> LaneMask {
+        let mut rows = arcs.filter_map(|arc| self.arc_samples.get(&arc));
+        let Some(mut samples) = rows.next().map(|row| **row) else { return task.lanes };
+        rows.for_each(|row| samples.iter_mut().zip(row.iter()).for_each(|(samples, other)| *samples |= other));
+        let (counts, mut remaining) = (samples.map(Samples::count_ones), task.lanes);
+        while let Some(max_count @ MIN_SAMPLE_COUNT..) = iterate_lanes(remaining).map(|lane| counts[lane]).max() {
+            let large = iterate_lanes(remaining).filter(|&lane| counts[lane] * MAX_SIZE_RATIO >= max_count);
+            let (lanes, union) = large.fold((0, 0), |(lanes, union), lane| (lanes | 1 << lane, union | samples[lane]));
+            self.large_tasks.push((Task { lanes, ..task }, union));
+            remaining &= !lanes;
+        }
+        remaining
+    }
+
+    /// Removes the queued tasks. Each joins the round, among those with free lanes, that shares most of its routers.
+    pub(super) fn take_rounds(&mut self) -> Vec<Vec<Task>> {
+        self.large_tasks.sort_by_key(|(task, samples)| Reverse((samples.count_ones(), task.lanes.count_ones())));
+        let (mut rounds, mut contents) = (Vec::<Vec<Task>>::new(), Vec::<(LaneMask, Samples)>::new());
+        for (task, samples) in self.large_tasks.drain(..) {
+            let free = contents
+                .iter()
+                .enumerate()
+                .filter(|(_, (lanes, other))| lanes & task.lanes == 0 && samples & other != 0);
+            let best = free.min_by_key(|(_, (_, other))| (samples & !other).count_ones());
+            let index = best.map_or(rounds.len(), |(index, _)| index);
+            if index == rounds.len() {
+                rounds.push(Vec::new());
+                contents.push((0, 0));
+            }
+            rounds[index].push(task);
+            contents[index] = (contents[index].0 | task.lanes, contents[index].1 | samples);
+        }
+        rounds
+    }
+}

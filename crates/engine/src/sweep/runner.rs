@@ -1,0 +1,184 @@
+//! Converges one block under each failure, and records the effects.
+
+use super::rounds::{RoundPlanner, Task};
+use super::{BlockEffects, Effect, Failure, ParallelOffer, SlotChange};
+use crate::block::Block;
+use crate::graph::Graph;
+use crate::simd::{LANE_COUNT, LaneMask, iterate_lanes};
+use crate::table::PROHIBITED_SLOT;
+use crate::{ClassId, FIRST_ARC_SLOT, Model, Simulation};
+use itertools::Itertools;
+use metaroute_network::{ArcId, LinkId, RouterId};
+use metaroute_policy::poll_cancellation;
+
+pub(super) struct Runner<'a> {
+    model: &'a Model,
+    graph: Graph,
+    block: Block,
+    planner: RoundPlanner,
+    /// By arc.
+    slots: Vec<u32>,
+    /// By node: the indexes of its incoming edges that have a parallel one.
+    parallel_edges: Vec<Vec<usize>>,
+    failed_arcs: Vec<(ArcId, LaneMask)>,
+}
+
+impl<'a> Runner<'a> {
+    pub(super) fn new(simulation: &'a Simulation, class_ids: &[ClassId]) -> Self {
+        let (model, graph) = (&**simulation.model(), Graph::clone(&simulation.graph));
+        let mut block = Block::new(model, &graph);
+        block.load_classes(model, &graph, simulation.classes(), class_ids);
+        let tables = class_ids.iter().map(|&class| Some(simulation.get_table(class).clone())).collect_vec();
+        block.restore_tables(model, &graph, &tables);
+        block.converge(model, &graph);
+        block.take_snapshot();
+        let (mut slots, mut parallel_edges) = (vec![0; model.network().arc_count()], Vec::new());
+        for (node, &router) in (0..).zip(&graph.routers) {
+            let arcs = model.network().get_incoming_arcs(router);
+            (FIRST_ARC_SLOT..).zip(arcs).for_each(|(slot, &arc)| slots[arc as usize] = slot);
+            let (edges, pairs) = (&graph.incoming.edges, graph.incoming.get_range(node).tuple_windows());
+            let pairs = pairs.filter(|&(first, second)| edges[first].node == edges[second].node);
+            parallel_edges.push(pairs.flat_map(<[_; 2]>::from).dedup().collect());
+        }
+        let planner = RoundPlanner::new(simulation, class_ids);
+        Self { model, graph, block, planner, slots, parallel_edges, failed_arcs: Vec::new() }
+    }
+
+    pub(super) fn run_failures(mut self, failures: &[&Failure]) -> BlockEffects {
+        let mut effects = vec![Effect::default(); failures.len()];
+        for (link, indexes) in self.group_failures(failures) {
+            match link {
+                None => self.run_group(failures, &indexes, &mut effects),
+                Some(link) => self.run_pairs(link, failures, &indexes, &mut effects),
+            }
+        }
+        for (failure, effect) in failures.iter().zip(&mut effects) {
+            self.finish_effect(failure, effect);
+        }
+        let nodes = (0..self.graph.routers.len() as u32).map(|node| (node, LaneMask::MAX));
+        let intact_offers = self.list_offers(nodes.collect()).into_iter().sorted_by_key(|offer| offer.arc).collect();
+        BlockEffects { class_ids: self.block.classes().to_vec(), effects, intact_offers }
+    }
+
+    /// Groups the failures of two links by the link that carries more routes. All others form one group.
+    fn group_failures(&self, failures: &[&Failure]) -> Vec<(Option<LinkId>, Vec<usize>)> {
+        let mut sizes = foldhash::HashMap::default();
+        let mut get_size = |link: LinkId| {
+            *sizes.entry(link).or_insert_with(|| self.planner.estimate_size([2 * link, 2 * link + 1].into_iter()))
+        };
+        let keys = failures.iter().zip(0..).map(|(failure, index)| match (&failure.links[..], &failure.routers[..]) {
+            (&[first, second], []) => (Some(std::cmp::max_by_key(first, second, |&link| get_size(link))), index),
+            _ => (None, index),
+        });
+        let keys = keys.sorted().collect_vec();
+        let groups = keys.chunk_by(|left, right| left.0 == right.0);
+        groups.map(|group| (group[0].0, group.iter().map(|&(_, index)| index).collect())).collect()
+    }
+
+    /// Runs the failures at `indexes`, which all have `link`, from the stable state without that link.
+    fn run_pairs(&mut self, link: LinkId, failures: &[&Failure], indexes: &[usize], effects: &mut [Effect]) {
+        let (first, mut first_effect) = (Failure { links: vec![link], routers: Vec::new() }, [Effect::default()]);
+        self.run_round(&[&first], &[Task { failure_index: 0, lanes: self.block.used_lanes() }], &mut first_effect);
+        first_effect[0].changes.sort_unstable_by_key(|change| change.router);
+        self.block.advance_snapshot(self.model);
+        self.run_group(failures, indexes, effects);
+        self.block.restore_snapshot(self.model);
+        indexes.iter().for_each(|&index| self.prepend_effect(&first_effect[0], &mut effects[index]));
+    }
+
+    /// Runs the failures at `indexes` from the snapshot. A failure changes only the lanes that use one of its arcs.
+    fn run_group(&mut self, failures: &[&Failure], indexes: &[usize], effects: &mut [Effect]) {
+        let network = self.model.network();
+        for &failure_index in indexes {
+            let mut lanes = 0;
+            let used_arcs = failures[failure_index].list_arcs(network).filter(|&arc| {
+                let used_lanes = self.find_slot_lanes(network.get_receiver(arc), self.slots[arc as usize]);
+                lanes |= used_lanes;
+                used_lanes != 0
+            });
+            let used_arcs: smallvec::SmallVec<[_; 16]> = used_arcs.collect();
+            let lanes = self.planner.queue_large_lanes(Task { failure_index, lanes }, used_arcs.into_iter());
+            if lanes != 0 {
+                self.run_round(failures, &[Task { failure_index, lanes }], effects);
+                self.block.revert_changes(self.model);
+            }
+        }
+        for tasks in self.planner.take_rounds() {
+            self.run_round(failures, &tasks, effects);
+            self.block.revert_changes(self.model);
+        }
+    }
+
+    fn find_slot_lanes(&self, router: RouterId, slot: u32) -> LaneMask {
+        self.block.find_slot_lanes(self.model, self.graph.get_node(router), slot)
+    }
+
+    /// Converges under `tasks`, whose lanes are disjoint, and records what differs from the snapshot.
+    fn run_round(&mut self, failures: &[&Failure], tasks: &[Task], effects: &mut [Effect]) {
+        poll_cancellation();
+        let (network, mut lane_tasks) = (self.model.network(), [tasks[0]; LANE_COUNT]);
+        self.failed_arcs.clear();
+        for task in tasks {
+            self.failed_arcs.extend(failures[task.failure_index].list_arcs(network).map(|arc| (arc, task.lanes)));
+        }
+        tasks[1..].iter().for_each(|&task| iterate_lanes(task.lanes).for_each(|lane| lane_tasks[lane] = task));
+        self.failed_arcs.sort_unstable();
+        self.failed_arcs.dedup_by(|later, first| (first.0 == later.0).then(|| first.1 |= later.1).is_some());
+        self.block.converge_without(self.model, &mut self.graph, &self.failed_arcs);
+
+        self.block.for_each_slot_change(self.model, |node, slot, mut lanes| {
+            let router = self.graph.routers[node as usize];
+            while let Some(task) = lane_tasks.get(lanes.trailing_zeros() as usize) {
+                assert!(lanes & task.lanes != 0, "a lane without a failure has changed");
+                effects[task.failure_index].changes.push(SlotChange { router, slot, lanes: lanes & task.lanes });
+                lanes &= !task.lanes;
+            }
+        });
+        let nodes = self.block.list_changes().filter(|&(node, _)| !self.parallel_edges[node as usize].is_empty());
+        for (offer, task) in self.list_offers(nodes.collect()).into_iter().cartesian_product(tasks) {
+            let offer = ParallelOffer { lanes: offer.lanes & task.lanes, ..offer };
+            effects[task.failure_index].offers.extend((offer.lanes != 0).then_some(offer));
+        }
+    }
+
+    fn list_offers(&mut self, nodes: Vec<(u32, LaneMask)>) -> Vec<ParallelOffer> {
+        let mut offers = Vec::new();
+        for (node, lanes) in nodes {
+            for &index in &self.parallel_edges[node as usize] {
+                let equal_lanes = self.block.find_equal_offers(self.model, &self.graph, node, index);
+                offers.push(ParallelOffer { arc: self.graph.incoming.arcs[index], lanes, equal_lanes });
+            }
+        }
+        offers
+    }
+
+    /// Makes `effect`, which is relative to the state after `first`, relative to the intact state, which the block has.
+    fn prepend_effect(&self, first: &Effect, effect: &mut Effect) {
+        effect.offers.extend(&first.offers);
+        let mut second = std::mem::replace(&mut effect.changes, first.changes.clone());
+        for change in &mut second {
+            let start = effect.changes.partition_point(|other| other.router < change.router);
+            for other in effect.changes[start..].iter_mut().take_while(|other| other.router == change.router) {
+                other.lanes &= !change.lanes;
+            }
+            change.lanes &= !self.find_slot_lanes(change.router, change.slot);
+        }
+        effect.changes.extend(second);
+        effect.changes.retain(|change| change.lanes != 0);
+    }
+
+    /// Sorts `effect`. A failed router has only been cut off so far, and now loses its originations too.
+    fn finish_effect(&self, failure: &Failure, effect: &mut Effect) {
+        if !failure.routers.is_empty() {
+            let routers = failure.routers.iter().copied().sorted_unstable().dedup().collect_vec();
+            effect.changes.retain(|change| routers.binary_search(&change.router).is_err());
+            effect.changes.extend(routers.into_iter().map(|router| SlotChange {
+                router,
+                slot: PROHIBITED_SLOT,
+                lanes: !self.find_slot_lanes(router, PROHIBITED_SLOT),
+            }));
+        }
+        effect.changes.sort_by_key(|change| change.router);
+        effect.offers.sort_by_key(|offer| offer.arc);
+    }
+}
