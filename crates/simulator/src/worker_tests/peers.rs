@@ -194,6 +194,9 @@ fn a_healed_partition_goes_back_to_the_earlier_routes_unless_events_have_changed
         cluster.run_seconds(2);
         cluster.assert_converged();
         cluster.update_byte_count = 0;
+        // The sessions do not return at the same time.
+        cluster.cuts.retain(|&(sender, receiver)| sender == 4 || receiver == 4);
+        cluster.run_seconds(2);
         cluster.cuts.clear();
         cluster.run_seconds(2);
         cluster.assert_converged();

@@ -34,6 +34,8 @@ struct Peer {
     last_heartbeat: Option<(Heartbeat, Duration)>,
     /// Whether routing has sent a message since a heartbeat was last due.
     has_traffic: bool,
+    /// Whether the last session ended by its timeout, as in a partition, and none has been established since.
+    is_silent: bool,
 }
 
 #[derive(Debug)]
@@ -42,6 +44,8 @@ pub(super) struct Peers {
     failure_timeout: Duration,
     /// Established sessions get no periodic heartbeat before this time.
     next_heartbeat_time: Duration,
+    /// When the last wait for silent peers ends: see [`Self::await_silent_peers`].
+    heal_deadline: Option<Duration>,
     last_token: Token,
     /// The stored manifest, which is passed to peers that lag.
     manifest: Option<Manifest>,
@@ -63,6 +67,7 @@ impl Peers {
             address: options.address.clone(),
             failure_timeout: options.failure_timeout,
             next_heartbeat_time: Duration::ZERO,
+            heal_deadline: None,
             last_token: Token { boot_id: options.boot_id, counter: 0, is_serving: false },
             manifest: None,
             peers: BTreeMap::new(),
@@ -134,8 +139,12 @@ impl Peers {
         }
         for id in self.list_ids() {
             if self.peers[&id].session.has_expired(now, self.failure_timeout) {
+                self.get_peer(id).is_silent |= self.peers[&id].session.is_established();
                 self.handle_unreachable(now, id);
                 self.outputs.push_back(Output::DisconnectPeer(id));
+            }
+            if self.peers[&id].is_silent && !self.is_healing(now) {
+                self.set_state(id, PeerState::Down);
             }
             let is_unused = !self.peers[&id].is_neighbor && !self.peers[&id].is_requested;
             if is_unused || !self.peers[&id].session.is_established() {
@@ -161,7 +170,23 @@ impl Peers {
             tracing::warn!(peer = id, "peer is unreachable");
         }
         (peer.session, peer.is_requested, peer.sponsor_depth) = (Session::new(token, now), false, None);
-        self.set_state(id, PeerState::Down);
+        if !(peer.is_silent && self.is_healing(now)) {
+            self.set_state(id, PeerState::Down);
+        }
+    }
+
+    fn is_healing(&self, now: Duration) -> bool {
+        self.heal_deadline.is_some_and(|deadline| now < deadline)
+    }
+
+    /// After a partition, TCP reconnects the sessions within seconds of each other. When the first returns, routing waits for the
+    /// others, or it would converge twice. The waits are rare enough that a peer that keeps failing prevents no convergence.
+    fn await_silent_peers(&mut self, now: Duration) {
+        let silent_ids = Vec::from_iter(self.list_ids().into_iter().filter(|id| self.peers[id].is_silent));
+        if !silent_ids.is_empty() && self.heal_deadline.is_none_or(|last| now >= last + self.failure_timeout * 2) {
+            self.heal_deadline = Some(now + self.failure_timeout * 3 / 4);
+            silent_ids.into_iter().for_each(|id| self.set_state(id, PeerState::Connecting));
+        }
     }
 
     pub(super) fn handle_disconnection(&mut self, id: WorkerId) {
@@ -193,6 +218,9 @@ impl Peers {
             peer.sponsor_deadline = peer.session.progress_time() + sponsor_timeout;
         }
         if let Some(state) = peer.session.get_peer_state() {
+            if std::mem::take(&mut peer.is_silent) {
+                self.await_silent_peers(now);
+            }
             self.set_state(id, state);
         }
         if disposition == Disposition::Handshake {
@@ -273,6 +301,7 @@ impl Peers {
                     state,
                     last_heartbeat: None,
                     has_traffic: false,
+                    is_silent: false,
                 },
             );
         }
