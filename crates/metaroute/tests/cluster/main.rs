@@ -2,6 +2,7 @@
 
 mod analysis;
 mod backups;
+mod churn;
 mod clocks;
 #[path = "../common/mod.rs"]
 mod common;
