@@ -54,8 +54,8 @@ pub use lane_slots::{vectorize, visit_slot_lanes};
 pub use model::Model;
 pub use progress::Progress;
 pub use shard::{
-    BlockBases, Checkpoint, CheckpointId, InitialState, MissingSessions, Shard, ShardAudit, ShardPlan, ShardRun,
-    ShardSetup, UpdateError, WorkerIndex, Workload,
+    BlockBases, Checkpoint, CheckpointId, InitialState, MissingSessions, RepairCosts, RepairStrategy, Shard,
+    ShardAudit, ShardPlan, ShardRun, ShardSetup, UpdateError, WorkerIndex, Workload,
 };
 pub use simd::{LANE_COUNT, LaneMask, iterate_lanes};
 pub use simulation::Simulation;

@@ -25,6 +25,7 @@ mod worklist;
 pub(crate) use export::ranks_before;
 pub(crate) use overlay::{SlotLanes, SlotTable};
 pub(crate) use repair::{Candidate, OutdatedTable};
+pub(crate) use worklist::NodeLanes;
 
 use crate::compile::PROHIBITED_KEY;
 use crate::graph::{Graph, NodeIndex};
@@ -33,7 +34,7 @@ use crate::simd::{InstructionSet, LANE_COUNT, LaneMask, Word};
 use crate::{ClassId, Classes, Model};
 use inputs::Inputs;
 use lane_counts::LaneCounts;
-use worklist::{NodeLanes, Worklist};
+use worklist::Worklist;
 
 pub(crate) const NO_ROUTES: Word = Word([PROHIBITED_KEY; LANE_COUNT]);
 

@@ -184,12 +184,12 @@ pub(crate) struct NodeLanes {
 }
 
 impl NodeLanes {
-    pub(super) fn new(node_count: usize) -> Self {
+    pub(crate) fn new(node_count: usize) -> Self {
         Self { lanes: vec![0; node_count], nodes: vec![0; (node_count + 1).next_power_of_two()], indexes: 0..0 }
     }
 
     #[inline(always)]
-    pub(super) fn insert(&mut self, node: NodeIndex, lanes: LaneMask) {
+    pub(crate) fn insert(&mut self, node: NodeIndex, lanes: LaneMask) {
         let (old_lanes, index) = (&mut self.lanes[node as usize], self.indexes.end & (self.nodes.len() - 1));
         self.nodes[index] = node;
         self.indexes.end += usize::from((*old_lanes == 0) & (lanes != 0));
@@ -197,7 +197,7 @@ impl NodeLanes {
     }
 
     #[inline(always)]
-    pub(super) fn pop(&mut self) -> Option<(NodeIndex, LaneMask)> {
+    pub(crate) fn pop(&mut self) -> Option<(NodeIndex, LaneMask)> {
         let node = self.nodes[self.indexes.next()? & (self.nodes.len() - 1)];
         Some((node, std::mem::take(&mut self.lanes[node as usize])))
     }

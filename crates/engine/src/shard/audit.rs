@@ -43,10 +43,7 @@ impl ShardAudit {
             classes.map(|(&class, findings)| setup.classes.compute_totals(class, findings, context.graph.live_count));
         let mut audit = Self { totals: Totals { route_change_count, ..totals.sum() }, ..Self::default() };
         let mut sums = vec![[0u64; 2]; border.peers.len()];
-        for checksums in checksums {
-            let terms = sums.as_flattened_mut().iter_mut().zip(checksums.as_flattened());
-            terms.for_each(|(sum, &checksum)| *sum = sum.wrapping_add(checksum));
-        }
+        checksums.for_each(|checksums| add_checksums(&mut sums, checksums));
         for (&peer, [sent, received]) in border.peers.iter().zip(sums) {
             audit.add_imbalances([([border.local, peer], sent), ([peer, border.local], received.wrapping_neg())]);
         }
@@ -77,6 +74,11 @@ impl ShardAudit {
 /// By peer: the checksums of the advertisements that a block has sent, and of those that it has received.
 pub(super) type Checksums = Vec<[u64; 2]>;
 
+pub(super) fn add_checksums(sums: &mut Checksums, checksums: &Checksums) {
+    let terms = sums.as_flattened_mut().iter_mut().zip(checksums.as_flattened());
+    terms.for_each(|(sum, &checksum)| *sum = sum.wrapping_add(checksum));
+}
+
 /// The working memory for auditing one block at a time.
 pub(super) struct Auditor {
     merger: PathMerger,
@@ -106,7 +108,7 @@ impl Auditor {
         };
         audit_border(context, open, &mut findings);
         let on_invalid = |router, lanes| record_violations(&mut findings, router, lanes);
-        let selections = self.merger.merge_paths(context, (&open.block, &open.imports), on_invalid);
+        let selections = self.merger.merge_paths(context, open, on_invalid);
         let [imported, exported] =
             [&open.imports.advertised, &open.exports.advertised].map(|masks| SparseMasks::from_dense(masks));
         let is_unchanged = |old: &Arc<StoredBlock>| {
@@ -143,31 +145,31 @@ impl Auditor {
         (stored, checksums)
     }
 
-    /// Audits every route and advertisement of a block that has just been opened on `stored`. Both ends of a session
-    /// recompute the weights from the paths, so the checksums cover only those.
-    pub(super) fn audit_stored_block(
-        &mut self,
-        context: &Context,
-        open: &mut OpenBlock,
-        stored: &StoredBlock,
-    ) -> (Vec<Findings>, Checksums) {
-        let (model, graph) = (context.model(), &context.graph);
-        for node in (0..graph.routers.len() as u32).rev() {
-            open.block.restore_node(model, graph, node, LaneMask::MAX);
-        }
-        let mut findings = open.block.audit(model, graph);
-        audit_border(context, open, &mut findings);
+    /// Returns the checksums of all `stored` advertisements. Both ends of a session recompute the weights from the paths, so
+    /// these cover only the paths.
+    pub(super) fn hash_stored_paths(&mut self, context: &Context, stored: &StoredBlock) -> Checksums {
+        let exported = context.unpack_advertised(&context.border().exports, Some(&stored.exported));
+        let imported = context.unpack_advertised(&context.border().imports, Some(&stored.imported));
         self.hasher.clear();
-        let advertised = [&open.exports.advertised[..], &open.imports.advertised];
-        (
-            findings,
-            compute_checksums(context, advertised, |router, lanes| self.hasher.hash_paths(stored, router, lanes)),
-        )
+        compute_checksums(context, [&exported, &imported], |router, lanes| {
+            self.hasher.hash_paths(stored, router, lanes)
+        })
     }
 }
 
+/// Audits every route and advertisement of a block that has just been opened on its stored routes.
+pub(super) fn audit_stored_routes(context: &Context, open: &mut OpenBlock) -> Vec<Findings> {
+    let (model, graph) = (context.model(), &context.graph);
+    for node in (0..graph.routers.len() as u32).rev() {
+        open.block.restore_node(model, graph, node, LaneMask::MAX);
+    }
+    let mut findings = open.block.audit(model, graph);
+    audit_border(context, open, &mut findings);
+    findings
+}
+
 /// Sums `hash_routes` over the `lanes` of each export and those of each import.
-pub(super) fn compute_checksums(
+fn compute_checksums(
     context: &Context,
     lanes: [&[LaneMask]; 2],
     mut hash_routes: impl FnMut(RouterId, LaneMask) -> u64,

@@ -9,7 +9,7 @@ use super::path_rows::PathRows;
 use super::path_tracer::PathTracers;
 use super::stored_block::StoredBlock;
 use crate::block::Block;
-use crate::schedule::Phase;
+use crate::schedule::{ASCENT_PHASE, Phase};
 use crate::simd::{LaneMask, with_simd};
 use metaroute_network::RouterId;
 
@@ -21,6 +21,10 @@ pub(super) struct Exports {
     pub(super) updated: Vec<LaneMask>,
     /// The lanes in which the peer may have something else than it should.
     outdated: Vec<LaneMask>,
+    /// The lanes whose advertised path the peer knows to have changed, so that their withdrawal can wait.
+    pub(super) reweighted: Vec<LaneMask>,
+    /// By export: the first phase in which all its outdated lanes are sent.
+    phases: Vec<Phase>,
     /// The exports that the next step examines. An outdated one that is not among them waits for a later phase.
     pending: Vec<u32>,
 }
@@ -30,8 +34,15 @@ impl Exports {
     pub(super) fn load_routes(&mut self, context: &Context, stored: Option<&StoredBlock>) {
         let exports = &context.border().exports;
         self.advertised = context.unpack_advertised(exports, stored.map(|stored| &stored.exported));
-        (self.updated, self.outdated) = (vec![0; exports.len()], vec![0; exports.len()]);
+        [self.updated, self.outdated, self.reweighted] = [(); 3].map(|()| vec![0; exports.len()]);
+        self.phases.clone_from(&context.export_phases);
         self.pending.clear();
+    }
+
+    /// Makes the next step offer or withdraw each of `lanes`, in any phase.
+    pub(super) fn resynchronize_export(&mut self, export: usize, lanes: LaneMask) {
+        (self.advertised[export], self.phases[export]) = (lanes, ASCENT_PHASE);
+        self.mark_outdated(export, lanes);
     }
 
     #[inline]
@@ -41,8 +52,8 @@ impl Exports {
     }
 
     /// Makes the next step examine the exports that have waited for `phase`.
-    pub(super) fn enter_phase(&mut self, context: &Context, phase: Phase) {
-        let exports = (0..).zip(self.outdated.iter().zip(&context.export_phases));
+    pub(super) fn enter_phase(&mut self, phase: Phase) {
+        let exports = (0..).zip(self.outdated.iter().zip(&self.phases));
         self.pending
             .extend(exports.filter(|&(_, (&lanes, &first))| lanes != 0 && first <= phase).map(|(export, _)| export));
     }
@@ -59,9 +70,11 @@ impl Exports {
         for export in self.pending.drain(..).map(|export| export as usize) {
             let (outdated, advertised) = (self.outdated[export], self.advertised[export]);
             // Before the phase of the deferred arcs, a new route is sent only if it passes another arc.
-            let decided = match block.phase() >= context.export_phases[export] {
+            let decided = match block.phase() >= self.phases[export] {
                 true => outdated,
-                false if context.has_immediate_arc(export) => outdated & advertised,
+                false if context.has_immediate_arc(export) => {
+                    outdated & advertised & (self.updated[export] | !self.reweighted[export])
+                }
                 false => continue,
             };
             let offered = context.find_exported_lanes(block, export, [outdated, decided]);

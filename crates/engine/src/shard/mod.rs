@@ -1,12 +1,13 @@
 //! The running network: some routers for all destinations.
 //!
 //! Shards run a path-vector protocol. An advertisement has a weight and the whole path, and may arrive at any time, in
-//! the order in which its sender made it. A shard reaches a stable state, a [`Shard`], in three steps:
+//! the order in which its sender made it. A shard reaches a stable state, a [`Shard`], in four steps:
 //!
 //! 1. A [`ShardPlan`] chooses the [`Checkpoint`] that each block of classes continues from.
 //! 2. If all connected shards have the same one, the caller merges their [`Workload`]s. Otherwise peers exchange their
 //!    [`BlockBases`], and advertise a block again where those differ.
-//! 3. A [`ShardRun`] repairs the blocks, in *groups*. The caller detects when a group is quiescent.
+//! 3. The caller merges their [`RepairCosts`]. The [`RepairStrategy`] starts the expensive classes from empty tables.
+//! 4. A [`ShardRun`] converges the blocks, in *groups*. The caller detects when a group is quiescent.
 //!
 //! At rest a shard keeps paths but no weights. Every shard has the whole model and knows the [`MissingSessions`], so it
 //! recomputes a weight from its path, and only where a repair reads it.
@@ -34,6 +35,8 @@ mod setup;
 mod sparse_masks;
 mod stale_paths;
 mod stored_block;
+mod strategy;
+mod tasks;
 #[cfg(test)]
 mod tests;
 
@@ -43,6 +46,7 @@ pub use message::UpdateError;
 pub use plan::{BlockBases, ShardPlan, Workload};
 pub use run::{InitialState, ShardRun};
 pub use setup::ShardSetup;
+pub use strategy::{RepairCosts, RepairStrategy};
 
 use crate::Selection;
 use crate::table::PROHIBITED_SLOT;

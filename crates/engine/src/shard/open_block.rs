@@ -9,8 +9,9 @@ use super::path_tracer::PathTracers;
 use super::seeds::Seeds;
 use super::stale_paths::StalePaths;
 use super::stored_block::StoredBlock;
+use crate::ClassId;
 use crate::block::{Block, Candidate};
-use crate::schedule::{ASCENT_PHASE, Phase};
+use crate::schedule::{ASCENT_PHASE, LAST_PHASE, Phase};
 use crate::simd::LaneMask;
 use itertools::Itertools;
 use std::sync::Arc;
@@ -19,69 +20,86 @@ pub(super) struct OpenBlock {
     pub(super) block: Block,
     pub(super) imports: Imports,
     pub(super) exports: Exports,
+    /// The lanes that converge. The others restart in another block, so their routes here are never sent or stored.
+    pub(super) active_lanes: LaneMask,
     /// The changed candidates of hosted routers.
     pub(super) candidates: Vec<Candidate>,
     stale_paths: StalePaths,
     /// The lanes in which other shards may have routes of hosted routers that this block has never had.
     pub(super) unknown_lanes: LaneMask,
+    /// Whether the block only receives updates until the last phase.
+    pub(super) is_listening: bool,
 }
 
 impl OpenBlock {
-    /// Opens block `index` on its `stored` routes, or with no routes. A block in `pool` must have converged.
+    /// Opens a block of `class_ids` on their `stored` routes, or with no routes. A block in `pool` must have converged.
     pub(super) fn new(
         context: &Context,
         pool: &Pool<Box<Self>>,
-        index: usize,
+        class_ids: &[ClassId],
         stored: Option<&Arc<StoredBlock>>,
     ) -> Box<Self> {
         let (model, graph, classes) = (context.model(), &context.graph, &context.setup.classes);
         let mut open = pool.take_value().unwrap_or_else(|| {
-            let (imports, exports, candidates, stale_paths, unknown_lanes) = Default::default();
+            let (imports, exports, active_lanes, candidates, stale_paths, unknown_lanes) = Default::default();
             let block = Block::new(model, graph);
-            Box::new(Self { block, imports, exports, candidates, stale_paths, unknown_lanes })
+            Box::new(Self {
+                block,
+                imports,
+                exports,
+                active_lanes,
+                candidates,
+                stale_paths,
+                unknown_lanes,
+                is_listening: false,
+            })
         });
-        let class_ids = context.setup.order.get_classes(index);
         match stored {
             Some(stored) => open.block.load_overlay((model, graph), (classes, class_ids), stored.clone(), u64::MAX),
             None => open.block.load_classes(model, graph, classes, class_ids),
         }
         open.block.enter_phase(graph, ASCENT_PHASE);
+        open.active_lanes = open.block.used_lanes();
         open.imports.load_routes(context, stored);
         open.exports.load_routes(context, stored.map(Arc::as_ref));
-        (open.candidates, open.stale_paths, open.unknown_lanes) = Default::default();
+        (open.candidates, open.stale_paths, open.unknown_lanes, open.is_listening) = Default::default();
         open
     }
 
     /// Withdraws every route whose path has changed, and requests the other steps that start the repair.
     pub(super) fn apply_seeds(&mut self, context: &Context, seeds: &Seeds) {
+        let active = self.active_lanes;
         let (Self { block, imports, exports, .. }, model, graph) = (&mut *self, context.model(), &context.graph);
-        if let Some(stored) = imports.stored.as_ref().filter(|_| !seeds.reweighted.is_empty()) {
-            let reweighted = seeds.find_reweighted_paths(stored);
+        let roots =
+            seeds.reweighted.iter().map(|&(router, lanes)| (router, lanes & active)).filter(|&(_, lanes)| lanes != 0);
+        if let Some(stored) = imports.stored.as_ref().filter(|_| roots.clone().next().is_some()) {
+            let reweighted = stored.find_dependent_routes(roots.clone());
+            for (lanes, export) in exports.reweighted.iter_mut().zip(&context.border().exports) {
+                *lanes = reweighted[export.router as usize];
+            }
             let advertisements = (context.border().imports.iter().zip(&imports.advertised))
                 .map(|(import, advertised)| (import.router, advertised & reweighted[import.router as usize]))
                 .filter(|&(_, lanes)| lanes != 0)
                 .collect_vec();
-            let hosted = seeds.reweighted.iter().filter(|&&(router, _)| graph.find_hosted_node(router).is_some());
-            hosted
-                .chain(&advertisements)
-                .for_each(|&(router, lanes)| block.request_withdrawal(graph.get_node(router), lanes));
+            let hosted = roots.filter(|&(router, _)| graph.find_hosted_node(router).is_some());
+            for (router, lanes) in hosted.chain(advertisements.iter().copied()) {
+                block.request_withdrawal(graph.get_node(router), lanes);
+            }
             block.spread_withdrawals(model, graph);
             for (router, lanes) in advertisements {
                 block.readvertise_routes(model, graph, graph.get_node(router), lanes);
             }
         }
-        seeds.reselections.iter().for_each(|&(node, lanes)| block.request_reselection(node, lanes));
-        seeds.exports.iter().for_each(|&(export, lanes)| exports.mark_outdated(export, lanes));
-        self.candidates.clone_from(&seeds.candidates);
+        seeds.reselections.iter().for_each(|&(node, lanes)| block.request_reselection(node, lanes & active));
+        seeds.exports.iter().for_each(|&(export, lanes)| exports.mark_outdated(export, lanes & active));
+        self.candidates.extend(seeds.candidates.iter().map(|&(node, slot, lanes)| (node, slot, lanes & active)));
     }
 
     /// Makes the next step offer or withdraw every route to each peer that `is_unsynchronized`. Such a peer does the same.
     /// Until then its earlier advertisements stay in use, so those that it repeats change nothing.
     pub(super) fn resynchronize_peers(&mut self, context: &Context, is_unsynchronized: &[bool]) {
-        let lanes = self.block.used_lanes();
         for export in context.border().exports.iter().positions(|export| is_unsynchronized[export.peer]) {
-            self.exports.advertised[export] = lanes;
-            self.exports.mark_outdated(export, lanes);
+            self.exports.resynchronize_export(export, self.active_lanes);
         }
     }
 
@@ -92,16 +110,21 @@ impl OpenBlock {
         (phase, tracers): (Phase, &mut PathTracers),
         sections: &[(usize, &[u8])],
     ) -> Result<Updates, UpdateError> {
-        let Self { block, imports, exports, stale_paths, unknown_lanes, .. } = self;
+        let Self { block, imports, exports, active_lanes, stale_paths, unknown_lanes, is_listening, .. } = self;
         let (graph, border) = (&context.graph, context.border());
         if block.phase() != phase {
             block.enter_phase(graph, phase);
-            exports.enter_phase(context, phase);
+            exports.enter_phase(phase);
         }
         tracers.reset(&border.hops);
         for &(peer, update) in sections {
             let result = imports.receive_update(context, (block, &mut tracers.stored), peer, update);
             result.ok_or(UpdateError::Malformed(border.peers[peer]))?;
+        }
+        if *is_listening && phase < LAST_PHASE {
+            return Ok(Updates::default());
+        } else if std::mem::take(is_listening) {
+            block.converge_in_phases(context.model(), graph);
         }
         loop {
             block.converge(context.model(), graph);
@@ -110,7 +133,7 @@ impl OpenBlock {
                 if graph.is_hosted(node) {
                     border
                         .list_exports(graph.routers[node as usize])
-                        .for_each(|export| exports.mark_outdated(export, lanes));
+                        .for_each(|export| exports.mark_outdated(export, lanes & *active_lanes));
                     let lanes = lanes & (block.get_withdrawn_lanes(node) | *unknown_lanes);
                     inspected.extend((lanes != 0).then_some((node, lanes)));
                 }

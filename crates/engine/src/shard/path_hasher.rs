@@ -3,8 +3,8 @@
 use super::path::Hop;
 use super::stored_block::StoredBlock;
 use crate::LANE_COUNT;
-use crate::lane_hashes::mix_bits;
-use crate::simd::{LaneMask, iterate_lanes};
+use crate::lane_hashes::{LaneHashes, mix_bits};
+use crate::simd::{LaneMask, Word, with_simd};
 use metaroute_network::RouterId;
 
 /// Hashes each router of a block once, however many paths cross it.
@@ -30,7 +30,7 @@ impl PathHasher {
     pub(super) fn hash_paths(&mut self, stored: &StoredBlock, router: RouterId, lanes: LaneMask) -> u64 {
         let (Self { hashed_lanes, hashes, stack }, hops) = (self, &stored.border.hops);
         stack.push((hops.get_hop(router), lanes, None));
-        while let Some((hop, lanes, slot)) = stack.pop() {
+        with_simd!(|_simd| while let Some((hop, lanes, slot)) = stack.pop() {
             let Some(slot) = slot else {
                 let missing = lanes & !hashed_lanes[hop.router as usize];
                 hashed_lanes[hop.router as usize] |= lanes;
@@ -43,16 +43,13 @@ impl PathHasher {
                 continue;
             };
             let term = mix_bits(hop.get_candidate(slot) as u64) as u32;
-            match hops.follow_slot(hop, slot) {
-                Some(next) => {
-                    let rows = hashes.get_disjoint_mut([hop.router as usize, next.router as usize]);
-                    let [row, source] = rows.expect("a link joins two routers");
-                    iterate_lanes(lanes).for_each(|lane| row[lane] = source[lane].wrapping_add(term));
-                }
-                None => iterate_lanes(lanes).for_each(|lane| hashes[hop.router as usize][lane] = term),
+            let source = hops.follow_slot(hop, slot).map_or([0; LANE_COUNT], |next| hashes[next.router as usize]);
+            for (lane, hash) in hashes[hop.router as usize].iter_mut().enumerate() {
+                *hash = std::hint::select_unpredictable(lanes & 1 << lane != 0, source[lane].wrapping_add(term), *hash);
             }
-        }
-        let hash_lane = |lane: usize| mix_bits(u64::from(hashes[router as usize][lane]) << 32 | lane as u64);
-        iterate_lanes(lanes).map(hash_lane).fold(0, u64::wrapping_add)
+        });
+        let mut lane_hashes = LaneHashes::new(router);
+        lane_hashes.add_word(&Word(hashes[router as usize].map(u64::from)), u64::MAX);
+        lane_hashes.sum_lanes(lanes)
     }
 }

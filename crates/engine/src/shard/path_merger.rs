@@ -2,34 +2,31 @@
 
 use super::context::Context;
 use super::imports::Imports;
+use super::open_block::OpenBlock;
 use super::path::Hop;
 use super::path_rows::{ORIGIN_PATHS, PathRows, RowBuffer, compare_paths};
 use super::sparse_masks::{SparseMasks, SparseMasksBuilder};
 use super::stored_block::StoredBlock;
-use crate::block::Block;
+use crate::block::{Block, NodeLanes};
 use crate::simd::{LaneMask, Simd, Word, iterate_lanes, with_simd};
 use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT};
 use metaroute_network::RouterId;
-use std::collections::VecDeque;
 
 /// Working memory, which is cleared after each block.
 pub(super) struct PathMerger {
     selections: SparseMasksBuilder,
     /// By router: the lanes in which it is on a stored path that is retained.
     retained_lanes: Vec<LaneMask>,
-    stack: Vec<(Hop, LaneMask)>,
     remainders: Remainders,
     buffer: RowBuffer,
 }
 
 /// For each router on an updated path, the part of that path from it on.
-#[derive(Default)]
 struct Remainders {
     paths: PathRows,
-    /// By router: the lanes whose next hop is yet to be followed.
-    pending_lanes: Vec<LaneMask>,
-    /// In breadth-first order, the lanes that reach a router on different paths mostly continue together.
-    queue: VecDeque<Hop>,
+    /// By router: the lanes whose next hop is yet to be followed. In breadth-first order, the lanes that reach a router on
+    /// different paths mostly continue together.
+    queue: NodeLanes,
 }
 
 impl Remainders {
@@ -41,10 +38,7 @@ impl Remainders {
         let differing = if known == 0 { 0 } else { known & !compare_paths(simd, self.paths.get_row(index), row) };
         if known != lanes {
             self.paths.copy_lanes(simd, index, lanes & !known, row);
-            if self.pending_lanes[index] == 0 {
-                self.queue.push_back(hop);
-            }
-            self.pending_lanes[index] |= lanes & !known;
+            self.queue.insert(hop.router, lanes & !known);
         }
         differing
     }
@@ -56,8 +50,7 @@ impl PathMerger {
         Self {
             selections: SparseMasksBuilder::new(hops.candidate_count()),
             retained_lanes: vec![0; hops.routers.len()],
-            stack: Vec::new(),
-            remainders: Remainders { pending_lanes: vec![0; hops.routers.len()], ..Remainders::default() },
+            remainders: Remainders { paths: PathRows::default(), queue: NodeLanes::new(hops.routers.len()) },
             buffer: RowBuffer::default(),
         }
     }
@@ -67,7 +60,7 @@ impl PathMerger {
     pub(super) fn merge_paths(
         &mut self,
         context: &Context,
-        (block, imports): (&Block, &Imports),
+        &OpenBlock { ref block, ref imports, active_lanes, .. }: &OpenBlock,
         mut on_invalid: impl FnMut(RouterId, LaneMask),
     ) -> SparseMasks {
         let (model, graph, border, mut slots) = (context.model(), &context.graph, context.border(), Vec::new());
@@ -80,8 +73,9 @@ impl PathMerger {
             for (advertiser, advertised, updated) in
                 itertools::izip!(&border.imports, &imports.advertised, &imports.updated)
             {
-                on_invalid(advertiser.router, self.retain_paths(stored, advertiser.router, advertised & !updated));
+                self.remainders.queue.insert(advertiser.router, advertised & !updated & active_lanes);
             }
+            with_simd!(|_simd| self.retain_paths(stored, &mut on_invalid));
         }
         with_simd!(|simd| self.insert_updated_paths(simd, context, (block, imports), &mut on_invalid));
         if imports.stored.is_some() {
@@ -90,30 +84,23 @@ impl PathMerger {
         self.selections.take_masks()
     }
 
-    /// Copies the `stored` paths of `router`. Returns the lanes in which a hosted router on them has another slot now.
-    #[inline]
-    fn retain_paths(&mut self, stored: &StoredBlock, router: RouterId, lanes: LaneMask) -> LaneMask {
-        let (Self { selections, retained_lanes, stack, .. }, hops, mut invalid) = (self, &stored.border.hops, 0);
-        let mut push_unvisited = |stack: &mut Vec<_>, hop: Hop, lanes: LaneMask| {
-            let visited = &mut retained_lanes[hop.router as usize];
-            if lanes & !*visited != 0 {
-                stack.push((hop, lanes & !*visited));
-            }
-            *visited |= lanes;
-        };
-        push_unvisited(stack, hops.get_hop(router), lanes);
-        while let Some((hop, lanes)) = stack.pop() {
+    /// Copies the `stored` paths of the queued routes. Those are invalid on which a hosted router has another slot now.
+    #[inline(always)]
+    fn retain_paths(&mut self, stored: &StoredBlock, on_invalid: &mut impl FnMut(RouterId, LaneMask)) {
+        let (Self { selections, retained_lanes, remainders, .. }, hops) = (self, &stored.border.hops);
+        while let Some((router, lanes)) = remainders.queue.pop() {
+            let hop = hops.get_hop(router);
+            retained_lanes[router as usize] |= lanes;
             stored.for_each_slot(hop, lanes, |slot, lanes| {
                 match hop.is_hosted {
-                    true => invalid |= lanes & !selections.get_mask(hop.get_candidate(slot)),
+                    true => on_invalid(router, lanes & !selections.get_mask(hop.get_candidate(slot))),
                     false => selections.add_lanes(hop.get_candidate(slot), lanes),
                 }
                 if let Some(next) = hops.follow_slot(hop, slot) {
-                    push_unvisited(stack, next, lanes);
+                    remainders.queue.insert(next.router, lanes & !retained_lanes[next.router as usize]);
                 }
             });
         }
-        invalid
     }
 
     #[inline(always)]
@@ -137,8 +124,8 @@ impl PathMerger {
                 );
             }
         }
-        while let Some(hop) = remainders.queue.pop_front() {
-            let lanes = std::mem::take(&mut remainders.pending_lanes[hop.router as usize]);
+        while let Some((router, lanes)) = remainders.queue.pop() {
+            let hop = border.hops.get_hop(router);
             let decided = if hop.is_hosted { LaneMask::MAX } else { retained_lanes[hop.router as usize] };
             // Returns the lanes in which the router has `slot`.
             let mut select_slot = |slot, lanes| {

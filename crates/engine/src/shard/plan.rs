@@ -4,7 +4,8 @@ use super::context::{Context, Pool};
 use super::open_block::OpenBlock;
 use super::seeds::{Seeds, Transition};
 use super::stored_block::{StoredBlock, StoredLane};
-use super::{Checkpoint, CheckpointId, MissingSessions, ShardSetup};
+use super::strategy::estimate_lane_costs;
+use super::{Checkpoint, CheckpointId, MissingSessions, RepairCosts, RepairStrategy, ShardSetup};
 use crate::translation::Translation;
 use itertools::Itertools;
 use rayon::prelude::*;
@@ -45,6 +46,8 @@ pub(super) struct BlockBase {
     /// By peer: whether it was connected in the checkpoint.
     pub(super) was_connected: Arc<[bool]>,
     pub(super) seeds: Seeds,
+    /// See [`Transition::returned_arc_count`].
+    pub(super) returned_arc_count: u64,
 }
 
 /// The way from some checkpoints to the stable state of a setup.
@@ -52,6 +55,7 @@ pub struct ShardPlan {
     pub(super) context: Arc<Context>,
     /// By block. One without a base starts with no routes.
     pub(super) bases: Vec<Option<BlockBase>>,
+    pub(super) strategy: RepairStrategy,
     pub(super) pool: Pool<Box<OpenBlock>>,
 }
 
@@ -89,10 +93,25 @@ impl ShardPlan {
                     routes,
                     checkpoint_id: checkpoint.id,
                     was_connected: was_connected.clone(),
+                    returned_arc_count: transition.returned_arc_count,
                 });
             });
         }
-        Self { context, bases, pool }
+        Self { context, bases, strategy: RepairStrategy::default(), pool }
+    }
+
+    pub fn estimate_costs(&self) -> RepairCosts {
+        let estimate_block = |(block, base): (usize, &Option<BlockBase>)| {
+            Some((block, estimate_lane_costs(&self.context, block, base.as_ref())?))
+        };
+        RepairCosts {
+            lane_costs: self.bases.par_iter().enumerate().filter_map(estimate_block).collect(),
+            has_routes: self.bases.iter().any(Option::is_some),
+        }
+    }
+
+    pub fn set_strategy(&mut self, strategy: RepairStrategy) {
+        self.strategy = strategy;
     }
 
     /// Returns the blocks that are no longer stable at this shard, or `None` if some block starts with no routes.

@@ -1,20 +1,20 @@
 //! One convergence of a shard. It modifies no earlier state, and the blocks that it has closed outlast it.
 
-use super::audit::{Auditor, Checksums};
+use super::audit::{Auditor, Checksums, add_checksums};
 use super::context::Pool;
 use super::message::{MAX_SECTION_OVERHEAD, read_section, write_section};
 use super::open_block::OpenBlock;
 use super::path_tracer::PathTracers;
 use super::route_changes::count_route_changes;
-use super::stored_block::StoredBlock;
+use super::tasks::{BlockResult, ClosedBlock, Task, distribute_lanes, list_tasks};
 use super::{BlockBases, Checkpoint, CheckpointId, Shard, ShardAudit, ShardPlan, UpdateError, WorkerIndex, Workload};
 use crate::LANE_COUNT;
 use crate::schedule::{LAST_PHASE, Phase};
-use crate::simd::Word;
+use crate::simd::{LaneMask, Word};
 use itertools::{Itertools, izip};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 /// The memory for the weights of one open group, on the shard that has the most nodes. It grows with the number of shards,
 /// because each turn costs a message for each peer.
@@ -41,25 +41,22 @@ pub struct ShardRun {
     /// By peer. It is empty if all blocks of all shards have one base.
     peer_bases: Vec<BlockBases>,
     initial_state: InitialState,
-    /// The blocks to converge. Consecutive ones form the groups.
-    blocks: Vec<usize>,
+    /// Consecutive ones form the groups.
+    tasks: Vec<Task>,
     group_size: usize,
     groups: Vec<Mutex<OpenGroup>>,
+    /// The open blocks of restarts, which need less memory than those of the plan.
+    restart_pool: Pool<Box<OpenBlock>>,
     auditors: Pool<Auditor>,
     tracers: Pool<Box<PathTracers>>,
     /// By block.
-    results: Vec<OnceLock<ClosedBlock>>,
+    results: Vec<BlockResult>,
+    /// Of the updates in the closed groups.
+    checksums: Mutex<Checksums>,
 }
 
 /// The blocks of a group while it is open. One that has a base stays closed until something changes in it.
 type OpenGroup = Vec<Option<Box<OpenBlock>>>;
-
-struct ClosedBlock {
-    routes: Arc<StoredBlock>,
-    checksums: Checksums,
-    /// How often the protocol has changed the routes of each lane.
-    change_counts: [u64; LANE_COUNT],
-}
 
 impl ShardRun {
     /// A group converges in the phases of the schedule, each until it is quiescent. Any but the last may be skipped.
@@ -73,41 +70,46 @@ impl ShardRun {
         initial_state: InitialState,
     ) -> Self {
         let peers = plan.context.border().peers.iter();
-        let (peer_bases, blocks) =
-            (peers.map(|peer| peer_bases.remove(peer).unwrap_or_default()).collect(), 0..plan.bases.len());
-        Self {
-            peer_bases,
-            initial_state,
-            group_size: compute_group_size(&plan, initial_state),
-            blocks: blocks.collect(),
-            ..Self::with_workload(id, plan, &Workload::default())
-        }
+        let peer_bases = peers.map(|peer| peer_bases.remove(peer).unwrap_or_default()).collect();
+        Self { peer_bases, ..Self::with_blocks(id, plan, initial_state, |_| true) }
     }
 
     /// Converges `workload`, which is the union of those of all connected shards. Their plans must continue from one
     /// complete checkpoint, and have its sessions.
     pub fn with_workload(id: CheckpointId, plan: ShardPlan, workload: &Workload) -> Self {
+        Self::with_blocks(id, plan, InitialState::CommonCheckpoint, |block| workload.contains(block))
+    }
+
+    fn with_blocks(
+        id: CheckpointId,
+        plan: ShardPlan,
+        initial_state: InitialState,
+        is_included: impl Fn(usize) -> bool,
+    ) -> Self {
+        let tasks = list_tasks(&plan, (0..plan.bases.len()).filter(|&block| is_included(block)));
         Self {
             id,
             peer_bases: Vec::new(),
-            initial_state: InitialState::CommonCheckpoint,
-            blocks: (0..plan.bases.len()).filter(|&block| workload.contains(block)).collect(),
-            group_size: compute_group_size(&plan, InitialState::CommonCheckpoint),
-            groups: plan.bases.iter().map(|_| Mutex::default()).collect(),
+            initial_state,
+            group_size: compute_group_size(&plan, initial_state),
+            groups: tasks.iter().map(|_| Mutex::default()).collect(),
+            tasks,
+            checksums: vec![[0; 2]; plan.context.border().peers.len()].into(),
+            restart_pool: Pool::default(),
             auditors: Pool::default(),
             tracers: Pool::default(),
-            results: plan.bases.iter().map(|_| OnceLock::new()).collect(),
+            results: plan.bases.iter().map(|_| BlockResult::default()).collect(),
             plan,
         }
     }
 
     /// Equal on all connected shards.
     pub fn group_count(&self) -> usize {
-        self.blocks.len().div_ceil(self.group_size)
+        self.tasks.len().div_ceil(self.group_size)
     }
 
-    fn get_blocks(&self, group: usize) -> &[usize] {
-        self.blocks.chunks(self.group_size).nth(group).expect("group is below group_count")
+    fn get_tasks(&self, group: usize) -> &[Task] {
+        self.tasks.chunks(self.group_size).nth(group).expect("group is below group_count")
     }
 
     fn lock_group(&self, group: usize) -> MutexGuard<'_, OpenGroup> {
@@ -123,23 +125,23 @@ impl ShardRun {
         messages: &[(WorkerIndex, impl AsRef<[u8]>)],
     ) -> Result<Vec<(WorkerIndex, Vec<u8>)>, UpdateError> {
         let (mut open_blocks, phase) = (self.lock_group(group), phase as Phase);
-        let (context, indexes, is_new) = (&*self.plan.context, self.get_blocks(group), open_blocks.is_empty());
-        let (peers, mut sections) = (&context.border().peers, vec![Vec::new(); indexes.len()]);
+        let (context, tasks, is_new) = (&*self.plan.context, self.get_tasks(group), open_blocks.is_empty());
+        let (peers, mut sections) = (&context.border().peers, vec![Vec::new(); tasks.len()]);
         for &(worker, ref message) in messages {
             let peer = peers.binary_search(&worker).ok().filter(|&peer| context.is_connected[peer]);
             let (peer, mut message) = (peer.ok_or(UpdateError::NotConnected(worker))?, message.as_ref());
             while !message.is_empty() {
-                let section = read_section(&mut message).filter(|&(position, _)| position < indexes.len());
+                let section = read_section(&mut message).filter(|&(position, _)| position < tasks.len());
                 let (position, updates) = section.ok_or(UpdateError::Malformed(worker))?;
                 sections[position].push((peer, updates));
             }
         }
-        open_blocks.resize_with(indexes.len(), || None);
-        let tasks = izip!(0.., &mut *open_blocks, indexes, &sections).filter(|(_, open, _, sections)| {
+        open_blocks.resize_with(tasks.len(), || None);
+        let steps = izip!(0.., &mut *open_blocks, tasks, &sections).filter(|(_, open, _, sections)| {
             is_new || !sections.is_empty() || open.as_ref().is_some_and(|open| open.block.phase() != phase)
         });
-        let results = tasks.collect_vec().into_par_iter().filter_map(|(position, open, &index, sections)| {
-            *open = open.take().or_else(|| self.open_block(index, !sections.is_empty()));
+        let results = steps.collect_vec().into_par_iter().filter_map(|(position, open, task, sections)| {
+            *open = open.take().or_else(|| self.open_block(task, !sections.is_empty()));
             let (open, mut tracers) = (open.as_mut()?, self.tracers.take_value().unwrap_or_default());
             let result = open.run_step(context, (phase, &mut tracers), sections);
             self.tracers.return_value(tracers);
@@ -157,8 +159,12 @@ impl ShardRun {
     }
 
     /// Returns `None` if the block has nothing to do.
-    fn open_block(&self, index: usize, has_updates: bool) -> Option<Box<OpenBlock>> {
-        let (context, base) = (&*self.plan.context, self.plan.bases[index].as_ref());
+    fn open_block(&self, task: &Task, has_updates: bool) -> Option<Box<OpenBlock>> {
+        let context = &*self.plan.context;
+        let (index, base) = match *task {
+            Task::Continue(index) => (index, self.plan.bases[index].as_ref()),
+            Task::Restart(ref classes) => return Some(OpenBlock::new(context, &self.restart_pool, classes, None)),
+        };
         // Two shards agree on their advertisements in a block if one run has closed it on both while they were connected.
         let is_unsynchronized = |(peer, bases): (usize, &BlockBases)| {
             let is_same = bases.get_base(index) == base.map(|base| base.checkpoint_id);
@@ -169,11 +175,19 @@ impl ShardRun {
         if is_stable && !has_updates && !is_unsynchronized.contains(&true) {
             return None;
         }
-        let mut open = OpenBlock::new(context, &self.plan.pool, index, base.map(|base| &base.routes));
+        let mut open = OpenBlock::new(
+            context,
+            &self.plan.pool,
+            context.setup.order.get_classes(index),
+            base.map(|base| &base.routes),
+        );
+        open.active_lanes &= !self.plan.strategy.get_restarted_lanes(index);
         base.inspect(|base| open.apply_seeds(context, &base.seeds));
         open.unknown_lanes =
             if self.initial_state == InitialState::MixedCheckpoints { open.block.used_lanes() } else { 0 };
         if is_unsynchronized.contains(&true) {
+            // A block with no routes first hears from all peers that have some, so its first selections are mostly final.
+            open.is_listening = base.is_none();
             open.resynchronize_peers(context, &is_unsynchronized);
         }
         Some(open)
@@ -181,37 +195,58 @@ impl ShardRun {
 
     /// Audits `group`, and releases its weights. It must be quiescent in its last phase.
     pub fn close_group(&self, group: usize) {
-        let (open_blocks, context) = (std::mem::take(&mut *self.lock_group(group)), &*self.plan.context);
-        open_blocks.into_par_iter().zip(self.get_blocks(group)).for_each(|(open, &index)| {
-            self.results[index].get_or_init(|| {
-                let Some(mut open) = open else { return self.keep_base(index) };
-                let (routes, checksums) =
-                    Auditor::with_pooled(context, &self.auditors, |auditor| auditor.close_block(context, &mut open));
-                let change_counts = open.block.change_counts();
-                self.plan.pool.return_value(open);
-                ClosedBlock { routes, checksums, change_counts }
-            });
+        let open_blocks = std::mem::take(&mut *self.lock_group(group));
+        open_blocks.into_par_iter().zip(self.get_tasks(group)).for_each(|(open, task)| {
+            let setup = &self.plan.context.setup;
+            match *task {
+                Task::Continue(index) => {
+                    let closed =
+                        open.map_or_else(|| self.keep_base(index), |open| self.close_block(open, &self.plan.pool));
+                    match self.plan.strategy.get_restarted_lanes(index) {
+                        0 => _ = self.results[index].closed.set(closed),
+                        restarted => distribute_lanes(
+                            &self.results,
+                            setup,
+                            (&closed.routes, setup.order.get_classes(index)),
+                            !restarted,
+                        ),
+                    }
+                }
+                Task::Restart(ref classes) => {
+                    let closed = self.close_block(open.expect("a restart is always opened"), &self.restart_pool);
+                    distribute_lanes(&self.results, setup, (&closed.routes, classes), LaneMask::MAX);
+                }
+            }
         });
+    }
+
+    fn close_block(&self, mut open: Box<OpenBlock>, pool: &Pool<Box<OpenBlock>>) -> ClosedBlock {
+        let (context, change_counts) = (&*self.plan.context, Some(open.block.change_counts()));
+        let (routes, checksums) =
+            Auditor::with_pooled(context, &self.auditors, |auditor| auditor.close_block(context, &mut open));
+        add_checksums(&mut self.checksums.lock().expect("no thread panics with the lock"), &checksums);
+        pool.return_value(open);
+        ClosedBlock { routes, change_counts }
     }
 
     fn keep_base(&self, index: usize) -> ClosedBlock {
         let base = self.plan.bases[index].as_ref().expect("a block without a base is always opened");
-        ClosedBlock { routes: base.routes.clone(), checksums: Checksums::new(), change_counts: [0; LANE_COUNT] }
+        ClosedBlock { routes: base.routes.clone(), change_counts: Some([0; LANE_COUNT]) }
     }
 
     /// Returns the blocks of the groups that are closed.
     pub fn create_checkpoint(&self) -> Checkpoint {
         let (setup, missing_sessions) = (self.plan.context.setup.clone(), self.plan.context.missing_sessions.clone());
-        let blocks = self.results.iter().map(|result| Some(result.get()?.routes.clone())).collect();
+        let blocks = self.results.iter().map(|result| Some(result.closed.get()?.routes.clone())).collect();
         Checkpoint { id: self.id, setup, missing_sessions, blocks }
     }
 
     /// Returns the stable state, once every group is closed. `previous` is the state that it replaces.
     ///
     /// While the policy stays the same, the routes change as the protocol runs. Otherwise, and in a block that an abandoned
-    /// run has closed, each switches once to its final selection.
+    /// run has closed or in which a class has restarted, each switches once to its final selection.
     pub fn finish(self, previous: Option<&Shard>) -> Shard {
-        let get_result = |index: usize| self.results[index].get_or_init(|| self.keep_base(index));
+        let get_result = |index: usize| self.results[index].closed.get_or_init(|| self.keep_base(index));
         let (context, results) = (self.plan.context.clone(), (0..self.results.len()).map(get_result).collect_vec());
         let (model, border) = (context.model(), context.border());
         let previous = previous
@@ -222,13 +257,14 @@ impl ShardRun {
                 Arc::ptr_eq(old.setup.model.policy(), model.policy())
                     && self.plan.bases[index].as_ref().is_some_and(|base| base.checkpoint_id == old.id)
             };
-            let protocol_counts = previous.is_none_or(continues_from).then_some(&closed.change_counts[..]);
+            let protocol_counts =
+                closed.change_counts.as_ref().filter(|_| previous.is_none_or(continues_from)).map(|counts| &counts[..]);
             count_route_changes(&context, (index, &closed.routes), previous, protocol_counts)
         };
         let route_change_count = results.par_iter().enumerate().map(count_changes).sum();
-        let (findings, checksums) =
-            (results.iter().map(|closed| &closed.routes.findings), results.iter().map(|closed| &closed.checksums));
-        let audit = ShardAudit::new(&context, findings, checksums, route_change_count);
+        let findings = results.iter().map(|closed| &closed.routes.findings);
+        let checksums = self.checksums.lock().expect("no thread panics with the lock");
+        let audit = ShardAudit::new(&context, findings, [&*checksums].into_iter(), route_change_count);
         Shard { checkpoint: self.create_checkpoint(), context, audit }
     }
 }

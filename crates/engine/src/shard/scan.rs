@@ -1,16 +1,22 @@
-//! The audit of a shard at rest, which scans only the blocks that have changed, and a few of the others.
+//! The audit of a shard at rest.
+//!
+//! Each route was audited against its candidates when its block was closed. A new block is therefore only *verified*: its
+//! stored routes must have the digest of the audited ones, and its stored paths must equal those of the peers. In addition
+//! each audit *scrubs* some blocks: it recomputes their weights from the stored paths, and compares all candidates again.
 
-use super::audit::{Auditor, Checksums};
-use super::context::Pool;
+use super::audit::{Auditor, Checksums, audit_stored_routes};
+use super::context::{Context, Pool};
 use super::open_block::OpenBlock;
 use super::stored_block::StoredBlock;
 use super::{Shard, ShardAudit};
-use crate::table::Findings;
+use crate::lane_hashes::mix_bits;
+use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, with_simd};
+use crate::table::{Findings, PROHIBITED_SLOT};
 use itertools::Itertools;
 use rayon::prelude::*;
 use std::sync::MutexGuard;
 
-/// Each audit also scans the blocks with the oldest results: one in this many, and at least [`MIN_SCRUB_COUNT`].
+/// Each audit scrubs the blocks with the greatest age: one in this many, and at least [`MIN_SCRUB_COUNT`].
 const SCRUB_DIVISOR: usize = 32;
 const MIN_SCRUB_COUNT: usize = 16;
 
@@ -19,40 +25,71 @@ const MIN_SCRUB_COUNT: usize = 16;
 pub(super) struct Scan {
     findings: Vec<Findings>,
     checksums: Checksums,
-    /// The number of later audits that have used it.
-    reuse_count: u64,
+    /// The number of audits since the block was scrubbed. That of a new block starts at [`SCRUB_DIVISOR`], so it is due.
+    age: usize,
 }
 
 impl StoredBlock {
     fn lock_scan(&self) -> MutexGuard<'_, Option<Scan>> {
         self.scan.lock().expect("no thread panics with the lock")
     }
+
+    /// Whether the closing audit has passed, and has counted and hashed the routes that are stored.
+    fn has_audited_routes(&self, context: &Context) -> bool {
+        let (network, mut sums) = (context.model().network(), [Word([0; LANE_COUNT]); 2]);
+        for &router in &context.graph.format.routers {
+            self.for_each_slot(self.border.hops.get_hop(router), LaneMask::MAX, |slot, lanes| {
+                let mut terms = Findings::default();
+                terms.replace_slot(network, router, [PROHIBITED_SLOT, slot]);
+                with_simd!(|simd| for (sums, term) in sums.iter_mut().zip([terms.routed_count, terms.hash_sum]) {
+                    simd.copy_lanes(sums, lanes, &simd.mask_and_add(sums, u64::MAX, term));
+                });
+            });
+        }
+        self.findings.iter().enumerate().all(|(lane, findings)| {
+            findings.violations.is_empty()
+                && [findings.routed_count, findings.hash_sum] == sums.map(|sums| sums.0[lane])
+        })
+    }
 }
 
 impl Shard {
-    /// Audits the stored routes and advertisements, with weights that are recomputed from the paths. A block that has not
-    /// changed since an earlier audit found no violation in it keeps that result, until it is among the oldest.
+    /// Audits the stored routes and advertisements. A block that has not changed since an earlier audit found no violation
+    /// in it keeps that result until it is scrubbed.
     pub fn run_audit(&self) -> ShardAudit {
+        self.scrub_blocks(MIN_SCRUB_COUNT.max(self.checkpoint.blocks.len().div_ceil(SCRUB_DIVISOR)))
+    }
+
+    /// Audits as [`Self::run_audit`] does, and recomputes the weights of `scrub_count` blocks.
+    pub fn scrub_blocks(&self, scrub_count: usize) -> ShardAudit {
         let (context, open_blocks, auditors) = (&*self.context, Pool::default(), Pool::default());
         let blocks = self.checkpoint.blocks.iter().flatten().collect_vec();
-        let scrub_count = MIN_SCRUB_COUNT.max(blocks.len() / SCRUB_DIVISOR);
-        let reuse_counts = blocks.iter().map(|stored| stored.lock_scan().as_ref().map(|scan| scan.reuse_count));
-        reuse_counts
-            .zip(0..blocks.len())
-            .k_largest(scrub_count)
-            .for_each(|(_, index)| *blocks[index].lock_scan() = None);
+        // Each stable state prefers other blocks among those of one age.
+        let get_priority = |&index: &usize| {
+            let age = blocks[index].lock_scan().as_ref().map_or(SCRUB_DIVISOR, |scan| scan.age);
+            (age, mix_bits(mix_bits(self.checkpoint.id.0[0]) ^ index as u64))
+        };
+        let mut is_due = vec![false; blocks.len()];
+        (0..blocks.len())
+            .k_largest_by_key(scrub_count.min(blocks.len()), get_priority)
+            .for_each(|index| is_due[index] = true);
         let scan_block = |index: usize| {
             let (stored, mut cached) = (blocks[index], blocks[index].lock_scan());
-            if let Some(scan) = &mut *cached {
-                scan.reuse_count += 1;
+            if let Some(scan) = cached.as_mut().filter(|_| !is_due[index]) {
+                scan.age += 1;
                 return scan.clone();
             }
-            let mut open = OpenBlock::new(context, &open_blocks, index, Some(stored));
-            let (findings, checksums) = Auditor::with_pooled(context, &auditors, |auditor| {
-                auditor.audit_stored_block(context, &mut open, stored)
-            });
-            open_blocks.return_value(open);
-            let scan = Scan { findings, checksums, reuse_count: 0 };
+            let checksums =
+                Auditor::with_pooled(context, &auditors, |auditor| auditor.hash_stored_paths(context, stored));
+            let scan = if is_due[index] || !stored.has_audited_routes(context) {
+                let mut open =
+                    OpenBlock::new(context, &open_blocks, context.setup.order.get_classes(index), Some(stored));
+                let findings = audit_stored_routes(context, &mut open);
+                open_blocks.return_value(open);
+                Scan { findings, checksums, age: 0 }
+            } else {
+                Scan { findings: stored.findings.clone(), checksums, age: SCRUB_DIVISOR + 1 }
+            };
             *cached = scan.findings.iter().all(|findings| findings.violations.is_empty()).then(|| scan.clone());
             scan
         };
@@ -64,7 +101,11 @@ impl Shard {
 
 #[cfg(test)]
 mod tests {
+    use super::{MIN_SCRUB_COUNT, SCRUB_DIVISOR};
+    use crate::shard::sparse_masks::SparseMasks;
     use crate::{CheckpointId, InitialState, MissingSessions, Model, Shard, ShardPlan, ShardRun, ShardSetup};
+    use crate::{Violation, ViolationKind};
+    use itertools::Itertools;
     use metaroute_network::{Event, GeneratorOptions, Network, generate_network};
     use metaroute_testing::compile_policy;
     use std::sync::Arc;
@@ -82,33 +123,40 @@ mod tests {
         run.finish(previous)
     }
 
-    /// Returns the blocks that a new audit scans.
-    fn list_scanned_blocks(shard: &Shard) -> Vec<usize> {
+    /// Returns the blocks that a new audit scrubs.
+    fn list_scrubbed_blocks(shard: &Shard) -> Vec<usize> {
         assert_eq!(&shard.run_audit(), shard.closing_audit());
         let blocks = shard.checkpoint.blocks.iter().flatten().enumerate();
-        blocks
-            .filter(|(_, stored)| stored.lock_scan().as_ref().unwrap().reuse_count == 0)
-            .map(|(index, _)| index)
-            .collect()
+        blocks.filter(|(_, stored)| stored.lock_scan().as_ref().unwrap().age == 0).map(|(index, _)| index).collect()
     }
 
     #[test]
-    fn an_audit_scans_the_changed_blocks_and_the_others_in_turn() {
+    fn an_audit_scrubs_the_changed_blocks_and_the_others_in_turn() {
         let options = GeneratorOptions { destination_count: 20_000, ..GeneratorOptions::SMALL };
         let mut network = generate_network(options).unwrap().files.parse().unwrap();
         let first = converge_shard(&network, None);
         let block_count = first.checkpoint.blocks.len();
-        assert_eq!(list_scanned_blocks(&first).len(), block_count);
+        assert!(block_count > 2 * MIN_SCRUB_COUNT);
+        let scrub_in_turn = |shard| (0..SCRUB_DIVISOR).flat_map(|_| list_scrubbed_blocks(shard)).unique().count();
+        assert_eq!(scrub_in_turn(&first), block_count);
 
         network.apply(&Event::Withdraw { prefix: network.get_prefix(0), router: None }).unwrap();
         let second = converge_shard(&network, Some(&first));
-        let scanned_count = list_scanned_blocks(&second).len();
-        assert!(
-            (super::MIN_SCRUB_COUNT + 1..block_count / 2).contains(&scanned_count),
-            "{scanned_count} of {block_count}"
-        );
-        let scanned: std::collections::BTreeSet<_> =
-            (0..=super::SCRUB_DIVISOR).flat_map(|_| list_scanned_blocks(&second)).collect();
-        assert_eq!(scanned.len(), second.checkpoint.blocks.len());
+        let (scrubbed, (changed, _)) = (list_scrubbed_blocks(&second), second.context.setup.find_position(0).unwrap());
+        assert_eq!(scrubbed.len(), MIN_SCRUB_COUNT);
+        assert!(scrubbed.into_iter().chain(list_scrubbed_blocks(&second)).contains(&changed));
+        assert_eq!(scrub_in_turn(&second), second.checkpoint.blocks.len());
+    }
+
+    #[test]
+    fn an_audit_finds_a_route_that_differs_from_the_audited_one_in_a_block_that_is_not_due() {
+        let network =
+            Network::from_csv("name\na\nb\nc", "router,neighbor\na,b\na,c\nb,c", "prefix,router\n10.0.0.0/8,a");
+        let mut shard = converge_shard(&network.unwrap(), None);
+        let stored = Arc::get_mut(shard.checkpoint.blocks[0].as_mut().unwrap()).unwrap();
+        assert!(stored.selections == SparseMasks::from_dense(&[1, 0, 0, 0, 1, 0, 0, 1, 0]));
+        stored.selections = SparseMasks::from_dense(&[1, 0, 0, 0, 1, 0, 0, 0, 1]);
+        let violations = shard.scrub_blocks(0).totals.violations;
+        assert_eq!(violations, [Violation { kind: ViolationKind::NotBest, router: 2, destination: 0 }]);
     }
 }

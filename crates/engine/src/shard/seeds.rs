@@ -29,6 +29,8 @@ pub(super) struct Transition<'a> {
     difference: Option<Difference<'a>>,
     /// The receiver and the slot of each arc whose session has been lost.
     lost_arcs: Vec<(RouterId, u32)>,
+    /// The number of arcs to hosted routers whose session has returned.
+    pub(super) returned_arc_count: u64,
 }
 
 #[derive(Default)]
@@ -60,16 +62,20 @@ impl<'a> Transition<'a> {
             let translation = Translation::new(old.network(), network);
             difference = Some(Difference::new(old, model, &translation, &representatives).filter(is_repairable)?);
         }
+        let mut returned_arc_count = 0;
         if checkpoint.missing_sessions != context.missing_sessions {
-            for router in 0..network.router_count() as RouterId {
-                for (slot, &arc) in (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(router)) {
-                    let is_lost = context.missing_sessions.contains_arc(network, &border.owners, arc)
-                        && !checkpoint.missing_sessions.contains_arc(network, &border.owners, arc);
-                    lost_arcs.extend(is_lost.then_some((router, slot)));
+            for hop in &border.hops.routers {
+                for (slot, &arc) in (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(hop.router)) {
+                    let sessions = [&checkpoint.missing_sessions, &context.missing_sessions];
+                    match sessions.map(|missing| missing.contains_arc(network, &border.owners, arc)) {
+                        [false, true] => lost_arcs.push((hop.router, slot)),
+                        [true, false] => returned_arc_count += u64::from(hop.is_hosted),
+                        _ => {}
+                    }
                 }
             }
         }
-        Some(Self { context, difference, lost_arcs })
+        Some(Self { context, difference, lost_arcs, returned_arc_count })
     }
 
     /// Returns the seeds of block `index`. It is opened only if they depend on weights.
@@ -105,7 +111,7 @@ impl<'a> Transition<'a> {
         if changes.is_empty() {
             return seeds;
         }
-        let mut open = OpenBlock::new(context, pool, index, Some(stored));
+        let mut open = OpenBlock::new(context, pool, class_ids, Some(stored));
         let block = &mut open.block;
         for (change, lanes) in changes {
             if let Some(export) = find_export(change) {
@@ -145,29 +151,5 @@ impl Seeds {
             self.reselections.extend((better != 0).then_some((node, better)));
             self.candidates.extend((audited != 0).then_some((node, slot, audited)));
         }
-    }
-
-    /// Returns, for each router, the lanes in which its `stored` path contains a reweighted route.
-    pub(super) fn find_reweighted_paths(&self, stored: &StoredBlock) -> Vec<LaneMask> {
-        let hops = &stored.border.hops;
-        let (mut reweighted, mut pending) = (vec![0; hops.routers.len()], vec![0; hops.routers.len()]);
-        // In breadth-first order, the lanes that reach a router by different links mostly continue together.
-        let mut queue = std::collections::VecDeque::new();
-        for &(router, lanes) in &self.reweighted {
-            queue.extend((pending[router as usize] == 0).then_some(router));
-            pending[router as usize] |= lanes;
-        }
-        while let Some(router) = queue.pop_front() {
-            let lanes = std::mem::take(&mut pending[router as usize]) & !reweighted[router as usize];
-            reweighted[router as usize] |= lanes;
-            for (receiver, candidate) in hops.list_receivers(hops.get_hop(router)) {
-                let dependent = lanes & stored.selections.get_mask(candidate);
-                if dependent != 0 {
-                    queue.extend((pending[receiver.router as usize] == 0).then_some(receiver.router));
-                    pending[receiver.router as usize] |= dependent;
-                }
-            }
-        }
-        reweighted
     }
 }

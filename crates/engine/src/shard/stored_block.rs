@@ -8,8 +8,8 @@ use super::border::Border;
 use super::path::Hop;
 use super::scan::Scan;
 use super::sparse_masks::{SparseMasks, SparseMasksBuilder};
-use crate::block::{SlotLanes, SlotTable};
-use crate::simd::LaneMask;
+use crate::block::{NodeLanes, SlotLanes, SlotTable};
+use crate::simd::{LaneMask, iterate_lanes};
 use crate::table::{Findings, PROHIBITED_SLOT};
 use itertools::Itertools;
 use metaroute_network::RouterId;
@@ -38,17 +38,20 @@ pub(super) struct StoredLane<'a> {
 impl StoredBlock {
     /// Returns a block that has `sources` in its lanes. A lane without a source has no routes.
     pub(super) fn gather_lanes(border: &Arc<Border>, sources: &[Option<StoredLane>]) -> Arc<Self> {
-        let moves = list_moves(sources.iter().copied());
-        if let [(block, 0, lanes)] = moves[..]
-            && [block.findings.len(), lanes.count_ones() as usize] == [sources.len(); 2]
-        {
+        let is_identity = |block: &&Arc<Self>| {
+            let is_in_place = |(lane, source): (usize, &Option<StoredLane>)| {
+                source.is_some_and(|source| source.lane == lane && Arc::ptr_eq(source.block, block))
+            };
+            block.findings.len() == sources.len() && sources.iter().enumerate().all(is_in_place)
+        };
+        if let Some(block) = sources[0].map(|source| source.block).filter(is_identity) {
             return block.clone();
         }
+        let moves = list_moves(sources);
         let gather_masks = |length, get_masks: fn(&Self) -> &SparseMasks| {
             let mut builder = SparseMasksBuilder::new(length);
-            for &(block, distance, lanes) in &moves {
-                get_masks(block)
-                    .for_each_mask(|index, mask| builder.add_lanes(index, mask.rotate_left(distance) & lanes));
+            for (block, map) in &moves {
+                get_masks(block).for_each_mask(|index, mask| builder.add_lanes(index, map.move_lanes(mask)));
             }
             builder.take_masks()
         };
@@ -73,12 +76,32 @@ impl StoredBlock {
         });
     }
 
+    /// Returns, for each router, the lanes in which its path contains one of `routes`.
+    pub(super) fn find_dependent_routes(&self, routes: impl Iterator<Item = (RouterId, LaneMask)>) -> Vec<LaneMask> {
+        let hops = &self.border.hops;
+        // In breadth-first order, the lanes that reach a router by different links mostly continue together.
+        let (mut dependent, mut queue) = (vec![0; hops.routers.len()], NodeLanes::new(hops.routers.len()));
+        routes.for_each(|(router, lanes)| queue.insert(router, lanes));
+        while let Some((router, lanes)) = queue.pop() {
+            let lanes = lanes & !dependent[router as usize];
+            dependent[router as usize] |= lanes;
+            for (receiver, candidate) in hops.list_receivers(hops.get_hop(router)) {
+                let selected = lanes & self.selections.get_mask(candidate);
+                if selected != 0 {
+                    queue.insert(receiver.router, selected);
+                }
+            }
+        }
+        dependent
+    }
+
     /// Returns, for each lane, the number of `routers` whose slot differs from that in the lane's entry of `others`.
     pub(super) fn count_differences(&self, routers: &[RouterId], others: &[Option<StoredLane>]) -> Vec<u64> {
         let count_new_routes = |(other, findings): (&Option<_>, &Findings)| other.map_or(findings.routed_count, |_| 0);
         let mut counts = others.iter().zip(&self.findings).map(count_new_routes).collect_vec();
-        for (other, distance, lanes) in list_moves(others.iter().copied()) {
-            if distance == 0 && std::ptr::eq(self, &**other) {
+        for (other, map) in list_moves(others) {
+            let lanes = map.move_lanes(LaneMask::MAX);
+            if std::ptr::eq(self, &**other) && iterate_lanes(lanes).all(|lane| map.move_lanes(1 << lane) == 1 << lane) {
                 continue;
             }
             for &router in routers {
@@ -86,32 +109,45 @@ impl StoredBlock {
                     (self.border.hops.get_hop(router).list_candidates(), 0, 0);
                 self.selections.for_each_in_range(candidates.clone(), |_, mask| routed |= mask);
                 other.selections.for_each_in_range(candidates, |candidate, mask| {
-                    routed |= mask.rotate_left(distance);
-                    unchanged |= mask.rotate_left(distance) & self.selections.get_mask(candidate);
+                    routed |= map.move_lanes(mask);
+                    unchanged |= map.move_lanes(mask) & self.selections.get_mask(candidate);
                 });
-                crate::simd::iterate_lanes(lanes & routed & !unchanged).for_each(|lane| counts[lane] += 1);
+                iterate_lanes(lanes & routed & !unchanged).for_each(|lane| counts[lane] += 1);
             }
         }
         counts
     }
 }
 
-/// Groups `sources` by their block and by the rotation that takes each to the lane of its index. Returns those lanes too.
-fn list_moves<'a>(sources: impl Iterator<Item = Option<StoredLane<'a>>>) -> Vec<(&'a Arc<StoredBlock>, u32, LaneMask)> {
-    let mut moves = Vec::<(_, _, LaneMask)>::new();
-    for (target, StoredLane { block, lane }) in
-        sources.enumerate().filter_map(|(target, source)| Some((target, source?)))
-    {
-        let distance = target.wrapping_sub(lane) as u32 % LaneMask::BITS;
-        match moves
-            .iter_mut()
-            .find(|&&mut (other, other_distance, _)| Arc::ptr_eq(block, other) && distance == other_distance)
-        {
-            Some((_, _, lanes)) => *lanes |= 1 << target,
-            None => moves.push((block, distance, 1 << target)),
+/// For each byte of a mask and each of its values, the lanes that those lanes move to.
+struct LaneMap([[LaneMask; 256]; size_of::<LaneMask>()]);
+
+impl LaneMap {
+    /// Each of `moves` is a source lane and a target lane.
+    fn new(moves: impl Iterator<Item = [usize; 2]>) -> Self {
+        let mut tables = [[0; 256]; _];
+        moves.for_each(|[source, target]| tables[source / 8][1 << (source % 8)] |= 1 << target);
+        for table in &mut tables {
+            (1..256usize).for_each(|byte| table[byte] = table[byte & (byte - 1)] | table[1 << byte.trailing_zeros()]);
         }
+        Self(tables)
     }
-    moves
+
+    #[inline]
+    fn move_lanes(&self, lanes: LaneMask) -> LaneMask {
+        self.0.iter().zip(lanes.to_le_bytes()).fold(0, |moved, (table, byte)| moved | table[usize::from(byte)])
+    }
+}
+
+/// Lists the blocks of `sources`, each with the map that takes a source to the lane of its index.
+fn list_moves<'a>(sources: &[Option<StoredLane<'a>>]) -> Vec<(&'a Arc<StoredBlock>, LaneMap)> {
+    let create_map = |block| {
+        let find_move = |(target, source): (usize, &Option<StoredLane>)| {
+            source.filter(|source| Arc::ptr_eq(source.block, block)).map(|source| [source.lane, target])
+        };
+        (block, LaneMap::new(sources.iter().enumerate().filter_map(find_move)))
+    };
+    sources.iter().flatten().map(|source| source.block).unique_by(|block| Arc::as_ptr(block)).map(create_map).collect()
 }
 
 impl<'a> StoredLane<'a> {

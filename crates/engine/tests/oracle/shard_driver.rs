@@ -5,8 +5,8 @@ use std::{ops::Range, sync::Arc};
 
 use itertools::{Itertools, iproduct};
 use metaroute_engine::{
-    Checkpoint, CheckpointId, InitialState, MissingSessions, Model, Shard, ShardAudit, ShardPlan, ShardRun, ShardSetup,
-    Totals, WorkerIndex, Workload,
+    Checkpoint, CheckpointId, InitialState, MissingSessions, Model, RepairCosts, Shard, ShardAudit, ShardPlan,
+    ShardRun, ShardSetup, Totals, WorkerIndex, Workload,
 };
 use metaroute_testing::{Oracle, TestRng};
 use rand::Rng;
@@ -30,6 +30,10 @@ pub(crate) struct ShardDriver {
     /// The groups and the bytes of messages in the last run.
     pub(crate) group_count: usize,
     pub(crate) byte_count: usize,
+    /// The classes that the last run has started from empty tables.
+    pub(crate) restart_count: usize,
+    /// The costs of a repair are multiplied by a random one of these. With 0 no class restarts.
+    pub(crate) cost_factors: Vec<usize>,
     /// Whether a run skips random phases.
     pub(crate) skips_phases: bool,
     run_count: u64,
@@ -45,6 +49,8 @@ impl ShardDriver {
             cuts: HashSet::new(),
             group_count: 0,
             byte_count: 0,
+            restart_count: 0,
+            cost_factors: vec![1],
             skips_phases: false,
             run_count: 0,
         }
@@ -67,7 +73,7 @@ impl ShardDriver {
         })
     }
 
-    fn get_shard(&self, worker: WorkerIndex) -> Option<&Shard> {
+    pub(crate) fn get_shard(&self, worker: WorkerIndex) -> Option<&Shard> {
         self.shards[worker as usize].as_ref()?.stable.as_ref()
     }
 
@@ -94,7 +100,7 @@ impl ShardDriver {
         )
     }
 
-    fn start_runs(&mut self, members: &[WorkerIndex]) -> Vec<ShardRun> {
+    fn start_runs(&mut self, rng: &mut TestRng, members: &[WorkerIndex]) -> Vec<ShardRun> {
         self.run_count += 1;
         let id = CheckpointId([self.run_count; 3]);
         let missing_sessions =
@@ -110,8 +116,16 @@ impl ShardDriver {
             Ok(Some(Some(_))) => InitialState::CommonCheckpoint,
             _ => InitialState::MixedCheckpoints,
         };
-        let (plans, bases): (Vec<_>, Vec<_>) =
+        let (mut plans, bases): (Vec<_>, Vec<_>) =
             members.iter().map(|&worker| self.plan_run(worker, &missing_sessions)).unzip();
+        let (mut costs, &cost_factor) = (RepairCosts::default(), self.cost_factors.iter().choose(rng).unwrap());
+        plans
+            .iter()
+            .flat_map(|plan| std::iter::repeat_n(plan.estimate_costs(), cost_factor))
+            .for_each(|other| costs.merge(other));
+        let strategy = costs.choose_strategy();
+        self.restart_count += strategy.restart_count();
+        plans.iter_mut().for_each(|plan| plan.set_strategy(strategy.clone()));
         let merge_workload = |mut workload: Workload, plan: &ShardPlan| {
             workload.merge(&plan.find_workload()?);
             Some(workload)
@@ -132,7 +146,7 @@ impl ShardDriver {
         members: &[WorkerIndex],
         closing_probability: f64,
     ) -> BTreeMap<WorkerIndex, ShardRun> {
-        let runs: BTreeMap<_, _> = members.iter().copied().zip(self.start_runs(members)).collect();
+        let runs: BTreeMap<_, _> = members.iter().copied().zip(self.start_runs(rng, members)).collect();
         self.group_count = runs[&members[0]].group_count();
         // The second half reuses the memory of the blocks that the first has closed.
         for groups in [0..self.group_count / 2, self.group_count / 2..self.group_count] {
@@ -175,7 +189,7 @@ impl ShardDriver {
     }
 
     fn run_components(&mut self, rng: &mut TestRng, closing_probability: f64) -> Vec<(WorkerIndex, ShardRun)> {
-        self.byte_count = 0;
+        (self.byte_count, self.restart_count) = (0, 0);
         let components =
             (0..self.shards.len() as WorkerIndex).map(|worker| self.list_component(worker)).unique().collect_vec();
         components.iter().flat_map(|members| self.run_component(rng, members, closing_probability)).collect()
@@ -195,7 +209,9 @@ impl ShardDriver {
             let state = self.shards[worker as usize].as_mut().unwrap();
             let shard = run.finish(state.stable.as_ref());
             closing_audit.merge(shard.closing_audit());
-            new_audit.merge(&shard.run_audit());
+            let verification = shard.scrub_blocks(0);
+            assert_eq!(verification, shard.scrub_blocks(usize::MAX));
+            new_audit.merge(&verification);
             (state.stable, state.checkpoints) = (Some(shard), Vec::new());
         }
         assert_eq!(closing_audit, new_audit);

@@ -24,7 +24,7 @@ fn create_driver(case: &mut RandomCase) -> ShardDriver {
         generate_placement(case, worker_count),
         worker_count,
     );
-    driver.skips_phases = case.rng.random();
+    (driver.skips_phases, driver.cost_factors) = (case.rng.random(), vec![0, 1, 8]);
     driver
 }
 
@@ -102,6 +102,7 @@ fn converge_regions(rng: &mut TestRng) -> (ShardDriver, usize) {
 fn the_loss_and_the_return_of_a_shard_cost_a_fraction_of_a_run_from_empty_tables() {
     let rng = &mut create_rng(0);
     let (mut driver, full_byte_count) = converge_regions(rng);
+    driver.cost_factors = vec![0];
     driver.cuts.extend((0..11).map(|peer| [11, peer]));
     driver.assert_convergence(rng);
     assert!(driver.byte_count < full_byte_count / 3, "{} of {full_byte_count} bytes", driver.byte_count);
@@ -109,6 +110,45 @@ fn the_loss_and_the_return_of_a_shard_cost_a_fraction_of_a_run_from_empty_tables
     driver.shards[11] = None;
     driver.assert_convergence(rng);
     assert!(driver.byte_count < full_byte_count / 3, "{} of {full_byte_count} bytes", driver.byte_count);
+}
+
+#[test]
+fn a_restarted_shard_changes_no_route_of_the_others() {
+    let rng = &mut create_rng(0);
+    let (mut driver, full_byte_count) = converge_regions(rng);
+    driver.shards[11] = None;
+    driver.assert_convergence(rng);
+    assert!(driver.byte_count < full_byte_count / 4, "{} of {full_byte_count} bytes", driver.byte_count);
+    let count_changes = |worker| driver.get_shard(worker).unwrap().closing_audit().totals.route_change_count;
+    assert_eq!(((0..11).map(count_changes).sum::<u64>(), driver.restart_count), (0, 0));
+}
+
+/// Each small shard hosts a few origins, so only some lanes of each block restart.
+#[test]
+fn blocks_with_restarted_and_repaired_lanes_match_the_oracle() {
+    let network = generate_network(GeneratorOptions { destination_count: 1_000, ..GeneratorOptions::SMALL });
+    let (network, rng) = (network.unwrap().files.parse().unwrap(), &mut create_rng(0));
+    let get_owner = |router| {
+        if network.get_incoming_arcs(router).len() < 5 && router % 16 < 3 { router % 16 } else { 3 + router % 2 }
+    };
+    let owners = (0..network.router_count() as u32).map(get_owner).collect();
+    let mut driver = ShardDriver::new(create_model(&Arc::new(compile_policy(RASMARK)), &network), owners, 5);
+    let class_count = driver.converge_shards(rng).class_count as usize;
+    for lost in 0..3 {
+        driver.cuts.extend([[lost, 3]]);
+        driver.abandon_run(rng, 0.0);
+        assert!(
+            (1..class_count / 2).contains(&driver.restart_count),
+            "{} of {class_count} classes",
+            driver.restart_count
+        );
+        match lost {
+            1 => driver.abandon_run(rng, 0.5),
+            2 => driver.shards[0] = None,
+            _ => {}
+        }
+        driver.assert_convergence(rng);
+    }
 }
 
 /// Paths leave and reenter each shard, and most routers on them have no weights while a block is repaired.
@@ -119,7 +159,8 @@ fn interleaved_shards_pass_their_audits_after_the_loss_of_each() {
     let owners = (0..network.router_count()).map(|_| [0, 0, 0, 0, 0, 1, 1, 1, 2, 3][rng.random_range(0..10)]).collect();
     let mut driver = ShardDriver::new(create_model(&Arc::new(compile_policy(RASMARK)), &network), owners, 4);
     let digest = driver.converge_shards(rng).digest;
-    for lost in [2, 3] {
+    for (lost, cost_factor) in [(2, 0), (3, 0), (3, 1)] {
+        driver.cost_factors = vec![cost_factor];
         driver.cuts.extend((0..4).map(|peer| [lost, peer]));
         assert_eq!(driver.converge_shards(rng).violation_count, 0);
         assert!(driver.group_count > 1);

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metaroute_engine::{
-    BlockBases, Checkpoint, InitialState, MissingSessions, Shard, ShardPlan, ShardRun, ShardSetup, Totals, UpdateError,
+    BlockBases, Checkpoint, InitialState, MissingSessions, RepairStrategy, Shard, ShardPlan, ShardRun, ShardSetup,
+    Totals, UpdateError, Workload,
 };
 use metaroute_network::Network;
 use metaroute_protocol::{BlobId, Placement, WorkerId};
@@ -17,6 +18,7 @@ use metaroute_protocol::{BlobId, Placement, WorkerId};
 use super::groups::Groups;
 use super::message::{Base, Body, Start};
 use super::peer_sessions::PeerSessions;
+use super::strategy::StrategyAgreement;
 use super::view::View;
 
 /// The result of a convergence. It never changes, so reads can use it while the next one runs.
@@ -60,6 +62,8 @@ enum Stage {
     /// Waits for the decision.
     Proposed,
     Starting(Start),
+    /// Waits for the strategy. A worker with no routers has no plan.
+    Estimating(Option<ShardPlan>, Scope),
     /// Waits for the bases of the peers.
     Synchronizing {
         plan: ShardPlan,
@@ -72,6 +76,12 @@ enum Stage {
     Comparing(Option<Shard>),
     /// Waits for the next view.
     Ended,
+}
+
+/// The blocks that a view converges.
+enum Scope {
+    Workload(Workload),
+    AllBlocks(InitialState),
 }
 
 #[expect(clippy::large_enum_variant, reason = "it is a return value and is never stored")]
@@ -90,6 +100,7 @@ pub(super) struct ViewConvergence {
     proposals: Vec<Start>,
     decision: Option<Start>,
     peer_bases: BTreeMap<WorkerId, BlockBases>,
+    agreement: StrategyAgreement,
     groups: Groups,
     checksums: BTreeMap<WorkerId, u64>,
 }
@@ -97,7 +108,14 @@ pub(super) struct ViewConvergence {
 impl ViewConvergence {
     /// Returns true from the decision until the stable state.
     pub(super) fn is_running(&self) -> bool {
-        matches!(self.stage, Stage::Synchronizing { .. } | Stage::Relaying | Stage::Running(_) | Stage::Comparing(_))
+        matches!(
+            self.stage,
+            Stage::Estimating(..)
+                | Stage::Synchronizing { .. }
+                | Stage::Relaying
+                | Stage::Running(_)
+                | Stage::Comparing(_)
+        )
     }
 
     /// Returns to the first stage, for another view. Returns the blocks that have been closed.
@@ -118,6 +136,8 @@ impl ViewConvergence {
             }
             Body::Decision(decision) => self.decision = Some(decision),
             Body::Bases(bases) => _ = self.peer_bases.insert(peer, bases),
+            Body::Costs(costs) => self.agreement.add_costs(costs),
+            Body::Strategy(strategy) => self.agreement.strategy = Some(strategy),
             Body::Groups(batch) => {
                 batch.into_iter().for_each(|(index, message)| self.groups.handle_message(peer, index, message))
             }
@@ -137,7 +157,12 @@ impl ViewConvergence {
         self.planned.as_ref().map(|(_, base)| base.clone())
     }
 
-    fn start_run(&mut self, decision: Start, inputs: &Inputs, (view, sessions): (&View, &mut PeerSessions)) -> Stage {
+    fn plan_run(
+        &mut self,
+        decision: Start,
+        inputs: &Inputs,
+        (view, sessions): (&View, &mut PeerSessions),
+    ) -> (Option<ShardPlan>, Scope) {
         let (Start { missing_sessions, base, has_routes, .. }, planned) = (decision, self.planned.take());
         // If a session has returned, some members may go back to their routes from before its loss.
         let initial_state = match &base {
@@ -146,8 +171,7 @@ impl ViewConvergence {
             _ => InitialState::EmptyTables,
         };
         if let Some(base) = base.filter(|base| base.missing_sessions == missing_sessions) {
-            let create_run = |(plan, _)| ShardRun::with_workload(view.header.to_checkpoint_id(), plan, &base.workload);
-            return planned.map_or(Stage::Relaying, |planned| Stage::Running(Box::new(create_run(planned))));
+            return (planned.map(|(plan, _)| plan), Scope::Workload(base.workload));
         }
         let restored = inputs.checkpoint_before_outage.filter(|old| *old.missing_sessions() == missing_sessions);
         let checkpoints =
@@ -157,7 +181,19 @@ impl ViewConvergence {
             .map(|setup| ShardPlan::new(setup.clone(), missing_sessions, checkpoints.filter(|_| has_routes)));
         let bases = plan.as_ref().map(ShardPlan::list_bases).unwrap_or_default();
         view.peers.iter().for_each(|&peer| sessions.send_message(peer, view.header, Body::Bases(bases.clone())));
-        plan.map_or(Stage::Relaying, |plan| Stage::Synchronizing { plan, initial_state })
+        (plan, Scope::AllBlocks(initial_state))
+    }
+
+    fn start_run(&mut self, (plan, scope): (Option<ShardPlan>, Scope), strategy: RepairStrategy, view: &View) -> Stage {
+        self.groups.first_phase = strategy.first_phase();
+        let Some(mut plan) = plan else { return Stage::Relaying };
+        plan.set_strategy(strategy);
+        match scope {
+            Scope::Workload(workload) => {
+                Stage::Running(Box::new(ShardRun::with_workload(view.header.to_checkpoint_id(), plan, &workload)))
+            }
+            Scope::AllBlocks(initial_state) => Stage::Synchronizing { plan, initial_state },
+        }
     }
 
     pub(super) fn run_step(
@@ -191,7 +227,14 @@ impl ViewConvergence {
                 }
                 Stage::Starting(decision)
             }
-            Stage::Starting(decision) => self.start_run(decision, inputs, (view, sessions)),
+            Stage::Starting(decision) => {
+                let (plan, scope) = self.plan_run(decision, inputs, (view, sessions));
+                self.agreement.add_costs(plan.as_ref().map(ShardPlan::estimate_costs).unwrap_or_default());
+                Stage::Estimating(plan, scope)
+            }
+            Stage::Estimating(plan, scope) if let Some(strategy) = self.agreement.poll_strategy(view, sessions) => {
+                self.start_run((plan, scope), strategy, view)
+            }
             Stage::Synchronizing { plan, initial_state } if self.peer_bases.len() == view.peers.len() => {
                 let peer_bases = std::mem::take(&mut self.peer_bases);
                 Stage::Running(Box::new(ShardRun::new(view.header.to_checkpoint_id(), plan, peer_bases, initial_state)))

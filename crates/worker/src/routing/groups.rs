@@ -53,6 +53,8 @@ struct TreePosition<'a> {
 pub(super) struct Groups {
     /// The children whose subtrees host routers.
     pub(super) children: Vec<WorkerId>,
+    /// The phase in which each group starts.
+    pub(super) first_phase: usize,
     groups: BTreeMap<usize, Group>,
     opened_count: usize,
     closed_count: usize,
@@ -108,7 +110,9 @@ impl Groups {
             None => self.groups.keys().last().map_or(0, |index| index + 1),
         };
         while self.opened_count < open_count {
-            self.groups.entry(self.opened_count).or_default().start_phase(position);
+            let group = self.groups.entry(self.opened_count).or_default();
+            (group.phase, group.announced_phase) = (self.first_phase, self.first_phase);
+            group.start_phase(position);
             self.opened_count += 1;
         }
         let is_ready = |(_, group): &(_, &mut Group)| group.is_ready(position);

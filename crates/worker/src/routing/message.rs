@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use metaroute_engine::{BlockBases, CheckpointId, MissingSessions, Workload};
+use metaroute_engine::{BlockBases, CheckpointId, MissingSessions, RepairCosts, RepairStrategy, Workload};
 use metaroute_protocol::{BlobId, ComponentReport, Query, ViewId, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,10 @@ pub(super) enum Body {
     Decision(Start),
     /// To each peer, unless the decision has a base: what each block of the sender continues from.
     Bases(BlockBases),
+    /// To the parent, after the decision: what the sender's subtree expects the repair to cost.
+    Costs(RepairCosts),
+    /// To the children: which classes start from empty tables instead, and which phases run.
+    Strategy(RepairStrategy),
     /// The messages of one turn, each with the index of its group.
     Groups(Vec<(usize, GroupMessage)>),
     /// The last message of a convergence: the checksum of the routes that the sender has selected and advertised.

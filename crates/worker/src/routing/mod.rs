@@ -8,6 +8,7 @@ mod groups;
 mod message;
 mod peer_sessions;
 mod reads;
+mod strategy;
 mod table;
 mod view;
 

@@ -1,0 +1,106 @@
+//! Chooses the classes that start from empty tables instead of being repaired.
+//!
+//! A router costs the same for one lane as for all. So a class that has lost its routes at many routers, where the others
+//! of its block have not, costs less if it *restarts* in a full block of such classes. See `journal/shard-repair.md`.
+
+use super::context::Context;
+use super::plan::BlockBase;
+use crate::simd::{LANE_COUNT, LaneMask, iterate_lanes};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The cost of one class in a full block that starts from empty tables, on all shards together.
+const RESTART_COST: u32 = 4096;
+/// A repair costs this many times as much as a run from empty tables, at the routers that it changes.
+const REPAIR_FACTOR: u64 = 6;
+/// The routes that a returned arc improves are not known in advance. They are assumed to be at routers with this many arcs.
+const ARCS_PER_RETURNED_ARC: u64 = 32;
+/// Below this cost, the phases take more time in round trips than they save.
+const MIN_PHASED_COST: u64 = 2 * LANE_COUNT as u64 * RESTART_COST as u64;
+
+/// What some shards expect the repair of each class to cost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairCosts {
+    /// By block and lane. A block without costs is omitted.
+    pub(super) lane_costs: BTreeMap<usize, Vec<u16>>,
+    /// Whether some block of some shard has routes to repair.
+    pub(super) has_routes: bool,
+}
+
+/// How the connected shards converge. It must be equal on all of them. By default they repair every class, in all phases.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairStrategy {
+    /// By block.
+    restarted_lanes: BTreeMap<usize, LaneMask>,
+    is_small: bool,
+}
+
+impl RepairCosts {
+    /// Adds the costs of other shards.
+    pub fn merge(&mut self, other: Self) {
+        self.has_routes |= other.has_routes;
+        for (block, costs) in other.lane_costs {
+            let sums = self.lane_costs.entry(block).or_insert_with(|| vec![0; costs.len()]);
+            sums.iter_mut().zip(costs).for_each(|(sum, cost)| *sum = sum.saturating_add(cost));
+        }
+    }
+
+    /// Returns the cheapest strategy, if these are the costs of all connected shards.
+    pub fn choose_strategy(&self) -> RepairStrategy {
+        let choices = self.lane_costs.iter().map(|(&block, costs)| (block, choose_restarted_lanes(costs)));
+        let is_small = self.lane_costs.values().flatten().map(|&cost| u64::from(cost)).sum::<u64>() < MIN_PHASED_COST;
+        RepairStrategy {
+            restarted_lanes: choices.filter(|&(_, lanes)| lanes != 0 && self.has_routes && !is_small).collect(),
+            is_small,
+        }
+    }
+}
+
+impl RepairStrategy {
+    /// The phase in which each group starts.
+    pub fn first_phase(&self) -> usize {
+        if self.is_small { super::ShardRun::PHASE_COUNT - 1 } else { 0 }
+    }
+
+    /// The number of classes that start from empty tables.
+    pub fn restart_count(&self) -> usize {
+        self.restarted_lanes.values().map(|lanes| lanes.count_ones() as usize).sum()
+    }
+
+    pub(super) fn get_restarted_lanes(&self, block: usize) -> LaneMask {
+        self.restarted_lanes.get(&block).copied().unwrap_or(0)
+    }
+}
+
+/// Repairs the cheapest lanes. They then also bear the shares that the others had in the routers that they have in common.
+fn choose_restarted_lanes(costs: &[u16]) -> LaneMask {
+    let lanes = (0..costs.len()).sorted_by_key(|&lane| costs[lane]).collect_vec();
+    let compute_total = |&repaired_count: &usize| {
+        let repaired = lanes[..repaired_count].iter().map(|&lane| u32::from(costs[lane]));
+        let shared_cost = repaired.clone().nth(repaired_count / 2).unwrap_or(0);
+        repaired.sum::<u32>() + (lanes.len() - repaired_count) as u32 * (RESTART_COST + shared_cost)
+    };
+    lanes[(0..=lanes.len()).min_by_key(compute_total).unwrap_or(0)..].iter().map(|lane| 1 << lane).sum()
+}
+
+/// Returns the cost of each lane at the hosted routers, unless all are 0. The lanes that change at a router share its cost.
+pub(super) fn estimate_lane_costs(context: &Context, block: usize, base: Option<&BlockBase>) -> Option<Vec<u16>> {
+    let (graph, network) = (&context.graph, context.model().network());
+    let common_share =
+        base.map_or(graph.outgoing.edges.len() as u64, |base| base.returned_arc_count * ARCS_PER_RETURNED_ARC);
+    // In arcs, times the number of lanes.
+    let mut shares = vec![common_share; context.setup.order.get_classes(block).len()];
+    if let Some(BlockBase { routes, seeds, .. }) = base.filter(|base| !base.seeds.is_empty()) {
+        let improved = seeds.reselections.iter().map(|&(node, lanes)| (graph.routers[node as usize], lanes));
+        let changed = routes.find_dependent_routes(seeds.reweighted.iter().copied().chain(improved));
+        for &router in graph.format.routers.iter().filter(|&&router| changed[router as usize] != 0) {
+            let (lanes, arc_count) = (changed[router as usize], network.get_incoming_arcs(router).len());
+            let share = (arc_count * LANE_COUNT) as u64 / u64::from(lanes.count_ones());
+            iterate_lanes(lanes).for_each(|lane| shares[lane] += share);
+        }
+    }
+    let to_cost = |share| share * REPAIR_FACTOR * u64::from(RESTART_COST) / network.arc_count().max(1) as u64;
+    let costs = shares.into_iter().map(|share: u64| to_cost(share).try_into().unwrap_or(u16::MAX)).collect_vec();
+    costs.iter().any(|&cost| cost != 0).then_some(costs)
+}
