@@ -85,3 +85,7 @@ never empty, so an empty string can mark the new encoding, and old entries are r
 - Wrong guess: that a copied directory can safely fall back to the pulled version. Reverting an edit in the copy was
   reported as deployed and changed nothing. Both possible bases are now merged, and different results are refused.
 - 30 million empty lines made the merge allocate 2.4 GB. Lines, items and hashed elements now have limits.
+- Wrong guess: that an order which both sides accept makes two branches independent. A branch inserted above a colleague's new
+  `prohibit` took all its routes. The test for insertions at one position now applies to edited branches at any distance.
+- A rule that one side deleted returned when the other had moved its condition into a `let`. Following definitions would cover only
+  that rewriting. Counting the rule's names and literals in the changed files covers any, and can only add a conflict.

@@ -8,7 +8,7 @@ use crate::source_diff::{
 use crate::text_differences::list_changed_regions;
 use foldhash::HashMap;
 use itertools::Itertools;
-use metaroute_network::{Network, hash_text};
+use metaroute_network::{DEMANDS_FILE, Network, hash_text};
 use metaroute_policy::Sources;
 use regex::Regex;
 use serde::{Deserialize, Serialize};
@@ -128,6 +128,13 @@ impl Comparison {
                     let elements = cells.chain([String::new()]).map(|cell| format!("{} {} {cell}", new.file, row.key));
                     comparison.add_elements(elements, sign, format!("{}: {row}", new.file));
                 }
+            }
+        }
+        // A traffic matrix is one element, as in a merge.
+        if old.list_demands().ne(new.list_demands()) {
+            for (network, sign) in [old, new].into_iter().zip(SIGNS) {
+                let description = format!("{DEMANDS_FILE}: a matrix of {} demands", network.list_demands().count());
+                comparison.add_elements(network.format_demands(), sign, description);
             }
         }
         comparison.finish_hunk();

@@ -4,7 +4,7 @@ use crate::conflict::{MAX_CONFLICT_COUNT, MAX_EXCERPT_BYTES, merge_value};
 use crate::inventory_check::check_inventories;
 use crate::source_diff::abbreviate_text;
 use crate::{Conflict, Excerpt, Merge};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_network::{DEMANDS_FILE, InventoryRow, Network, NetworkError, NetworkFiles, Table};
 use std::borrow::Cow;
@@ -73,11 +73,18 @@ fn merge_table<'a>(tables: [&Table<'a>; 3], conflicts: &mut Vec<Conflict>) -> Ta
     let is_kept = |column: &&str| merge_value(tables.map(|table| table.columns.contains(column))) == Some(true);
     let columns = deployed.columns.iter().chain(&local.columns).copied().unique().filter(is_kept).collect();
     let mut merged = Table { columns, rows: Vec::new(), ..*deployed };
-    for sides in align_rows(tables) {
+    let groups = align_rows(tables);
+    // A new row that shares a router or a prefix with one that both sides removed may be an edit of that one.
+    let removed_rows = groups.iter().filter(|[_, local, deployed]| local.is_empty() && deployed.is_empty());
+    let removed_names = HashSet::from_iter(removed_rows.flat_map(|[base, ..]| base[0].key.split(' ')));
+    for sides in groups {
+        let is_replacement = sides[0].is_empty()
+            && sides[1].is_empty() != sides[2].is_empty()
+            && sides.iter().flatten().flat_map(|row| row.key.split(' ')).any(|name| removed_names.contains(name));
         let has_columns = |rows: &Vec<InventoryRow>| {
             rows.iter().flat_map(|row| &row.cells).all(|(column, _)| merged.has_column(column))
         };
-        let rows = merge_rows(&sides).filter(has_columns);
+        let rows = merge_rows(&sides).filter(|rows| has_columns(rows) && !is_replacement);
         if rows.is_none() && conflicts.len() < MAX_CONFLICT_COUNT {
             let [_, local, deployed] = sides.each_ref().map(|rows| {
                 let text = abbreviate_text(&rows.iter().join("; "), MAX_EXCERPT_BYTES);

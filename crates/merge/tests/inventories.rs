@@ -40,6 +40,7 @@ fn rows_and_cells_merge_unless_both_sides_change_one() {
     let expected = "  yours:  links.csv: removed\n  theirs: links.csv: a b cost=1 delay=2";
     assert_eq!(merge_links(["a,b,1,1", "", "a,b,2,1"]).unwrap_err(), expected);
     assert!(merge_links(["a,b,1,1", "a,b,2,1", "a,b,3,1"]).is_err());
+    assert!(merge_links(["a,b,1,1", "", "a,c,1,1"]).is_err(), "one side moves the link that the other removes");
     assert!(merge_links(["", "a,b,1,1", "b,a,2,2"]).is_err());
     assert!(merge_links(["a,b,1,1\na,b,2,1", "a,b,2,1", "a,b,1,9\na,b,2,1"]).is_err());
 }
@@ -74,6 +75,10 @@ fn demands_merge_as_a_whole_file() {
         assert_eq!(InventoryDiff::compute(&edited_link, &merge.result.network.unwrap()).to_string(), expected);
         let conflicts = merge_inventories(&base, &create_network(1, Some(3)), &create_network(1, mbps)).conflicts;
         assert_eq!(conflicts[0].file, "demands.csv");
+        let earlier = Comparison::from_inventories(&base, &create_network(1, mbps)).to_change_set();
+        let reversals =
+            Comparison::from_inventories(&create_network(1, mbps), &edited_link).take_reversals(&earlier, true);
+        assert_eq!(reversals.last().unwrap(), "restores demands.csv: a matrix of 1 demands");
     }
 }
 

@@ -53,6 +53,7 @@ fn edits_whose_order_is_irrelevant_merge() {
             ["if n.a == 1 then add 2 else ", "", "if n.a == 3 then add 4 else "],
             "if n.a == 3 then add 4 else ",
         ),
+        ("let f(@\n", ["a, b) = a", "a, b) = b", "a, b) = a\nlet c = f(1, 2)"], "a, b) = b\nlet c = f(1, 2)"),
         ("let a = 1@", ["", "\nlet b = 2 # b", "\nlet c = 3"], "\nlet b = 2 # b\nlet c = 3"),
         (
             "let h = d() {@}",
@@ -95,6 +96,20 @@ fn contradictory_edits_and_ordered_insertions_conflict() {
             ["\"a\" and prefix in [::/1]", "\"b\" and prefix in [::/1]", "\"a\" and prefix in [::/1, ::/2]"],
         ),
         ("let a = do { @ }", ["a, b, c", "b, c, a", "b, c"]),
+        // One side rewrites the rule that the other removes.
+        ("policy p = filter(h) { @", ["deny n.a == peer }", "}", "deny x } let x = n.a == peer"]),
+        // One side's branch takes the routes of the other's.
+        (
+            "let a = if n.a in [1@] then 4 else 5",
+            ["] then 3 else if n.a in [2", ", 9] then 3 else if n.a in [2", "] then 3 else if n.a in [2, 9"],
+        ),
+        (
+            "let a = @ keep",
+            ["if b then 1 else", "if c then 2 else if b then 1 else", "if b then 1 else if d then 3 else"],
+        ),
+        ("let a = @ keep", ["if b then 1 else", "if c then 2 else if b then 1 else", "if b then 3 else"]),
+        // One side calls a definition whose parameters the other reorders.
+        ("let f(@\n", ["a, b) = a", "b, a) = a", "a, b) = a\nlet c = f(1, 2)"]),
     ] {
         assert!(merge_template(template, parts).is_err(), "{parts:?}");
     }

@@ -19,6 +19,10 @@ const KEYWORDS: [&str; 12] =
 /// The local and the deployed element of a conflict. A side that removed it has none.
 type Pair<'s, 'a> = [Option<&'s Element<'a>>; 2];
 
+pub(super) fn is_keyword(text: &str) -> bool {
+    KEYWORDS.into_iter().chain(Verb::ALL.map(Verb::as_str)).any(|keyword| keyword.eq_ignore_ascii_case(text))
+}
+
 fn arrange_pair<'s, 'a>(side: usize, own: Option<&'s Element<'a>>, other: Option<&'s Element<'a>>) -> Pair<'s, 'a> {
     if side == LOCAL { [own, other] } else { [other, own] }
 }
@@ -116,14 +120,14 @@ impl Merger<'_> {
 
     /// Whether two items share a literal, or share a name and can match the same route.
     fn is_related(&self, kind: ListKind, items: [(usize, &Element); 2]) -> bool {
-        let is_name = |text: &&str| {
-            !KEYWORDS.into_iter().chain(Verb::ALL.map(Verb::as_str)).any(|keyword| keyword.eq_ignore_ascii_case(text))
-        };
         let has_common_token = |kinds: &[TokenKind]| {
             let [left, right] = items.map(|(side, item)| {
                 let indexes = item.tokens.clone().filter(|&index| kinds.contains(&self.trees[side].tokens[index].kind));
                 HashSet::from_iter(
-                    indexes.map(|index| self.trees[side].get_token(index)).filter(is_name).map(str::to_lowercase),
+                    indexes
+                        .map(|index| self.trees[side].get_token(index))
+                        .filter(|text| !is_keyword(text))
+                        .map(str::to_lowercase),
                 )
             });
             !left.is_disjoint(&right)
@@ -170,14 +174,57 @@ impl Merger<'_> {
         for run in merged.split(|&id| alignment.count_versions(id) > 1) {
             let [local, deployed] =
                 [LOCAL, DEPLOYED].map(|side| run.iter().filter_map(|&id| get_item(side, id)).collect_vec());
-            let is_decidable = kind == ListKind::Branches && local.len() * deployed.len() <= MAX_PAIR_COUNT;
-            let conflict = local.into_iter().cartesian_product(deployed).find(|&(local, deployed)| {
-                let rules = [(LOCAL, local), (DEPLOYED, deployed)];
-                !(is_decidable && (self.format_children(rules, 1).iter().all_equal() || self.are_exclusive(rules)))
-            });
-            pairs.extend(conflict.map(|(local, deployed)| [Some(local), Some(deployed)]));
+            let candidates =
+                local.into_iter().cartesian_product(deployed).map(|(local, deployed)| [local, deployed].map(Some));
+            pairs.extend(self.find_overlap(kind, candidates));
+        }
+        if kind == ListKind::Branches && pairs.is_empty() {
+            pairs.extend(self.find_shadowed_branch(alignment, &merged));
         }
         pairs
+    }
+
+    /// Finds a branch with a new condition that can take routes from a later branch that the other side wrote.
+    fn find_shadowed_branch<'s, 'a>(&self, alignment: &'s Alignment<'a>, merged: &[usize]) -> Option<Pair<'s, 'a>> {
+        SIDE_PAIRS.into_iter().find_map(|(side, other)| {
+            let list_edits = |side: usize, other: usize| {
+                let items = merged
+                    .iter()
+                    .enumerate()
+                    .filter_map(|(index, &id)| Some((index, alignment.get_element(side, id)?)));
+                let has_code = |version, item: &Element| {
+                    alignment.get_element(version, item.id).is_some_and(|own| own.code == item.code)
+                };
+                items.filter(|(_, item)| !has_code(BASE, item) && !has_code(other, item)).collect_vec()
+            };
+            let has_new_condition = |(_, item): &(usize, &Element)| {
+                (alignment.get_element(BASE, item.id))
+                    .is_none_or(|old| !self.format_children([(BASE, old), (side, item)], 0).iter().all_equal())
+            };
+            let later_edits = &list_edits(other, side);
+            let candidates =
+                list_edits(side, other).into_iter().filter(has_new_condition).flat_map(|(index, earlier)| {
+                    let start = later_edits.partition_point(|&(later_index, _)| later_index <= index);
+                    later_edits[start..].iter().map(move |&(_, later)| arrange_pair(side, Some(earlier), Some(later)))
+                });
+            self.find_overlap(ListKind::Branches, candidates)
+        })
+    }
+
+    /// Returns the first of `candidates` whose order may matter.
+    fn find_overlap<'s, 'a>(
+        &self,
+        kind: ListKind,
+        candidates: impl Iterator<Item = Pair<'s, 'a>>,
+    ) -> Option<Pair<'s, 'a>> {
+        let commutes = |[local, deployed]: Pair| {
+            local.zip(deployed).is_some_and(|(local, deployed)| {
+                let rules = [(LOCAL, local), (DEPLOYED, deployed)];
+                kind == ListKind::Branches
+                    && (self.format_children(rules, 1).iter().all_equal() || self.are_exclusive(rules))
+            })
+        };
+        candidates.enumerate().find(|&(count, pair)| count >= MAX_PAIR_COUNT || !commutes(pair)).map(|(_, pair)| pair)
     }
 }
 

@@ -12,6 +12,7 @@ mod exclusion;
 mod list;
 mod list_conflicts;
 mod merger;
+mod policy_conflicts;
 mod records;
 mod tree;
 
@@ -91,7 +92,8 @@ pub fn merge_sources(base: &Sources, local: &Sources, deployed: &Sources) -> Mer
         };
         files.extend(text.map(|text| (file.to_owned(), text)));
     }
-    merger.report_moved_removals(&versions);
+    merger.conflicts.extend(policy_conflicts::find_moved_removals(&local.root, &versions, &merger.common_removals));
+    merger.conflicts.extend(policy_conflicts::find_outdated_calls(&local.root, &versions));
     merger.conflicts.truncate(MAX_CONFLICT_COUNT);
     Merge { result: Sources::from_texts(&local.root, files), conflicts: merger.conflicts }
 }
@@ -146,38 +148,5 @@ impl PolicyMerger<'_> {
             conflicts,
             common_removals,
         })
-    }
-
-    /// Reports each item that both sides removed from a list, and that a side inserted into another, in any file.
-    fn report_moved_removals(&mut self, versions: &[FileVersions<3>]) {
-        let root = self.root;
-        if self.common_removals.is_empty() || versions.iter().all(|file| file.texts[LOCAL] == file.texts[DEPLOYED]) {
-            return;
-        }
-        let mut occurrences =
-            BTreeMap::from_iter(self.common_removals.iter().map(|code| (code, <[Vec<_>; 3]>::default())));
-        for FileVersions { name, texts } in versions.iter().filter(|file| !file.texts.iter().all_equal()) {
-            let kind = name.map_or(FileKind::Module, classify_file);
-            for (side, tree) in (0..3).filter_map(|side| Some((side, parse_file(kind, texts[side]?)?))) {
-                for item in tree.root.list_nested_items() {
-                    if let Some(files) = occurrences.get_mut(&tree.format_code(&item.tokens)) {
-                        files[side].push(name.unwrap_or(root));
-                    }
-                }
-            }
-        }
-        for (code, files) in occurrences {
-            let [local, deployed] = [LOCAL, DEPLOYED].map(|side| {
-                (files[side].len() >= files[BASE].len())
-                    .then(|| Excerpt::from_text(&format!("moved {}", code.trim_end())))
-            });
-            if local.is_some() || deployed.is_some() {
-                self.conflicts.push(Conflict {
-                    file: files[BASE].first().unwrap_or(&root).to_string(),
-                    local,
-                    deployed,
-                });
-            }
-        }
     }
 }
