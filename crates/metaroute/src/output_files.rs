@@ -1,7 +1,9 @@
 //! The files that commands write: none is left incomplete or outdated, or replaced by accident.
 
 use anyhow::{Context, ensure};
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use metaroute_network::DEMANDS_FILE;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
@@ -24,11 +26,34 @@ pub(crate) fn write_output_file(
     file.persist(path).map(drop).with_context(describe_error)
 }
 
+/// Parses the path of a report. It must not be a policy, a file of an inventory, or a file that another argument names.
+pub(crate) fn create_report_path_parser() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(check_report_path)
+}
+
+fn check_report_path(path: PathBuf) -> Result<PathBuf, &'static str> {
+    let Some(file) = path.canonicalize().ok().filter(|file| file.is_file()) else { return Ok(path) };
+    let is_inventory = file.with_file_name("routers.csv").exists()
+        && ["routers.csv", "links.csv", "destinations.csv", DEMANDS_FILE].iter().any(|name| file.ends_with(name));
+    let names_file = |argument: &OsString| {
+        let value = argument.to_str().and_then(|text| text.strip_prefix("--")?.split_once('='));
+        fs::canonicalize(value.map_or(argument.as_os_str(), |(_, value)| value.as_ref()))
+            .is_ok_and(|other| other == file)
+    };
+    if is_inventory
+        || file.extension().is_some_and(|extension| extension == "mr")
+        || std::env::args_os().filter(names_file).count() > 1
+    {
+        return Err("the report would replace an input file");
+    }
+    Ok(path)
+}
+
 /// The `--markdown` option.
 #[derive(clap::Args)]
 pub(crate) struct MarkdownFile {
     /// Also write the report as Markdown, for a pull request
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = create_report_path_parser())]
     markdown: Option<PathBuf>,
 }
 

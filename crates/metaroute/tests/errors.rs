@@ -17,3 +17,27 @@ fn an_error_is_short_and_has_no_terminal_controls() {
     assert!(message.contains("intent.txt:1: ` [2J") && message.contains("expected `reachable`"), "{message}");
     assert_eq!(output.stderr, format!("error: {message}\n"));
 }
+
+#[test]
+fn a_report_never_replaces_an_input_file() {
+    let network = generate_small_network();
+    let policy = write_file(&network, "p.mr", "policy p = distance(max = 255) { originate 0  extend add 1 }");
+    let assertions = write_file(&network, "intent.txt", "max hops 99");
+    for (flag, path) in
+        [("--markdown", &policy), ("--markdown", &assertions), ("--loads-out", &network.path().join("links.csv"))]
+    {
+        let content = std::fs::read(path).unwrap();
+        let output = run_command(&[
+            &"simulate",
+            &policy,
+            &"--network",
+            &network.path(),
+            &"--assertions",
+            &assertions,
+            &flag,
+            path,
+        ]);
+        assert!(output.assert_status(2).stderr.contains("the report would replace an input file"));
+        assert_eq!(std::fs::read(path).unwrap(), content);
+    }
+}

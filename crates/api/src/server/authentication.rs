@@ -32,8 +32,12 @@ pub(super) async fn authenticate_request(
         authenticator.reader.refresh_tokens().await?;
         authenticator.reader.find_token(&sha256)
     };
-    let identity =
-        identity.ok_or_else(|| ApiError::new(ErrorKind::Unauthenticated, "the token is unknown or revoked"))?;
+    let identity = identity.ok_or_else(|| {
+        ApiError::new(
+            ErrorKind::Unauthenticated,
+            "the token is unknown or revoked, or needs `token confirm` after a restore",
+        )
+    })?;
     request.extensions_mut().insert(Caller { name: identity.name.clone(), ..Caller::default() });
     request.extensions_mut().insert(identity);
     Ok(request)

@@ -278,3 +278,26 @@ fn edits_of_a_large_policy_keep_their_errors_and_survive_a_restart() {
     ada.roll_out_edit(0, "= 4000", "= 1");
     assert_eq!(read_newest(&cluster), fs::read_to_string(&ada.policy).unwrap().replace("add 1", "add 2"));
 }
+
+#[test]
+fn every_policy_of_a_pulled_directory_includes_its_inventory_edit_or_fails() {
+    let cluster = start_cluster();
+    let ada = Engineer::new(&cluster, "ada");
+    let add_router = |name: &str| {
+        let path = ada.directory.join("network/routers.csv");
+        let text = fs::read_to_string(&path).unwrap();
+        let (_, cells) = text.lines().nth(1).unwrap().split_once(',').unwrap();
+        fs::write(path, format!("{text}{name},{cells}\n")).unwrap();
+    };
+    add_router("first");
+    let diff = cluster.run_command(&[&"diff", &ada.policy]).assert_status(2);
+    assert_contains(&diff.stderr, "the pulled inventory has an edit (routers: 1 added)");
+    let events = cluster.write_file("events.txt", &format!("rollout {}", ada.policy.display()));
+    assert_eq!(ada.run_json(0, &[&"inject", &events])["rollouts"][0]["inventory_diff"]["routers"]["added_count"], 1);
+    cluster.run_command(&[&"diff", &ada.policy]).assert_status(0);
+
+    add_router("second");
+    let renamed = ada.directory.join("renamed.mr");
+    fs::rename(&ada.policy, &renamed).unwrap();
+    assert_eq!(ada.run_json(0, &[&"rollout", &renamed])["inventory_diff"]["routers"]["added_count"], 1);
+}

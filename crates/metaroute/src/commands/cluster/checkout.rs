@@ -2,8 +2,7 @@
 
 use super::ClusterArguments;
 use anyhow::Context;
-use metaroute_api::{Base, Checkout};
-use metaroute_policy::Sources;
+use metaroute_api::Checkout;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs;
@@ -47,12 +46,15 @@ impl BaseRecord {
         path.exists().then(read_record).transpose().with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// Finds the record of the `pull` that wrote `path`, which `select_path` returns relative to the record.
+    /// Finds the record of the `pull` that wrote `path` or a directory above it, which `select_path` returns relative
+    /// to the record.
     fn find_for_path(path: &Path, select_path: fn(&Self) -> &Path) -> anyhow::Result<Option<Self>> {
         // A path that does not resolve, such as a pipe, is in no directory.
         let Ok(path) = path.canonicalize() else { return Ok(None) };
         for directory in path.ancestors().skip(1) {
-            if let Some(record) = Self::read(directory)?.filter(|record| directory.join(select_path(record)) == path) {
+            if let Some(record) =
+                Self::read(directory)?.filter(|record| path.starts_with(directory.join(select_path(record))))
+            {
                 return Ok(Some(record));
             }
         }
@@ -95,12 +97,5 @@ impl ClusterArguments {
             Some(record) if record.cluster_id == self.load_config()?.cluster_id => Ok(Some(record)),
             _ => Ok(None),
         }
-    }
-
-    /// Returns the base that `pull` recorded for the file from which `policy` was loaded.
-    pub(crate) fn find_recorded_base(&self, policy: &Sources) -> anyhow::Result<Base> {
-        let path = policy.get_file_name(policy.get_root_span());
-        let record = self.find_record(Some(path.as_ref()), |record| &record.policy)?;
-        Ok(Base { policy_checkout: record.map(|record| record.to_policy_checkout()), ..Base::default() })
     }
 }

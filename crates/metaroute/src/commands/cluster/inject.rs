@@ -2,6 +2,8 @@
 
 use super::{
     ClusterArguments,
+    checkout::BaseArguments,
+    submission::Submission,
     text::summarize_list,
     verdict::{get_exit_status, render_outcome},
 };
@@ -104,9 +106,12 @@ impl Arguments {
                         let events = std::mem::take(&mut events);
                         report.send_batch(client, &InjectRequest { events, wait: false, ..self.create_batch() })?;
                     }
+                    let submission = BaseArguments::default().complete_submission(&self.cluster, Some(sources), None);
+                    let Submission { policy, network, base } = submission.map_err(ApiError::bad_input)?;
                     report.rollouts.push(client.roll_out(&RolloutRequest {
-                        base: self.cluster.find_recorded_base(&sources).map_err(ApiError::bad_input)?,
-                        policy: Some(sources),
+                        base,
+                        policy,
+                        network,
                         request_id: generate_request_id(),
                         message: format!("{file_name}, line {}", step.line),
                         overrides: self.overrides.to_overrides(),

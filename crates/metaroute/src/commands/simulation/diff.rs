@@ -4,7 +4,7 @@ use super::input::{build_kind_parser, load_accepted_sources, load_base_policy, l
 use super::plain::converge_policy;
 use super::target::{LocalRunner, Target, TargetArguments};
 use crate::output::{ExitStatus, Output, start_progress};
-use crate::output_files::write_output_file;
+use crate::output_files::{create_report_path_parser, write_output_file};
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use ipnet::IpNet;
@@ -35,7 +35,7 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "PREFIXES", value_delimiter = ',', value_parser = parse_prefix)]
     prefixes: Vec<IpNet>,
     /// Write to this file instead of standard output
-    #[arg(long, value_name = "CSV")]
+    #[arg(long, value_name = "CSV", value_parser = create_report_path_parser())]
     out: Option<PathBuf>,
     /// With --network: run a policy that `check` rejects, with the plain protocol
     #[arg(long, requires = "network")]

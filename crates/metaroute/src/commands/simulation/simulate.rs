@@ -7,7 +7,7 @@ use super::plain;
 use super::supervisor::supervise_run;
 use crate::commands::overrides::OverrideArguments;
 use crate::output::{ExitStatus, Output, start_progress};
-use crate::output_files::{MarkdownFile, write_output_file};
+use crate::output_files::{MarkdownFile, create_report_path_parser, write_output_file};
 use anyhow::ensure;
 use metaroute_analysis::{
     self as analysis, Assertions, BaseVersion, DryRun, DryRunReport, Format, Overrides, PhaseReport,
@@ -52,10 +52,10 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "FILE", requires = "routes_out")]
     prefixes: Option<PathBuf>,
     /// Write the final routes to --prefixes
-    #[arg(long, value_name = "CSV", requires = "prefixes")]
+    #[arg(long, value_name = "CSV", requires = "prefixes", value_parser = create_report_path_parser())]
     routes_out: Option<PathBuf>,
     /// Write the final load of each link; the network must have demands.csv
-    #[arg(long, value_name = "CSV")]
+    #[arg(long, value_name = "CSV", value_parser = create_report_path_parser())]
     loads_out: Option<PathBuf>,
     #[command(flatten)]
     markdown: MarkdownFile,

@@ -9,7 +9,7 @@ use crate::output::{ExitStatus, Output, StatusError, replace_controls};
 use crate::output_files::write_output_file;
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use metaroute_api::{PullRequest, generate_request_id};
+use metaroute_api::{ErrorKind, PullRequest, generate_request_id};
 use metaroute_merge::Conflict;
 use metaroute_network::{NetworkFiles, hash_text};
 use serde::Serialize;
@@ -64,7 +64,13 @@ impl Arguments {
             policy_checkout: record.as_ref().map(BaseRecord::to_policy_checkout),
             network_checkout: record.as_ref().and_then(BaseRecord::to_network_checkout),
         };
-        let files = self.cluster.connect("Pull")?.pull_version(&request)?;
+        let files = self.cluster.connect("Pull")?.pull_version(&request).map_err(|mut error| {
+            if error.kind == ErrorKind::BadInput && record.is_some() && self.selected_version.is_none() {
+                error.message +=
+                    "; if the cluster was restored from a backup, pull into a new directory and copy your edits there";
+            }
+            error
+        })?;
 
         let root = record.as_ref().map_or_else(|| policy::choose_root(&files.policy), |record| record.policy.clone());
         let (mut plan, network_directory) = (Plan::default(), self.out.join(NETWORK_DIRECTORY));
