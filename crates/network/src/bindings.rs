@@ -67,7 +67,8 @@ impl Network {
     /// As [`Self::bind`], but shares the columns that `base` declares in the same way. Those bindings must be from a network
     /// that [`Self::shares_attributes_with`] this one.
     pub fn rebind(&self, program: &Program, base: Option<(&Program, &Bindings)>) -> Result<Bindings, NetworkError> {
-        let program_symbols = program.symbols.iter().map(|symbol| normalize_unicode(symbol)).zip(0..).collect();
+        let program_symbols = program.symbols.iter().zip(0..).filter(|(symbol, _)| !symbol.is_ascii());
+        let program_symbols = program_symbols.map(|(symbol, id)| (normalize_unicode(symbol), id)).collect();
         let mut binder = Binder { program, program_symbols, symbols: Interner::default(), warnings: Vec::new() };
         for symbol in &program.symbols {
             binder.symbols.intern(symbol.as_bytes());
@@ -129,7 +130,7 @@ fn has_same_values((old_program, old): (&Program, &Attribute), (program, new): (
 
 struct Binder<'a> {
     program: &'a Program,
-    /// The ids of the program's symbols, by the spelling that a cell has.
+    /// The ids of the program's symbols beyond ASCII, by the spelling that a cell has.
     program_symbols: foldhash::HashMap<Cow<'a, str>, u32>,
     symbols: Interner<u8>,
     warnings: Vec<Diagnostic>,
@@ -181,8 +182,13 @@ impl Binder<'_> {
         if attribute.quoted_symbols.is_empty() {
             return;
         }
-        let present: foldhash::HashSet<_> = cell_values.iter().flatten().collect();
-        for &(symbol, span) in attribute.quoted_symbols.iter().filter(|(symbol, _)| !present.contains(symbol)) {
+        let mut is_present = vec![false; self.symbols.len()];
+        cell_values
+            .iter()
+            .flatten()
+            .filter(|&&value| value != ABSENT)
+            .for_each(|&value| is_present[value as usize] = true);
+        for &(symbol, span) in attribute.quoted_symbols.iter().filter(|(symbol, _)| !is_present[*symbol as usize]) {
             let message = format!("the network has no {attribute} {:?}", self.program.symbols[symbol as usize]);
             self.warnings.push(Diagnostic::warning(span, message));
         }

@@ -57,23 +57,30 @@ impl Condition {
 impl Action {
     /// `if condition then .. else ..`.
     pub(crate) fn build_if(condition: &Condition, then: Self, otherwise: Self) -> Self {
-        Self::build_first_match(vec![(condition.clone(), then)], otherwise)
+        Self::build_first_match(vec![(condition.clone(), then)], |branch| &branch.0, otherwise)
     }
 
     /// `if .. then .. else if .. else otherwise`.
-    pub(crate) fn build_first_match(mut branches: Vec<(Condition, Self)>, mut otherwise: Self) -> Self {
-        if let Some(last) = branches.iter().position(|(condition, _)| matches!(condition, Condition::Constant(true))) {
-            otherwise = branches[last].1.clone();
+    pub(crate) fn build_first_match<B: Into<(Condition, Self)>>(
+        mut branches: Vec<B>,
+        get_condition: impl Fn(&B) -> &Condition,
+        mut otherwise: Self,
+    ) -> Self {
+        if let Some(last) =
+            branches.iter().position(|branch| matches!(get_condition(branch), Condition::Constant(true)))
+        {
+            (_, otherwise) = branches.swap_remove(last).into();
             branches.truncate(last);
         }
-        branches.retain(|(condition, _)| !matches!(condition, Condition::Constant(false)));
-        match otherwise {
-            _ if branches.is_empty() => otherwise,
-            Self::If { branches: later_branches, otherwise } => {
-                branches.extend_from_slice(&later_branches);
-                Self::If { branches: branches.into(), otherwise }
-            }
-            _ => Self::If { branches: branches.into(), otherwise: otherwise.into() },
+        branches.retain(|branch| !matches!(get_condition(branch), Condition::Constant(false)));
+        let (later_branches, otherwise) = match otherwise {
+            _ if branches.is_empty() => return otherwise,
+            Self::If { ref branches, ref otherwise } => (&branches[..], otherwise.clone()),
+            _ => (&[][..], otherwise.into()),
+        };
+        Self::If {
+            branches: branches.into_iter().map(B::into).chain(later_branches.iter().cloned()).collect(),
+            otherwise,
         }
     }
 

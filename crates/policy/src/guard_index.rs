@@ -1,6 +1,7 @@
 //! Lets the reference evaluator skip the rules of a long list that cannot apply to a link or origination.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 
@@ -13,7 +14,18 @@ use crate::{
 pub struct GuardIndex {
     policy: Arc<Policy>,
     /// By the address of the list's first condition, which `policy` keeps valid.
-    lists: HashMap<usize, RuleIndex>,
+    lists: HashMap<usize, IndexedList>,
+}
+
+/// Indexing a list takes about as long as this many scans of it, and most verdicts need fewer.
+const MAX_SCAN_COUNT: usize = 24;
+
+#[derive(Default)]
+struct IndexedList {
+    /// `None` for the `deny` rules.
+    branches: Option<Arc<[(Condition, Action)]>>,
+    scan_count: AtomicUsize,
+    index: OnceLock<RuleIndex>,
 }
 
 fn get_form(condition: &Condition) -> Form<'_, Condition> {
@@ -32,19 +44,23 @@ fn get_form(condition: &Condition) -> Form<'_, Condition> {
 impl GuardIndex {
     pub fn new(policy: &Arc<Policy>) -> Self {
         let (program, mut index) = (&policy.program, Self { policy: policy.clone(), lists: HashMap::default() });
-        index.add_list(program.denials.iter().map(|denial| &denial.condition));
+        if program.denials.len() >= MIN_INDEXED_COUNT {
+            index.add_list(&program.denials[0].condition, None);
+        }
         let actions = program.components.iter().flat_map(|component| [&component.originate, &component.extend]);
         for action in actions.flat_map(Action::list_descendants) {
-            if let Action::If { branches, .. } = action {
-                index.add_list(branches.iter().map(|(condition, _)| condition));
+            if let Action::If { branches, .. } = action
+                && branches.len() >= MIN_INDEXED_COUNT
+            {
+                index.add_list(&branches[0].0, Some(branches.clone()));
             }
         }
         index
     }
 
-    fn add_list<'a>(&mut self, conditions: impl ExactSizeIterator<Item = &'a Condition> + Clone) {
-        let Some(first) = conditions.clone().next().filter(|_| conditions.len() >= MIN_INDEXED_COUNT) else { return };
-        self.lists.insert(std::ptr::from_ref(first).addr(), RuleIndex::new(conditions, true, get_form));
+    fn add_list(&mut self, first_condition: &Condition, branches: Option<Arc<[(Condition, Action)]>>) {
+        self.lists
+            .insert(std::ptr::from_ref(first_condition).addr(), IndexedList { branches, ..IndexedList::default() });
     }
 
     pub fn originate(&self, context: &impl Context) -> Result<Weight, Prohibition> {
@@ -71,7 +87,15 @@ impl<C: Context> Context for (&GuardIndex, &C) {
 
     fn select_rules(&self, first_condition: &Condition) -> Option<RuleIndexes> {
         let list = self.0.lists.get(&std::ptr::from_ref(first_condition).addr())?;
-        Some(list.list_candidates(|input| match input {
+        (list.index.get().is_some() || list.scan_count.fetch_add(1, Ordering::Relaxed) >= MAX_SCAN_COUNT)
+            .then_some(())?;
+        let index = list.index.get_or_init(|| match &list.branches {
+            Some(branches) => RuleIndex::new(branches.iter().map(|(condition, _)| condition), true, get_form),
+            None => {
+                RuleIndex::new(self.0.policy.program.denials.iter().map(|denial| &denial.condition), true, get_form)
+            }
+        });
+        Some(index.list_candidates(|input| match input {
             Input::Attribute(operand) => Some(operand.evaluate(self.1)),
             Input::Prefix => None,
         }))

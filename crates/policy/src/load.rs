@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -10,12 +11,14 @@ use rayon::prelude::*;
 
 use crate::limits::{MAX_EXPORT_BYTES, MAX_FILE_COUNT, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
 use crate::memo::{Memoized, get_or_compute};
-use crate::parallel::run_in_pool;
-use crate::parsed_files::ParsedFile;
-use crate::registry::{has_extension, is_json, normalize_vrps};
+use crate::parallel::{MIN_PARALLEL_BYTES, run_in_pool};
+
+use crate::registry::{bgpq4, has_extension, is_json, normalize_vrps};
 use crate::syntax::lexer::{Lexer, TokenKind, find_line_end};
 use crate::weak_cache::{Retained, get_or_build};
 use crate::{SourceText, Sources};
+
+const MIN_PARALLEL_READ_BYTES: usize = 8 << 20;
 
 /// The root file of a policy could not be read.
 #[derive(Debug, thiserror::Error)]
@@ -60,11 +63,7 @@ impl FileKind {
                 let export = get_or_build(&(text.as_str(), is_json(name)), || normalize_vrps(name, &text));
                 Ok((Result::as_ref(&export)?.text.clone(), Some(export)))
             }
-            Self::PrefixList if is_json(name) => {
-                let parsed = ParsedFile::load(self, name, &text);
-                parsed.content.as_ref()?;
-                Ok((text, Some(parsed)))
-            }
+            Self::PrefixList if is_json(name) => bgpq4::parse_prefix_list(&text).map(|_| (text, None)),
             _ => Ok((text, None)),
         }
     }
@@ -88,9 +87,8 @@ pub fn read_source_file(path: &Path) -> io::Result<String> {
         .extension()
         .is_some_and(|extension| extension.eq_ignore_ascii_case("csv") || extension.eq_ignore_ascii_case("json"));
     let limit = if is_export { MAX_EXPORT_BYTES } else { MAX_SOURCE_BYTES };
-    let file = File::open(path)?;
-    let mut bytes = Vec::with_capacity(limit.min(file.metadata()?.len() as usize) + 1);
-    if file.take(limit as u64 + 1).read_to_end(&mut bytes)? > limit {
+    let bytes = read_bytes(File::open(path)?, limit + 1)?;
+    if bytes.len() > limit {
         return Err(io::Error::other(format!("the file exceeds the limit of {} MiB", limit >> 20)));
     }
     let decode = |bytes: &[u8]| encoding_rs::UTF_8.decode(bytes).0.into_owned();
@@ -98,6 +96,21 @@ pub fn read_source_file(path: &Path) -> io::Result<String> {
         None => String::from_utf8(bytes).unwrap_or_else(|error| decode(error.as_bytes())),
         Some(_) => decode(&bytes),
     }))
+}
+
+/// Reads at most `max_length` bytes. Most of the time for a large file goes to page faults, which threads take in parallel.
+fn read_bytes(mut file: File, max_length: usize) -> io::Result<Vec<u8>> {
+    let length = max_length.min(file.metadata()?.len() as usize);
+    let mut bytes = if length < MIN_PARALLEL_READ_BYTES { Vec::with_capacity(length + 1) } else { vec![0; length] };
+    if !bytes.is_empty() {
+        let parts = bytes.par_chunks_mut(MIN_PARALLEL_BYTES).enumerate();
+        run_in_pool(true, || {
+            parts.try_for_each(|(index, part)| file.read_exact_at(part, (index * MIN_PARALLEL_BYTES) as u64))
+        })?;
+        file.seek_relative(length as i64)?;
+    }
+    file.take((max_length - bytes.len()) as u64).read_to_end(&mut bytes)?;
+    Ok(bytes)
 }
 
 /// The hash and the diff of a policy must not depend on the line ends of a checkout.
@@ -120,8 +133,15 @@ impl Sources {
     pub fn load_with(path: &Path, read_file: impl Fn(&Path) -> io::Result<String> + Sync) -> Result<Self, LoadError> {
         let text = read_file(path).map_err(|cause| LoadError { path: path.to_owned(), cause })?;
         let root = path.file_name().unwrap_or_default().to_string_lossy();
-        let pending = find_dependencies(&root, &text);
-        let mut sources = Self { directory: path.parent().unwrap_or(path).to_owned(), ..Self::from_text(root, text) };
+        let (root, text) = (root.into_owned(), SourceText::from(text));
+        let mut sources = Self::from_texts(&root, [(root.clone(), text.clone())].into());
+        sources.directory = path.parent().unwrap_or(path).to_owned();
+        let pending = match text.len() < MIN_PARALLEL_BYTES {
+            true => find_dependencies(&root, &text),
+            false => {
+                run_in_pool(true, || rayon::join(|| text.hash_in_parallel(), || find_dependencies(&root, &text))).1
+            }
+        };
         if !pending.is_empty() {
             run_in_pool(true, || sources.load_dependencies(pending, &read_file));
         }
@@ -141,13 +161,15 @@ impl Sources {
             data_files.extend(pending.extract_if(.., |(_, kind)| *kind != FileKind::Module));
             let level = std::mem::take(if pending.is_empty() { &mut data_files } else { &mut pending });
             let level = level.into_iter().filter(|(name, _)| !self.files.contains_key(name));
-            let level: Vec<_> = level.take((MAX_FILE_COUNT + 1).saturating_sub(self.count_files())).collect();
+            let mut level: Vec<_> = level.take((MAX_FILE_COUNT + 1).saturating_sub(self.count_files())).collect();
+            // An RPKI export takes longest, so it starts first.
+            level.sort_by_key(|(_, kind)| *kind != FileKind::Vrps);
             let load_file = |(name, kind): (String, FileKind)| {
                 (byte_count.load(Ordering::Relaxed) <= MAX_SOURCE_BYTES).then_some(())?;
                 let text = read_file(&self.directory.join(&name)).map_err(|cause| cause.to_string());
                 let text = text.and_then(|text| kind.prepare_text(&name, text.into()));
                 // Every use of the sources needs this hash, and here it is computed in parallel.
-                text.iter().for_each(|(text, _)| _ = text.fingerprint());
+                text.iter().for_each(|(text, _)| text.hash_in_parallel());
                 let content = text.as_ref().map_or("", |(text, _)| text);
                 byte_count.fetch_add(content.len(), Ordering::Relaxed);
                 Some((find_dependencies(&name, if kind == FileKind::Module { content } else { "" }), name, text))

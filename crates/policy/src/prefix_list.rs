@@ -39,7 +39,7 @@ impl PrefixRange {
 
     /// The derived order, several times faster.
     #[inline]
-    fn compare(&self, other: &Self) -> Ordering {
+    pub(crate) fn compare(&self, other: &Self) -> Ordering {
         let get_key =
             |range: &Self| (split_prefix(&range.prefix), range.prefix.prefix_len(), range.min_length, range.max_length);
         get_key(self).cmp(&get_key(other))
@@ -117,25 +117,32 @@ fn sort_vrps(vrps: impl IntoIterator<Item = (u32, PrefixRange)>) -> Vec<Vrp> {
         let covered = PrefixRange { max_length: range.prefix.max_prefix_len(), ..range };
         (covered, Authorization { asn, max_length: range.max_length })
     };
-    sort_by_prefix(vrps.into_iter().map(create_entry).collect(), |(range, _)| range, compare_vrps)
+    sort_by_leading_bits(
+        vrps.into_iter().map(create_entry).collect(),
+        |(range, _)| get_leading_bits(&range.prefix),
+        compare_vrps,
+    )
 }
 
-/// Sorts by `compare`, which must order the ranges first. Sorting words that hold the leading bits of the address and an index
-/// is several times faster than sorting the entries.
-fn sort_by_prefix<T: Copy>(
+/// The family, then the first bits of the address.
+#[inline]
+pub(crate) fn get_leading_bits(prefix: &IpNet) -> u64 {
+    let (family, address) = split_prefix(prefix);
+    (family as u64) << 63 | (address >> 65) as u64
+}
+
+/// Sorts by `compare`, which must agree with `get_bits`. Sorting words that hold some of those bits and an index is several
+/// times faster than sorting the entries.
+pub(crate) fn sort_by_leading_bits<T: Copy>(
     entries: Vec<T>,
-    get_range: impl Fn(&T) -> &PrefixRange,
+    get_bits: impl Fn(&T) -> u64,
     compare: impl Fn(&T, &T) -> Ordering,
 ) -> Vec<T> {
     if entries.is_sorted_by(|left, right| compare(left, right).is_le()) {
         return entries;
     }
     let index_mask = entries.len().next_power_of_two() as u64 - 1;
-    let create_key = |(entry, index): (&T, u64)| {
-        let (family, address) = split_prefix(&get_range(entry).prefix);
-        ((family as u64) << 63 | (address >> 65) as u64) & !index_mask | index
-    };
-    let mut keys = entries.iter().zip(0..).map(create_key).collect_vec();
+    let mut keys = entries.iter().zip(0..).map(|(entry, index)| get_bits(entry) & !index_mask | index).collect_vec();
     poll_cancellation();
     keys.sort_unstable();
     poll_cancellation();
@@ -143,6 +150,9 @@ fn sort_by_prefix<T: Copy>(
     for group in keys.chunk_by(|left, right| left ^ right <= index_mask) {
         sorted[start..start + group.len()].sort_unstable_by(&compare);
         start += group.len();
+        if group.len() > 1 {
+            poll_cancellation();
+        }
     }
     poll_cancellation();
     sorted
@@ -151,7 +161,7 @@ fn sort_by_prefix<T: Copy>(
 impl PrefixList {
     /// The union of `ranges`, whose prefixes must have no host bits set.
     pub fn new(name: String, ranges: Vec<PrefixRange>) -> Self {
-        let mut ranges = sort_by_prefix(ranges, |range| range, PrefixRange::compare);
+        let mut ranges = sort_by_leading_bits(ranges, |range| get_leading_bits(&range.prefix), PrefixRange::compare);
         ranges.dedup_by(|left, right| left.compare(right).is_eq());
         Self::from_sorted(name, ranges, Vec::new())
     }
@@ -318,6 +328,11 @@ pub(crate) fn split_prefix(prefix: &IpNet) -> (usize, u128) {
         IpNet::V4(prefix) => (0, u128::from(prefix.addr().to_bits()) << 96),
         IpNet::V6(prefix) => (1, prefix.addr().to_bits()),
     }
+}
+
+#[inline]
+pub(crate) fn has_host_bits(prefix: &IpNet) -> bool {
+    split_prefix(prefix).1.unbounded_shl(prefix.prefix_len().into()) != 0
 }
 
 /// The indexes of the last node of `nodes` and of its ancestors.

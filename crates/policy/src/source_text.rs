@@ -7,6 +7,7 @@ use std::ops::{Deref, DerefMut, Range};
 use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
+use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::ir::compute_fingerprint;
@@ -147,6 +148,11 @@ impl SourceText {
             let start = self.get_chunk_offset(index) + range.start;
             memchr::memchr_iter(b'\n', &self.chunks()[index].as_bytes()[range]).map(move |offset| start + offset + 1)
         })
+    }
+
+    /// Hashes the chunks in the current thread pool, so that [`Self::fingerprint`] need not.
+    pub(crate) fn hash_in_parallel(&self) {
+        self.chunks().par_iter().with_min_len(4).for_each(|chunk| _ = chunk.id());
     }
 
     /// Identifies the text within this process.

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use ipnet::IpNet;
 use metaroute_policy::{
-    ComponentId, ComponentKind, ComponentValue, Domain, MemberDomain, Operand, Program, Value, Weight,
-    poll_cancellation,
+    Action, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Condition, Domain, MemberDomain,
+    Operand, Program, Value, Weight, poll_cancellation,
 };
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -31,6 +31,7 @@ pub(crate) fn sample_violation(
     components: Range<ComponentId>,
     property: Property,
 ) -> Option<Violation> {
+    let reduced = &remove_named_rules(layout.program, reduced);
     let mut sampler = Sampler { layout, rng: ChaCha8Rng::seed_from_u64(0), attributes: BTreeMap::new() };
     let count_trials = |id: ComponentId| match &reduced.components[id].kind {
         ComponentKind::Tags { costs, default_cost, .. } if *default_cost > 0 || !costs.is_empty() => MAX_TRIAL_COUNT,
@@ -52,6 +53,51 @@ pub(crate) fn sample_violation(
         }
         candidate.is_confirmed(layout.program, reduced, property, None).then_some(candidate)
     })
+}
+
+/// Returns `reduced` without the rules that apply to no sample, because a sample has no symbol that the policy names. They are
+/// most rules of a large policy, and each trial would test them.
+fn remove_named_rules(program: &Program, reduced: &Program) -> Program {
+    let reduce_component = |component: &Component| Component {
+        extend: remove_named_branches(program, &component.extend),
+        ..component.clone()
+    };
+    let denials = reduced.denials.iter().filter(|denial| !requires_named_symbol(program, &denial.condition));
+    Program {
+        components: reduced.components.iter().map(reduce_component).collect(),
+        denials: denials.cloned().collect(),
+        ..Program::default()
+    }
+}
+
+fn remove_named_branches(program: &Program, action: &Action) -> Action {
+    match action {
+        Action::If { branches, otherwise } => {
+            let branches = branches.iter().filter(|(condition, _)| !requires_named_symbol(program, condition));
+            let branches: Vec<_> = branches
+                .map(|(condition, action)| (condition.clone(), remove_named_branches(program, action)))
+                .collect();
+            let otherwise = remove_named_branches(program, otherwise);
+            if branches.is_empty() {
+                otherwise
+            } else {
+                Action::If { branches: branches.into(), otherwise: otherwise.into() }
+            }
+        }
+        Action::Steps(steps) => Action::Steps(steps.iter().map(|step| remove_named_branches(program, step)).collect()),
+        _ => action.clone(),
+    }
+}
+
+fn requires_named_symbol(program: &Program, condition: &Condition) -> bool {
+    match condition {
+        Condition::Compare(operand, Comparison::Equal, Operand::Constant(_)) | Condition::In(operand, _) => {
+            operand.get_attribute().is_some_and(|id| matches!(program.attributes[id].domain, Domain::Symbol { .. }))
+        }
+        Condition::All(operands) => operands.iter().any(|operand| requires_named_symbol(program, operand)),
+        Condition::Any(operands) => operands.iter().all(|operand| requires_named_symbol(program, operand)),
+        _ => false,
+    }
 }
 
 /// Draws only values that the encoder admits too.

@@ -2,8 +2,8 @@
 
 use super::tree::{Kind, ListKind, Node, Tokens, Tree};
 use itertools::Itertools;
-use metaroute_policy::Span;
-use metaroute_policy::syntax::ast::{Block, Call, Expr, ExprKind, Module};
+
+use metaroute_policy::syntax::ast::{Block, Call, Expr, ExprKind, Module, RelativeSpan};
 use metaroute_policy::syntax::{self, TokenKind};
 
 impl<'a> Tree<'a> {
@@ -181,7 +181,7 @@ impl<'a> Tree<'a> {
         }
     }
 
-    fn locate_span(&self, span: Span) -> Tokens {
+    fn locate_span(&self, span: RelativeSpan) -> Tokens {
         let [start, end] =
             [span.start, span.end].map(|offset| self.tokens.partition_point(|token| token.span.start < offset));
         start..end

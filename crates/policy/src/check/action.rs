@@ -16,6 +16,12 @@ use crate::{ABSENT, Action, Comparison, ComponentKind, Condition, Diagnostic, Op
 /// A branch of an `if`, with the tests in its condition.
 struct Branch(Condition, Action, BareTests);
 
+impl From<Branch> for (Condition, Action) {
+    fn from(branch: Branch) -> Self {
+        (branch.0, branch.1)
+    }
+}
+
 impl Relocate for Branch {
     fn relocate(&self, renumbering: &impl Renumbering, has_symbols: bool) -> Self {
         let tests = self.2.iter().map(|test| test.map_spans(renumbering)).collect();
@@ -81,8 +87,7 @@ impl<'a> Checker<'a> {
         let (otherwise, mut branches) = (otherwise?, branches?);
         let tests = branches.iter_mut().map(|Branch(_, action, tests)| (std::mem::take(tests), &*action));
         self.allow_lists.finish_branches(tests, &otherwise, self.component);
-        let branches = branches.into_iter().map(|Branch(condition, action, _)| (condition, action));
-        Some(Action::build_first_match(branches.collect(), otherwise))
+        Some(Action::build_first_match(branches, |branch| &branch.0, otherwise))
     }
 
     fn check_guarded_action(&mut self, guard: &Condition, term: Term<'a>, signature: &Signature) -> Option<Action> {

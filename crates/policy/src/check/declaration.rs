@@ -96,7 +96,7 @@ impl<'a> Checker<'a> {
 
     fn declare_attribute(&mut self, declaration: &'a AttributeDeclaration, origin: Origin) -> Option<()> {
         let (name, is_optional) = (declaration.name.text.as_str(), declaration.is_optional);
-        let span = origin.locate_span(declaration.scope.span.join(declaration.domain.span));
+        let span = origin.locate_span(declaration.scope.span).join(origin.locate_span(declaration.domain.span));
         let scope = match declaration.scope.text.as_str() {
             "router" if name == "name" => {
                 return self.report_error(Diagnostic::error(span, "`router.name` is built in"));

@@ -46,18 +46,6 @@ impl ValueType {
 }
 
 impl<'a> Checker<'a> {
-    /// Returns the entry of [`Checker::symbol_values`].
-    pub(super) fn intern_symbol(&mut self, text: &str) -> &mut (Value, Option<AttributeId>) {
-        self.symbol_values.entry(text.into()).or_insert_with(|| {
-            self.program.symbols.push(text.to_owned());
-            (self.program.symbols.len() as Value - 1, None)
-        })
-    }
-
-    pub(super) fn find_enum_value(&self, name: &str, value_type: &ValueType) -> Option<Value> {
-        self.symbol_values.get(name).map(|&(value, _)| value).filter(|value| value_type.enum_values.contains(value))
-    }
-
     /// Checks `MIN..MAX`, `enum(...)` or `symbol(N)`.
     pub(super) fn check_domain(&mut self, term: Term<'a>) -> Option<Domain> {
         let term = self.expand_term(term)?;
@@ -128,7 +116,7 @@ impl<'a> Checker<'a> {
             None if matches!(name, "absent" | "_") => {
                 checker.report_error(Diagnostic::error(span, format!("`{name}` cannot be an enum value")))
             }
-            None => Some(checker.intern_symbol(name).0),
+            None => Some(checker.intern_symbol(name)),
         })
     }
 }

@@ -6,7 +6,7 @@ use super::Checker;
 use super::trace::Event;
 use crate::ir::Fingerprint;
 use crate::limits::{MAX_EXPANDED_SIZE, MAX_NESTING_DEPTH};
-use crate::syntax::ast::{Call, Definition, Expr, ExprKind};
+use crate::syntax::ast::{Call, Definition, Expr, ExprKind, RelativeSpan};
 use crate::{Diagnostic, Reference, Span, poll_cancellation};
 
 /// An index into [`Checker::frames`].
@@ -23,7 +23,7 @@ pub(crate) struct Origin {
 }
 
 impl Origin {
-    pub(crate) fn locate_span(self, span: Span) -> Span {
+    pub(crate) fn locate_span(self, span: RelativeSpan) -> Span {
         Span { file: self.file, start: self.offset + span.start, end: self.offset + span.end }
     }
 }
@@ -103,7 +103,7 @@ impl<'a> Term<'a> {
     }
 
     /// Converts a span of the syntax tree, of this term or of a part of it that is in no further segment.
-    pub(super) fn locate_span(self, span: Span) -> Span {
+    pub(super) fn locate_span(self, span: RelativeSpan) -> Span {
         self.origin.locate_span(span)
     }
 

@@ -21,6 +21,7 @@ mod outline;
 mod pattern;
 mod prefix;
 mod rpki;
+mod symbols;
 mod trace;
 mod value;
 
@@ -40,10 +41,7 @@ use crate::load::FileKind;
 use crate::parsed_files::ParsedFile;
 use crate::syntax::SyntaxSize;
 use crate::syntax::ast::{ExprKind, Module};
-use crate::{
-    Algebra, Analysis, AttributeId, ComponentId, Diagnostic, Operand, Policy, Program, Reference, Scope, Sources, Span,
-    Value,
-};
+use crate::{Algebra, Analysis, ComponentId, Diagnostic, Operand, Policy, Program, Reference, Scope, Sources, Span};
 use allow_list::AllowLists;
 use base::Signature;
 use domain::ValueType;
@@ -51,6 +49,7 @@ pub(crate) use expand::Origin;
 use expand::{Declared, Frame, Term};
 use outline::Binding;
 use prefix::PrefixLists;
+use symbols::SymbolTable;
 use trace::Tracer;
 
 /// Some declarations of a file, and the position that their spans count from.
@@ -78,14 +77,11 @@ struct Checker<'a> {
     submission_errors: DiagnosticSink,
     /// The attributes, symbols and prefix lists so far.
     program: Program,
-    /// The id of each symbol, and the first attribute that has it in its [`crate::Attribute::quoted_symbols`].
-    symbol_values: HashMap<CompactString, (Value, Option<AttributeId>)>,
+    symbol_table: SymbolTable,
     /// The attributes before `router.name`.
     declared_attribute_count: usize,
     /// `None` for an attribute whose declaration has an error.
     attribute_types: HashMap<(Scope, &'a str), Option<Rc<ValueType>>>,
-    /// The other `(attribute, symbol)` pairs in [`crate::Attribute::quoted_symbols`].
-    quoted_symbols: HashSet<(usize, Value)>,
     prefix_lists: PrefixLists,
     allow_lists: AllowLists,
     /// The files of lists that count toward `syntax_size`. One that only traces have used is `None`.
@@ -171,10 +167,10 @@ impl<'a> Checker<'a> {
             diagnostics,
             submission_errors: DiagnosticSink::default(),
             program: Program::default(),
-            symbol_values: HashMap::default(),
+            symbol_table: SymbolTable::default(),
             declared_attribute_count: 0,
             attribute_types: HashMap::default(),
-            quoted_symbols: HashSet::default(),
+
             prefix_lists: PrefixLists::default(),
             allow_lists: AllowLists::default(),
             data_files: HashMap::default(),

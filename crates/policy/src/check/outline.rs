@@ -9,7 +9,7 @@ use super::expand::Alias;
 use super::{Checker, Term};
 use crate::limits::MAX_COMPONENT_COUNT;
 use crate::syntax::Items;
-use crate::syntax::ast::{Block, Call, Expr, ExprKind};
+use crate::syntax::ast::{Block, Call, Expr, ExprKind, RelativeSpan};
 use crate::{AbsentRank, ComponentId, Diagnostic, Span};
 
 /// An algebra whose actions and conditions have not been checked.
@@ -29,7 +29,7 @@ pub(super) enum Body<'a> {
     Base(Rules<'a>),
     Lex,
     Scoped(Term<'a>),
-    Filter(&'a Items<(Expr, Span)>),
+    Filter(&'a Items<(Expr, RelativeSpan)>),
     Union(Rules<'a>),
 }
 

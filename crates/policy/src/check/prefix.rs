@@ -184,7 +184,9 @@ impl<'a> Checker<'a> {
             lists.push(list.clone());
             lists.len() - 1
         });
-        ids.insert(charge.key, id);
+        if charge.key != list.key() {
+            ids.insert(charge.key, id);
+        }
         if ids.len() > key_count {
             self.expanded_size += charge.size;
             self.prefix_lists.charged_size += charge.size;

@@ -2,10 +2,9 @@
 
 use std::mem::discriminant;
 
-use super::trace::Event;
 use super::{Checker, Phase, Term, ValueType, format_list, suggest_name};
 use crate::syntax::ast::ExprKind;
-use crate::{ABSENT, AttributeId, Diagnostic, Domain, Operand, Span, Value};
+use crate::{ABSENT, Diagnostic, Domain, Operand, Value};
 
 /// Whether an operand may be absent.
 #[derive(Clone, Copy, PartialEq)]
@@ -58,20 +57,6 @@ impl<'a> Checker<'a> {
             _ => self.report_mismatch(term, kind, &[]),
         };
         value.map(Operand::Constant)
-    }
-
-    /// Returns the id of the symbol that is quoted at `span`, as a value of `attribute`.
-    pub(super) fn record_symbol(&mut self, text: &str, attribute: Option<AttributeId>, span: Span) -> Value {
-        let entry = self.intern_symbol(text);
-        let (value, first_attribute) = *entry;
-        entry.1 = first_attribute.or(attribute);
-        if let Some(id) = attribute
-            && first_attribute.is_none_or(|first| first != id && self.quoted_symbols.insert((id, value)))
-        {
-            self.program.attributes[id].quoted_symbols.push((value, span));
-        }
-        self.tracer.log_event(Event::Symbol(value, attribute, span));
-        value
     }
 
     fn report_unknown_value<T>(&mut self, term: Term<'a>, name: &str, values: &[Value]) -> Option<T> {

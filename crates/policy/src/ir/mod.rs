@@ -31,6 +31,7 @@ pub(crate) use shared::Fingerprinter;
 pub use shared::{Fingerprint, Shared, compute_fingerprint};
 pub use specialize::{ConditionSpecializer, Part, PredicateId, Specializer, StatementId};
 pub use translate::Translator;
+pub(crate) use translate::compute_symbol_key;
 pub use tuple_set::TupleSet;
 
 /// The index of a weight in the order of its component. The best weight has rank 0.

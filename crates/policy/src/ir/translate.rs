@@ -43,6 +43,12 @@ pub(super) struct Declaration {
     pub(super) is_symbol: bool,
 }
 
+/// Identifies a symbol within this process. It is never [`ABSENT`].
+#[inline]
+pub(crate) fn compute_symbol_key(text: &str) -> Value {
+    compute_fingerprint(&text) as Value >> 1
+}
+
 pub(super) fn get_rank(component: &Component, value: Value) -> Rank {
     component.rank_value(&ComponentValue::Scalar(value)) - 1
 }
@@ -69,7 +75,7 @@ fn convert_component(component: &Component, symbol_keys: &[Value]) -> Component 
 impl Translator {
     /// `symbols` extends [`Program::symbols`] with those of the network.
     pub fn new(program: &Program, symbols: &[String]) -> Self {
-        let symbol_keys = symbols.iter().map(|symbol| compute_fingerprint(symbol) as Value >> 1).collect_vec();
+        let symbol_keys = symbols.iter().map(|symbol| compute_symbol_key(symbol)).collect_vec();
         let has_symbol_set =
             |component: &Component| component.kind.has_symbols() && !matches!(component.kind, ComponentKind::Ranked(_));
         let members = if program.components.iter().any(has_symbol_set) { symbols } else { &[] };

@@ -73,8 +73,8 @@ impl Policy {
             for (action, added_action) in
                 [(&mut component.originate, &added.originate), (&mut component.extend, &added.extend)]
             {
-                let branch = (runs_other.clone(), mapping.map_action(added_action, added.kind.has_symbols()));
-                *action = Action::build_first_match(vec![branch], action.clone());
+                let added_action = mapping.map_action(added_action, added.kind.has_symbols());
+                *action = Action::build_if(&runs_other, added_action, action.clone());
             }
         }
         program.denials = mix_denials(&self.program.denials, &mapping, runs_other);

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use super::stored_vrps::{CSV_ROW, JSON_ROW, StoredVrps};
 use super::{bgpq4, is_json, rpki};
-use crate::parallel::run_in_pool;
+use crate::parallel::{MIN_PARALLEL_BYTES, run_in_pool};
 use crate::{PrefixRange, SourceText};
 
 /// The number of rows that one thread renders at a time.
@@ -62,14 +62,14 @@ impl DataFile {
 
 /// The [`DataFile::render`] of the RPKI export `path`.
 pub(crate) fn normalize_vrps(path: &str, text: &str) -> Result<Arc<StoredVrps>, String> {
-    let (vrps, format) = (rpki::parse_vrps(path, text)?.refuse_defect()?, DataFormat::from_vrp_path(path));
-    let chunks = vrps.par_chunks(ROWS_PER_CHUNK).map(|chunk| format.render_rows(chunk.iter().copied().map_into()));
-    let text = run_in_pool(vrps.len() > ROWS_PER_CHUNK, || {
+    run_in_pool(text.len() >= MIN_PARALLEL_BYTES, || {
+        let (vrps, format) =
+            (rpki::parse_in_current_pool(path, text)?.refuse_defect()?, DataFormat::from_vrp_path(path));
+        let chunks = vrps.par_chunks(ROWS_PER_CHUNK).map(|chunk| format.render_rows(chunk.iter().copied().map_into()));
         let text = SourceText::from(format.render_file(&chunks.collect::<Vec<_>>()));
-        text.chunks().par_iter().for_each(|chunk| _ = chunk.id());
-        text
-    });
-    Ok(StoredVrps::register(text, vrps))
+        text.hash_in_parallel();
+        Ok(StoredVrps::register(text, vrps))
+    })
 }
 
 impl DataFormat {
@@ -130,12 +130,34 @@ impl DataFormat {
 /// Replaces `text` with the `Display` form of `prefix`.
 fn format_prefix(prefix: IpNet, text: &mut String) {
     text.clear();
-    let IpNet::V4(prefix) = prefix else { return write!(text, "{prefix}").expect("a string accepts any text") };
-    for (octet, separator) in prefix.addr().octets().into_iter().zip(['.', '.', '.', '/']) {
-        text.push_str(itoa::Buffer::new().format(octet));
-        text.push(separator);
+    match prefix {
+        IpNet::V4(prefix) => {
+            for (octet, separator) in prefix.addr().octets().into_iter().zip(['.', '.', '.', '/']) {
+                push_digits::<10>(octet.into(), text);
+                text.push(separator);
+            }
+        }
+        // The zeros at its end are its longest run of them.
+        IpNet::V6(prefix) if (64..128).contains(&prefix.addr().to_bits().trailing_zeros()) => {
+            for &group in &prefix.addr().segments()[..8 - prefix.addr().to_bits().trailing_zeros() as usize / 16] {
+                push_digits::<16>(group.into(), text);
+                text.push(':');
+            }
+            text.push_str(":/");
+        }
+        _ => return write!(text, "{prefix}").expect("a string accepts any text"),
     }
-    text.push_str(itoa::Buffer::new().format(prefix.prefix_len()));
+    push_digits::<10>(prefix.prefix_len().into(), text);
+}
+
+/// Appends a number of at most four digits.
+#[inline]
+fn push_digits<const RADIX: u32>(number: u32, text: &mut String) {
+    for power in [RADIX.pow(3), RADIX.pow(2), RADIX, 1] {
+        if number.max(1) >= power {
+            text.extend(char::from_digit(number / power % RADIX, RADIX));
+        }
+    }
 }
 
 impl From<rpki::Vrp> for DataRecord {
@@ -148,5 +170,21 @@ impl fmt::Display for DataRecord {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.asn.iter().try_for_each(|asn| write!(formatter, "AS{asn} "))?;
         write!(formatter, "{} ge {} le {}", self.range.prefix, self.range.min_length, self.range.max_length)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn prefix_has_its_display_form() {
+        let mut text = String::new();
+        for groups in itertools::Itertools::multi_cartesian_product(std::iter::repeat_n([0, 9, 0x10, 0xa64, 0xffff], 5))
+        {
+            let address = std::net::Ipv6Addr::new(groups[0], groups[1], groups[2], groups[3], groups[4], 0, 0, 0);
+            for address in [address.into(), std::net::IpAddr::V4(((address.to_bits() >> 96) as u32).into())] {
+                super::format_prefix(address.into(), &mut text);
+                assert_eq!(text, ipnet::IpNet::from(address).to_string());
+            }
+        }
     }
 }

@@ -6,14 +6,16 @@
 pub(crate) mod bgpq4;
 mod data_file;
 pub(crate) mod rpki;
+mod scan;
 mod stored_vrps;
 
 use compact_str::CompactString;
 use ipnet::IpNet;
 use serde::de::{Deserialize, Deserializer, Error};
 
-use crate::PrefixRange;
+use crate::prefix_list::has_host_bits;
 use crate::syntax::parse_prefix_text;
+use crate::{PrefixRange, poll_cancellation};
 
 pub(crate) use data_file::normalize_vrps;
 pub use data_file::{DataFile, DataFormat, DataRecord};
@@ -43,12 +45,13 @@ pub(crate) fn has_extension(path: &str, extension: &str) -> bool {
 
 /// Several times faster than the implementation of [`IpNet`].
 fn deserialize_prefix<'de, D: Deserializer<'de>>(deserializer: D) -> Result<IpNet, D::Error> {
+    poll_cancellation();
     parse_prefix_text(&CompactString::deserialize(deserializer)?).ok_or_else(|| D::Error::custom("invalid prefix"))
 }
 
 #[inline]
 fn build_range(prefix: IpNet, min_length: u8, max_length: u8) -> Result<PrefixRange, String> {
-    if prefix != prefix.trunc() {
+    if has_host_bits(&prefix) {
         Err(format!("the prefix {prefix} has host bits set"))
     } else if ![prefix.prefix_len(), min_length, max_length, prefix.max_prefix_len()].is_sorted() {
         Err(format!("the prefix {prefix} has the invalid length range {min_length}..{max_length}"))
@@ -64,4 +67,11 @@ fn parse_json<'a, T: Deserialize<'a>>(text: &'a str, format_name: &str) -> Resul
             format!("line {}, column {} does not fit the JSON format of {format_name}", error.line(), error.column())
         }
     })
+}
+
+/// Yields `text` with each of its bytes replaced in several ways.
+#[cfg(test)]
+fn list_mutations(text: &str) -> impl Iterator<Item = String> {
+    itertools::iproduct!(0..text.len(), ["", "0", "9", "00", "a", ",", ":", "\"", "\n", "\u{c}", "\\", " "])
+        .map(|(index, replacement)| [&text[..index], replacement, &text[index + 1..]].concat())
 }

@@ -4,11 +4,13 @@ use ipnet::IpNet;
 use metaroute_csv::{CsvFile, CsvProblem, Row, RowProblem, normalize_file};
 use rayon::prelude::*;
 use serde::Deserialize;
+use serde::de::{Deserializer, Error, Visitor};
 
-use super::stored_vrps::parse_stored_rows;
+use super::scan::skip_text;
+use super::stored_vrps::{CSV_ROW, parse_stored_rows, split_vrp};
 use super::{Entries, build_range, is_json, parse_json};
 use crate::parallel::{MIN_PARALLEL_BYTES, run_in_pool};
-use crate::prefix_list::split_prefix;
+use crate::prefix_list::{get_leading_bits, sort_by_leading_bits};
 use crate::syntax::parse_prefix_text;
 use crate::{PrefixRange, poll_cancellation};
 
@@ -36,34 +38,88 @@ struct Roa {
     max_length: u8,
 }
 
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum Asn {
-    Number(u32),
-    Text(String),
+/// A number, or a string that may be no AS number. An untagged enum would take a third of the time of reading an export.
+struct Asn(Option<u32>);
+
+impl<'de> Deserialize<'de> for Asn {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(Self(None))
+    }
+}
+
+impl Visitor<'_> for Asn {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("an AS number")
+    }
+
+    fn visit_u64<E: Error>(self, number: u64) -> Result<Self, E> {
+        u32::try_from(number).map(Some).map(Self).map_err(E::custom)
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<Self, E> {
+        Ok(Self(parse_asn(text)))
+    }
 }
 
 /// The payloads of the file `path`, sorted and distinct.
 pub(crate) fn parse_vrps(path: &str, text: &str) -> Result<Entries<Vrp>, String> {
-    if let Some(items) = parse_stored_rows(is_json(path), text, [true; 2]).filter(|vrps| vrps.is_sorted_by(Vrp::lt)) {
-        return Ok(Entries { items, defect: None });
+    run_in_pool(text.len() >= MIN_PARALLEL_BYTES, || parse_in_current_pool(path, text))
+}
+
+pub(super) fn parse_in_current_pool(path: &str, text: &str) -> Result<Entries<Vrp>, String> {
+    match if is_json(path) { parse_stored_rows(true, text, [true; 2]) } else { parse_usual_csv(text) } {
+        Some(vrps) => Ok(Entries { items: sort_vrps(vrps), defect: None }),
+        None => parse_export(path, text),
     }
-    run_in_pool(text.len() >= MIN_PARALLEL_BYTES, || parse_export(path, text))
 }
 
 pub(super) fn parse_export(path: &str, text: &str) -> Result<Entries<Vrp>, String> {
-    let mut vrps =
+    let vrps =
         if is_json(path) { Entries { items: parse_json_export(text)?, defect: None } } else { parse_csv_export(text)? };
     if vrps.items.is_empty() {
         return Err(vrps.defect.unwrap_or_else(|| "the file has no ROA, as after a failed export".to_owned()));
     }
-    // The derived order, with faster comparisons.
-    vrps.items.par_sort_by_key(|Vrp { asn, range }| {
-        let (family, address) = split_prefix(&range.prefix);
-        (u64::from(*asn) << 1 | family as u64, address, range.min_length, range.max_length)
-    });
-    vrps.items.dedup();
-    Ok(vrps)
+    Ok(Entries { items: sort_vrps(vrps.items), ..vrps })
+}
+
+/// Also removes duplicates.
+fn sort_vrps(vrps: Vec<Vrp>) -> Vec<Vrp> {
+    let shift = vrps.iter().fold(1, |bits, vrp| bits | vrp.asn).leading_zeros();
+    let get_bits = |vrp: &Vrp| u64::from(vrp.asn) << (32 + shift) | get_leading_bits(&vrp.range.prefix) >> (32 - shift);
+    let compare = |left: &Vrp, right: &Vrp| left.asn.cmp(&right.asn).then_with(|| left.range.compare(&right.range));
+    let mut vrps = sort_by_leading_bits(vrps, get_bits, compare);
+    vrps.dedup_by(|left, right| compare(left, right).is_eq());
+    vrps
+}
+
+/// Reads the CSV of Routinator and rpki-client, if it has a row and no quoted cell.
+fn parse_usual_csv(text: &str) -> Option<Vec<Vrp>> {
+    let (header, rows) = text.strip_prefix("ASN,IP Prefix,Max Length")?.split_once('\n')?;
+    let unused_count = ["", ",Trust Anchor", ",Trust Anchor,Expires"].iter().position(|columns| header == *columns)?;
+    let find_row = |offset: usize| match offset.min(rows.len()).checked_sub(1) {
+        Some(previous) => Some(previous + memchr::memchr(b'\n', &rows.as_bytes()[previous..])? + 1),
+        None => Some(0),
+    };
+    let parse_part = |offset: usize| {
+        poll_cancellation();
+        let (mut rest, mut vrps) =
+            (&rows.as_bytes()[find_row(offset)?..find_row(offset + MIN_PARALLEL_BYTES)?], Vec::new());
+        while !rest.is_empty() {
+            let (vrp, mut after) = split_vrp(rest, CSV_ROW)?;
+            for _ in 0..unused_count {
+                after = skip_text(after, ",")?;
+                after =
+                    &after[after.iter().take_while(|&&byte| byte.is_ascii_alphanumeric() || byte == b'-').count()..];
+            }
+            vrps.push(vrp);
+            rest = skip_text(after, "\n")?;
+        }
+        Some(vrps)
+    };
+    let parts: Option<Vec<_>> = (0..rows.len()).into_par_iter().step_by(MIN_PARALLEL_BYTES).map(parse_part).collect();
+    Some(parts?.concat()).filter(|vrps| !vrps.is_empty())
 }
 
 fn parse_asn(text: &str) -> Option<u32> {
@@ -78,11 +134,8 @@ pub(super) fn build_vrp(asn: u32, prefix: IpNet, max_length: u8) -> Result<Vrp, 
 
 fn parse_json_export(text: &str) -> Result<Vec<Vrp>, String> {
     let convert_roa = |Roa { asn, prefix, max_length }| {
-        let asn = match asn {
-            Asn::Number(asn) => asn,
-            Asn::Text(text) => parse_asn(&text).ok_or_else(|| format!("the ROA of {prefix} has an invalid `asn`"))?,
-        };
-        build_vrp(asn, prefix, max_length)
+        let Asn(asn) = asn;
+        build_vrp(asn.ok_or_else(|| format!("the ROA of {prefix} has an invalid `asn`"))?, prefix, max_length)
     };
     parse_json::<Export>(text, "an RPKI validator")?.roas.into_iter().map(convert_roa).collect()
 }
@@ -131,4 +184,24 @@ fn parse_row(row: &Row) -> Result<Vrp, String> {
     let max_length = row.get_required(2);
     let max_length = max_length.strip_suffix(".0").unwrap_or(max_length);
     build_vrp(asn, prefix, max_length.parse().map_err(|_| "expected a maximum length such as 24")?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn usual_csv_agrees_with_the_general_reader_after_any_change_of_one_byte() {
+        let header = "ASN,IP Prefix,Max Length,Trust Anchor,Expires\n";
+        let original =
+            format!("{header}AS9,2001:db8::/32,48,ripe,17\nAS7,10.0.0.0/8,9,arin,18\nAS7,10.0.0.0/8,9,a,1\n");
+        let rows: String = (0..30_000).map(|asn| format!("AS{asn},10.0.0.0/8,9,arin,1\n")).collect();
+        let large = header.to_owned() + &rows;
+        assert_eq!([&original, &large].map(|text| parse_usual_csv(text).unwrap().len()), [3, 30_000]);
+        for text in crate::registry::list_mutations(&original).chain([large]) {
+            if let Some(vrps) = parse_usual_csv(&text) {
+                assert!(parse_export("a.csv", &text).and_then(Entries::refuse_defect) == Ok(sort_vrps(vrps)), "{text}");
+            }
+        }
+    }
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 
 use super::rpki::{Vrp, build_vrp, parse_vrps};
+use super::scan::{skip_text, split_any_prefix, split_number};
 use super::{DataFormat, is_json};
-use crate::syntax::{parse_prefix_text, split_usual_prefix};
 use crate::weak_cache::{find_value, insert_value};
 use crate::{PrefixList, PrefixRange, SourceText, TextChunk, poll_cancellation};
 
@@ -110,7 +110,7 @@ fn list_changed_rows(is_json: bool, texts: [&SourceText; 2]) -> Option<[Vec<(u32
 pub(super) fn parse_stored_rows(is_json: bool, text: &str, [is_first, is_last]: Position) -> Option<Vec<Vrp>> {
     let format = if is_json { DataFormat::VrpJson } else { DataFormat::VrpCsv };
     let ((header, footer), separator) = (format.get_header_and_footer(), format.get_separator());
-    let [before_asn, before_prefix, before_length, after_length] = if is_json { JSON_ROW } else { CSV_ROW };
+    let row = if is_json { JSON_ROW } else { CSV_ROW };
     let rows = text.strip_prefix(if is_first { &header } else { "" })?.strip_suffix(if is_last {
         footer
     } else {
@@ -119,48 +119,61 @@ pub(super) fn parse_stored_rows(is_json: bool, text: &str, [is_first, is_last]: 
     let (mut rest, mut vrps) = (rows.as_bytes(), Vec::new());
     loop {
         poll_cancellation();
-        let (asn, after) = split_number(skip_text(rest, before_asn)?)?;
-        let (prefix, after) = split_any_prefix(skip_text(after, before_prefix)?)?;
-        let (max_length, after) = split_number(skip_text(after, before_length)?)?;
-        vrps.push(build_vrp(asn, prefix, max_length).ok()?);
-        match skip_text(after, after_length)? {
+        let (vrp, after) = split_vrp(rest, row)?;
+        vrps.push(vrp);
+        match after {
             [] => return Some(vrps),
             next_rows => rest = skip_text(next_rows, separator)?,
         }
     }
 }
 
-/// `strip_prefix` without a call of `memcmp`.
+/// Reads a row of the syntax [`CSV_ROW`] or [`JSON_ROW`].
 #[inline]
-fn skip_text<'a>(bytes: &'a [u8], expected: &str) -> Option<&'a [u8]> {
-    bytes.get(expected.len()..).filter(|_| expected.bytes().zip(bytes).all(|(left, &right)| left == right))
-}
-
-#[inline]
-fn split_any_prefix(bytes: &[u8]) -> Option<(ipnet::IpNet, &[u8])> {
-    split_usual_prefix(bytes).or_else(|| {
-        let (text, rest) =
-            bytes.split_at(bytes.iter().take_while(|byte| matches!(byte, b'.'..=b':' | b'a'..=b'f')).count());
-        Some((parse_prefix_text(str::from_utf8(text).ok()?)?, rest))
-    })
-}
-
-/// Returns the number that starts `bytes`, and the bytes after it. JSON allows no leading zero.
-#[inline]
-fn split_number<T: TryFrom<u64>>(bytes: &[u8]) -> Option<(T, &[u8])> {
-    let digits = bytes.iter().take(u32::MAX.ilog10() as usize + 2).take_while(|byte| byte.is_ascii_digit());
-    let (value, length) =
-        digits.fold((0, 0), |(value, length), digit| (value * 10 + u64::from(digit - b'0'), length + 1));
-    (length == 1 || (length > 1 && bytes[0] != b'0')).then_some((value.try_into().ok()?, &bytes[length..]))
+pub(super) fn split_vrp<'a>(
+    bytes: &'a [u8],
+    [before_asn, before_prefix, before_length, after_length]: [&str; 4],
+) -> Option<(Vrp, &'a [u8])> {
+    let (asn, rest) = split_number(skip_text(bytes, before_asn)?)?;
+    let (prefix, rest) = split_any_prefix(skip_text(rest, before_prefix)?)?;
+    let (max_length, rest) = split_number(skip_text(rest, before_length)?)?;
+    Some((build_vrp(asn, prefix, max_length).ok()?, skip_text(rest, after_length)?))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::registry::{normalize_vrps, rpki};
+    use crate::registry::{list_mutations, normalize_vrps, rpki};
 
     const ROWS: &str = r#"{"asn":0,"prefix":"10.0.0.0/8","maxLength":8},
         {"asn":64500,"prefix":"192.0.2.0/24","maxLength":32}, {"asn":64500,"prefix":"2001:db8::/32","maxLength":128}"#;
+
+    #[test]
+    fn table_from_changed_rows_equals_that_of_the_general_reader() {
+        let format_row =
+            |index: usize| format!("AS{},10.{}.{}.0/24,{}\n", index % 7919, index % 199, index % 256, 24 + index % 3);
+        let rows: Vec<_> = (0..30_000).map(format_row).collect();
+        let parse_table = |rows: &[String]| {
+            let text = format!("ASN,IP Prefix,Max Length\n{}", rows.concat());
+            let result = VrpTable::parse("changed.csv", &text.as_str().into());
+            let expected = rpki::parse_export("changed.csv", &text).map(|entries| build_list(&entries.items));
+            assert_eq!(result.clone().map(|(table, _)| table.list.key()), expected.map(|list| list.key()));
+            result
+        };
+        let _base = parse_table(&rows);
+        for (start, removed_count) in itertools::iproduct!([0, 12_345, 29_998], 0..3) {
+            for added in [
+                vec![],
+                vec![format_row(40_000)],
+                vec![format_row(40_000); 2],
+                vec![format_row(5)],
+                vec![format_row(start); 2],
+                vec!["AS1,10.0.0.1/8,8\n".to_owned()],
+            ] {
+                parse_table(&[&rows[..start], &added, &rows[start + removed_count..]].concat()).ok();
+            }
+        }
+    }
 
     #[test]
     fn agrees_with_the_general_reader_after_any_change_of_one_byte() {
@@ -169,10 +182,7 @@ mod tests {
             let stored = normalize_vrps(path, &export).unwrap().text.to_string();
             let parse_rows = |text: &str| parse_stored_rows(is_json(path), text, [true; 2]);
             assert_eq!(parse_rows(&stored).unwrap().len(), 3);
-            for (index, replacement) in
-                itertools::iproduct!(0..stored.len(), ["", "0", "9", "00", "a", ",", ":", "\"", "\n"])
-            {
-                let text = [&stored[..index], replacement, &stored[index + 1..]].concat();
+            for text in list_mutations(&stored) {
                 if let Some(vrps) = parse_rows(&text).filter(|vrps| vrps.is_sorted_by(Vrp::lt)) {
                     assert!(
                         rpki::parse_export(path, &text).and_then(|entries| entries.refuse_defect()) == Ok(vrps),

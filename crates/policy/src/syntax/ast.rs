@@ -2,8 +2,6 @@
 //!
 //! Algebras, actions, conditions, values and domains share one expression grammar, so a `let` or a
 //! parameter can stand for any of them. The checker tells them apart by where they are used.
-//!
-//! A span counts from the start of the innermost segment around it, or else of the file. Its `file` is 0.
 
 use std::sync::Arc;
 
@@ -12,19 +10,32 @@ use compact_str::CompactString;
 use super::segment::Segments;
 use super::{Items, PrefixEntries};
 use crate::ir::Fingerprint;
-use crate::{Comparison, PrefixRange, Span};
+use crate::{Comparison, PrefixRange};
+
+/// A range of bytes that counts from the start of the innermost segment around it, or else of the file.
+#[derive(Clone, Copy, Debug)]
+pub struct RelativeSpan {
+    pub start: u32,
+    pub end: u32,
+}
+
+impl RelativeSpan {
+    pub fn range(self) -> std::ops::Range<usize> {
+        self.start as usize..self.end as usize
+    }
+}
 
 /// An identifier in lower case.
 #[derive(Debug)]
 pub struct Name {
     pub text: CompactString,
-    pub span: Span,
+    pub span: RelativeSpan,
 }
 
 /// The declarations of one file.
 #[derive(Debug, Default)]
 pub struct Module {
-    pub imports: Vec<(String, Span)>,
+    pub imports: Vec<(String, RelativeSpan)>,
     pub attributes: Vec<AttributeDeclaration>,
     pub definitions: Vec<Definition>,
     pub policies: Vec<Definition>,
@@ -49,14 +60,14 @@ pub struct Definition {
     pub parameters: Vec<Name>,
     pub body: Expr,
     /// The text from its name to its last token, and the fingerprint of that.
-    pub(crate) span: Span,
+    pub(crate) span: RelativeSpan,
     pub(crate) fingerprint: Fingerprint,
 }
 
 #[derive(Debug)]
 pub struct Expr {
     pub kind: ExprKind,
-    pub span: Span,
+    pub span: RelativeSpan,
 }
 
 #[derive(Debug)]
@@ -151,7 +162,7 @@ pub enum Block {
         extend: Expr,
     },
     /// Each condition with the span of its whole `deny` rule.
-    Denials(Items<(Expr, Span)>),
+    Denials(Items<(Expr, RelativeSpan)>),
 }
 
 /// An action that takes an operand.

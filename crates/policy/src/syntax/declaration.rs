@@ -2,8 +2,8 @@
 
 use super::Parser;
 use super::ast::{AttributeDeclaration, Definition, Expr, ExprKind, Module};
-use crate::Diagnostic;
 use crate::limits::MAX_PARAMETER_COUNT;
+use crate::{Diagnostic, Span};
 
 impl Parser<'_> {
     /// Parses a policy file. After an error, it resumes at the next declaration.
@@ -53,7 +53,8 @@ impl Parser<'_> {
         }
         if let Some(excess) = parameters.get(MAX_PARAMETER_COUNT) {
             let message = format!("`{}` has more than {MAX_PARAMETER_COUNT} parameters", name.text);
-            return self.report_error(Diagnostic::error(excess.span, message));
+            let span = Span { start: self.origin + excess.span.start, end: self.origin + excess.span.end, ..start };
+            return self.report_error(Diagnostic::error(span, message));
         }
         self.expect_token("=")?;
         let body = self.parse_body();

@@ -1,6 +1,6 @@
 //! The grammar of expressions.
 
-use super::ast::{Block, Call, Expr, ExprKind, Name, Verb};
+use super::ast::{Block, Call, Expr, ExprKind, Name, RelativeSpan, Verb};
 use super::lexer::TokenKind;
 use super::{Items, Parser};
 use crate::{Comparison, Span};
@@ -211,7 +211,7 @@ impl Parser<'_> {
         self.expect_token("}").map(|()| Block::Denials(denials))
     }
 
-    fn append_denial(&mut self, denials: &mut Vec<(Expr, Span)>) -> Option<()> {
+    fn append_denial(&mut self, denials: &mut Vec<(Expr, RelativeSpan)>) -> Option<()> {
         let start = self.peek_token(0).span;
         if self.consume_if("deny") {
             let denial = (self.parse_or_resume_at("deny")?, self.close_span(start));

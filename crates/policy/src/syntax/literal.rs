@@ -1,14 +1,16 @@
 //! Integers, strings and prefixes, and the grammar of a prefix-list file.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
-use ipnet::{IpNet, Ipv4Net};
+use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
 use super::ast::{MatchType, PrefixEntry};
 use super::lexer::TokenKind;
 use super::{Parser, PrefixEntries, SyntaxSize, hash_range};
 use crate::ir::{Fingerprint, Fingerprinter};
 use crate::limits::MAX_INTEGER;
+use crate::prefix_list::has_host_bits;
 use crate::weak_cache::{find_value, insert_value};
 use crate::{Diagnostic, PrefixRange, Span};
 
@@ -114,7 +116,7 @@ impl Parser<'_> {
         let (text, initial_count) = (self.lexer.peek_lines(self.get_offset()).as_bytes(), entries.len());
         let (mut rest, mut previous, mut length) = (text, None, 0);
         while let Some((prefix, after)) =
-            split_usual_prefix(rest.trim_ascii_start()).filter(|(prefix, _)| *prefix == prefix.trunc())
+            split_usual_prefix(rest.trim_ascii_start()).filter(|(prefix, _)| !has_host_bits(prefix))
         {
             entries.extend(previous.replace(prefix).map(PrefixEntry::from_bare_prefix));
             length = text.len() - rest.len();
@@ -164,7 +166,7 @@ impl Parser<'_> {
         let span = self.peek_token(0).span;
         let text = self.consume_token();
         let diagnostic = match parse_prefix_text(text) {
-            Some(prefix) if prefix == prefix.trunc() => return Some(prefix),
+            Some(prefix) if !has_host_bits(&prefix) => return Some(prefix),
             Some(prefix) => Diagnostic::error(span, format!("the prefix `{text}` has host bits set"))
                 .with_help(format!("the block that contains it is `{}`", prefix.trunc())),
             None => Diagnostic::error(span, format!("invalid prefix `{text}`"))
@@ -209,36 +211,47 @@ pub(crate) fn parse_prefix_text(text: &str) -> Option<IpNet> {
 /// is no digit. The parser of [`IpNet`] backtracks.
 #[inline]
 pub(crate) fn split_usual_prefix(bytes: &[u8]) -> Option<(IpNet, &[u8])> {
-    let result = split_ipv4_prefix(bytes).or_else(|| split_ipv6_prefix(bytes));
-    result.filter(|(_, rest)| !rest.first().is_some_and(u8::is_ascii_digit))
+    split_prefix_with(bytes, |rest| rest.strip_prefix(b"/"))
 }
 
-/// Parses `GROUP:GROUP::/LENGTH`.
-fn split_ipv6_prefix(mut rest: &[u8]) -> Option<(IpNet, &[u8])> {
+/// As [`split_usual_prefix`], for a format that spells `/` as `skip_slash` does.
+#[inline]
+pub(crate) fn split_prefix_with(bytes: &[u8], skip_slash: impl Fn(&[u8]) -> Option<&[u8]>) -> Option<(IpNet, &[u8])> {
+    let (address, rest) = split_ipv4_address(bytes).or_else(|| split_ipv6_address(bytes))?;
+    let (length, rest) =
+        split_decimal(skip_slash(rest)?).filter(|(_, rest)| !rest.first().is_some_and(u8::is_ascii_digit))?;
+    let prefix = match address {
+        IpAddr::V4(address) => IpNet::V4(Ipv4Net::new(address, length).ok()?),
+        IpAddr::V6(address) => IpNet::V6(Ipv6Net::new(address, length).ok()?),
+    };
+    Some((prefix, rest))
+}
+
+/// Parses `GROUP:GROUP::`.
+fn split_ipv6_address(mut rest: &[u8]) -> Option<(IpAddr, &[u8])> {
     let mut groups = [0u16; 8];
     for index in 0..6 {
         let (digits, after) = rest.split_at(rest.iter().take(4).take_while(|byte| byte.is_ascii_hexdigit()).count());
         let values = digits.iter().filter_map(|&digit| char::from(digit).to_digit(16));
         groups[index] = values.reduce(|group, value| group << 4 | value)? as u16;
         rest = after.strip_prefix(b":")?;
-        if let Some(length) = rest.strip_prefix(b":/") {
-            let (length, after) = split_decimal(length)?;
-            return Some((IpNet::new(groups.into(), length).ok()?, after));
+        if let Some(after) = rest.strip_prefix(b":") {
+            return Some((groups.into(), after));
         }
     }
     None
 }
 
-/// Parses `A.B.C.D/LENGTH`.
+/// Parses `A.B.C.D`.
 #[inline]
-fn split_ipv4_prefix(mut rest: &[u8]) -> Option<(IpNet, &[u8])> {
+fn split_ipv4_address(mut rest: &[u8]) -> Option<(IpAddr, &[u8])> {
     let mut address = 0;
-    for separator in *b".../" {
+    for _ in 0..3 {
         let (octet, after) = split_decimal(rest)?;
-        (address, rest) = (address << 8 | u32::from(octet), after.strip_prefix(&[separator])?);
+        (address, rest) = (address << 8 | u32::from(octet), after.strip_prefix(b".")?);
     }
-    let (length, after) = split_decimal(rest)?;
-    Some((Ipv4Net::new(address.into(), length).ok()?.into(), after))
+    let (octet, after) = split_decimal(rest)?;
+    Some((IpAddr::V4((address << 8 | u32::from(octet)).into()), after))
 }
 
 /// The number of one to three digits, without a leading zero, that starts `bytes`, and the bytes after it.

@@ -12,7 +12,7 @@ mod segment;
 
 pub use lexer::{Token, TokenKind};
 pub(crate) use line_blocks::{LineBlocks, hash_range};
-pub(crate) use literal::{parse_prefix_text, split_usual_prefix};
+pub(crate) use literal::{parse_prefix_text, split_prefix_with, split_usual_prefix};
 pub(crate) use parser::{Parser, SyntaxSize};
 pub use prefix_entries::PrefixEntries;
 pub(crate) use prefix_entries::abbreviate_entries;

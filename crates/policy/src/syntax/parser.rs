@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use compact_str::CompactString;
 
-use super::ast::{Expr, ExprKind, Name};
+use super::ast::{Expr, ExprKind, Name, RelativeSpan};
 use super::lexer::{Lexer, Token, TokenKind};
 use crate::diagnostic::DiagnosticSink;
 use crate::ir::Fingerprint;
@@ -192,17 +192,17 @@ impl<'a> Parser<'a> {
     }
 
     /// The span of the next token, for the syntax tree.
-    pub(super) fn peek_span(&self) -> Span {
+    pub(super) fn peek_span(&self) -> RelativeSpan {
         self.to_relative_span(self.peek_token(0).span)
     }
 
     /// The span from the token `start` to the last consumed one, for the syntax tree.
-    pub(super) fn close_span(&self, start: Span) -> Span {
+    pub(super) fn close_span(&self, start: Span) -> RelativeSpan {
         self.to_relative_span(start.join(self.last_span))
     }
 
-    fn to_relative_span(&self, span: Span) -> Span {
-        Span { file: 0, start: span.start - self.origin, end: span.end - self.origin }
+    fn to_relative_span(&self, span: Span) -> RelativeSpan {
+        RelativeSpan { start: span.start - self.origin, end: span.end - self.origin }
     }
 
     /// Counts syntax that has been parsed before, unless parsing it here would report an error. Returns whether it did.
@@ -306,6 +306,7 @@ impl<'a> Parser<'a> {
         }
         self.count_node()?;
         self.depth += 1;
+        self.max_depth = self.max_depth.max(self.depth);
         let expression = parse(self);
         self.depth -= 1;
         expression

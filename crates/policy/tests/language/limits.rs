@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 
 use itertools::Itertools;
 use metaroute_policy::limits::*;
-use metaroute_policy::{PrefixIndex, Sources, compile};
+use metaroute_policy::{PrefixIndex, Sources, analyze, compile};
 
 use crate::support::{HOPS, assert_error, build_filter, compile_text};
 
@@ -38,6 +38,32 @@ fn nesting_is_limited() {
     }
     for text in [MAX_NESTING_DEPTH + 1, 20_000].into_iter().flat_map(build_nested_policies) {
         assert_refused(&text, "nested more than 128 levels");
+    }
+}
+
+#[test]
+fn limits_apply_to_the_rules_that_an_earlier_version_has_compiled() {
+    let rules = (0..5000).map(|bound| format!("route.hops > {bound} or\n")).join("");
+    let define_levels = |count, template: &str| {
+        let define_level =
+            |level: usize| format!("let d{} = {}\n", level + 1, template.replace('@', &format!("d{level}")));
+        (0..count).map(define_level).join("") + "let d0 = route.hops > 1"
+    };
+    let cases = [
+        (String::new(), format!("{}true{}", "(".repeat(100), ")".repeat(100)), ["(", ")"], "levels deep"),
+        (define_levels(100, "not @"), "d100".to_owned(), ["not ", ""], "after expansion"),
+        (define_levels(17, "false and @ and @"), "d17".to_owned(), ["d17 and ", ""], "expressions"),
+    ];
+    for (definitions, condition, wrapper, expected) in cases {
+        let create_sources = |[open, close]: [String; 2]| {
+            let body = format!("filter(hops) {{ deny {open}({rules} {condition} or {rules} false){close} }}");
+            Sources::from_text("test.mr", format!("{definitions} let hops = {HOPS} policy test = {body}"))
+        };
+        let _base = compile(&create_sources(Default::default())).unwrap();
+        let edited = create_sources(wrapper.map(|text| text.repeat(40)));
+        let errors = compile(&edited).map(drop).unwrap_err().items;
+        assert!(errors[0].message.ends_with(expected), "{errors:?}");
+        assert_eq!(errors, analyze(&edited).errors);
     }
 }
 

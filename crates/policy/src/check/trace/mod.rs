@@ -27,6 +27,7 @@ use super::{Checker, Term};
 use crate::ir::{Fingerprint, Fingerprinter, compute_fingerprint};
 use crate::load::FileKind;
 use crate::parsed_files::ParsedFile;
+use crate::syntax::ast::RelativeSpan;
 use crate::syntax::{Items, SyntaxSize, hash_range};
 use crate::weak_cache::{Retained, find_value};
 use crate::{AttributeId, ComponentKind, Domain, Operand, PrefixList, PrefixListId, Span, Value};
@@ -155,7 +156,7 @@ impl<'a> Checker<'a> {
         for (offset, segment) in items.segments() {
             let term = term.enter_segment(*offset);
             let unit = Unit {
-                span: term.locate_span(Span { end: segment.length, ..Span::default() }),
+                span: term.locate_span(RelativeSpan { start: 0, end: segment.length }),
                 frame: term.frame,
                 min_step_count: 1,
             };
