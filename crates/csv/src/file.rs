@@ -1,7 +1,7 @@
 //! CSV files as spreadsheets save them: any common delimiter, a title above the header, padding, empty rows.
 
 use crate::quotes::check_quotes;
-use crate::split_numbers::NumberLayout;
+use crate::split_numbers::{NumberLayout, may_have_thousands_point};
 use crate::{CsvProblem, RowProblem};
 use csv::{ByteRecord, ReaderBuilder, Terminator};
 use itertools::Itertools;
@@ -157,6 +157,16 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
     pub fn list_attribute_columns(&self) -> Vec<(usize, String)> {
         let columns = self.columns.iter().cloned().enumerate();
         columns.filter(|(index, name)| !name.is_empty() && !self.required_indexes.contains(index)).collect()
+    }
+
+    /// Refuses a `cell` of a decimal `column` that has two readings. Spreadsheets whose locale groups thousands with a
+    /// point have a decimal comma, so they write another delimiter.
+    #[inline]
+    pub fn check_decimal(&self, column: &str, cell: &str) -> Result<(), CsvProblem> {
+        match self.delimiter != b',' && may_have_thousands_point(cell) {
+            true => Err(CsvProblem::AmbiguousPoint { column: column.to_owned(), text: cell.to_owned() }),
+            false => Ok(()),
+        }
     }
 
     /// Calls `parse_chunk` on one or more chunks in parallel. An error is the first in the file.

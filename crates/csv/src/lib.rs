@@ -25,6 +25,11 @@ pub enum CsvProblem {
     QuotedRows,
     #[error("{0} may be one number or two cells; write one number without the comma, or two with a space after it")]
     SplitNumber(String),
+    #[error(
+        "{column} is {text:?}, whose point may separate thousands in a file that is not comma-separated; write {} or {text}0",
+        text.replace('.', "")
+    )]
+    AmbiguousPoint { column: String, text: String },
     #[error("a second header row, whose columns differ from those on line {first_line}")]
     ConflictingHeader { first_line: u32 },
 }

@@ -1,4 +1,4 @@
-//! Detection of an unquoted number such as `1,500`, which the CSV parser reads as two cells.
+//! Detection of an unquoted number such as `1,500`, which the CSV parser reads as two cells, and of `1.500`.
 
 use crate::CsvProblem;
 use csv::ByteRecord;
@@ -73,6 +73,12 @@ fn find_digit_pair(row: &ByteRecord, index: usize) -> Option<[&[u8]; 2]> {
     let second = Some(row.get(index)?.trim_ascii_end()).filter(|cell| is_digits(cell))?;
     let first = row[index - 1].trim_ascii_start();
     is_digits(first).then_some([first, second])
+}
+
+/// Returns whether `cell` has the form of `1.500`.
+pub(super) fn may_have_thousands_point(cell: &str) -> bool {
+    let pair = cell.trim_start_matches('+').split_once('.').map(|(first, second)| [first, second].map(str::as_bytes));
+    pair.is_some_and(|pair| pair.into_iter().all(is_digits) && is_thousands_group(pair))
 }
 
 fn is_thousands_group([first, second]: [&[u8]; 2]) -> bool {

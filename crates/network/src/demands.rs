@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::{fmt, net::IpAddr, sync::Arc};
 
 pub const DEMANDS_FILE: &str = "demands.csv";
-const CAPACITY_COLUMN: &str = "bandwidth_mbps";
+pub(crate) const CAPACITY_COLUMN: &str = "bandwidth_mbps";
 const COLUMNS: [&str; 3] = ["router", "destination", "mbps"];
 
 /// Bits per second. Sums of integers are the same in any order, and differences need a sign.
@@ -105,6 +105,7 @@ impl Network {
             let result = file.for_each_row_in(chunk, |row| {
                 let (router, text) = (self.routers.require_router(row.get_required(0))?, row.get_required(1));
                 let target = text.parse::<IpAddr>().map(IpNet::from).or_else(|_| parse_prefix(text))?;
+                file.check_decimal(COLUMNS[2], row.get_required(2))?;
                 rows.push((target, Demand { router, rate: parse_rate(COLUMNS[2], row.get_required(2))? }));
                 Ok(())
             });

@@ -2,6 +2,7 @@
 
 use crate::attributes::Attributes;
 use crate::csv_file::{Chunk, CsvFile, Row};
+use crate::demands::CAPACITY_COLUMN;
 use crate::files::LINKS_FILE;
 use crate::hash::hash_next_hop;
 use crate::routers::Routers;
@@ -130,10 +131,14 @@ fn parse_link_chunk(
 ) -> Result<(Vec<RouterId>, ArcAttributes), NetworkError> {
     let mut attributes = Attributes::new(file, columns.iter().map(|column| column.name.clone()).collect());
     let (mut receivers, mut profiles) = (Vec::new(), Vec::new());
+    let capacity = columns.iter().find(|column| column.name == CAPACITY_COLUMN);
     file.for_each_row_in(chunk, |row| {
         let ends = [routers.require_router(row.get_required(0))?, routers.require_router(row.get_required(1))?];
         if ends[0] == ends[1] {
             return Err(Problem::SelfLink(row.get_required(0).to_owned()));
+        }
+        for index in capacity.iter().flat_map(|column| [Some(column.index), column.reverse_index]).flatten() {
+            file.check_decimal(&file.columns[index], row.get_cell(index))?;
         }
         receivers.extend(ends);
         let line = Some(row.line);
