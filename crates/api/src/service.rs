@@ -21,6 +21,7 @@ pub type CsvStream = BoxStream<'static, ApiResult<Bytes>>;
 pub struct Caller {
     /// The token's name: the author of a version, and the key for fair scheduling.
     pub name: String,
+    pub is_admin: bool,
     /// The `request_id` of the query string, which makes a write apply once.
     pub request_id: Option<String>,
     pub(crate) progress: watch::Sender<ProgressUpdate>,

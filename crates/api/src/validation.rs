@@ -4,7 +4,6 @@ use crate::{
     ADMIN_TOKEN_NAME, ApiError, ApiResult, ErrorKind, Identity, Overrides, Right, RolloutRequest, TokenRequest,
     VerifyRequest, WorkerRequest,
 };
-use metaroute_analysis::FindingKind;
 use metaroute_network::list_content_lines;
 use metaroute_transport::Role;
 
@@ -57,20 +56,18 @@ pub(crate) fn authorize_overrides(
     Identity { name, right }: &Identity,
     is_undo: bool,
 ) -> ApiResult<()> {
-    if *right == Right::Admin
-        || is_undo
-        || overrides.allow.iter().all(|allowance| allowance.kind != FindingKind::Assertion)
-    {
+    if *right == Right::Admin || is_undo || !overrides.allows_assertions() {
         return Ok(());
     }
     let message = format!(
-        "token `{name}` has the right `{right}`; `--allow assertion` needs `admin`, or a rollback whose base is not \
-         older than the version that it restores"
+        "token `{name}` has the right `{right}`; `--allow assertion` needs `admin`, or a rollback that restores an \
+         earlier version exactly"
     );
     Err(ApiError::new(ErrorKind::Forbidden, message))
 }
 
 /// Returns whether `request` only undoes changes. A rollback from an older base applies the changes since that base.
+/// The controller checks that the result is an earlier version.
 pub(crate) fn is_undo(request: &RolloutRequest) -> bool {
     let base = &request.base;
     let is_newer = |target| base.base_version.or(request.expect_version).is_none_or(|version| version >= target);

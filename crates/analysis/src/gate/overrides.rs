@@ -128,6 +128,11 @@ impl Overrides {
         *self == Self::default()
     }
 
+    /// Returns whether a failed assertion is accepted anywhere.
+    pub fn allows_assertions(&self) -> bool {
+        self.allow.iter().any(|allowance| allowance.kind == FindingKind::Assertion)
+    }
+
     /// Returns `allow`, and the allowances that the short forms stand for.
     pub(super) fn list_allowances(&self) -> Vec<Allowance> {
         let loss = self.allow_loss.then(|| FindingKind::Loss.into());

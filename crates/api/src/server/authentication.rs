@@ -38,7 +38,8 @@ pub(super) async fn authenticate_request(
             "the token is unknown or revoked, or needs `token confirm` after a restore",
         )
     })?;
-    request.extensions_mut().insert(Caller { name: identity.name.clone(), ..Caller::default() });
+    let is_admin = identity.right == Right::Admin;
+    request.extensions_mut().insert(Caller { name: identity.name.clone(), is_admin, ..Caller::default() });
     request.extensions_mut().insert(identity);
     Ok(request)
 }

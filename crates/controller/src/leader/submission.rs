@@ -19,6 +19,8 @@ const MAX_ROLLOUT_COUNT: usize = 64;
 #[derive(Clone, Debug)]
 pub struct Submission {
     pub author: String,
+    /// Whether the author's token has the right `admin`. Initially false.
+    pub is_admin: bool,
     /// Its `policy` and `network` are `None`.
     pub request: RolloutRequest,
     policy: Option<Blob>,
@@ -50,7 +52,16 @@ impl Submission {
         let patch = committed.as_ref().zip(policy.as_ref()).and_then(|(old, new)| BlobPatch::compute(old, new));
         // The result of the patch shares its memory with `committed`, even if the client sent the whole policy.
         let policy = patch.as_ref().zip(committed).and_then(|(patch, old)| patch.apply(&old)).or(policy);
-        Ok(Self { author, request, policy, patch, check, inventory: network.map(Blob::from_value), content_id })
+        Ok(Self {
+            author,
+            is_admin: false,
+            request,
+            policy,
+            patch,
+            check,
+            inventory: network.map(Blob::from_value),
+            content_id,
+        })
     }
 
     /// Identifies the submitted `Sources`.
@@ -105,6 +116,7 @@ impl Leader {
             inventory: inventory.as_ref().map(Blob::id),
             rollback_version: request.rollback_version,
             rollback_inventory: request.rollback_inventory,
+            requires_exact_rollback: request.overrides.allows_assertions() && !submission.is_admin,
             expected_version: request.expect_version,
             base: request.base.clone(),
             overrides: request.overrides.clone(),

@@ -116,7 +116,9 @@ impl ControlPlane for Service {
 
     async fn roll_out(&self, caller: Caller, request: RolloutRequest) -> ApiResult<Verdict> {
         let (author, committed) = (caller.name.clone(), self.0.get_state().get_committed_policy());
-        let write = Write::RollOut(run_computation(|| Submission::prepare(author, request, committed)).await?.into());
+        let mut submission = run_computation(|| Submission::prepare(author, request, committed)).await?;
+        submission.is_admin = caller.is_admin;
+        let write = Write::RollOut(submission.into());
         expect_variant!(Response::Verdict, self.write_state(&caller, write).await?)
     }
 

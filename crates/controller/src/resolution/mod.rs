@@ -32,6 +32,8 @@ pub(crate) struct Edit {
     pub(crate) inventory: Option<Content<Network>>,
     pub(crate) rollback_version: Option<u64>,
     pub(crate) rollback_inventory: bool,
+    /// The result must have the content of `rollback_version`.
+    pub(crate) requires_exact_rollback: bool,
     pub(crate) base: Base,
     /// The edit must need no merge. Without `base`, this is its base.
     pub(crate) expected_version: Option<u64>,
@@ -95,12 +97,18 @@ impl Edit {
         if let Some(version) = self.rollback_version.filter(|_| inventory.content.is_none()) {
             summary.report.warnings.extend(describe_kept_inventory(history, version, old_inventory.as_ref())?);
         }
+        let is_merged = !submitted_policy.map_or(Ok(true), |submitted| submitted.is_equal(&merged_policy))?;
+        let mut refusal = policy.refusal.or(inventory.refusal);
+        if let Some(version) = self.rollback_version.filter(|_| self.requires_exact_rollback && refusal.is_none()) {
+            let result = inventory.content.as_ref().or(old_inventory.as_ref());
+            refusal = describe_inexact_rollback(history, version, is_merged, result)?;
+        }
         Ok(MergedEdit {
-            is_merged: !submitted_policy.map_or(Ok(true), |submitted| submitted.is_equal(&merged_policy))?,
+            is_merged,
             policy: merged_policy,
             old_policy: old_sources,
             inventory: inventory.content.map(|inventory| inventory.load_blob().clone()),
-            refusal: policy.refusal.or(inventory.refusal),
+            refusal,
             summary,
             record: EditRecord {
                 author: self.author.clone(),
@@ -132,6 +140,25 @@ fn diff_inventories(old: Option<&Content<Network>>, new: Option<&Content<Network
         }
         _ => InventoryDiff::default(),
     })
+}
+
+/// Returns the reason to refuse a rollback whose result differs from `version`, and so may never have been deployed.
+/// Demands do not count, because they are measurements.
+fn describe_inexact_rollback(
+    history: HistoryReader,
+    version: u64,
+    has_other_policy: bool,
+    inventory: Option<&Content<Network>>,
+) -> ApiResult<Option<String>> {
+    let stored = history.read_inventory(version)?.map(Content::from);
+    let diff = InventoryDiff { demands: Default::default(), ..diff_inventories(stored.as_ref(), inventory)? };
+    let part = if has_other_policy { Sources::NAME } else { Network::NAME };
+    Ok((has_other_policy || !diff.is_empty()).then(|| {
+        format!(
+            "`--allow assertion` needs `admin`, because the resulting {part} is not that of version {version}. \
+             `rollback {version} --inventory`, with no `--base-version`, restores that version exactly."
+        )
+    }))
 }
 
 /// Returns the warning for a rollback to `version` that keeps the `newest` inventory.

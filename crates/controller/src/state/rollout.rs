@@ -29,6 +29,8 @@ pub struct Rollout {
     pub inventory: Option<BlobId>,
     pub rollback_version: Option<u64>,
     pub rollback_inventory: bool,
+    /// Whether `overrides` are authorized only if the result has the content of `rollback_version`.
+    pub requires_exact_rollback: bool,
     pub expected_version: Option<u64>,
     pub base: Base,
     pub overrides: Overrides,

@@ -164,6 +164,32 @@ fn only_a_new_violation_refuses_and_only_an_admin_or_an_undo_can_accept_it() {
 }
 
 #[test]
+fn rollback_accepts_a_violation_without_admin_only_if_it_restores_a_version_exactly() {
+    let cluster = start_cluster();
+    cluster.set_assertions(0, "reachable");
+    let rule = format!("{BLACKHOLE} and is_enabled");
+    for (is_enabled, rule) in [(false, &*rule), (false, ""), (true, "")] {
+        let policy = std::fs::read_to_string(cluster.write_rule(&format!("{DETOUR}\n{rule}"))).unwrap();
+        let policy = cluster.write_file("hops.mr", &format!("let is_enabled = {is_enabled}\n{policy}"));
+        cluster.run_json(0, &[&"rollout", &policy]);
+    }
+    let token = cluster.run_command(&[&"token", &"create", &"ada", &"--right=deploy"]).assert_status(0).stdout;
+    let token = format!("--token-file={}", cluster.write_file("ada.token", &token).display());
+    let allowance = "--allow=loss,assertion";
+    cluster.assert_refusal(
+        &[&"rollback", &"2", &"--base-version=3", &allowance, &token],
+        "policy is not that of version 2",
+    );
+    cluster.run_json(0, &[&"rollback", &"2", &"--base-version=3", &allowance]);
+    cluster.run_json(0, &[&"rollback", &"4", &"--base-version=5", &allowance, &token]);
+
+    let inventory = write_inventory(&[&LINKS[..], &["a,c"]].concat());
+    cluster.run_json(0, &[&"network", &"update", &inventory.path()]);
+    cluster.assert_refusal(&[&"rollback", &"5", &allowance, &token], "inventory is not that of version 5");
+    cluster.run_json(0, &[&"rollback", &"5", &"--inventory", &allowance, &token]);
+}
+
+#[test]
 fn stored_assertions_survive_an_empty_file_and_a_removed_prefix() {
     let (cluster, text) = (start_cluster(), "reachable to 198.51.100.0/24");
     cluster.inject_text("announce 198.51.100.0/24 a");

@@ -61,6 +61,7 @@ impl ResolveTask {
             inventory: rollout.inventory.and_then(|id| self.state.blobs.get(id)).map(Content::from),
             rollback_version: rollout.rollback_version,
             rollback_inventory: rollout.rollback_inventory,
+            requires_exact_rollback: rollout.requires_exact_rollback,
             base: rollout.base.clone(),
             expected_version: rollout.expected_version,
             queued_policy: if let Parent::Queued(queued) = &self.parent { Some(queued.clone()) } else { None },
