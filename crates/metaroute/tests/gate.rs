@@ -176,6 +176,131 @@ fn every_new_leak_is_refused_unless_a_standing_exception_selects_it() {
 }
 
 #[test]
+fn edit_of_a_relation_or_class_does_not_exempt_the_paths_that_change_with_it() {
+    let leaking =
+        create_version().replace_text("bank,customer", "bank,provider").add_destinations("20.0.0.0/8,east,provider");
+    for (prefix, old, new) in [
+        ("10.2.0.0/16", "east,bank,", "bank,east,"),
+        ("10.2.0.0/16", "west,rival,peer", "west,rival,internal"),
+        ("10.2.0.0/16", "east,bank,provider,1", "east,bank,provider,2,10,1000\neast,bank,customer,1"),
+        ("20.0.0.0/8", "east,provider", "east,customer"),
+    ] {
+        let base = leaking.add_rule(&format!(r#"deny router.name == "rival" and prefix in [{prefix}]"#));
+        let changed = leaking.replace_text(old, new);
+        let report = assert_findings([&base, &changed], "", &[], &["leak"]);
+        assert_eq!(report["findings"][0]["allowance"], format!("leak from name=rival to {prefix} exact"));
+        assert_findings([&base, &changed], "valley-free\nallow leak", &[], &["assertion"]);
+        assert_findings([&base, &base.replace_text(old, new)], "valley-free", &[], &[]);
+    }
+}
+
+#[test]
+fn placeholder_in_origin_as_names_no_owner() {
+    let placeholders =
+        ["", "0", "AS0", "unknown", "-", "#N/A", "23456", "4294967296"].map(|cell| (cell, &["diversion"][..]));
+    for (cell, expected) in placeholders.into_iter().chain([("AS 64500", &[][..]), ("1.10", &[])]) {
+        let base = create_version().replace_text("/16,bank", &format!("/16,bank,,{cell}"));
+        assert_findings([&base, &base.add_destinations(&format!("10.2.0.0/17,shop,,{cell}"))], "", &[], expected);
+    }
+}
+
+#[test]
+fn override_for_an_address_selects_its_longest_match_in_both_versions() {
+    let base = create_version();
+    let (nested, flags) = (base.add_destinations("10.2.5.0/24,bank"), ["--allow-loss-to", "10.2.5.1"]);
+    assert_findings([&nested, &base], "", &flags, &[]);
+    for [old, new] in [[&nested, &base], [&base, &nested]] {
+        assert_findings([old, &new.add_rule("deny prefix in [10.2.0.0/16]")], "", &flags, &["loss"]);
+    }
+}
+
+#[test]
+fn taking_traffic_from_a_default_route_gives_the_first_warning() {
+    let base = create_version().add_destinations("0.0.0.0/0,east").replace_text(",80", ",80\nwest,8.8.8.8,90");
+    for rows in ["0.0.0.0/0,shop", "0.0.0.0/1,shop\n128.0.0.0/1,shop"] {
+        let report = assert_findings([&base, &base.add_destinations(rows)], "", &[], &[]);
+        let warning = report["warnings"][0].as_str().unwrap();
+        assert!(warning.starts_with("the change moves 90 Mb/s from a default route to another owner"), "{warning}");
+    }
+    assert_eq!(assert_findings([&base, &base.add_destinations("8.0.0.0/8,east")], "", &[], &[])["warnings"], json!([]));
+}
+
+#[test]
+fn reconnecting_a_customer_of_the_origin_of_an_aggregate_is_no_diversion() {
+    let cut_off = r#"deny neighbor.name == "bank""#;
+    for (aggregate_origin, relation, expected) in
+        [("east", "customer", &[][..]), ("east", "peer", &["diversion"]), ("shop", "customer", &["diversion"])]
+    {
+        let link = format!("east,bank,{relation},1,10,1000");
+        let repaired = create_version()
+            .add_destinations(&format!("10.0.0.0/8,{aggregate_origin}\n11.0.0.0/8,bank"))
+            .replace_text("east,bank,customer,1,10,1000", &link);
+        for base in [repaired.replace_text(&link, ""), repaired.add_rule(cut_off)] {
+            assert_findings([&base, &repaired], "allow leak", &[], expected);
+        }
+        let filtered = repaired.add_rule(&format!("{cut_off} and prefix in [10.0.0.0/8]"));
+        assert_findings([&filtered, &repaired], "allow leak", &[], &["diversion"]);
+    }
+}
+
+/// As [`assert_findings`], with the text of `--events`.
+#[track_caller]
+fn assert_findings_after(versions: [&Version; 2], events: &str, expected: &[&str]) {
+    let directory = TempDir::new().unwrap();
+    assert_findings(
+        versions,
+        "",
+        &["--events", write_file(&directory, "events.txt", events).to_str().unwrap()],
+        expected,
+    );
+}
+
+#[test]
+fn filtering_a_hijacked_route_is_no_loss() {
+    let (base, hijack) = (create_version(), "announce 10.2.0.0/17 rival");
+    let filtered = base.add_rule(r#"deny neighbor.name == "rival""#);
+    assert_findings_after([&base, &filtered], hijack, &[]);
+    assert_findings_after([&filtered, &base], hijack, &["loss"]);
+    assert_findings_after([&base, &filtered], "announce 30.0.0.0/8 rival", &["loss"]);
+}
+
+#[test]
+fn policy_that_is_replaced_within_its_phase_is_refused() {
+    let base = create_version();
+    let directories = [base.add_rule("deny true").write_files(), base.write_files()];
+    let [outage, repair] =
+        directories.each_ref().map(|directory| directory.path().join("policy.mr").display().to_string());
+    for (events, expected) in [
+        (format!("rollout {outage}\nrollout {repair}"), "line 2 replaces it"),
+        (format!("canary {outage} at name=west\nlink-down west south\nrollout {repair}"), "line 3 replaces it"),
+        (format!("canary {outage} at name=west\ncanary {repair} at role=edge"), "line 2 replaces it"),
+        (format!("rollout {outage}\nwait\nrollout {repair}"), "loses 12 routes in phase 1"),
+    ] {
+        let path = write_file(&directories[0], "events.txt", events);
+        let output =
+            simulate_change([&base, &base], "", &["--gate", "--events", path.to_str().unwrap()]).assert_status(1);
+        assert!(output.stdout.contains(expected), "{output:?}");
+    }
+    assert_findings_after([&base, &base], &format!("canary {repair} at name=west\nrollout {repair}"), &[]);
+}
+
+#[test]
+fn rate_with_a_thousands_point_is_refused_unless_the_file_is_comma_separated() {
+    let base = create_version();
+    for (cell, expected) in [(",80", r#"mbps is "50.000""#), (",100\n", r#"bandwidth_mbps is "50.000""#)] {
+        let set_rate = |rate| base.replace_text(cell, &format!(",{rate}\n"));
+        for delimiter in [";", "\t"] {
+            let version = set_rate("50.000").replace_text(",", delimiter);
+            let output = simulate_change([&version; 2], "", &[]).assert_status(2);
+            assert!(output.stderr.contains(expected) && output.stderr.contains("50000 or 50.0000"), "{output:?}");
+        }
+        for (rate, delimiter) in [("12.500", ","), ("0.125", ";"), ("12.5000", ";"), ("1250.125", ";")] {
+            assert_findings([&set_rate(rate).replace_text(",", delimiter); 2], "", &[], &[]);
+        }
+    }
+}
+
+#[test]
 fn filling_in_one_relation_does_not_hide_the_removal_of_another() {
     let [base, changed] =
         ["west,north,", "west,south,"].map(|ends| create_version().replace_text(&format!("{ends}internal"), ends));

@@ -1,6 +1,7 @@
 //! Where the checks of two versions differ, and when two paths look alike to them.
 
 use super::check::{Checks, Test};
+use super::measure::{Measure, SEQUENCE_LIMIT, Triggers, advance_sequence};
 use crate::diff::{NEW, OLD, SimulationPair};
 use crate::forwarding::PathForest;
 use fixedbitset::FixedBitSet;
@@ -65,6 +66,49 @@ impl CheckDifference {
 }
 
 impl Checks {
+    /// Returns the valley triggers of each arc of the changed network under the relations of the base, if any differ.
+    pub(crate) fn list_base_triggers(pair: &SimulationPair, checks: [&Self; 2]) -> Option<Vec<Triggers>> {
+        let ([old, new], [base, _]) = (checks.map(Self::get_valley_triggers), pair.networks);
+        if std::ptr::eq(old, new) {
+            return None;
+        }
+        let get_base_triggers = |(arc, &triggers): (ArcId, &Triggers)| {
+            // Parallel links match in row order, but reordering them edits no relation.
+            let is_edited = |&id: &ArcId| {
+                let parallel_arcs = || base.find_arcs(base.get_receiver(id), base.get_sender(id));
+                old[id as usize] != triggers && parallel_arcs().iter().all(|&id| old[id as usize] != triggers)
+            };
+            pair.match_arc(NEW, arc).filter(is_edited).map_or(triggers, |id| old[id as usize])
+        };
+        Some((0..).zip(new).map(get_base_triggers).collect_vec()).filter(|triggers| triggers != new)
+    }
+
+    fn get_valley_triggers(&self) -> &[Triggers] {
+        let Measure::Valley(triggers) = &self.measures[Self::LEAK_INDEX].0 else { unreachable!("a leak is a valley") };
+        triggers
+    }
+
+    /// Returns those of the loaded `routers` whose route has a valley under other `triggers` and origin classes.
+    pub(crate) fn list_valleys(
+        &self,
+        triggers: Option<&[Triggers]>,
+        is_upstream: impl Fn(RouterId) -> bool,
+        forest: &mut PathForest,
+        routers: &[RouterId],
+    ) -> Vec<RouterId> {
+        forest.fold_paths(
+            triggers.unwrap_or(self.get_valley_triggers()),
+            |id| is_upstream(id).into(),
+            advance_sequence,
+        );
+        routers.iter().copied().filter(|&id| forest.get_value(id) > SEQUENCE_LIMIT && forest.has_route(id)).collect()
+    }
+
+    /// Returns [`Self::LEAK_INDEX`] and the index of each `valley-free`.
+    pub(crate) fn list_valley_checks(&self) -> impl Iterator<Item = usize> {
+        self.items.iter().positions(|check| matches!(check.test, Test::ValleyFree))
+    }
+
     /// Returns those of `selected` that read the endpoint or the routers of a path.
     pub(crate) fn list_router_checks(&self, selected: &FixedBitSet) -> Vec<usize> {
         let indexes = self.unmeasured_indexes.iter().copied().filter(|&index| selected.contains(index));

@@ -4,19 +4,20 @@ use super::group::GroupComparison;
 use super::latency::LatencyCounts;
 use super::side::Side;
 use super::traffic::DemandChanges;
-use crate::assertions::{AssertionOutputs, CheckDifference};
+use crate::assertions::{AssertionOutputs, CheckDifference, Checks};
 use crate::diff::{NEW, OLD, PrefixPair, SimulationPair};
 use crate::forwarding::{Forwarding, PacketClassId, PathForest, Zones};
 use crate::gate::{Exemptions, FindingCounter};
 use crate::groups::Groups;
 use crate::prefix_tree::{PrefixTree, find_covering_destinations};
+use crate::route_counter::RouteCounter;
 use fixedbitset::FixedBitSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::traffic::DemandIndex;
 
 use itertools::Itertools;
-use metaroute_network::DestinationId;
+use metaroute_network::{DestinationId, Rate};
 use metaroute_policy::poll_cancellation;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,10 @@ pub(super) struct PathCounts {
     /// The pairs whose packets are no longer delivered, other than those of `lost`.
     pub(super) dropped: FindingCounter,
     pub(super) diverted: FindingCounter,
+    /// The pairs whose packets only a default route covered, and now go to another owner.
+    pub(super) reassigned: RouteCounter,
+    /// The sum of their demands.
+    pub(super) reassigned_rate: Rate,
     pub(super) base_leak_count: u64,
     pub(super) origin_changed_count: u64,
     pub(super) unreachable_count: u64,
@@ -41,6 +46,8 @@ impl PathCounts {
         self.lost.merge(other.lost);
         self.dropped.merge(other.dropped);
         self.diverted.merge(other.diverted);
+        self.reassigned.merge(other.reassigned);
+        self.reassigned_rate += other.reassigned_rate;
         self.base_leak_count += other.base_leak_count;
         self.origin_changed_count += other.origin_changed_count;
         self.unreachable_count += other.unreachable_count;
@@ -68,6 +75,10 @@ pub(super) struct PathComparison<'a> {
     pub(super) has_unknown_values: &'a [bool],
     /// `None` if every path needs a visit.
     pub(super) check_difference: Option<CheckDifference>,
+    /// The result of [`Checks::list_base_triggers`].
+    pub(super) base_triggers: Option<Vec<[bool; 2]>>,
+    /// The routers of the base from which a neighbor accepts an origination, computed on first use.
+    pub(super) accepted_origins: OnceLock<FixedBitSet>,
     /// The indexes of the checks of `only-change`.
     pub(super) only_change_indexes: Vec<usize>,
     /// The prefixes of both sides, if they differ.
@@ -94,6 +105,8 @@ impl<'a> PathComparison<'a> {
             has_unknown_values: &new.has_unknown_values,
             has_events: pair.networks[OLD].has_events_in_force(),
             check_difference: CheckDifference::new(pair, [old, new]),
+            base_triggers: Checks::list_base_triggers(pair, [old, new]),
+            accepted_origins: OnceLock::new(),
             only_change_indexes: new.items.iter().positions(|check| check.get_exempt_prefixes().is_some()).collect(),
             merged_demand_index: merged_tree.as_ref().and_then(|tree| DemandIndex::new(network, network, tree)),
             merged_tree,

@@ -121,7 +121,10 @@ struct SliceRun<'a> {
 
 impl<'a> SliceRun<'a> {
     fn new(inputs: &'a DryRun<'a>, slice: Slice, destinations: Vec<DestinationId>) -> Self {
-        let output = DryRunOutput { warnings: inputs.list_warnings(), ..DryRunOutput::default() };
+        let mut output = DryRunOutput { warnings: inputs.list_warnings(), ..DryRunOutput::default() };
+        if inputs.base.is_some() {
+            output.refused_rollouts = validation::list_unjudged_rollouts(inputs.events, inputs.model.network());
+        }
         Self { inputs, slice, destinations, start: Instant::now(), output }
     }
 
@@ -199,7 +202,7 @@ impl<'a> SliceRun<'a> {
             let lost_count = initial.as_ref().map_or(0, |initial| count_lost_routes(initial, &simulation));
             self.compare_state(Some(index), base.as_ref().map(|(_, base)| base), &simulation, lost_count)?;
         }
-        self.output.refused_rollouts = scenario.refused_rollouts;
+        self.output.refused_rollouts.extend(scenario.refused_rollouts);
         Ok(simulation)
     }
 

@@ -98,9 +98,11 @@ impl DryRunOutput {
             );
             findings.push((Some(0), StateFinding { count: report.unknown_names.len() as u64, ..finding }));
         }
+        let mut reassignments = Vec::new();
         for (phase, StateOutput { comparison, phase_lost_count }) in states {
             let comparison = comparison.finish(assertions, network);
             findings.extend(comparison.findings.into_iter().map(|finding| (phase, finding)));
+            reassignments.push((phase, comparison.reassignment));
             let set_phase = |result: AssertionResult| AssertionResult { phase: result.phase.and(phase), ..result };
             results.extend(comparison.assertions.into_iter().map(|result| (phase, set_phase(result))));
             if let Some(index) = phase {
@@ -125,6 +127,12 @@ impl DryRunOutput {
                 report.warnings.extend(comparison.warnings);
             }
         }
+        // A tie goes to phase 0, then to the earlier state.
+        let largest = reassignments
+            .into_iter()
+            .rev()
+            .max_by_key(|(phase, moved)| (moved.rate, moved.pairs.count, *phase == Some(0)));
+        report.warnings.splice(..0, largest.and_then(|(phase, moved)| moved.format_warning(phase)));
         for (phase, error) in errors {
             comparisons.insert(phase, StateComparison { phase, error: Some(error), ..Default::default() });
         }

@@ -4,17 +4,29 @@ use crate::prefix_tree::PrefixTree;
 use foldhash::fast::RandomState;
 use indexmap::IndexSet;
 use itertools::Itertools;
-use metaroute_network::{DestinationId, Network, Origination, RouterId, hash_text, parse_integer};
+use metaroute_network::{DestinationId, Network, Origination, RouterId, parse_integer};
 
 const ORIGIN_AS_COLUMN: &str = "origin_as";
 pub(crate) const CLASS_COLUMN: &str = "class";
+/// These identify no AS (RFC 7607, RFC 6793 and RFC 7300).
+const RESERVED_ASNS: [u32; 4] = [0, 23_456, 65_535, u32::MAX];
+
+/// Parses `64500`, `AS64500` or the asdot form `1.10`. Any other cell may be a placeholder that many owners share.
+fn parse_asn(cell: &str) -> Option<u32> {
+    let text = cell.trim_start_matches(['A', 'S', 'N', 'a', 's', 'n', ' ']);
+    let parse_asdot = || {
+        let (high, low) = text.split_once('.')?;
+        Some(u32::from(high.parse::<u16>().ok()?) << 16 | u32::from(low.parse::<u16>().ok()?))
+    };
+    parse_integer(text).map_or_else(parse_asdot, |asn| asn.try_into().ok()).filter(|asn| !RESERVED_ASNS.contains(asn))
+}
 
 /// What outcomes need to know about an origination.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Origin {
     pub(crate) router: RouterId,
-    /// The origin AS, or the hash of a cell that is no number.
-    pub(crate) asn: Option<u64>,
+    /// The origin AS.
+    pub(crate) asn: Option<u32>,
     /// Whether the `class` says that the route was learned from a peer or provider.
     pub(crate) is_upstream: bool,
 }
@@ -22,13 +34,10 @@ pub(crate) struct Origin {
 impl Origin {
     pub(crate) fn new(network: &Network, origination: Origination) -> Self {
         let get_cell = |column| network.get_origination_attribute(origination, column);
-        let parse_asn = |cell: &str| {
-            parse_integer(cell.trim_start_matches(['A', 'S', 'a', 's'])).unwrap_or_else(|| hash_text(cell))
-        };
         let is_upstream = |cell: &str| cell.eq_ignore_ascii_case("peer") || cell.eq_ignore_ascii_case("provider");
         Self {
             router: origination.router,
-            asn: get_cell(ORIGIN_AS_COLUMN).map(parse_asn),
+            asn: get_cell(ORIGIN_AS_COLUMN).and_then(parse_asn),
             is_upstream: get_cell(CLASS_COLUMN).is_some_and(is_upstream),
         }
     }

@@ -68,9 +68,7 @@ impl<'a> Exemptions<'a> {
             [select_in_versions(selector, self.network, Some(self.base), rule).0, select_routers(selector, self.base).0]
                 .concat()
         });
-        let prefixes = allowance.prefixes.as_ref().map(|selector| {
-            PrefixList::new(String::new(), networks.iter().flat_map(|network| selector.list_ranges(network)).collect())
-        });
+        let prefixes = allowance.prefixes.as_ref().map(|selector| selector.resolve_in_versions(networks));
         self.items.push(Exemption { kind: allowance.kind, is_router_selected, prefixes });
     }
 

@@ -18,6 +18,7 @@ pub fn render_verdict(verdict: &Verdict, format: Format) -> String {
     let summary = Document::render(format, |document| {
         let lines = [summarize_change(verdict), summarize_effect(&verdict.report), summarize_context(verdict)].concat();
         add_summary(document, &format_decision(verdict), verdict.reason.as_deref(), lines);
+        add_warnings(document, &verdict.report);
         add_change(document, verdict);
     });
     summary + &render_details(&verdict.report, format)
@@ -31,13 +32,20 @@ pub fn render_outcome(verdict: &Verdict) -> String {
 
 /// Renders the report of `simulate` under a title.
 pub fn render_simulation(title: &str, reason: Option<&str>, report: &DryRunReport, format: Format) -> String {
-    let summary = Document::render(format, |document| add_summary(document, title, reason, summarize_effect(report)));
+    let summary = Document::render(format, |document| {
+        add_summary(document, title, reason, summarize_effect(report));
+        add_warnings(document, report);
+    });
     summary + &render_details(report, format)
 }
 
 /// Renders the effect, warnings, assertions, diff and phases of a dry run.
 pub fn render_dry_run(report: &DryRunReport, format: Format) -> String {
-    Document::render(format, |document| document.add_list(&summarize_effect(report))) + &render_details(report, format)
+    let summary = Document::render(format, |document| {
+        document.add_list(&summarize_effect(report));
+        add_warnings(document, report);
+    });
+    summary + &render_details(report, format)
 }
 
 fn format_decision(verdict: &Verdict) -> String {
@@ -57,6 +65,10 @@ fn add_summary(document: &mut Document, title: &str, reason: Option<&str>, mut l
         None => {}
     }
     document.add_list(&lines);
+}
+
+fn add_warnings(document: &mut Document, report: &DryRunReport) {
+    report.warnings.iter().for_each(|warning| document.add_paragraph(&format!("Warning: {warning}")));
 }
 
 fn summarize_change(verdict: &Verdict) -> Vec<String> {
@@ -142,7 +154,6 @@ fn add_change(document: &mut Document, verdict: &Verdict) {
 
 fn render_details(report: &DryRunReport, format: Format) -> String {
     let head = Document::render(format, |document| {
-        report.warnings.iter().for_each(|warning| document.add_paragraph(&format!("Warning: {warning}")));
         report.sweep.iter().for_each(|sweep| add_failures(document, sweep));
         if report.comparisons.len() > 1 {
             add_states(document, report);

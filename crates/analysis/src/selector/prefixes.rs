@@ -126,9 +126,17 @@ impl PrefixSelector {
         self.0.iter().filter_map(|item| item.resolve_range(network))
     }
 
+    /// As [`Self::resolve_list`], but an address selects only the longest of its matches in `networks`.
+    pub(crate) fn resolve_in_versions(&self, networks: &[&Network]) -> PrefixList {
+        let ranges = self.0.iter().filter_map(|item| {
+            networks.iter().filter_map(|network| item.resolve_range(network)).max_by_key(|range| range.min_length)
+        });
+        PrefixList::new(String::new(), ranges.collect())
+    }
+
     /// Returns a list that contains the selected destinations of `network`.
     pub(crate) fn resolve_list(&self, network: &Network) -> PrefixList {
-        PrefixList::new(String::new(), self.list_ranges(network).collect())
+        self.resolve_in_versions(&[network])
     }
 
     /// Returns the items that select no destination, sorted. `tree` is that of `network`.

@@ -4,9 +4,11 @@ use super::GroupComparison;
 use crate::FindingKind;
 use crate::assertions::Violation;
 use crate::comparison::paths::PathCounts;
-use crate::diff::{NEW, RouterPair};
+use crate::diff::{NEW, OLD, RouterPair};
 use crate::forwarding::{Origin, PathForest};
+use crate::gate::{PairSet, find_accepted_origins};
 use foldhash::HashMap;
+use itertools::Itertools;
 use metaroute_network::RouterId;
 
 impl GroupComparison<'_> {
@@ -27,7 +29,8 @@ impl GroupComparison<'_> {
                 continue;
             }
             let is_dropped = old_forest.is_delivered(old) && !forest.is_delivered(router);
-            if old_forest.has_route(old) && !forest.has_route(router) {
+            let is_repaired = !old_forest.is_delivered(old) && forest.is_delivered(router);
+            if old_forest.has_route(old) && !forest.has_route(router) && !is_repaired {
                 lost.push(Violation::new(router));
             } else if is_dropped {
                 dropped.push(Violation::new(router));
@@ -45,6 +48,7 @@ impl GroupComparison<'_> {
                 unreachable_count += u64::from(is_removed && old_forest.is_delivered(old));
             }
         }
+        self.count_reassigned_packets(router_pairs, forests, counts);
         if !lost.is_empty() {
             self.count_findings(FindingKind::Loss, &self.select_members(|_| true), &lost, false, &mut counts.lost);
         }
@@ -54,6 +58,34 @@ impl GroupComparison<'_> {
             counts.unreachable_count += unreachable_count * prefixes.len() as u64;
             self.count_findings(FindingKind::Loss, &prefixes, &dropped, true, &mut counts.dropped);
             self.count_findings(FindingKind::Diversion, &prefixes, &diverted, true, &mut counts.diverted);
+        }
+    }
+
+    /// Counts the packets that are no diversion only because nothing but a default route covered them.
+    fn count_reassigned_packets(
+        &self,
+        router_pairs: &[RouterPair],
+        forests: &[PathForest; 2],
+        counts: &mut PathCounts,
+    ) {
+        let [old, new] = &self.forwardings;
+        if old.is_assigned || std::ptr::eq(old.owner, new.owner) {
+            return;
+        }
+        let find_violation = |&[old_router, router]: &RouterPair| {
+            let (old_router, router) = (old_router?, router?);
+            let is_delivered = forests[OLD].is_delivered(old_router) && forests[NEW].is_delivered(router);
+            let (_, origin) = new.find_origination(forests[NEW].get_endpoint(router).filter(|_| is_delivered)?)?;
+            (!self.translate_origin(NEW, origin).belongs_to(old.owner)).then_some(Violation::new(router))
+        };
+        let violations = &router_pairs.iter().filter_map(find_violation).collect_vec();
+        let (prefixes, list_paths) =
+            (&self.select_members(|member| self.context.has_packets(member)), &|router| self.list_paths(router, true));
+        self.context.exemptions.count_pairs(PairSet { prefixes, violations, list_paths }, &mut counts.reassigned);
+        for (_, _, demand) in self.list_demands() {
+            if violations.binary_search(&Violation::new(demand.router)).is_ok() {
+                counts.reassigned_rate += demand.rate;
+            }
         }
     }
 
@@ -73,13 +105,32 @@ impl GroupComparison<'_> {
         Some(match new.delivers_at(endpoint) {
             // An owner that itself forwards these packets to the longer destination has delegated the addresses.
             true => {
-                !(origin.belongs_to(old.owner) && old_match.origins.iter().any(|other| old.delivers_from(other.router)))
+                let is_delegated = || old_match.origins.iter().any(|other| old.delivers_from(other.router));
+                !(origin.belongs_to(old.owner) && (is_delegated() || self.is_reconnected(endpoint, old_match.origins)))
             }
             // Falling back to a shorter destination is a loss instead.
             false => {
                 !new.tables[index].is_default_route
                     && index + usize::from(old.is_destination) <= old_index + usize::from(new.is_destination)
             }
+        })
+    }
+
+    /// Returns whether `endpoint` is an owner that the base cuts off entirely, and a customer of one of `providers`,
+    /// which are origins of the base. A filter of only some of its prefixes is no outage.
+    fn is_reconnected(&self, endpoint: RouterId, providers: &[Origin]) -> bool {
+        let (pair, network) = (self.context.pair, self.context.pair.networks[NEW]);
+        let find_in = |origins: &[Origin], router| {
+            pair.match_router(NEW, router).filter(|&id| origins.iter().any(|origin| origin.router == id))
+        };
+        let is_customer = network.get_incoming_arcs(endpoint).iter().any(|&arc| {
+            network.get_link_attribute(arc, "relation").is_some_and(|cell| cell.eq_ignore_ascii_case("provider"))
+                && find_in(providers, network.get_sender(arc)).is_some()
+        });
+        find_in(self.forwardings[OLD].owner, endpoint).filter(|_| is_customer).is_some_and(|router| {
+            let accepted =
+                self.context.accepted_origins.get_or_init(|| find_accepted_origins(pair.simulations[OLD].model()));
+            !accepted.contains(router as usize)
         })
     }
 

@@ -4,6 +4,7 @@
 
 mod delivery;
 mod demands;
+mod relations;
 mod sums;
 mod zones;
 
@@ -86,9 +87,11 @@ impl<'a> GroupComparison<'a> {
         accumulator: &mut Accumulator,
     ) {
         let Accumulator { forests, counts, .. } = accumulator;
-        for (index, violations) in self.check_new_paths(routers, &mut forests[NEW]).violations {
-            self.count_violations(index, old_results.get_violations(index), &violations, counts);
+        let results = self.check_new_paths(routers, &mut forests[NEW]);
+        for (index, violations) in &results.violations {
+            self.count_violations(*index, old_results.get_violations(*index), violations, counts);
         }
+        self.count_relabeled_valleys(routers, [old_results, &results], &mut forests[NEW], counts);
         self.compare_delivery(router_pairs, forests, counts);
         self.context.only_change_indexes.iter().for_each(|&index| self.check_only_change(index, router_pairs, counts));
         self.compare_sums(router_pairs, forests, counts);

@@ -134,12 +134,17 @@ impl GroupComparison<'_> {
             return Vec::new();
         }
         let router_checks = checks[NEW].list_router_checks(&self.selected);
+        let may_have_edited_relation = |head| {
+            self.context.base_triggers.is_some()
+                && forests[NEW].list_arcs(head).any(|arc| difference.arcs.contains(arc as usize))
+        };
         // The owner is the same, so packets that are delivered on both sides are not diverted.
         let find_shift = |&head: &RouterId| {
             let ids = [pair.match_router(NEW, head).filter(|_| !difference.routers.contains(head as usize))?, head];
             let has_same_outcome = forests[OLD].is_delivered(ids[OLD])
                 && forests[NEW].is_delivered(head)
                 && forests[OLD].has_route(ids[OLD]) == forests[NEW].has_route(head)
+                && !may_have_edited_relation(head)
                 && router_checks.len() <= MAX_ROUTER_CHECK_COUNT
                 && router_checks.iter().all(|&index| Checks::has_same_state(checks, index, forests, ids));
             let has_other_endpoint =

@@ -1,6 +1,6 @@
 //! On random changes, the gate refuses exactly what a model that walks every address finds to be worse.
 
-use super::properties::list_changes;
+use super::properties::{is_repaired, list_changes};
 use super::random::Configuration;
 use super::walker::*;
 use crate::support::{create_dry_run, run_change};
@@ -32,7 +32,25 @@ fn list_packets(walker: &Walker) -> impl Iterator<Item = (IpAddr, &str)> {
     (0..=16).map(|host| IpAddr::from([10, 0, 0, host])).cartesian_product(walker.list_routers())
 }
 
-fn is_diverted([old, new]: [&Walker; 2], address: IpAddr, router: &str) -> bool {
+/// Returns whether no neighbor would learn a prefix from `router`, even if no other router originated it.
+fn is_cut_off(walker: &Walker, policy: &Sources, router: &str) -> bool {
+    let withdrawals = walker.network.prefixes().iter().flat_map(|&prefix| {
+        let others = list_origins(&walker.network, prefix).into_iter().filter(|origin| origin.0 != router);
+        others.map(move |origin| format!("withdraw {prefix} {}", origin.0))
+    });
+    let alone = Walker::new(&apply_events(&walker.network, &withdrawals.collect_vec()), policy);
+    alone.routes.values().all(|path| path.len() <= 1)
+}
+
+/// The rules of the model that have applied in some seed.
+static APPLIED_RULES: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
+
+fn record_rule(name: &'static str, applies: bool) -> bool {
+    APPLIED_RULES.lock().unwrap().extend(applies.then_some(name));
+    applies
+}
+
+fn is_diverted([old, new]: [&Walker; 2], old_policy: &Sources, address: IpAddr, router: &str) -> bool {
     let Some(((old_match, _), (new_match, origin))) = old.find_end(address, router).zip(new.find_end(address, router))
     else {
         return false;
@@ -51,7 +69,15 @@ fn is_diverted([old, new]: [&Walker; 2], address: IpAddr, router: &str) -> bool 
         _ if old.network.has_events_in_force() || old_match.prefix_len() == 0 || origin.belongs_to(&old_origins) => {
             false
         }
-        (false, true) => !has_same_owner || !old_origins.iter().any(|origin| old.is_delivered(address, &origin.0)),
+        (false, true) => {
+            let is_delegated = old_origins.iter().any(|origin| old.is_delivered(address, &origin.0));
+            let is_reconnected = || {
+                old.find_owner(address).iter().any(|owner| owner.0 == origin.0)
+                    && old_origins.iter().any(|other| new.find_relation(&origin.0, &other.0) == Some("provider"))
+                    && is_cut_off(old, old_policy, &origin.0)
+            };
+            !(has_same_owner && (is_delegated || record_rule("reconnection", is_reconnected())))
+        }
         (false, false) => new_match.prefix_len() > 0 && count_skipped(new, new_match) <= count_skipped(old, old_match),
     }
 }
@@ -69,14 +95,14 @@ fn is_more_fragile([old, new]: [&Walker; 2], policies: &[Arc<Sources>; 2]) -> bo
         });
         new.network.prefixes().iter().any(|&prefix| {
             let Some(address) = find_address(prefix, new.network.prefixes()) else { return false };
-            let base_address = find_address(prefix, old.network.prefixes()).unwrap_or(address);
-            let (owner, base_owner) = (new.find_owner(address), old.find_owner(base_address));
+            // `survives` compares each prefix with itself, and so does not follow the packets of a removed one.
+            let (owner, base_owner) = (new.find_owner(address), old.find_owner(prefix));
             let removes_origins = old.network.prefixes().contains(&prefix)
                 && owner.iter().all(|origin| base_owner.iter().any(|other| other.0 == origin.0));
             (removes_origins || owner.iter().any(|origin| failed.list_routers().contains(&&*origin.0)))
                 && new.is_delivered(address, "n02")
                 && !failed.is_delivered(address, "n02")
-                && (!old.network.prefixes().contains(&prefix) || old_failed.is_delivered(base_address, "n02"))
+                && (!old.network.prefixes().contains(&prefix) || old_failed.is_delivered(prefix, "n02"))
         })
     })
 }
@@ -103,15 +129,23 @@ fn list_expected_findings(networks: &[Network; 2], policies: &[Arc<Sources>; 2],
     let walkers @ [_, new] = [old, &Walker::new(&networks[1], &policies[1]).with_base(old)];
     let has_loss = (0..networks[0].router_count() as u32)
         .any(|id| networks[1].find_router(networks[0].get_router_name(id)).is_none())
-        || list_changes(walkers).iter().any(|(_, kind, _)| *kind == ChangeKind::Lost)
+        || list_changes(walkers)
+            .iter()
+            .any(|(key, kind, _)| *kind == ChangeKind::Lost && !record_rule("repair", is_repaired(walkers, key)))
         || list_packets(new)
             .any(|(address, router)| old.is_delivered(address, router) && !new.is_delivered(address, router));
     let removes_class = new.routes.keys().any(|(prefix, router)| {
         walkers.map(|walker| walker.find_class(*prefix, router)) == [Some("provider"), Some("")]
     });
+    let hides_valley =
+        |(key, path): (&(_, _), &Vec<_>)| new.has_new_valley_in_base(key) && !new.has_valley_in(new, key.0, path);
+    record_rule("relabeling", new.routes.iter().any(hides_valley));
     let findings = [
         (FindingKind::Loss, has_loss),
-        (FindingKind::Diversion, list_packets(new).any(|(address, router)| is_diverted(walkers, address, router))),
+        (
+            FindingKind::Diversion,
+            list_packets(new).any(|(address, router)| is_diverted(walkers, &policies[0], address, router)),
+        ),
         (FindingKind::Leak, removes_class || has_regression(VALLEY_FREE_LINE, walkers, policies)),
         (FindingKind::Overload, !list_overloads(walkers, 50.0).is_empty()),
         (FindingKind::Assertion, has_regression(line, walkers, policies)),
@@ -125,6 +159,9 @@ fn gate_refuses_exactly_what_the_model_finds_worse_and_prints_overrides_that_pas
     for_each_seed(600, |seed| {
         let rng = &mut create_rng(seed);
         let mut configuration = Configuration::generate(rng, 28, 1 + seed as usize % 7);
+        if seed % 5 == 0 {
+            configuration.add_filtered_neighbor(rng);
+        }
         let (old_network, old_policy) = (configuration.build_network(), configuration.build_policy());
         let edits_inventory = rng.random_bool(0.4);
         if !edits_inventory || rng.random_bool(0.3) {
@@ -159,4 +196,5 @@ fn gate_refuses_exactly_what_the_model_finds_worse_and_prints_overrides_that_pas
         assert_eq!((allowed.find_refusal_reason(), allowed.findings.len()), (None, report.findings.len()));
     });
     assert_eq!(sole_kinds.into_inner().unwrap().len(), 6, "some change passes, and each kind alone refuses one");
+    itertools::assert_equal(APPLIED_RULES.lock().unwrap().iter().copied(), ["reconnection", "relabeling", "repair"]);
 }

@@ -31,6 +31,11 @@ pub(super) fn list_changes([old, new]: [&Walker; 2]) -> Vec<((IpNet, String), Ch
     changes.collect()
 }
 
+/// Returns whether only the change delivers the packets of a route. Longer prefixes are ignored, as they may leave none.
+pub(super) fn is_repaired(walkers: [&Walker; 2], (prefix, router): &(IpNet, String)) -> bool {
+    walkers.map(|walker| walker.is_delivered(*prefix, router)) == [false, true]
+}
+
 /// Returns the expected `origin_changed_count` and `unreachable_count`.
 fn count_delivery_changes([old, new]: [&Walker; 2]) -> [u64; 2] {
     let prefixes = [old.network.prefixes(), new.network.prefixes()].concat().into_iter().unique().collect_vec();
@@ -94,8 +99,9 @@ fn comparison_equals_walking_every_packet() {
                 assert_eq!(comparison.base_leak_count as usize, old_violations.len());
             }
         }
-        let lost =
-            changes.filter(|((_, router), kind, _)| *kind == ChangeKind::Lost && network.find_router(router).is_some());
+        let lost = changes.filter(|(key, kind, _)| {
+            *kind == ChangeKind::Lost && network.find_router(&key.1).is_some() && !is_repaired([old, new], key)
+        });
         assert_eq!(comparison.lost.count as usize, lost.count());
         let diff = comparison.diff.unwrap();
         assert_eq!([diff.origin_changed_count, diff.unreachable_count], count_delivery_changes([old, new]));

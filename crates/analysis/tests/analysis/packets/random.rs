@@ -82,7 +82,8 @@ impl Configuration {
     fn add_originations(&mut self, rng: &mut TestRng) {
         let prefix = self.generate_prefix(rng, 32);
         for _ in 0..rng.random_range(1..=2) {
-            let cells = [["", "", "customer", "provider"], ["", "", "1", "2"]].map(|cells| *cells.choose(rng).unwrap());
+            let cells =
+                [["", "", "customer", "provider"], ["", "unknown", "1", "2"]].map(|cells| *cells.choose(rng).unwrap());
             self.originations.insert((prefix, rng.random_range(0..self.router_count)), cells.join(","));
         }
     }
@@ -102,6 +103,32 @@ impl Configuration {
             .extend(["10.0.0.4/30", "10.0.0.8/29"].map(|prefix| ((prefix.parse().unwrap(), 1), ",".into())));
     }
 
+    /// Adds an aggregate, and a longer prefix at a neighbor. The last rule filters that prefix, or the whole neighbor.
+    pub(super) fn add_filtered_neighbor(&mut self, rng: &mut TestRng) {
+        let &(neighbor, router) = self.links.keys().choose(rng).unwrap();
+        if rng.random_bool(0.8) {
+            self.links.insert((neighbor, router), "provider,1".into());
+        }
+        for (prefix, origin) in [("10.0.0.8/29", router), ("10.0.0.8/30", neighbor), ("10.0.0.0/32", neighbor)] {
+            self.originations.insert((prefix.parse().unwrap(), origin), ",".into());
+        }
+        let condition = if rng.random_bool(0.3) { "and prefix in [10.0.0.8/30]" } else { "" };
+        self.rules.push(format!("deny neighbor.name == \"n{neighbor:02}\" {condition}"));
+    }
+
+    /// Relabels links or originations so that fewer paths have a valley. New delays may move paths at the same time.
+    fn edit_relations(&mut self, rng: &mut TestRng) {
+        let (edits_links, edits_delays) = (rng.random_bool(0.7), rng.random_bool(0.8));
+        for cells in self.links.values_mut() {
+            let (relation, delay) = cells.split_once(',').unwrap();
+            let relation = if edits_links && rng.random_bool(0.15) { "internal" } else { relation };
+            *cells = format!("{relation},{}", if edits_delays && rng.random_bool(0.1) { "9" } else { delay });
+        }
+        for cells in self.originations.values_mut().filter(|_| !edits_links) {
+            *cells = cells.replace("provider", "customer");
+        }
+    }
+
     pub(super) fn edit_policy(&mut self, rng: &mut TestRng) {
         if rng.random() {
             self.rules.pop();
@@ -110,7 +137,7 @@ impl Configuration {
     }
 
     pub(super) fn edit_inventory(&mut self, rng: &mut TestRng) {
-        match rng.random_range(0..7) {
+        match rng.random_range(0..9) {
             0 => self.add_link(rng, self.router_count - 1),
             1 => self.add_originations(rng),
             2 => {
@@ -124,6 +151,7 @@ impl Configuration {
             }
             4 => self.moved_router = Some(rng.random_range(3..self.router_count)),
             5 => self.demand_offset += 4,
+            6 | 7 => self.edit_relations(rng),
             _ => {
                 self.router_count -= 1;
                 self.links.retain(|&(router, _), _| router < self.router_count);

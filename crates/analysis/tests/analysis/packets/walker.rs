@@ -47,7 +47,7 @@ pub(super) fn list_origins(network: &Network, prefix: IpNet) -> Vec<Origin> {
     let describe_origination = |&entry: &metaroute_network::Origination| {
         Origin(
             network.get_router_name(entry.router).into(),
-            network.get_origination_attribute(entry, "origin_as").map(Into::into),
+            network.get_origination_attribute(entry, "origin_as").filter(|&cell| cell != "unknown").map(Into::into),
         )
     };
     originations.iter().map(describe_origination).collect()
@@ -65,6 +65,10 @@ pub(super) fn find_address(prefix: IpNet, prefixes: &[IpNet]) -> Option<IpAddr> 
     addresses.filter(|address| prefix.contains(address)).find(|address| {
         !prefixes.iter().any(|other| other.prefix_len() > prefix.prefix_len() && other.contains(address))
     })
+}
+
+fn contains_valley<'a>(relations: impl Iterator<Item = &'a str> + Clone) -> bool {
+    relations.tuple_combinations().any(|pair| matches!(pair, ("customer" | "peer", "provider" | "peer")))
 }
 
 #[derive(Clone)]
@@ -107,7 +111,7 @@ impl Walker {
             .map(move |network| get_region(network, router))
     }
 
-    fn find_match(&self, address: IpAddr, router: &str) -> Option<(IpNet, &Vec<String>)> {
+    fn find_match(&self, address: impl Into<IpNet> + Copy, router: &str) -> Option<(IpNet, &Vec<String>)> {
         let routes = list_matches(&self.network, address)
             .into_iter()
             .filter_map(|prefix| Some((prefix, self.routes.get(&(prefix, router.to_owned()))?)));
@@ -115,7 +119,7 @@ impl Walker {
     }
 
     /// Returns the routers that a packet visits, or none if `router` has no match.
-    pub(super) fn walk_packet(&self, address: IpAddr, router: &str) -> Vec<String> {
+    pub(super) fn walk_packet(&self, address: impl Into<IpNet> + Copy, router: &str) -> Vec<String> {
         match self.find_match(address, router).map(|(_, path)| get_next_hop(path)) {
             None => Vec::new(),
             Some(next_hop) if next_hop == router => vec![router.to_owned()],
@@ -124,7 +128,7 @@ impl Walker {
     }
 
     /// Returns the destination and the origination at which a packet ends.
-    pub(super) fn find_end(&self, address: IpAddr, router: &str) -> Option<(IpNet, Origin)> {
+    pub(super) fn find_end(&self, address: impl Into<IpNet> + Copy, router: &str) -> Option<(IpNet, Origin)> {
         let endpoint = self.walk_packet(address, router).pop()?;
         let (prefix, _) = self.find_match(address, &endpoint)?;
         Some((prefix, list_origins(&self.network, prefix).into_iter().find(|origin| origin.0 == endpoint)?))
@@ -135,7 +139,7 @@ impl Walker {
         list_matches(&self.network.without_events(), block).into_iter().find(|prefix| prefix.prefix_len() > 0)
     }
 
-    pub(super) fn find_owner(&self, address: IpAddr) -> Vec<Origin> {
+    pub(super) fn find_owner(&self, address: impl Into<IpNet> + Copy) -> Vec<Origin> {
         let mut announced =
             list_matches(&self.network, address).into_iter().map(|prefix| list_origins(&self.network, prefix));
         match self.find_assignment(address) {
@@ -144,7 +148,7 @@ impl Walker {
         }
     }
 
-    pub(super) fn is_delivered(&self, address: IpAddr, router: &str) -> bool {
+    pub(super) fn is_delivered(&self, address: impl Into<IpNet> + Copy, router: &str) -> bool {
         self.find_end(address, router).is_some_and(|(_, origin)| origin.belongs_to(&self.find_owner(address)))
     }
 
@@ -169,6 +173,12 @@ impl Walker {
         self.list_cells(path, "delay_us").iter().map(|cell| cell.parse::<u64>().unwrap()).sum()
     }
 
+    /// Returns what `neighbor` is to `router`, if they have a link.
+    pub(super) fn find_relation(&self, router: &str, neighbor: &str) -> Option<&str> {
+        let arcs = self.network.find_arcs(self.network.find_router(router)?, self.network.find_router(neighbor)?);
+        self.network.get_link_attribute(*arcs.first()?, "relation")
+    }
+
     pub(super) fn find_class(&self, prefix: IpNet, router: &str) -> Option<&str> {
         let originations = self.network.get_originations(self.network.find_destination(&prefix)?);
         let origination = originations.iter().find(|entry| self.network.get_router_name(entry.router) == router)?;
@@ -176,8 +186,25 @@ impl Walker {
     }
 
     fn has_valley(&self, path: &[String], class: Option<&str>) -> bool {
-        let mut pairs = self.list_cells(path, "relation").into_iter().chain(class).tuple_combinations();
-        pairs.any(|pair| matches!(pair, ("customer" | "peer", "provider" | "peer")))
+        contains_valley(self.list_cells(path, "relation").into_iter().chain(class))
+    }
+
+    /// Returns whether the route to `prefix` along `path` has a valley with each cell that `source` has too.
+    pub(super) fn has_valley_in(&self, source: &Self, prefix: IpNet, path: &[String]) -> bool {
+        let relations = path
+            .windows(2)
+            .filter_map(|hop| [source, self].iter().find_map(|version| version.find_relation(&hop[0], &hop[1])));
+        let class =
+            path.last().and_then(|origin| source.find_class(prefix, origin).or(self.find_class(prefix, origin)));
+        contains_valley(relations.chain(class))
+    }
+
+    /// Returns whether a route has a valley under the relations of the base, and the base's route has none.
+    pub(super) fn has_new_valley_in_base(&self, key: &(IpNet, String)) -> bool {
+        self.base.as_ref().is_some_and(|base| {
+            self.has_valley_in(base, key.0, &self.routes[key])
+                && !base.routes.get(key).is_some_and(|path| base.has_valley_in(base, key.0, path))
+        })
     }
 
     fn crosses_avoided_region(&self, path: &[String]) -> bool {
@@ -238,9 +265,11 @@ impl Walker {
     /// Returns the violations of line `line` of [`ASSERTIONS`], which must not be `only-change`.
     pub(super) fn list_violations(&self, line: u32) -> Violations {
         if line > LAST_PACKET_LINE {
-            let routes = self.routes.iter().filter(|((prefix, router), path)| match (line, path.last()) {
+            let routes = self.routes.iter().filter(|&(key @ (prefix, router), path)| match (line, path.last()) {
                 (_, None) => false,
-                (VALLEY_FREE_LINE, Some(origin)) => self.has_valley(path, self.find_class(*prefix, origin)),
+                (VALLEY_FREE_LINE, Some(_)) => {
+                    self.has_valley_in(self, *prefix, path) || self.has_new_valley_in_base(key)
+                }
                 _ => self.list_regions(router).contains(&"z"),
             });
             return routes.map(|(key, path)| (key.clone(), (None, path.clone()))).collect();
