@@ -9,6 +9,7 @@ use crate::{ClassId, Classes, LANE_COUNT, Model, Progress, Table, Totals};
 use itertools::{Itertools, izip};
 use rayon::prelude::*;
 use std::borrow::Cow;
+use std::sync::atomic::{AtomicIsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 /// The reference evaluator rechecks the first class of every this many blocks.
@@ -16,6 +17,10 @@ const RECHECK_BLOCK_INTERVAL: usize = 32;
 /// The number of routers at which it rechecks such a class, times the number of rules, all of which it evaluates.
 const RECHECK_RULE_COUNT: usize = 4096;
 const MAX_RECHECK_ROUTER_COUNT: usize = 256;
+/// Repairs stop when they have cost more than they saved by the run of one block, and of one more in this many.
+const MAX_LOSS_FRACTION: usize = 32;
+/// On a network with fewer arcs, neither way takes long.
+const MIN_FRESH_COST: usize = 4096;
 
 /// An audited table, and the number of route changes that led to it.
 pub(crate) type ClassResult = (Arc<Table>, u64);
@@ -60,18 +65,27 @@ impl<'a> ParallelRun<'a> {
         totals.into_iter().sum()
     }
 
-    /// Repairs each of `class_ids`, which index `outdated`, unless that exceeds `budget`.
+    /// Repairs each of `class_ids`, which index `outdated`, unless that exceeds `budget`. With a budget, it also
+    /// skips the remaining blocks once repairs do not pay. A run from empty tables costs about one extension for each arc.
     pub(crate) fn repair_tables(
         &self,
         class_ids: &[ClassId],
         outdated: &[Option<Cow<OutdatedTable>>],
         difference: &Difference,
-        budget: u64,
+        budget: Option<u64>,
     ) -> Vec<Option<ClassResult>> {
+        let fresh_cost = self.model.network().arc_count().max(MIN_FRESH_COST);
+        let balance = AtomicIsize::new((fresh_cost * (1 + class_ids.len() / LANE_COUNT / MAX_LOSS_FRACTION)) as isize);
         self.map_blocks(class_ids, |block, _, class_ids| {
+            if budget.is_some() && balance.load(Ordering::Relaxed) < 0 {
+                return vec![None; class_ids.len()];
+            }
             let outdated = class_ids.iter().flat_map(|&class| outdated[class as usize].as_deref()).collect_vec();
+            let budget = budget.unwrap_or(u64::MAX);
             let tables =
                 block.repair_tables((self.model, self.graph), (self.classes, class_ids), &outdated, difference, budget);
+            let saving = tables.iter().flatten().count() * fresh_cost / LANE_COUNT;
+            balance.fetch_add(saving as isize - block.get_repair_cost() as isize, Ordering::Relaxed);
             tables.into_iter().zip(block.change_counts()).map(|(table, count)| Some((table?, count))).collect()
         })
     }

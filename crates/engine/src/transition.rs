@@ -7,7 +7,7 @@ use crate::merge::MergedTables;
 use crate::parallel_run::{ClassResult, ParallelRun};
 use crate::table::{ORIGINATED_SLOT, PROHIBITED_SLOT};
 use crate::translation::Translation;
-use crate::{ClassId, Classes, Model, Progress, Simulation};
+use crate::{ClassId, Classes, LANE_COUNT, Model, Progress, Simulation};
 use itertools::Itertools;
 use metaroute_network::DestinationId;
 use rayon::prelude::*;
@@ -16,9 +16,6 @@ use std::{borrow::Cow, sync::Arc};
 /// The budget of each attempt to repair a class in a rollout is the number of arcs divided by this. The classes that
 /// exceed it are packed into full blocks for the next attempt, and finally start from empty tables.
 const BUDGET_DIVISORS: [u64; 2] = [64, 8];
-/// An attempt skips a class with more changed arcs than this for each unit of its budget. Assessing and auditing all arcs
-/// would cost more than a run from empty tables.
-const CHANGES_PER_BUDGET_UNIT: u64 = 2;
 const MIN_BUDGET: u64 = 256;
 
 impl Simulation {
@@ -47,9 +44,9 @@ impl Simulation {
         let run = ParallelRun::new(&model, &graph, &classes, progress);
         let mut results = vec![None; classes.len()];
         if let Some(difference) = &difference {
-            let budgets = BUDGET_DIVISORS.map(|divisor| MIN_BUDGET.max(arc_count as u64 / divisor));
+            let budgets = BUDGET_DIVISORS.map(|divisor| Some(MIN_BUDGET.max(arc_count as u64 / divisor)));
             let tables = representatives.iter().map(|&destination| find_old_table(destination));
-            repair_classes(&run, difference, tables, if is_rollout { &budgets } else { &[u64::MAX] }, &mut results);
+            repair_classes(&run, difference, tables, if is_rollout { &budgets } else { &[None] }, &mut results);
         }
         let remaining = results.iter().positions(Option::is_none).map(|class| class as ClassId).collect_vec();
         let mut computed = run.compute_tables(&remaining).into_iter();
@@ -93,7 +90,7 @@ fn repair_classes<'a>(
     run: &ParallelRun,
     difference: &Difference,
     old_tables: impl Iterator<Item = Option<&'a OutdatedTable>>,
-    budgets: &[u64],
+    budgets: &[Option<u64>],
     results: &mut [Option<ClassResult>],
 ) {
     let mut outdated = vec![None; results.len()];
@@ -112,13 +109,21 @@ fn repair_classes<'a>(
     }
     let mut pending = outdated.iter().positions(Option::is_some).map(|class| class as ClassId).collect_vec();
     for &budget in budgets {
-        let fits_budget = |&class: &ClassId| difference.count_changed_arcs(class) / CHANGES_PER_BUDGET_UNIT <= budget;
-        let attempted = pending.iter().copied().filter(fits_budget).collect_vec();
+        // Assessing and auditing very many arcs would cost more than a run from empty tables.
+        let fits_budget = |&class: &ClassId| budget.is_none_or(|budget| difference.count_changed_arcs(class) <= budget);
+        let attempted = interleave_blocks(&pending.iter().copied().filter(fits_budget).collect_vec());
         for (&class, result) in attempted.iter().zip(run.repair_tables(&attempted, &outdated, difference, budget)) {
             results[class as usize] = result;
         }
         pending.retain(|&class| results[class as usize].is_none());
     }
+}
+
+/// Reorders the full blocks of `class_ids`, so that the first few are a sample of all.
+fn interleave_blocks(class_ids: &[ClassId]) -> Vec<ClassId> {
+    let (blocks, rest) = class_ids.as_chunks::<LANE_COUNT>();
+    let indexes = (0..blocks.len()).sorted_by_key(|index| index.reverse_bits());
+    indexes.flat_map(|index| &blocks[index]).chain(rest).copied().collect()
 }
 
 impl OutdatedTable {

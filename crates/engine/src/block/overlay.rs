@@ -31,7 +31,8 @@ impl SlotTable for Vec<Arc<Table>> {
         let mut row = [PROHIBITED_SLOT; LANE_COUNT];
         iterate_lanes(lanes).for_each(|lane| row[lane] = self[lane].get_slot(router as usize));
         while let Some(&slot) = row.get(lanes.trailing_zeros() as usize) {
-            let matching: LaneMask = iterate_lanes(lanes).map(|lane| LaneMask::from(row[lane] == slot) << lane).sum();
+            let matching =
+                lanes & (0..LANE_COUNT).fold(0, |mask, lane| mask | LaneMask::from(row[lane] == slot) << lane);
             slots.extend((slot != PROHIBITED_SLOT).then_some((slot, matching)));
             lanes &= !matching;
         }
@@ -57,6 +58,8 @@ pub(super) struct Overlay {
     budget: u64,
     /// The lanes that have not been abandoned.
     pub(super) active_lanes: LaneMask,
+    /// An estimate of the edges that routes have been extended over.
+    pub(super) extension_count: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -95,6 +98,7 @@ impl Overlay {
             costs: Word([0; LANE_COUNT]),
             budget: 0,
             active_lanes: 0,
+            extension_count: 0,
         }
     }
 }
@@ -115,8 +119,13 @@ impl Block {
         let overlay = state.overlay.get_or_insert_with(|| Box::new(Overlay::new(graph.node_count, table.clone())));
         overlay.nodes.drain(..).for_each(|node| overlay.statuses[node as usize] = NodeStatus::default());
         overlay.old_routes.resize(model.layout.word_count, NO_ROUTES);
-        (overlay.table, overlay.active_lanes) = (table, used_lanes);
+        (overlay.table, overlay.active_lanes, overlay.extension_count) = (table, used_lanes, 0);
         (overlay.costs, overlay.budget) = (Word([0; LANE_COUNT]), budget.min(i64::MAX as u64));
+    }
+
+    /// Returns the cost of the repair since `load_overlay`, in extensions over one edge.
+    pub(crate) fn get_repair_cost(&self) -> usize {
+        self.state.overlay.as_ref().map_or(0, |overlay| overlay.extension_count)
     }
 
     /// Returns the lanes of `node` whose routes the block has. Without an overlay, it has all.
@@ -170,6 +179,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         lanes: LaneMask,
     ) {
         overlay.statuses[node as usize].expanded |= lanes;
+        overlay.extension_count += 2 * self.graph.outgoing.get_range(node).len();
         self.simd.vectorize(
             #[inline(always)]
             || {
@@ -218,6 +228,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
                         RestoreStep::ReadSlots => self.restore_slots(overlay, node, lanes),
                         RestoreStep::Extend(index) => {
                             let incoming = &self.graph.incoming;
+                            overlay.extension_count += 1;
                             let [row, source] = self.borrow_old_rows(overlay, [node, incoming.edges[index].node]);
                             let routed = lanes & self.find_routed_lanes(source);
                             if routed != 0 {

@@ -103,6 +103,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     ) -> [LaneMask; 2] {
         let State { overlay: Some(overlay), scratch, .. } = state else { return [0; 2] };
         let node = self.graph.get_path_node(change.receiver);
+        overlay.extension_count += 2;
         self.restore_routes(overlay, scratch, node, lanes);
         let mut selected = lanes & self.find_slot_lanes(self.get_old_row(overlay, node), change.slot);
         if let Some(index) = self.graph.find_incoming_edge(node, change.slot, self.slot_mask) {
