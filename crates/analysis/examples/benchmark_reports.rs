@@ -2,8 +2,8 @@
 //!
 //! `cargo run --release -p metaroute-analysis --example benchmark_reports -- NETWORK ASSERTIONS BASE_POLICY EDIT...`
 //!
-//! An edit is a policy or a network directory. The edits after `--sweep` also compare every failure. `SLICE_COUNT`
-//! sets the number of workers. Each line has a hash of the report, and the wall time of each stage in milliseconds.
+//! An edit is a policy or a network directory. The edits after `--sweep` also compare every failure. `SLICE_INDEX`
+//! and `SLICE_COUNT` select the slice. Each line has a hash of the report, and the wall time of each stage in milliseconds.
 
 use itertools::Itertools;
 use metaroute_analysis::*;
@@ -29,7 +29,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         (Network::load(network)?, Arc::new(Sources::load(Path::new(base_path))?), Executor::new());
     let (assertions, mut sweep) = (Assertions::parse(assertions, &std::fs::read_to_string(assertions)?)?, None);
     let slice_count = std::env::var("SLICE_COUNT").map_or(Ok(8), |count| count.parse())?;
-    let slice = Slice { index: 3 * slice_count / 8, count: slice_count };
+    let index = std::env::var("SLICE_INDEX").map_or(Ok(3 * slice_count / 8), |index| index.parse())?;
+    let slice = Slice { index, count: slice_count };
     for (path, epoch) in [base_path, base_path].into_iter().chain(edits).map(Path::new).zip(1..) {
         if path.as_os_str() == "--sweep" {
             sweep = Some(SweepQuery::default());

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-const MIN_TIME_SLICE: Duration = Duration::from_millis(250);
+const MIN_TIME_SLICE: Duration = Duration::from_millis(100);
 const MAX_TIME_SLICE: Duration = Duration::from_secs(2);
 /// Computations of similar length gain nothing from running side by side, and each needs its own memory.
 const MEDIAN_FACTOR: u32 = 3;
@@ -40,7 +40,7 @@ mod tests {
             slicer.record_duration(Duration::from_millis(milliseconds));
             slicer.get_time_slice(0).as_millis()
         });
-        assert_eq!(time_slices, [250, 250, 250, 250, 250, 600, 600, 2000]);
+        assert_eq!(time_slices, [100, 100, 100, 100, 100, 600, 600, 2000]);
         assert_eq!(slicer.get_time_slice(2), 4 * MAX_TIME_SLICE);
     }
 }

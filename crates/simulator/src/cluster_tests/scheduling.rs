@@ -60,6 +60,23 @@ fn one_substitute_takes_the_slices_of_a_paused_worker() {
 }
 
 #[test]
+fn background_jobs_wait_a_minute_for_a_queued_rollout() {
+    let mut cluster = start_idle_cluster();
+    // The rollout waits for the paused worker, and a new leader has every base to recheck.
+    cluster.pause_worker(2);
+    cluster.start_rollout(&load_policy("delay-first"), None, 300.0);
+    cluster.run_seconds(1);
+    cluster.depose_leader(Duration::ZERO);
+    cluster.elect_leader();
+    cluster.leader.sent_jobs.clear();
+    for (second_count, is_expected) in [(50, false), (20, true)] {
+        cluster.run_seconds(second_count);
+        let mut priorities = cluster.leader.sent_jobs.iter().map(|(_, request)| request.priority);
+        assert_eq!(priorities.any(|priority| priority == JobPriority::Background), is_expected);
+    }
+}
+
+#[test]
 fn status_shows_a_failed_recheck() {
     let mut cluster = start_idle_cluster();
     cluster.leader.sent_jobs.clear();

@@ -96,17 +96,23 @@ impl JobQueue {
 
     /// Returns true if a job has become long.
     pub(super) fn mark_long_jobs(&mut self, now: Duration) -> bool {
-        let mut has_changed = false;
-        for index in 0..self.jobs.len() {
-            if let QueuedJob { state: JobState::Running, start_time, .. } = self.jobs[index] {
-                let pool = self.jobs[index].get_pool();
-                let long_count = self.list_started(pool).count() - 1;
-                if now - start_time >= self.slicers.entry(pool).or_default().get_time_slice(long_count) {
-                    (self.jobs[index].state, has_changed) = (JobState::Long, true);
-                }
-            }
-        }
-        has_changed
+        let indexes: Vec<_> = self.list_deadlines().filter(|&(_, time)| now >= time).map(|(index, _)| index).collect();
+        indexes.iter().for_each(|&index| self.jobs[index].state = JobState::Long);
+        !indexes.is_empty()
+    }
+
+    /// Returns when the next job becomes long.
+    pub(super) fn poll_timeout(&self) -> Duration {
+        self.list_deadlines().map(|(_, time)| time).min().unwrap_or(Duration::MAX)
+    }
+
+    /// Lists the index of each running job that is not long yet, and when it will be.
+    fn list_deadlines(&self) -> impl Iterator<Item = (usize, Duration)> {
+        self.jobs.iter().enumerate().filter(|(_, job)| job.state == JobState::Running).map(|(index, job)| {
+            let (pool, no_samples) = (job.get_pool(), TimeSlicer::default());
+            let slicer = self.slicers.get(&pool).unwrap_or(&no_samples);
+            (index, job.start_time + slicer.get_time_slice(self.list_started(pool).count() - 1))
+        })
     }
 
     /// Starts the most urgent job that has its blobs and a free slot. A background job waits while routing `is_converging`,

@@ -123,7 +123,7 @@ impl Worker {
 
     /// Returns when [`Input::Timeout`] is due.
     pub fn poll_timeout(&self) -> Duration {
-        self.next_tick_time
+        self.next_tick_time.min(self.jobs.poll_timeout())
     }
 
     /// Returns the next action. Call it until `None` after each input.

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use metaroute_engine::Progress;
 use metaroute_policy::Cancellation;
-use metaroute_protocol::{JobError, NetworkCache};
+use metaroute_protocol::{JobError, JobPriority, NetworkCache};
 use metaroute_transport::{ClusterConfig, Role};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::mpsc;
@@ -22,6 +22,8 @@ const THREADS_PER_CORE: usize = 2;
 const JOB_NICE_INCREMENT: i32 = 1;
 const BACKGROUND_NICE_INCREMENT: i32 = 5;
 const IDLE_NICE_INCREMENT: i32 = 19;
+/// For this long after its start, a verdict gets the cores of the tasks that it overtakes.
+const THROTTLE_DURATION: Duration = Duration::from_millis(250);
 
 /// A kind of threads, their number, and whether they run at idle priority.
 type PoolKey = (Pool, usize, bool);
@@ -34,6 +36,8 @@ pub(super) struct Compute {
     idle_threads: BTreeMap<PoolKey, TaskThreads>,
     runner: Arc<TaskRunner>,
     running_tasks: BTreeMap<TaskId, (PoolKey, TaskThreads)>,
+    /// The verdict that started last.
+    newest_verdict: Option<TaskId>,
     inputs: mpsc::Sender<Input>,
 }
 
@@ -66,6 +70,7 @@ impl Compute {
             idle_threads: BTreeMap::new(),
             runner: Arc::new(TaskRunner::new(networks)),
             running_tasks: BTreeMap::new(),
+            newest_verdict: None,
             inputs,
         })
     }
@@ -76,6 +81,10 @@ impl Compute {
 
     pub(super) fn start_task(&mut self, id: TaskId, task: Box<WorkerTask>) {
         let pool = task.request.priority.into();
+        if task.request.priority == JobPriority::Verdict {
+            self.newest_verdict = Some(id);
+            self.throttle_tasks(THROTTLE_DURATION);
+        }
         let job_thread_count = self.thread_count.max(self.max_thread_count / task.request.slice_count as usize);
         let key = (pool, if pool == Pool::Job { job_thread_count } else { 1 }, task.request.is_idle);
         let threads = self.idle_threads.remove(&key).unwrap_or_else(|| Self::start_threads(key));
@@ -97,6 +106,12 @@ impl Compute {
         self.running_tasks.insert(id, (key, threads));
     }
 
+    /// Throttles the running jobs and the idle-priority tasks, which would still take cache and memory bandwidth.
+    fn throttle_tasks(&self, duration: Duration) {
+        let tasks = self.running_tasks.values().filter(|&&((pool, _, is_idle), _)| pool == Pool::Job || is_idle);
+        tasks.for_each(|(_, threads)| threads.cancellation.throttle_for(duration));
+    }
+
     pub(super) fn cancel_task(&self, id: TaskId) {
         if let Some((_, threads)) = self.running_tasks.get(&id) {
             threads.cancellation.cancel();
@@ -106,6 +121,9 @@ impl Compute {
     /// Keeps the threads of task `id` for the next one, unless their flag is set.
     pub(super) fn finish_task(&mut self, id: TaskId) {
         let finished = self.running_tasks.remove(&id);
+        if self.newest_verdict == Some(id) {
+            self.throttle_tasks(Duration::ZERO);
+        }
         self.idle_threads.extend(finished.filter(|(_, threads)| !threads.cancellation.is_cancelled()));
     }
 
