@@ -57,3 +57,31 @@ looks like a stub in 24 samples, and each late improvement through one repeats t
 | Bits of their own for the most tested members | The layout would depend on counts of rules, so an edit could force a whole new model. |
 | A Bloom filter in the route | 32 bits would give a false hit in most tests of 32 lanes, and 64 need another word. |
 | Specializing the rules for each block | A link runs about four times in a block, so that costs about as much as it saves. |
+
+## A second round
+
+An annotated profile and a dump of the steps showed four avoidable costs. They were removed in one build, because a build took five
+minutes. The BGP policy's `simulate` went from 43.5 to 22.9 core-seconds on a saturated machine, with the same schedule.
+
+| change | core-seconds in the functions that it concerns |
+|---|---|
+| A test for members that no set of the block has makes no call. Tests for one member, such as the receiver's AS, run after the shared filters, which usually prohibit every lane. | 5.1 to 2.1 |
+| The edges of a router differ mostly in their filters, so the result of the steps after those is kept for the next edge. | 5.9 to 3.2 |
+| `do { add 10, add link.delay_us }` is one operand, so internal links have no steps. Rows are copied without a call. | converging 18.1 to 8.4; audit 8.1 to 4.6; `memmove` 1.6 to 0.3 |
+
+The lock on a block's sets had 29% of the samples of the membership test, and is now a `RefCell`. Kernel variants for routes of three
+and four words were added at the same time. Neither showed a gain by itself within the noise of that machine.
+
+Prefetching was then tried again. Each row is CPU seconds of processes that ran at the same time on the saturated machine.
+
+| prefetch | 2,700-rule policy, three rounds | `rasmark.mr` on `transit` |
+|---|---|--:|
+| none | 5.8, 5.8, 5.2 | 4.7 |
+| the row 4 edges ahead | 4.6, 4.3, 4.6 | 4.5 |
+| the row 12 edges ahead | 5.1, 3.8, 4.5 | 4.2 |
+| the row 32 nodes ahead | 4.5, 5.2, 5.2 | |
+| the row 160 nodes ahead | 4.2, 4.4, 4.1 | |
+| **8 edges and 160 nodes** | 4.5, 3.9, 3.8 | 4.2 |
+
+So the earlier conclusion was wrong where the cores share the third-level cache. Filters that differ only in their prefix list now
+share one step too. Loading those steps had 13% of the protocol's samples; the change was not timed alone.

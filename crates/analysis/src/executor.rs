@@ -9,7 +9,7 @@ use crate::job::TaskOutput;
 use crate::recheck::find_mismatch;
 use crate::selector::list_destinations_within;
 use crate::slice::{SliceLayout, list_base_destinations};
-use crate::sweep::{SweepOutput, split_sweep_slice, sweep_slice};
+use crate::sweep::{FailureScope, LoadCache, SweepOutput, split_sweep_slice, sweep_slice};
 use crate::{Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, Slice, SweepQuery, Task, compare_simulations};
 use ipnet::IpNet;
 use metaroute_engine::{Model, Progress, Simulation};
@@ -38,6 +38,7 @@ pub struct Executor {
     /// By epoch and prefix filter.
     layouts: Cache<(u64, Vec<IpNet>), Arc<SliceLayout>>,
     bases: BaseCache,
+    swept_loads: LoadCache,
 }
 
 #[derive(PartialEq, Eq)]
@@ -62,6 +63,7 @@ impl Executor {
             models: Cache::new(CACHED_MODEL_COUNT),
             layouts: Cache::new(CACHED_LAYOUT_COUNT),
             bases: BaseCache::default(),
+            swept_loads: LoadCache::new(),
         }
     }
 
@@ -124,8 +126,13 @@ impl Executor {
                     base.as_ref().filter(|_| query.compare || assertions.needs_base()).map(converge_base).transpose();
                 let base = base?;
                 let base_simulation = base.as_ref().map(|base| &base.simulation);
-                let mut output =
-                    sweep_slice(&simulation, base_simulation, Some(failure_slice), (query, assertions), progress)?;
+                let mut output = sweep_slice(
+                    &simulation,
+                    base_simulation,
+                    FailureScope::Slice(failure_slice),
+                    (query, assertions),
+                    progress,
+                )?;
                 if failure_slice.index == 0 && !assertions.is_empty() {
                     let intact = output.intact.insert(compare_simulations(
                         base.as_ref(),
@@ -160,6 +167,7 @@ impl Executor {
         poll_cancellation();
         let Some(mismatch) = find_mismatch(&recomputed, &cached) else { return Ok(recomputed.totals().digest) };
         self.bases.clear();
+        self.swept_loads.clear();
         self.models.clear();
         Err(AnalysisError::Mismatch(mismatch))
     }
@@ -179,7 +187,7 @@ impl Executor {
         sweep_slice(
             &simulation,
             base.as_ref(),
-            None,
+            FailureScope::Verdict(slice, &self.swept_loads),
             (&SweepQuery { compare: true, ..query.clone() }, assertions),
             progress,
         )

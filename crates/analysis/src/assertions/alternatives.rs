@@ -1,12 +1,13 @@
 //! Decides whether any policy could satisfy an `avoid` without losing the route or creating a valley.
 
 use super::measure::{SEQUENCE_LIMIT, Triggers, advance_sequence};
+use crate::forwarding::RouterLanes;
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use metaroute_engine::LaneMask;
 use metaroute_network::{ArcId, Network, RouterId};
 use smallvec::SmallVec;
-use std::sync::OnceLock;
+use std::{borrow::Cow, cell::Cell, sync::OnceLock};
 
 /// The number of nodes for which the results of searches are kept. It bounds their memory.
 const HUB_COUNT: usize = 64;
@@ -65,35 +66,62 @@ impl AlternativeGraph {
         }
     }
 
-    /// Returns a function that gives the lanes in which a router has a path to one of `origins` with neither forbidden
-    /// sequence. An origin is a router, whether its route counts as one from upstream, and its lanes.
-    pub(super) fn find_alternatives(
+    /// Removes from `routers` the lanes in which they have a path to one of `origins` with neither forbidden sequence. An
+    /// origin is a router, whether its route counts as one from upstream, and its lanes.
+    pub(super) fn remove_avoidable(
         &self,
         origins: impl Iterator<Item = ((RouterId, bool), LaneMask)>,
-    ) -> impl Fn(RouterId) -> LaneMask {
-        let mut starts = SmallVec::<[(State, LaneMask); 16]>::new();
-        for ((router, is_upstream), lanes) in origins {
-            let state = (self.nodes[router as usize] as usize, 0, u64::from(is_upstream));
-            match starts.iter_mut().rfind(|(other, _)| *other == state) {
-                Some((_, other_lanes)) => *other_lanes |= lanes,
-                None => starts.push((state, lanes)),
+        routers: &mut Vec<RouterLanes>,
+    ) {
+        let (mut nodes, mut node_lanes) = (SmallVec::<[_; HUB_COUNT]>::new(), vec![0; self.edges.len()]);
+        for &(router, lanes) in routers.iter() {
+            let node = self.nodes[router as usize] as usize;
+            if node_lanes[node] == 0 {
+                nodes.push(node);
+            }
+            node_lanes[node] |= lanes;
+        }
+        let undecided = Cell::new(nodes.iter().fold(0, |lanes, &node| lanes | node_lanes[node]));
+        let starts = origins.filter(|(_, lanes)| lanes & undecided.get() != 0).map(|((router, is_upstream), lanes)| {
+            ((self.nodes[router as usize] as usize, 0, u64::from(is_upstream)), lanes)
+        });
+        let starts =
+            starts.coalesce(
+                |left, right| if left.0 == right.0 { Ok((left.0, left.1 | right.1)) } else { Err((left, right)) },
+            );
+        for (state, lanes) in starts {
+            let reached =
+                self.load_hub(state).map_or_else(|| Cow::Owned(self.find_reachable_nodes(state, true)), Cow::Borrowed);
+            let mut remaining = 0;
+            for &node in &nodes {
+                node_lanes[node] &= !(lanes * LaneMask::from(reached.contains(node)));
+                remaining |= node_lanes[node];
+            }
+            undecided.set(remaining);
+            if remaining == 0 {
+                return routers.clear();
             }
         }
-        starts.sort_unstable_by_key(|&(_, lanes)| lanes);
-        let mut node_lanes = vec![0; self.edges.len()];
-        for starts in starts.chunk_by(|left, right| left.1 == right.1) {
-            let reached = self.find_reachable_nodes(starts.iter().map(|&(state, _)| state).collect(), true);
-            reached.ones().for_each(|node| node_lanes[node] |= starts[0].1);
-        }
-        move |router| node_lanes[self.nodes[router as usize] as usize]
+        routers.retain_mut(|(router, lanes)| {
+            *lanes &= node_lanes[self.nodes[*router as usize] as usize];
+            *lanes != 0
+        });
     }
 
-    fn find_reachable_nodes(&self, mut stack: Vec<State>, uses_hubs: bool) -> FixedBitSet {
+    /// Returns the nodes that paths from `state` reach, if its node is a hub.
+    fn load_hub(&self, state @ (node, transit, valley): State) -> Option<&FixedBitSet> {
+        Some(
+            self.hubs.get(&node)?[transit as usize][valley as usize]
+                .get_or_init(|| self.find_reachable_nodes(state, false)),
+        )
+    }
+
+    fn find_reachable_nodes(&self, start: State, uses_hubs: bool) -> FixedBitSet {
+        let mut stack = vec![start];
         let (mut reached, mut visited) = (FixedBitSet::with_capacity(self.edges.len()), FixedBitSet::new());
         while let Some(state @ (node, transit, valley)) = stack.pop() {
-            if let Some(results) = self.hubs.get(&node).filter(|_| uses_hubs) {
-                let result = &results[transit as usize][valley as usize];
-                reached.union_with(result.get_or_init(|| self.find_reachable_nodes(vec![state], false)));
+            if uses_hubs && let Some(nodes) = self.load_hub(state) {
+                reached.union_with(nodes);
                 continue;
             }
             visited.grow(4 * self.edges.len());

@@ -262,11 +262,9 @@ impl Checks {
                 && is_selected(index + 1)
             {
                 let origins = forwarding.candidates.iter().map(|origin| ((origin.router, origin.is_upstream), 1));
-                let find_alternatives = set.load_alternatives(forwarding.network).find_alternatives(origins);
-                add_result(
-                    index + 1,
-                    violations.iter().copied().filter(|violation| find_alternatives(violation.router) == 0).collect(),
-                );
+                let mut routers = violations.iter().map(|violation| (violation.router, 1)).collect();
+                set.load_alternatives(forwarding.network).remove_avoidable(origins, &mut routers);
+                add_result(index + 1, routers.into_iter().map(|(router, _)| Violation::new(router)).collect());
             }
             add_result(index, violations);
         }

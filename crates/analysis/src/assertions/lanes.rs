@@ -127,15 +127,15 @@ impl<'a> LaneChecker<'a> {
                 Test::Origin(is_allowed) => {
                     let others = origins.iter().filter(|&&(router, _)| !is_allowed[router as usize]);
                     routers.splice(.., others.map(|&(router, originated)| (router, lanes & originated)));
-                    paths.add_subtrees(&mut routers, |_| true);
-                    check.retain_lanes(&mut routers, |_| lanes);
+                    paths.add_subtrees(&mut routers, None);
+                    check.retain_lanes(&mut routers, lanes);
                 }
                 Test::Avoid(set) => {
                     if crossed_set.replace(Arc::as_ptr(set)) != Some(Arc::as_ptr(set)) {
-                        set.find_crossing_lanes(paths, &origins, &mut crossing);
+                        set.find_crossing_lanes(paths, &mut crossing);
                     }
                     routers.clone_from(&crossing);
-                    check.retain_lanes(&mut routers, |_| lanes);
+                    check.retain_lanes(&mut routers, lanes);
                 }
                 _ => unreachable!("the check reads a measure or both versions"),
             }
@@ -154,9 +154,9 @@ impl<'a> LaneChecker<'a> {
                         .sorted()
                         .collect_vec()
                 });
-                let graph = set.load_alternatives(forwardings[0].network);
-                let find_alternatives = graph.find_alternatives(candidates.iter().copied());
-                check.retain_lanes(&mut routers, |router| !find_alternatives(router));
+                check.retain_lanes(&mut routers, selected_lanes[index + 1]);
+                set.load_alternatives(forwardings[0].network)
+                    .remove_avoidable(candidates.iter().copied(), &mut routers);
                 visit(index + 1, LaneViolations { routers: &routers, sums: None });
             }
         }
@@ -239,12 +239,17 @@ impl Check {
         }
     }
 
-    /// Keeps the checked `routers`, in the lanes that `get_lanes` returns.
-    #[inline]
-    fn retain_lanes(&self, routers: &mut Vec<RouterLanes>, get_lanes: impl Fn(RouterId) -> LaneMask) {
-        routers.retain_mut(|(router, lanes)| {
-            *lanes &= get_lanes(*router);
-            *lanes != 0 && self.is_router_checked[*router as usize]
-        });
+    /// Keeps the checked `routers`, in `lanes`.
+    fn retain_lanes(&self, routers: &mut Vec<RouterLanes>, lanes: LaneMask) {
+        let mut count = 0;
+        for index in 0..routers.len() {
+            let (router, lanes) = (routers[index].0, routers[index].1 & lanes);
+            routers[count] = (router, lanes);
+            count += usize::from((lanes != 0) & self.is_router_checked[router as usize]);
+        }
+        routers.truncate(count);
     }
 }
+
+#[cfg(test)]
+mod tests;

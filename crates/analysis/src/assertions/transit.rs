@@ -15,7 +15,7 @@ const MAX_COMPARISON_SORT_LENGTH: usize = 32;
 
 pub(super) struct AvoidedSet {
     pub(super) is_inside: Arc<[bool]>,
-    member_count: usize,
+    members: Vec<RouterId>,
     /// The arcs over which a router outside learns from one inside, each with its receiver and sender.
     exits: Vec<(ArcId, RouterId, RouterId)>,
     valley_triggers: Arc<[Triggers]>,
@@ -36,7 +36,7 @@ impl AvoidedSet {
         Self {
             exits: exits.collect(),
             is_inside,
-            member_count: members.len(),
+            members: members.to_vec(),
             valley_triggers,
             alternatives: OnceLock::new(),
         }
@@ -54,7 +54,7 @@ impl AvoidedSet {
         for sender in forest.list_senders(router) {
             let is_inside = self.is_inside[sender as usize];
             if was_inside && !is_inside {
-                if has_left || visited_count == self.member_count {
+                if has_left || visited_count == self.members.len() {
                     return 1 + u8::from(has_left);
                 }
                 has_entered = true;
@@ -65,18 +65,13 @@ impl AvoidedSet {
         has_entered.into()
     }
 
-    /// Sets `routers` to those whose path crosses the set. `origins` are the routers at which `paths` end.
-    pub(super) fn find_crossing_lanes(
-        &self,
-        paths: &mut LanePaths,
-        origins: &[RouterLanes],
-        routers: &mut Vec<RouterLanes>,
-    ) {
+    /// Sets `routers` to those whose path crosses the set.
+    pub(super) fn find_crossing_lanes(&self, paths: &mut LanePaths, routers: &mut Vec<RouterLanes>) {
         // The paths that are entirely inside have not entered the set.
-        let mut inner: Vec<_> =
-            origins.iter().copied().filter(|&(router, _)| self.is_inside[router as usize]).collect();
+        let origins = self.members.iter().map(|&router| (router, paths.routers[router as usize].originated));
+        let mut inner: Vec<_> = origins.filter(|&(_, lanes)| lanes != 0).collect();
         if !inner.is_empty() {
-            paths.add_subtrees(&mut inner, |router| self.is_inside[router as usize]);
+            paths.add_subtrees(&mut inner, Some(&self.is_inside));
             inner.sort_unstable();
         }
         routers.clear();
@@ -85,7 +80,7 @@ impl AvoidedSet {
                 inner.binary_search_by_key(&sender, |&(router, _)| router).map_or(0, |index| inner[index].1);
             (receiver, paths.get_arc_lanes(arc) & !inner_lanes)
         }));
-        paths.add_subtrees(routers, |_| true);
+        paths.add_subtrees(routers, None);
     }
 
     /// Returns those of `routers`, which are loaded and sorted, whose path crosses the set. It may add other routers.

@@ -7,6 +7,9 @@ use metaroute_engine::{FIRST_ARC_SLOT, LANE_COUNT, LaneMask, Selection, visit_sl
 use metaroute_network::{ArcId, Network, RouterId};
 use std::ops::Range;
 
+/// Visiting the neighbors of one router costs as much as scanning about this many steps.
+const STEPS_PER_VISIT: usize = 160;
+
 /// Some lanes of one router.
 pub(crate) type RouterLanes = (RouterId, LaneMask);
 
@@ -76,6 +79,8 @@ pub(crate) struct LanePaths<'a> {
     pub(crate) roots: Vec<RouterLanes>,
     steps: Vec<LaneStep>,
     step_count: usize,
+    /// The steps of [`Self::load_paths`].
+    loaded_steps: Vec<LaneStep>,
     /// The order of the routers in the last [`Self::load_paths`]. That of nearby origins is almost the same.
     order_hint: Vec<RouterId>,
     /// Two masks for each router, which are zero between calls.
@@ -93,6 +98,7 @@ impl<'a> LanePaths<'a> {
             roots: Vec::new(),
             steps: Vec::new(),
             step_count: 0,
+            loaded_steps: Vec::new(),
             order_hint: (0..router_count as RouterId).collect(),
             marks: vec![[0; 2]; router_count],
             stack: Vec::new(),
@@ -105,6 +111,7 @@ impl<'a> LanePaths<'a> {
         self.decode_tables(forwardings);
         let routers = self.order_hint.drain(..).map(|router| (router, used_lanes)).collect_vec();
         self.sort_paths(&routers);
+        self.steps[..self.step_count].clone_into(&mut self.loaded_steps);
         let (mut is_listed, mut count) = (vec![false; routers.len()], 0);
         self.order_hint.resize(routers.len() + 1, 0);
         for step in &self.steps[..self.step_count] {
@@ -239,11 +246,10 @@ impl<'a> LanePaths<'a> {
         }
     }
 
-    /// Adds to `routers` those whose path leads to one of them through only routers that are `is_included`. Afterwards
-    /// each router occurs once, with at least one lane.
-    #[inline]
-    pub(crate) fn add_subtrees(&mut self, routers: &mut Vec<RouterLanes>, is_included: impl Fn(RouterId) -> bool) {
-        let Self { index, arc_lanes, routers: masks, marks, stack: queue, .. } = self;
+    /// Adds to `routers` those whose path leads to one of them, if `is_included` is given through only such routers.
+    /// Afterwards each router occurs once, with at least one lane. `routers` must have all changes of `set_match`.
+    pub(crate) fn add_subtrees(&mut self, routers: &mut Vec<RouterLanes>, is_included: Option<&[bool]>) {
+        let Self { index, arc_lanes, routers: masks, marks, stack: queue, loaded_steps, .. } = self;
         std::mem::swap(routers, queue);
         let mut visit_router = |marks: &mut [[LaneMask; 2]], router: RouterId, lanes: LaneMask| {
             let [visited, queued] = &mut marks[router as usize];
@@ -255,10 +261,17 @@ impl<'a> LanePaths<'a> {
         queue.retain(|&(router, lanes)| lanes != 0 && visit_router(marks, router, lanes));
         let mut position = 0;
         while let Some(&(router, _)) = queue.get(position) {
+            if queue.len() * STEPS_PER_VISIT > loaded_steps.len() && is_included.is_none() {
+                queue.clear();
+                return scan_subtrees(loaded_steps, marks, routers);
+            }
             let lanes = std::mem::take(&mut marks[router as usize][1]);
             for &ArcEntry { sender: neighbor, reverse_index, .. } in &index.entries[index.get_range(router)] {
                 let lanes = lanes & arc_lanes[reverse_index as usize];
-                if lanes != 0 && is_included(neighbor) && visit_router(marks, neighbor, lanes) {
+                if lanes != 0
+                    && is_included.is_none_or(|is_included| is_included[neighbor as usize])
+                    && visit_router(marks, neighbor, lanes)
+                {
                     queue.push((neighbor, 0));
                 }
             }
@@ -267,4 +280,19 @@ impl<'a> LanePaths<'a> {
         queue.clear();
         routers.iter_mut().for_each(|(router, lanes)| *lanes = std::mem::take(&mut marks[*router as usize][0]));
     }
+}
+
+/// Sets `routers` to those whose path has a router with the first of its `marks`, and clears all marks.
+fn scan_subtrees(steps: &[LaneStep], marks: &mut [[LaneMask; 2]], routers: &mut Vec<RouterLanes>) {
+    for step in steps {
+        marks[step.receiver as usize][0] |= marks[step.sender as usize][0] & step.lanes;
+    }
+    routers.resize(marks.len(), (0, 0));
+    let mut count = 0;
+    for (marks, router) in marks.iter_mut().zip(0..) {
+        let [lanes, _] = std::mem::take(marks);
+        routers[count] = (router, lanes);
+        count += usize::from(lanes != 0);
+    }
+    routers.truncate(count);
 }

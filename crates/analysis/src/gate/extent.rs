@@ -85,9 +85,17 @@ impl Extent {
         self.names.0.is_some() || self.regions.0.is_some()
     }
 
+    /// `prefixes` must be in ascending order, so that a block that covers the first and the last of a family covers all.
     pub(super) fn add_prefixes(&mut self, prefixes: &[IpNet]) {
         self.prefixes.add_values(prefixes.iter().map(Some));
-        prefixes.iter().for_each(|&prefix| self.add_hull(Hull::new(prefix)));
+        for family in prefixes.chunk_by(|left, right| left.max_prefix_len() == right.max_prefix_len()) {
+            let lengths = family.iter().map(IpNet::prefix_len);
+            let (min_length, max_length) =
+                lengths.fold((u8::MAX, 0), |(min, max), length| (length.min(min), length.max(max)));
+            [family[0], family[family.len() - 1]]
+                .into_iter()
+                .for_each(|prefix| self.add_hull(Hull { prefix, min_length, max_length }));
+        }
     }
 
     fn add_hull(&mut self, other: Hull) {

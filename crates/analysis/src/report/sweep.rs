@@ -70,7 +70,8 @@ pub struct FailureImpact {
     pub added_overload_mbps: f64,
 }
 
-/// What one failure adds to the dropped traffic and to the overload of the intact network.
+/// What one failure adds to the dropped traffic and to the overload of the intact network. In a comparison, the links
+/// whose load and capacity are the same in both versions do not count.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FailureTraffic {
     pub dropped_mbps: f64,

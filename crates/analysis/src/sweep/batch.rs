@@ -7,7 +7,7 @@ use super::failures::match_arc;
 use super::groups::{Group, build_batches};
 use super::loads::{IntactLoads, LoadChange};
 use super::output::{FailureOutput, SweepOutput};
-use super::side::{BASE, CHANGE, Side, Version};
+use super::side::{CHANGE, Side, Version};
 use super::traffic::{BatchTraffic, TrafficInputs};
 use super::{increases, routes};
 use crate::error::Result;
@@ -25,16 +25,21 @@ pub(super) struct Sweep<'a> {
     /// For the judged sides.
     traffic: Vec<TrafficInputs>,
     path_checks: Vec<usize>,
-    /// Whether the only side stands for both versions, so that nothing but its loads matters.
-    is_shared: bool,
+    /// Whether routes and assertions are ignored.
+    has_only_loads: bool,
 }
 
 impl<'a> Sweep<'a> {
-    pub(super) fn new(plan: &'a Plan, versions: &[Version], destinations: &[DestinationId], is_shared: bool) -> Self {
+    pub(super) fn new(
+        plan: &'a Plan,
+        versions: &[Version],
+        destinations: &[DestinationId],
+        has_only_loads: bool,
+    ) -> Self {
         let path_checks = plan.assertions.list_path_checks();
         let follows_packets = !plan.demands.is_empty() || !path_checks.is_empty();
         let sides = Side::create_sides(versions, if follows_packets { destinations } else { &[] }, plan.progress);
-        let check_indexes = plan.assertions.list_check_indexes().filter(|_| !is_shared).collect_vec();
+        let check_indexes = plan.assertions.list_check_indexes().filter(|_| !has_only_loads).collect_vec();
         let judged_side_count = if plan.is_comparison { sides.len() } else { 1 };
         let traffic = sides[..judged_side_count]
             .iter()
@@ -42,7 +47,7 @@ impl<'a> Sweep<'a> {
             .map(|(side, index)| TrafficInputs::new(index.clone(), side.network()))
             .collect();
         let batches = build_batches(&sides, destinations.to_vec(), &check_indexes);
-        Self { plan, sides, batches, judged_side_count, traffic, path_checks, is_shared }
+        Self { plan, sides, batches, judged_side_count, traffic, path_checks, has_only_loads }
     }
 
     /// Simulates the failures at `indexes` of the whole sweep.
@@ -64,10 +69,6 @@ impl<'a> Sweep<'a> {
             output.merge(other);
             Ok(output)
         })?);
-        if self.is_shared {
-            output.loads[BASE] = output.loads[CHANGE].clone();
-            output.failures.values_mut().for_each(|failure| failure.loads[BASE] = failure.loads[CHANGE].clone());
-        }
         Ok(output)
     }
 
@@ -107,7 +108,7 @@ impl<'a> Sweep<'a> {
         for (position, &index) in indexes.iter().enumerate() {
             poll_cancellation();
             let has_effect = sides.iter_mut().fold(false, |has_effect, side| side.set_failure(position) | has_effect);
-            let is_judged = has_effect && !self.is_shared;
+            let is_judged = has_effect && !self.has_only_loads;
             let mut failure =
                 if is_judged { self.judge_routes(&sides, batch, &mut checker) } else { FailureOutput::default() };
             for (index, traffic) in traffic.iter_mut().enumerate() {

@@ -38,7 +38,7 @@ impl<'a> FailedPaths<'a> {
                 }
             }
         }
-        self.paths.add_subtrees(&mut self.affected_routers, |_| true);
+        self.paths.add_subtrees(&mut self.affected_routers, None);
     }
 }
 

@@ -1,6 +1,6 @@
 //! The link loads under a failure, as a sparse change of those of the intact network.
 
-use crate::{FailureTraffic, LinkLoad};
+use crate::LinkLoad;
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, Rate, to_mbps};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,17 @@ impl LoadChange {
         }
     }
 
+    pub(super) fn scale_rates(&self, factor: Rate) -> Self {
+        let rates = self.rates.iter().map(|&(arc, rate)| (arc, factor * rate));
+        Self { rates: rates.collect(), dropped_rate: factor * self.dropped_rate }
+    }
+
+    /// `arcs` must be in ascending order.
+    pub(super) fn select_arcs(&self, arcs: impl Iterator<Item = ArcId>) -> Self {
+        let pairs = self.rates.iter().merge_join_by(arcs, |(left, _), right| left.cmp(right));
+        Self { rates: pairs.filter_map(|pair| Some(*pair.both()?.0)).collect(), dropped_rate: self.dropped_rate }
+    }
+
     pub(super) fn get_rate(&self, arc: ArcId) -> Rate {
         self.rates.binary_search_by_key(&arc, |&(arc, _)| arc).map_or(0, |index| self.rates[index].1)
     }
@@ -44,13 +55,17 @@ pub(super) struct IntactLoads {
 /// Answers for any failure at a cost that follows the number of links whose load it changes.
 pub(super) struct LoadEvaluator {
     intact: IntactLoads,
+    /// The loads of `intact`, by arc.
+    rates: Vec<Rate>,
     /// The loaded arcs that have a capacity, by descending utilization.
     ranked_arcs: Vec<ArcId>,
 }
 
 impl LoadEvaluator {
     pub(super) fn new(intact: IntactLoads) -> Self {
-        let mut evaluator = Self { intact, ranked_arcs: Vec::new() };
+        let mut rates = vec![0; intact.capacities.len()];
+        intact.loads.rates.iter().for_each(|&(arc, rate)| rates[arc as usize] = rate);
+        let mut evaluator = Self { intact, rates, ranked_arcs: Vec::new() };
         let arcs = (evaluator.intact.loads.rates.iter())
             .filter_map(|&(arc, _)| Some((evaluator.get_utilization(&LoadChange::default(), arc)?, arc)));
         evaluator.ranked_arcs = arcs.sorted_by(|left, right| right.0.total_cmp(&left.0)).map(|(_, arc)| arc).collect();
@@ -60,7 +75,7 @@ impl LoadEvaluator {
     /// A capacity of 0 counts as 1 bit/s.
     pub(super) fn get_utilization(&self, change: &LoadChange, arc: ArcId) -> Option<f64> {
         Some(
-            (self.intact.loads.get_rate(arc) + change.get_rate(arc)) as f64
+            (self.rates[arc as usize] + change.get_rate(arc)) as f64
                 / self.intact.capacities[arc as usize]?.max(1) as f64,
         )
     }
@@ -80,8 +95,30 @@ impl LoadEvaluator {
         let (utilization, arc) = arcs.min_by(|left, right| right.0.total_cmp(&left.0).then(left.1.cmp(&right.1)))?;
         let [router, neighbor] =
             [arc, arc ^ 1].map(|arc| network.get_router_name(network.get_receiver(arc)).to_owned());
-        let load_mbps = to_mbps(self.intact.loads.get_rate(arc) + change.get_rate(arc));
+        let load_mbps = to_mbps(self.rates[arc as usize] + change.get_rate(arc));
         Some(LinkLoad { router, neighbor, load_mbps, utilization: Some(utilization) })
+    }
+
+    /// Returns whether `arc` has another load or capacity than in `base`, with no failure or under the `changes` of one.
+    pub(super) fn differs_from(&self, base: &Self, [change, base_change]: &[LoadChange; 2], arc: ArcId) -> bool {
+        let describe_arc = |side: &Self, change: &LoadChange, arc| {
+            (side.rates[arc as usize], side.intact.capacities[arc as usize], change.get_rate(arc))
+        };
+        base.find_own_arc(arc).is_none_or(|own| describe_arc(self, change, arc) != describe_arc(base, base_change, own))
+    }
+
+    /// Keeps as candidates for the busiest link only those that differ from `base` with no failure.
+    pub(super) fn retain_differing_arcs(&mut self, base: &Self) {
+        let arcs = self.ranked_arcs.iter().copied().filter(|&arc| self.differs_from(base, &Default::default(), arc));
+        self.ranked_arcs = arcs.collect();
+    }
+
+    /// By arc of this side: the same direction of the same link in the change.
+    pub(super) fn list_counterparts(&self) -> Vec<Option<ArcId>> {
+        let mut counterparts = vec![None; self.intact.capacities.len()];
+        let pairs = (0..).zip(&self.intact.own_arcs).filter_map(|(arc, &own)| Some((arc, own?)));
+        pairs.for_each(|(arc, own)| counterparts[own as usize] = Some(arc));
+        counterparts
     }
 
     pub(super) fn has_capacity(&self, arc: ArcId) -> bool {
@@ -91,7 +128,7 @@ impl LoadEvaluator {
     /// Returns the part of the added `rate` that exceeds the capacity of `arc`.
     pub(super) fn measure_overload(&self, arc: ArcId, rate: Rate) -> Rate {
         let capacity = self.intact.capacities[arc as usize].filter(|_| rate > 0);
-        capacity.map_or(0, |capacity| (self.intact.loads.get_rate(arc) + rate - capacity).clamp(0, rate))
+        capacity.map_or(0, |capacity| (self.rates[arc as usize] + rate - capacity).clamp(0, rate))
     }
 
     pub(super) fn list_overloads(&self, change: &LoadChange) -> impl Iterator<Item = (ArcId, Rate)> {
@@ -99,14 +136,9 @@ impl LoadEvaluator {
         overloads.filter(|&(_, overload)| overload > 0)
     }
 
-    /// Names the busiest link if `network`, which must be this side's, is given.
-    pub(super) fn summarize_change(&self, change: &LoadChange, network: Option<&Network>) -> FailureTraffic {
+    /// Returns the arcs whose load `change` alters, and the busiest of the others.
+    pub(super) fn list_candidates(&self, change: &LoadChange) -> impl Iterator<Item = ArcId> {
         let unchanged = self.ranked_arcs.iter().copied().find(|&arc| change.get_rate(arc) == 0);
-        let candidates = change.rates.iter().map(|&(arc, _)| arc).chain(unchanged);
-        FailureTraffic {
-            dropped_mbps: to_mbps(change.dropped_rate),
-            overload_mbps: to_mbps(self.list_overloads(change).map(|(_, overload)| overload).sum()),
-            busiest_link: network.and_then(|network| self.find_busiest_link(change, candidates, network)),
-        }
+        change.rates.iter().map(|&(arc, _)| arc).chain(unchanged)
     }
 }

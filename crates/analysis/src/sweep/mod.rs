@@ -13,12 +13,12 @@ mod increases;
 mod loads;
 mod output;
 mod routes;
+mod shared_loads;
 mod side;
 mod survival;
 mod traffic;
 
 use crate::assertions::Checks;
-use crate::derivation::derive_simulation;
 use crate::error::Result;
 use crate::traffic::DemandIndex;
 use crate::{Assertions, Progress, Slice, SweepQuery};
@@ -28,21 +28,26 @@ use failures::{list_cases, match_failures};
 use groups::{list_destinations, retain_affected_destinations};
 use itertools::Itertools;
 use metaroute_engine::{Failure, Simulation};
-use metaroute_network::DestinationId;
 pub(crate) use output::SweepOutput;
+pub(crate) use shared_loads::LoadCache;
+use shared_loads::LoadSweep;
 use side::{BASE, CHANGE, Version};
 use std::sync::Arc;
 pub(crate) use survival::check_survival;
 
-/// Each slice of a verdict repeats the sweep of all affected destinations, if they are at most this many.
-const MAX_PROBED_DESTINATION_COUNT: usize = 1024;
+/// The failures that one slice of the destinations tries.
+#[derive(Clone, Copy)]
+pub(crate) enum FailureScope<'a> {
+    Slice(Slice),
+    /// All of them, for a verdict on this slice of the destinations.
+    Verdict(Slice, &'a LoadCache),
+}
 
-/// Simulates each failure of `failure_slice` on `simulation`. A comparison and `only-change` need a `base`. Without
-/// `failure_slice`, the sweep is part of a verdict.
+/// Simulates each failure of `scope` on `simulation`. A comparison and `only-change` need a `base`.
 pub(crate) fn sweep_slice(
     simulation: &Simulation,
     base: Option<&Simulation>,
-    failure_slice: Option<Slice>,
+    scope: FailureScope,
     (query, assertions): (&SweepQuery, &Assertions),
     progress: &Progress,
 ) -> Result<SweepOutput> {
@@ -59,15 +64,15 @@ pub(crate) fn sweep_slice(
     };
     let demands = index_demands(&versions[CHANGE]);
     let base_demands = other_network.map_or_else(|| demands.clone(), |_| index_demands(&versions[BASE]));
+    let Slice { index, count } = if let FailureScope::Slice(slice) = scope { slice } else { Slice::WHOLE };
     let plan = Plan {
         assertions,
         is_comparison: query.compare && base.is_some(),
         failures: networks.map(|own| match_failures(&cases, network, own)).collect(),
         demands: demands.into_iter().chain(base_demands).collect(),
-        counts_intact_loads: failure_slice.is_none_or(|slice| slice.index == 0),
+        counts_intact_loads: index == 0,
         progress,
     };
-    let Slice { index, count } = failure_slice.unwrap_or(Slice::WHOLE);
     // Adjacent failures are near each other, and so can share a convergence.
     let [start, end] = [index, index + 1].map(|index| cases.len() * index as usize / count as usize);
     let (indexes, mut destinations) = ((start..end).collect_vec(), list_destinations(&versions));
@@ -76,14 +81,8 @@ pub(crate) fn sweep_slice(
     }
     let mut output = Sweep::new(&plan, &versions, &destinations, false).run(&indexes)?;
     if plan.is_comparison && !plan.demands.is_empty() && other_network.is_none() {
-        let differing = if failure_slice.is_none() { plan.find_differing_failures(&versions, &indexes)? } else { None };
-        // A link's load depends on the other destinations too. They are forwarded alike in both versions.
-        let (affected, mut others) = (foldhash::HashSet::from_iter(destinations), list_destinations(&versions));
-        others.retain(|id| !affected.contains(id) && plan.has_demands(*id));
-        let indexes = differing.unwrap_or(indexes);
-        if !indexes.is_empty() {
-            output.merge(Sweep::new(&plan, &versions[..=CHANGE], &others, true).run(&indexes)?);
-        }
+        let sweep = LoadSweep { plan: &plan, versions: &versions, indexes: &indexes };
+        sweep.add_shared_loads(&mut output, &destinations, (query, scope))?;
     }
     Ok(output)
 }
@@ -98,30 +97,4 @@ struct Plan<'a> {
     demands: Vec<Arc<DemandIndex>>,
     counts_intact_loads: bool,
     progress: &'a Progress,
-}
-
-impl Plan<'_> {
-    fn has_demands(&self, destination: DestinationId) -> bool {
-        self.demands[CHANGE].list_demands(destination as usize).next().is_some()
-    }
-
-    /// Returns the failures whose effect differs between the two versions, for the destinations of all slices. No other
-    /// failure is reported. Returns `None` if any failure may differ, or if finding them is expensive.
-    fn find_differing_failures(&self, versions: &[Version], indexes: &[usize]) -> Result<Option<Vec<usize>>> {
-        let mut destinations = versions[CHANGE].0.model().network().list_destinations().collect();
-        retain_affected_destinations(versions, &mut destinations);
-        if destinations.is_empty() || destinations.len() > MAX_PROBED_DESTINATION_COUNT {
-            return Ok(destinations.is_empty().then(Vec::new));
-        }
-        let derive_version = |&(simulation, _): &Version| {
-            derive_simulation(Some(simulation), simulation.model().clone(), &destinations, self.progress).0
-        };
-        let simulations = versions.iter().map(derive_version).collect_vec();
-        let versions = simulations.iter().zip(versions.iter().map(|&(_, checks)| checks)).collect_vec();
-        let SweepOutput { failures, loads, .. } = Sweep::new(self, &versions, &destinations, false).run(indexes)?;
-        // Any failure can move other traffic onto a link whose load differs with no failure.
-        let has_equal_loads = loads.iter().flatten().map(|intact| &intact.loads).all_equal();
-        let differing = failures.into_iter().filter(|(_, failure)| failure.has_difference());
-        Ok(has_equal_loads.then(|| differing.map(|(index, _)| index).sorted_unstable().collect()))
-    }
 }

@@ -7,7 +7,7 @@ use crate::assertions::{AssertionOutputs, UtilizationLimit};
 use crate::error::Result;
 use crate::gate::format_count;
 use crate::route_counter::RouteCounter;
-use crate::{AssertionResult, Assertions, ComparisonOutput, FailureImpact, SweepQuery, SweepReport};
+use crate::{AssertionResult, Assertions, ComparisonOutput, FailureImpact, FailureTraffic, SweepQuery, SweepReport};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, Rate, to_mbps};
 use serde::{Deserialize, Serialize};
@@ -67,8 +67,13 @@ impl SweepOutput {
 
     pub(crate) fn finish(self, query: &SweepQuery, assertions: &Assertions, network: &Network) -> Result<SweepReport> {
         let (cases, limits) = (list_cases(network, query)?, assertions.list_utilization_limits(network, None));
-        let reporter =
-            Reporter { assertions, network, limits, evaluators: self.loads.map(|loads| loads.map(LoadEvaluator::new)) };
+        let (mut evaluators, mut base_counterparts) =
+            (self.loads.map(|loads| loads.map(LoadEvaluator::new)), Vec::new());
+        if let [Some(evaluator), Some(base)] = &mut evaluators {
+            evaluator.retain_differing_arcs(base);
+            base_counterparts = base.list_counterparts();
+        }
+        let reporter = Reporter { assertions, network, limits, evaluators, base_counterparts };
         let unjudged_arcs = reporter.list_arcs_without_capacity(&self.failures);
         let mut impacts = (self.failures.into_iter().sorted_unstable_by_key(|&(index, _)| index))
             .map(|(index, output)| reporter.describe_failure(&cases[index], output))
@@ -118,13 +123,13 @@ struct Reporter<'a> {
     network: &'a Network,
     limits: Vec<UtilizationLimit>,
     evaluators: [Option<LoadEvaluator>; 2],
+    /// By arc of the base: that of the change.
+    base_counterparts: Vec<Option<ArcId>>,
 }
 
 impl Reporter<'_> {
     fn describe_failure(&self, case: &Case, output: FailureOutput) -> FailureImpact {
-        let summarize_side = |index: usize, network| {
-            Some(self.evaluators[index].as_ref()?.summarize_change(&output.loads[index], network))
-        };
+        let [traffic, base_traffic] = self.summarize_traffic(&output.loads);
         let has_results = output.violations.has_violations() || !self.limits.is_empty();
         let results = if has_results { output.violations.finish(self.assertions, true) } else { Vec::new() };
         let mut results = results.into_iter().map(|(result, _)| result).collect_vec();
@@ -139,10 +144,29 @@ impl Reporter<'_> {
             broken_assertions: results.into_iter().filter(|result| !result.holds).collect(),
             kept_count: output.kept_count,
             prevented_violation_count: output.prevented_violation_count,
-            traffic: summarize_side(CHANGE, Some(self.network)),
-            base_traffic: summarize_side(BASE, None),
+            traffic,
+            base_traffic,
             added_overload_mbps: to_mbps(self.sum_added_overload(&output.loads)),
         }
+    }
+
+    /// A comparison leaves out the links that are alike on both sides. The slices need not report their loads.
+    fn summarize_traffic(&self, changes: &[LoadChange; 2]) -> [Option<FailureTraffic>; 2] {
+        let [Some(evaluator), base] = &self.evaluators else { return [None, None] };
+        let is_reported = |arc: &ArcId| base.as_ref().is_none_or(|base| evaluator.differs_from(base, changes, *arc));
+        let shared = evaluator.list_overloads(&changes[CHANGE]).filter(|(arc, _)| !is_reported(arc));
+        let shared_overload: Rate = shared.map(|(_, overload)| overload).sum();
+        let base_arcs = changes[BASE].rates.iter().filter_map(|&(arc, _)| self.base_counterparts[arc as usize]);
+        let candidates = evaluator.list_candidates(&changes[CHANGE]).chain(base_arcs).filter(is_reported);
+        let mut busiest_link = evaluator.find_busiest_link(&changes[CHANGE], candidates, self.network);
+        [CHANGE, BASE].map(|side| {
+            let overloads = self.evaluators[side].as_ref()?.list_overloads(&changes[side]);
+            Some(FailureTraffic {
+                dropped_mbps: to_mbps(changes[side].dropped_rate),
+                overload_mbps: to_mbps(overloads.map(|(_, overload)| overload).sum::<Rate>() - shared_overload),
+                busiest_link: busiest_link.take(),
+            })
+        })
     }
 
     /// Sums the overload that each link has beyond that of the base, so that one link's relief hides no other's overload.

@@ -178,7 +178,8 @@ fn comparison_has_the_loads_of_unaffected_destinations() {
         let [traffic, base_traffic] =
             [&failure.traffic, &failure.base_traffic].map(|traffic| traffic.as_ref().unwrap());
         assert!(traffic.dropped_mbps > base_traffic.dropped_mbps);
-        assert_eq!(traffic.busiest_link, expected.busiest_link);
+        let dropped_mbps = expected.dropped_mbps - report.phases[0].traffic.as_ref().unwrap().dropped_mbps;
+        assert!((traffic.dropped_mbps - dropped_mbps).abs() < 1e-6);
     }
 }
 
@@ -272,5 +273,31 @@ fn survives_refuses_the_removal_of_a_second_origin() {
     for (networks, expected_count) in [([&dual, &single], 1), ([&single, &single], 0), ([&single, &moved], 0)] {
         let result = &run_change(networks, &job, 1).assertions[0];
         assert_eq!([result.violation_count, result.new_violation_count()], [expected_count; 2]);
+    }
+}
+
+#[test]
+fn verdicts_with_cached_loads_equal_separate_sweeps_as_the_base_changes() {
+    let options =
+        GeneratorOptions { router_count: 72, region_count: 8, destination_count: 100, demand_count: 2000, seed: 4 };
+    let mut files = generate_network(options).unwrap().files;
+    // Many links are overloaded, so that the loads of all destinations matter.
+    let raise_rate = |row: &str| format!("\n{},900", row.rsplit_once(',').unwrap().0);
+    files.demands =
+        files.demands.map(|text| format!("router,destination,mbps{}", text.lines().skip(1).map(raise_rate).format("")));
+    let (executor, state) = (Executor::new(), NetworkState { epoch: 0, network: files.parse().unwrap() });
+    let rules = state.network.prefixes().iter().step_by(19).zip(0..).map(|(prefix, region)| {
+        format!(r#"deny router.region != "r0{region}" and route.hops == 4 and prefix in [{prefix}]"#)
+    });
+    let rules = rules.collect_vec();
+    for (base_count, count) in [(1, 2), (1, 3), (3, 4), (5, 6), (2, 1)] {
+        let [base, policy] = &[base_count, count].map(|count| create_policy("delay, hops", &rules[..count].join("\n")));
+        let (query, assertion) = (select_kind(FailureKind::Link), "max utilization 70%");
+        let mut job = create_dry_run(policy, Some(base), "", assertion);
+        let Task::DryRun { sweep, .. } = &mut job.task else { panic!("expected a dry run") };
+        *sweep = Some(query.clone());
+        let failures = normalize_dry_run(run_slices(&executor, &state, &job, 2).unwrap()).sweep.unwrap().failures;
+        assert!(failures.iter().any(|failure| failure.traffic.as_ref().unwrap().overload_mbps > 0.0));
+        assert!(failures == run_sweep(&state.network, policy, Some(base), query, assertion).failures, "{count} rules");
     }
 }

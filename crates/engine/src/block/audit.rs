@@ -79,6 +79,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         let (mut routed_counts, mut hash_sums) = (Word([0; LANE_COUNT]), Word([0; LANE_COUNT]));
         let mut faults = vec![Faults::default(); self.graph.routers.len()];
         for node in 0..self.graph.routers.len() as NodeIndex {
+            self.prefetch_later_row(routes, node);
             let source = self.get_row(routes, node);
             let routed = self.find_routed_lanes(source);
             if self.graph.is_hosted(node) {

@@ -12,8 +12,11 @@ use std::ops::Range;
 
 /// A first key that loses even to a prohibited route, whatever its slot.
 const NO_OFFERS: Word = Word([PROHIBITED_KEY + (1 << u32::BITS); LANE_COUNT]);
-/// In edges, and in bytes.
-const PREFETCH_DISTANCE: usize = 2;
+/// The rows of the next edges are prefetched up to this many words.
+const PREFETCHED_WORD_COUNT: usize = 16;
+/// In nodes: about the size of a group of the schedule.
+const ROW_PREFETCH_DISTANCE: usize = 160;
+/// In bytes.
 const PREFETCHED_CODE_LENGTH: usize = 128;
 static FULL_OPERAND_MASKS: [Word; MAX_KEY_WORD_COUNT] = [Word([u64::MAX; LANE_COUNT]); MAX_KEY_WORD_COUNT];
 static NO_OPERANDS: [u64; MAX_KEY_WORD_COUNT] = [0; MAX_KEY_WORD_COUNT];
@@ -78,15 +81,27 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
         }
     }
 
-    /// Loads what an outgoing edge after `index` needs. Wide rows do not fit the cache, and evict the steps too.
+    /// Loads what an outgoing edge after `index` needs. The rows do not fit the cache, and evict the steps too.
     #[inline(always)]
     pub(super) fn prefetch_edges(self, routes: &[Word], index: usize) {
-        if let Some(edge) = self.graph.outgoing.edges.get(index + PREFETCH_DISTANCE).filter(|_| self.word_count() > 2) {
+        if let Some(edge) =
+            self.graph.outgoing.edges.get(index + PREFETCHED_WORD_COUNT.div_ceil(self.word_count().max(2)))
+        {
             let instructions = self.model.extensions.code.instructions.get(edge.extension as usize..);
             prefetch_slice(instructions.unwrap_or_default(), PREFETCHED_CODE_LENGTH);
             for word in self.get_row(routes, edge.node) {
                 prefetch_slice(&word.0, usize::MAX);
             }
+        }
+    }
+
+    /// Loads a row some way after that of `node`. Neighbors are mostly near each other, so a pass over the nodes in
+    /// ascending order then finds their rows in the cache.
+    #[inline(always)]
+    pub(super) fn prefetch_later_row(self, routes: &[Word], node: NodeIndex) {
+        let start = (node as usize + ROW_PREFETCH_DISTANCE) * self.word_count();
+        if let Some(row) = routes.get(start..start + self.word_count()) {
+            prefetch_slice(row, usize::MAX);
         }
     }
 

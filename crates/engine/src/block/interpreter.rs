@@ -44,6 +44,9 @@ impl<S: Simd> Interpreter<'_, S> {
                         _ if lanes == 0 => break,
                         Instruction::Header { .. } => {}
                         Instruction::Run(index) => lanes = self.run_step(self.get_step(index), offer, lanes),
+                        Instruction::ProhibitPrefixes { is_listed, step, fact } => {
+                            lanes &= !self.test_prefixes((fact, is_listed), step, offer, lanes)
+                        }
                         Instruction::ProhibitMember { set, stage, member } => {
                             let row = if stage == Stage::Source { self.source } else { &*offer };
                             lanes &= !self.find_member_lanes(row, self.get_set_bits(set), &[member], lanes);
@@ -61,6 +64,17 @@ impl<S: Simd> Interpreter<'_, S> {
     #[inline(always)]
     fn get_step(&self, index: u32) -> &Step {
         &self.model.extensions.code.steps[index as usize]
+    }
+
+    /// Returns the lanes that an [`Instruction::ProhibitPrefixes`] prohibits.
+    #[inline(always)]
+    fn test_prefixes(&self, (fact, is_listed): (u32, bool), step: u16, offer: &[Word], lanes: LaneMask) -> LaneMask {
+        let listed = self.prefixes.lanes[fact as usize];
+        match lanes & if is_listed { listed } else { !listed } {
+            0 => 0,
+            lanes if let Step::Prohibit(test) = self.get_step(step.into()) => self.run_test(test, offer, lanes),
+            _ => unreachable!("the step of a prefix filter prohibits"),
+        }
     }
 
     #[inline(always)]
@@ -180,6 +194,9 @@ impl<S: Simd> Interpreter<'_, S> {
         while let [instruction, rest @ ..] = *instructions {
             lanes &= match *instruction {
                 Instruction::ProhibitMember { .. } => lanes,
+                Instruction::ProhibitPrefixes { is_listed, step, fact } => {
+                    !self.test_prefixes((fact, is_listed), step, self.source, lanes)
+                }
                 Instruction::Run(index) => match self.get_step(index) {
                     Step::Prohibit(test) => !self.run_test(test, self.source, lanes),
                     Step::Rules { lists, otherwise }

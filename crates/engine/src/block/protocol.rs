@@ -38,6 +38,10 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         self.spread_withdrawals(state);
         loop {
             let (node, lanes, reach) = if let Some((node, tasks)) = state.worklist.pop_from_group() {
+                // Before the last phase, most routes change.
+                if state.worklist.phase < LAST_PHASE {
+                    self.prefetch_later_row(&state.routes, node);
+                }
                 let lanes = self.select_routes(state, node, tasks);
                 state.changes.insert(node, lanes);
                 if !self.graph.outgoing.get_part(node, Reach::Deferred).is_empty() {

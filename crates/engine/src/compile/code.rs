@@ -22,6 +22,13 @@ pub(crate) enum Instruction {
     },
     /// Runs the step with this index.
     Run(u32),
+    /// Runs a [`Step::Prohibit`] in the lanes in which `fact` has the value `is_listed`. Filters that differ only in their
+    /// prefix list share that step, which so stays in the cache.
+    ProhibitPrefixes {
+        is_listed: bool,
+        step: u16,
+        fact: u32,
+    },
     ProhibitMember {
         set: u8,
         stage: Stage,
@@ -48,6 +55,12 @@ impl Code {
         let find_set = |bits: Bits| {
             layout.dynamic_sets.iter().position(|&other| other == bits).expect("every interned set is listed") as u8
         };
+        if let Some((rest, fact, is_listed)) = split_prefix_filter(&step)
+            && let Instruction::Run(index) = self.store_step(rest)
+            && let Ok(step) = index.try_into()
+        {
+            return Instruction::ProhibitPrefixes { is_listed, step, fact };
+        }
         match step {
             Step::Prohibit(Test { kind: TestKind::HasMember { stage, bits, ref members }, is_negated: false })
                 if let [member] = members[..] =>
@@ -57,11 +70,15 @@ impl Code {
             Step::ChangeSet { bits, member, is_member } => {
                 Instruction::ChangeSet { set: find_set(bits), is_member, member }
             }
-            _ => Instruction::Run(*self.step_indexes.entry(compute_fingerprint(&step)).or_insert_with(|| {
-                self.steps.push(Arc::new(step));
-                self.steps.len() as u32 - 1
-            })),
+            _ => self.store_step(step),
         }
+    }
+
+    fn store_step(&mut self, step: Step) -> Instruction {
+        Instruction::Run(*self.step_indexes.entry(compute_fingerprint(&step)).or_insert_with(|| {
+            self.steps.push(Arc::new(step));
+            self.steps.len() as u32 - 1
+        }))
     }
 
     pub(super) fn intern_extension(&mut self, instructions: &[Instruction], has_insertion: bool) -> ExtensionId {
@@ -80,5 +97,19 @@ impl Code {
             [Instruction::Header { has_insertion, length }, ref rest @ ..] => (&rest[..length as usize], has_insertion),
             _ => unreachable!("an extension starts with its header"),
         }
+    }
+}
+
+/// If `step` prohibits only where a fact has one value, returns the step without that condition, the fact and the value.
+fn split_prefix_filter(step: &Step) -> Option<(Step, u32, bool)> {
+    let get_fact = |test: &Test| if let TestKind::PrefixIn(fact) = test.kind { Some(fact as u32) } else { None };
+    match step {
+        Step::Prohibit(Test { kind: TestKind::Any(tests), is_negated: true }) => {
+            let (index, fact) = tests.iter().enumerate().find_map(|(index, test)| Some((index, get_fact(test)?)))?;
+            let others = tests[..index].iter().chain(&tests[index + 1..]).cloned();
+            Some((Step::Prohibit(Test::any(others).negate()), fact, tests[index].is_negated))
+        }
+        Step::Prohibit(test) => Some((Step::PROHIBIT, get_fact(test)?, !test.is_negated)),
+        _ => None,
     }
 }
