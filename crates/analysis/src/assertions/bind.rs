@@ -14,9 +14,18 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_network::{ArcId, DEMANDS_FILE, Network, RouterId};
 use metaroute_policy::PrefixList;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 const DELAY_COLUMN: &str = "delay_us";
+
+/// The gate's test for leaks.
+static LEAK_ASSERTION: LazyLock<Assertion> = LazyLock::new(|| Assertion {
+    line: 0,
+    text: String::new(),
+    rule: Rule::ValleyFree,
+    routers: Default::default(),
+    prefixes: None,
+});
 
 /// What an assertion names and the network lacks. Its checks apply to the rest.
 pub(super) struct Binding {
@@ -55,10 +64,29 @@ struct Binder<'a> {
 impl Checks {
     /// A router selector also matches the routers that it matches in `base`.
     pub(crate) fn new(assertions: &Assertions, network: &Network, base: Option<&Network>) -> Self {
+        let mut binder = Binder::bind_assertions(assertions, network, base);
+        let index = binder.add_sum(DELAY_COLUMN);
+        let mut checks = binder.checks;
+        let has_delays = matches!(&checks.measures[index].0, Measure::Sum(costs) if costs.iter().any(|cost| (1..UNKNOWN_SUM).contains(cost)));
+        let has_unknown_value =
+            |(measure, _): &(_, _)| matches!(measure, Measure::Sum(costs) if costs.contains(&UNKNOWN_SUM));
+        checks.has_unknown_values = checks.measures.iter().map(has_unknown_value).collect();
+        checks.delay_index = has_delays.then_some(index);
+        checks.increase_limits.sort_by_key(|&(measure_index, ..)| measure_index);
+        checks.measures.iter_mut().flat_map(|(_, sets)| sets).for_each(|set| set.sort_unstable());
+        checks.selection =
+            SelectionIndex::new(&checks.items.iter().map(|check| check.prefixes.as_ref()).collect_vec(), &checks.tree);
+        checks.owners = Arc::new(assertions.find_owners(network, &checks.tree));
+        checks
+    }
+}
+
+impl<'a> Binder<'a> {
+    fn bind_assertions(assertions: &'a Assertions, network: &'a Network, base: Option<&'a Network>) -> Self {
         let tree = PrefixTree::new(network.prefixes());
-        let owners = Arc::new(assertions.find_owners(network, &tree));
         let (triggers, relation_error) = read_valley_triggers(network);
         let (
+            owners,
             items,
             selection,
             measures,
@@ -68,17 +96,10 @@ impl Checks {
             unmeasured_indexes,
             bindings,
         ) = Default::default();
-        let leak_assertion = Assertion {
-            line: 0,
-            text: String::new(),
-            rule: Rule::ValleyFree,
-            routers: Default::default(),
-            prefixes: None,
-        };
-        let mut binder = Binder {
+        let mut binder = Self {
             network,
             base: base.filter(|base| !base.shares_attributes_with(network)),
-            checks: Self {
+            checks: Checks {
                 tree,
                 owners,
                 items,
@@ -96,24 +117,17 @@ impl Checks {
             measure_indexes: HashMap::default(),
             errors: Vec::new(),
         };
-        binder.bind_assertion(&leak_assertion);
+        binder.bind_assertion(&LEAK_ASSERTION);
         binder.checks.bindings = assertions.items.iter().map(|assertion| binder.bind_assertion(assertion)).collect();
-        let index = binder.add_sum(DELAY_COLUMN);
-        let mut checks = binder.checks;
-        let has_delays = matches!(&checks.measures[index].0, Measure::Sum(costs) if costs.iter().any(|cost| (1..UNKNOWN_SUM).contains(cost)));
-        let has_unknown_value =
-            |(measure, _): &(_, _)| matches!(measure, Measure::Sum(costs) if costs.contains(&UNKNOWN_SUM));
-        checks.has_unknown_values = checks.measures.iter().map(has_unknown_value).collect();
-        checks.delay_index = has_delays.then_some(index);
-        checks.increase_limits.sort_by_key(|&(measure_index, ..)| measure_index);
-        checks.measures.iter_mut().flat_map(|(_, sets)| sets).for_each(|set| set.sort_unstable());
-        checks.selection =
-            SelectionIndex::new(&checks.items.iter().map(|check| check.prefixes.as_ref()).collect_vec(), &checks.tree);
-        checks
+        binder
     }
 }
 
 impl Assertions {
+    pub(super) fn list_bindings(&self, network: &Network) -> Vec<Binding> {
+        Binder::bind_assertions(self, network, None).checks.bindings
+    }
+
     /// Only `avoid` asks where else the packets of a destination could end.
     fn find_owners(&self, network: &Network, tree: &PrefixTree) -> Owners {
         let avoidances = self.items.iter().filter(|assertion| matches!(assertion.rule, Rule::Avoid(_)));

@@ -162,8 +162,7 @@ impl Assertions {
         if self.is_empty() {
             return Ok(());
         }
-        let checks = Checks::new(self, network, None);
-        let errors = checks.bindings.iter().map(|binding| {
+        let errors = self.list_bindings(network).into_iter().map(|binding| {
             binding.errors.first().cloned().or_else(|| Some(binding.unmatched_items.first()?.describe_mismatch()))
         });
         self.report_first_error(errors)

@@ -67,6 +67,7 @@ pub(crate) struct Ownership {
     pub(crate) is_assigned: bool,
 }
 
+#[derive(Default)]
 pub(crate) struct Owners {
     lists: IndexSet<Box<[Origin]>, RandomState>,
     /// By destination.

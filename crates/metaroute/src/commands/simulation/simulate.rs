@@ -125,6 +125,8 @@ impl Arguments {
             }
             Err(error)
         })?;
+        // Freeing a large model takes much longer than the exit of the process.
+        std::mem::forget(inputs.model.clone());
         let lookups = match &self.prefixes {
             Some(path) => analysis::parse_lookups(&path.display().to_string(), &read_text(path)?)?,
             None => Vec::new(),
@@ -171,10 +173,16 @@ impl Arguments {
 
     fn load_inputs(&self) -> anyhow::Result<Inputs> {
         let _progress = start_progress("Loading", None);
-        let policy = if self.allow_unsafe { load_policy(&self.policy) } else { load_accepted_policy(&self.policy) }?;
-        let base = self.base.as_deref().map(load_base_policy).transpose()?;
-        let network = Network::load(&self.network)?;
-        let base_network = self.base_network.as_deref().map(Network::load).transpose()?;
+        let load_new_policy =
+            || if self.allow_unsafe { load_policy(&self.policy) } else { load_accepted_policy(&self.policy) };
+        let (policies, networks) = std::thread::scope(|scope| {
+            let networks = scope
+                .spawn(|| (Network::load(&self.network), self.base_network.as_deref().map(Network::load).transpose()));
+            let policies = load_new_policy()
+                .and_then(|policy| Ok((policy, self.base.as_deref().map(load_base_policy).transpose()?)));
+            (policies, networks.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        });
+        let ((policy, base), network, base_network) = (policies?, networks.0?, networks.1?);
         let base = (base.is_some() || base_network.is_some()).then(|| BaseVersion {
             policy: base.unwrap_or_else(|| policy.clone()),
             network: base_network.unwrap_or_else(|| network.clone()),
