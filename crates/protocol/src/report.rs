@@ -14,6 +14,9 @@ use crate::{Connectivity, Outage, Placement, WorkerId};
 
 /// The most (prefix, router) pairs in one [`Query::Routes`].
 pub const MAX_ROUTE_COUNT: usize = 4_000_000;
+/// After this time, a read other than an audit stops waiting for the convergence with workers or sessions that have returned.
+/// It answers from the stable state without them, whose routes are still in use.
+pub const RETURN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Names one agreement of a connected component on its members and configuration. The greatest wins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -29,6 +32,8 @@ pub struct ViewId {
 pub struct TableStatus {
     pub version: u64,
     pub epoch: u64,
+    /// False until the first convergence of a worker that has started or woken.
+    pub has_routes: bool,
     /// `Some` while the worker's whole component is quiescent.
     pub convergence: Option<Convergence>,
 }
@@ -70,6 +75,11 @@ pub enum Query {
 }
 
 impl Query {
+    /// Whether [`RETURN_TIMEOUT`] applies.
+    pub fn accepts_previous_state(&self) -> bool {
+        *self != Self::Audit
+    }
+
     /// Fails if the query covers more than [`MAX_ROUTE_COUNT`] pairs.
     pub fn check_size(&self, network: &Network) -> Result<(), ReadError> {
         let Self::Routes(lookups) = self else { return Ok(()) };

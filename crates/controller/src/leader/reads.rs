@@ -6,8 +6,8 @@ use std::time::Duration;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::Event;
 use metaroute_protocol::{
-    Blob, ComponentReport, ControllerMessage, LocalReport, NodeState, Outage, Query, ReadError, ReadId, ReadRequest,
-    WorkerId,
+    Blob, ComponentReport, ControllerMessage, LocalReport, NodeState, Outage, Query, RETURN_TIMEOUT, ReadError, ReadId,
+    ReadRequest, TableStatus, WorkerId,
 };
 
 use super::{Intent, Leader, Output, Response};
@@ -50,6 +50,7 @@ pub(super) struct PendingRead {
     query: Query,
     /// The newest epoch when the read started.
     pub(super) min_epoch: u64,
+    start_time: Option<Duration>,
     deadline: Duration,
     /// The intents from `min_epoch` on that were published while the read waited.
     intents: Vec<Arc<Intent>>,
@@ -62,7 +63,16 @@ pub(super) struct PendingRead {
 
 impl PendingRead {
     pub(super) fn new(query: Query, min_epoch: u64, deadline: Duration) -> Self {
-        Self { query, min_epoch, deadline, intents: Vec::new(), report: None, request: None, error: None }
+        Self {
+            query,
+            min_epoch,
+            start_time: None,
+            deadline,
+            intents: Vec::new(),
+            report: None,
+            request: None,
+            error: None,
+        }
     }
 }
 
@@ -104,7 +114,12 @@ impl Leader {
     fn advance_read(&mut self, read: &mut PendingRead) -> ApiResult<Option<Result<RunningState, ReadError>>> {
         let intent = self.published.intent.clone().map_or_else(|| self.get_intent(), Ok)?;
         let (version, epoch) = (intent.version, intent.epoch);
-        let serving = self.registry.list_serving(self.now, &self.state);
+        let mut serving = self.registry.list_serving(self.now, &self.state);
+        let has_routes = |table: &Option<&TableStatus>| table.is_some_and(|table| table.has_routes);
+        let is_overdue = self.now >= *read.start_time.get_or_insert(self.now) + RETURN_TIMEOUT;
+        if is_overdue && read.query.accepts_previous_state() && serving.values().any(has_routes) {
+            serving.retain(|_, table| has_routes(table));
+        }
         let is_any_recovering = || self.list_workers().iter().any(|worker| worker.state == NodeState::Recovering);
         if serving.is_empty() && self.has_all_worker_statuses() && (self.now >= read.deadline || !is_any_recovering()) {
             let intent = self.get_intent()?;
@@ -132,7 +147,8 @@ impl Leader {
         }
         let is_covered =
             |worker: &WorkerId| read.report.as_ref().is_some_and(|report| report.connectivity.members.contains(worker));
-        let uncovered = serving.keys().find(|worker| !is_covered(worker));
+        let uncovered =
+            serving.keys().filter(|worker| !is_covered(worker)).min_by_key(|worker| !has_routes(&serving[worker]));
         if uncovered.is_none() && !self.has_all_worker_statuses() && !self.state.workers.keys().all(is_covered) {
             return Ok(None);
         }

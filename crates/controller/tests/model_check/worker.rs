@@ -86,6 +86,11 @@ impl Report {
         let view = ViewId { counter: self.component.iter().map(|id| 1 << id).sum(), ..ViewId::default() };
         // The first worker never fails, so it reports the whole digest.
         let totals = Totals { digest: if id == WORKER_IDS[0] { digest } else { 0 }, ..Totals::default() };
-        TableStatus { version, epoch, convergence: Some(Convergence { view, peers, missing_peers, totals }) }
+        TableStatus {
+            version,
+            epoch,
+            has_routes: true,
+            convergence: Some(Convergence { view, peers, missing_peers, totals }),
+        }
     }
 }

@@ -96,3 +96,20 @@ fn a_stopped_worker_that_reaches_only_its_peers_hosts_routes_and_delays_no_rollo
     assert_eq!(cluster.leader.history.verdicts[1].1.state, VerdictState::Deployed);
     assert!(run_audit(&mut cluster).is_complete);
 }
+
+#[test]
+fn only_an_audit_waits_for_the_convergence_with_a_returning_worker() {
+    let mut cluster = start_cluster();
+    cluster.kill_worker(1);
+    cluster.run_seconds(8);
+    let expected = run_audit(&mut cluster).phase.routed_count;
+    cluster.get_uplink(1).bytes_per_second = Some(2_000.0);
+    cluster.start_worker(1);
+    cluster.run_seconds(2);
+    let response = cluster.wait_for_read(Request::Read { query: Query::Totals, timeout: Duration::from_secs(60) });
+    let Response::Read(Ok(state)) = response else { panic!("expected a report: {response:?}") };
+    assert_eq!(state.local.report.audit.totals.routed_count, expected);
+    assert_eq!(state.local.describe_outage().workers, [NodeId::worker(1)]);
+    assert!(!cluster.get_status(1).is_recovering && !fetch_status(&mut cluster).is_quiescent);
+    assert!(run_audit(&mut cluster).is_complete);
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::{Output, RoutingInput, Worker};
-use metaroute_protocol::{ControllerId, LocalReport, ReadError, ReadId, ReadRequest, WorkerMessage};
+use metaroute_protocol::{ControllerId, LocalReport, RETURN_TIMEOUT, ReadError, ReadId, ReadRequest, WorkerMessage};
 
 /// The most reads that wait on one worker.
 const MAX_READ_COUNT: usize = 128;
@@ -14,6 +14,8 @@ pub(super) struct PendingRead {
     controller: Option<ControllerId>,
     id: ReadId,
     deadline: Duration,
+    /// When to tell routing that the read accepts the previous state.
+    return_deadline: Option<Duration>,
     has_quorum: bool,
     is_version_confirmed: bool,
 }
@@ -24,6 +26,7 @@ impl Worker {
             controller,
             id,
             deadline: self.now.saturating_add(request.timeout),
+            return_deadline: request.query.accepts_previous_state().then_some(self.now + RETURN_TIMEOUT),
             has_quorum: self.has_quorum() || !self.is_serving(),
             is_version_confirmed: self.peers.is_version_confirmed || !self.is_serving(),
         };
@@ -53,6 +56,11 @@ impl Worker {
     }
 
     pub(super) fn expire_reads(&mut self) {
+        for (&number, read) in &mut self.reads {
+            if read.return_deadline.take_if(|deadline| *deadline <= self.now).is_some() {
+                self.outputs.push_back(Output::Routing(RoutingInput::AcceptPreviousState(number)));
+            }
+        }
         let version = self.replica.stored.get_active().map_or(0, |active| active.version);
         let expired = self.reads.iter().filter(|(_, read)| read.deadline <= self.now);
         for number in expired.map(|(&number, _)| number).collect::<Vec<_>>() {

@@ -17,7 +17,7 @@ use metaroute_protocol::{BlobId, Placement, WorkerId};
 
 use super::groups::Groups;
 use super::message::{Base, Body, Start};
-use super::peer_sessions::PeerSessions;
+use super::peer_sessions::{PeerSessions, PeerState};
 use super::strategy::StrategyAgreement;
 use super::view::View;
 
@@ -25,6 +25,8 @@ use super::view::View;
 pub(super) struct StableState {
     pub(super) configuration_hash: BlobId,
     pub(super) view: View,
+    /// The session with each peer of `view`.
+    pub(super) peer_states: Vec<PeerState>,
     pub(super) placement: Arc<Placement>,
     pub(super) network: Network,
     /// `None` on a worker with no routers.
@@ -34,6 +36,10 @@ pub(super) struct StableState {
 }
 
 impl StableState {
+    pub(super) fn has_lost_session(&self, sessions: &PeerSessions) -> bool {
+        self.view.peers.iter().zip(&self.peer_states).any(|(&peer, &state)| sessions.get_state(peer) != state)
+    }
+
     pub(super) fn checkpoint(&self) -> Option<&Checkpoint> {
         self.shard.as_ref().filter(|_| self.totals.violation_count == 0).map(Shard::checkpoint)
     }

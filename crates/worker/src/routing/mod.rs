@@ -41,6 +41,8 @@ pub enum RoutingInput {
     PeerState(WorkerId, PeerState),
     Message(WorkerId, TableMessage),
     Read(u64, ReadRequest),
+    /// The read has waited for [`RETURN_TIMEOUT`](metaroute_protocol::RETURN_TIMEOUT).
+    AcceptPreviousState(u64),
     CancelRead(u64),
 }
 
@@ -119,7 +121,8 @@ impl Routing {
                     }
                 }
             },
-            RoutingInput::Read(number, request) => drop(self.reads.requests.insert(number, (request, None))),
+            RoutingInput::Read(number, request) => self.reads.insert_request(number, request),
+            RoutingInput::AcceptPreviousState(number) => self.reads.accept_previous_state(number),
             RoutingInput::CancelRead(number) => drop(self.reads.requests.remove(&number)),
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! A read names the view that its first worker has converged in. Each member answers from the stable state of that view,
 //! even if it has begun the next, so the reports are parts of one state. If a member no longer has that state, the read
-//! starts again in a later view.
+//! starts again in a later view. A read that accepts the previous state may start before its first worker has converged
+//! again, so it fails if any member has lost a session of that state.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -47,15 +48,30 @@ struct ComponentRead {
     has_failed: bool,
 }
 
+pub(super) struct ClientRead {
+    request: ReadRequest,
+    /// The view in which it last started.
+    last_header: Option<Header>,
+    accepts_previous_state: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Reads {
-    /// The reads of this worker's clients by number, each with the view in which it last started.
-    pub(super) requests: BTreeMap<u64, (ReadRequest, Option<Header>)>,
+    /// The reads of this worker's clients by number.
+    pub(super) requests: BTreeMap<u64, ClientRead>,
     in_progress: BTreeMap<(ReadKey, Header), ComponentRead>,
     cached_audit: Option<CachedAudit>,
 }
 
 impl Reads {
+    pub(super) fn insert_request(&mut self, number: u64, request: ReadRequest) {
+        self.requests.insert(number, ClientRead { request, last_header: None, accepts_previous_state: false });
+    }
+
+    pub(super) fn accept_previous_state(&mut self, number: u64) {
+        self.requests.entry(number).and_modify(|read| read.accepts_previous_state = true);
+    }
+
     fn insert_read(&mut self, key: (ReadKey, Header), requester: Option<WorkerId>, query: Query) {
         let (state, pending_peers, local_report, responses, has_failed) = Default::default();
         self.in_progress
@@ -87,15 +103,18 @@ impl Reads {
         prepared: Option<&VersionTable>,
         sessions: &mut PeerSessions,
     ) -> bool {
-        if let Some(state) = active.and_then(VersionTable::get_current_state) {
-            self.start_reads(state, sessions);
+        if let Some(table) = active
+            && let Some(state) = table.get_previous_state()
+        {
+            self.start_reads(state, table.get_current_state().is_some(), sessions);
         }
         for (&(key, header), read) in self.in_progress.iter_mut().filter(|(_, read)| read.state.is_none()) {
             read.state = active.and_then(|table| table.stable.clone()).filter(|state| state.view.header == header);
-            let Some(StableState { view, .. }) = read.state.as_deref() else {
+            let Some(state @ StableState { view, .. }) = read.state.as_deref() else {
                 read.has_failed = !active.into_iter().chain(prepared).any(|table| table.is_in_view(header));
                 continue;
             };
+            read.has_failed |= read.query.accepts_previous_state() && state.has_lost_session(sessions);
             read.pending_peers
                 .extend(view.get_children().iter().chain(&view.parent).filter(|&&peer| Some(peer) != read.requester));
             for &peer in &read.pending_peers {
@@ -111,10 +130,12 @@ impl Reads {
         !sessions.outputs.is_empty() || self.answer_query(now, sessions.local)
     }
 
-    fn start_reads(&mut self, state: &StableState, sessions: &mut PeerSessions) {
+    fn start_reads(&mut self, state: &StableState, is_current: bool, sessions: &mut PeerSessions) {
         let (header, local) = (state.view.header, sessions.local);
-        for (number, (request, mut last_header)) in std::mem::take(&mut self.requests) {
-            if last_header != Some(header)
+        for (number, mut read) in std::mem::take(&mut self.requests) {
+            let request = &read.request;
+            if read.last_header != Some(header)
+                && (is_current || read.accepts_previous_state)
                 && header.version >= request.min_version
                 && header.epoch >= request.min_epoch
                 && self.in_progress.values().filter(|read| read.requester.is_none()).count() < MAX_STARTED_COUNT
@@ -125,9 +146,9 @@ impl Reads {
                     continue;
                 }
                 self.insert_read(((local, number), header), None, request.query.clone());
-                last_header = Some(header);
+                read.last_header = Some(header);
             }
-            self.requests.insert(number, (request, last_header));
+            self.requests.insert(number, read);
         }
     }
 

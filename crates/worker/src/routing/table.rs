@@ -105,6 +105,11 @@ impl VersionTable {
         self.stable.as_ref().filter(|state| self.is_in_view(state.view.header))
     }
 
+    /// Returns the last stable state, unless the configuration has changed since.
+    pub(super) fn get_previous_state(&self) -> Option<&Arc<StableState>> {
+        self.stable.as_ref().filter(|state| state.configuration_hash == self.identity.configuration_hash)
+    }
+
     pub(super) fn handle_peer_change(&mut self, peer: WorkerId) {
         let is_deferred = |view: &View| view.missing_peers.contains(&peer) && self.convergence.is_running();
         if self.identity.neighbors.contains(&peer) && !self.view.as_ref().is_some_and(is_deferred) {
@@ -177,6 +182,7 @@ impl VersionTable {
                 let (view, placement, network) = (view.clone(), self.placement.clone(), self.network.clone());
                 self.stable = Some(Arc::new(StableState {
                     configuration_hash,
+                    peer_states: view.peers.iter().map(|&peer| sessions.get_state(peer)).collect(),
                     view,
                     placement,
                     network,
@@ -201,6 +207,11 @@ impl VersionTable {
             let (peers, missing_peers) = (state.view.peers.clone(), state.view.missing_peers.clone());
             Convergence { view: state.view.header.view, peers, missing_peers, totals: state.totals.clone() }
         });
-        TableStatus { version: self.identity.version, epoch: self.identity.epoch, convergence }
+        TableStatus {
+            version: self.identity.version,
+            epoch: self.identity.epoch,
+            has_routes: self.stable.is_some(),
+            convergence,
+        }
     }
 }
