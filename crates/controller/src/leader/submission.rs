@@ -1,9 +1,12 @@
 //! A client's side of a rollout: its submission, and the wait for its verdict.
 
+use std::collections::BTreeMap;
+
 use metaroute_api::{ApiError, ApiResult, check_policy};
 use metaroute_merge::{InventoryDiff, SourceDiff};
-use metaroute_policy::Sources;
-use metaroute_protocol::{Blob, BlobId, BlobPatch, RolloutRequest, Verdict, VerdictState};
+use metaroute_network::NetworkFiles;
+use metaroute_policy::{SourceText, Sources};
+use metaroute_protocol::{Blob, BlobId, BlobPatch, MAX_DIRECT_LENGTH, RolloutRequest, Verdict, VerdictState};
 
 use super::writes::Step;
 use super::{Leader, Response};
@@ -30,6 +33,7 @@ pub struct Submission {
     check: Option<Verdict>,
     /// The parsed `network`.
     pub inventory: Option<Blob>,
+    network_files: Option<NetworkFiles<SourceText>>,
     /// Identifies the policy, `rollback_version`, `rollback_inventory` and `network`.
     pub content_id: BlobId,
 }
@@ -37,14 +41,11 @@ pub struct Submission {
 impl Submission {
     /// Checks the policy and parses the inventory, which may take seconds. `committed` is any committed policy.
     pub fn prepare(author: String, mut request: RolloutRequest, committed: Option<Blob>) -> ApiResult<Self> {
-        let policy_hash = request.policy.as_ref().map(Sources::compute_hash);
-        let content = (policy_hash, request.rollback_version, &request.network);
-        // A request without `rollback_inventory` keeps the hash that database formats 1 and 2 stored.
-        let content_id =
-            if request.rollback_inventory { Blob::encode(&(content, true)) } else { Blob::encode(&content) }.id();
+        let content_id = compute_content_id(&request);
         let (policy, check) =
             request.policy.as_ref().filter(|_| !request.is_proved_after_merge()).map(check_policy).transpose()?.unzip();
-        let network = request.network.take().map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
+        let network_files = request.network.take();
+        let network = network_files.as_ref().map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
         if let Some((network, policy)) = network.as_ref().zip(policy) {
             network.bind(&policy.program).map_err(ApiError::bad_input)?;
         }
@@ -60,8 +61,22 @@ impl Submission {
             patch,
             check,
             inventory: network.map(Blob::from_value),
+            network_files,
             content_id,
         })
+    }
+
+    /// Returns what database formats 1 to 4 stored instead of `content_id`. It hashes every file whole.
+    pub(super) fn compute_legacy_content_id(&self) -> ApiResult<BlobId> {
+        let policy_hash = self.policy.as_ref().map(decode_blob).transpose()?.as_ref().map(Sources::compute_hash);
+        let content = (policy_hash, self.request.rollback_version, &self.network_files);
+        Ok(if self.request.rollback_inventory { Blob::encode(&(content, true)) } else { Blob::encode(&content) }.id())
+    }
+
+    /// Whether it may share a log entry with other submissions.
+    pub(super) fn is_small(&self) -> bool {
+        let logged = self.patch.as_ref().map(|patch| &patch.blob).or(self.policy.as_ref());
+        self.inventory.is_none() && logged.is_none_or(|blob| blob.id().length <= MAX_DIRECT_LENGTH)
     }
 
     /// Identifies the submitted `Sources`.
@@ -70,8 +85,30 @@ impl Submission {
     }
 }
 
+/// The name of the root file is no part of it.
+fn compute_content_id(request: &RolloutRequest) -> BlobId {
+    let hash_text = |text: SourceText| Blob::from_value(text).id();
+    let policy = request.policy.as_ref().map(|Sources { root, files, .. }| {
+        BTreeMap::from_iter(files.iter().map(|(name, text)| ((name != root).then_some(name), hash_text(text.clone()))))
+    });
+    let network = request.network.clone().map(|files| files.map_texts(hash_text));
+    Blob::encode(&(policy, request.rollback_version, request.rollback_inventory, network)).id()
+}
+
+/// The submissions that will share one log entry.
+#[derive(Default)]
+pub(super) struct SubmissionBatch {
+    pub(super) request_ids: Vec<String>,
+    pub(super) changes: Vec<Change>,
+}
+
 impl Leader {
-    pub(super) fn plan_submission(&self, submission: &Submission, has_expired: bool) -> ApiResult<Step> {
+    pub(super) fn plan_submission(
+        &self,
+        submission: &Submission,
+        has_expired: bool,
+        batch: &SubmissionBatch,
+    ) -> ApiResult<Step> {
         let request_id = &submission.request.request_id;
         if let Some(rollout) = self.state.find_rollout(request_id) {
             let Some(record) = rollout.record.as_ref().filter(|_| has_expired) else { return Ok(Step::Wait) };
@@ -91,10 +128,10 @@ impl Leader {
         if read_record(format_dry_run_key(request_id))?.is_some() {
             return Err(ApiError::bad_input(format!("request_id `{request_id}` belongs to a dry run; use a new one")));
         }
-        if self.is_proposing {
+        if self.is_proposing || batch.request_ids.contains(request_id) {
             return Ok(Step::Wait);
         }
-        if self.state.rollouts.len() >= MAX_ROLLOUT_COUNT {
+        if self.state.rollouts.len() + batch.request_ids.len() >= MAX_ROLLOUT_COUNT {
             return Err(ApiError::busy(format!("the cluster is busy: {MAX_ROLLOUT_COUNT} rollouts are in progress")));
         }
         self.create_rollout(submission).map(Step::Propose)

@@ -1,12 +1,14 @@
 //! Requests that change the replicated state. The command that applies a write also records its request ID, so a retry
 //! is never applied again, whatever was written in between.
 
+use std::mem::take;
 use std::time::Duration;
 
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Blob, BlobId, encode_value};
 
 use super::injection::InjectionBatch;
+use super::submission::SubmissionBatch;
 use super::{AdminAction, Leader, RequestId, Response, Write};
 use crate::state::{Change, Fingerprint, format_injection_key, format_rollout_key};
 
@@ -59,12 +61,20 @@ impl AdminAction {
 
 impl Leader {
     pub(super) fn advance_writes(&mut self) {
-        let mut batch = InjectionBatch::default();
-        for pending in std::mem::take(&mut self.writes) {
-            match self.plan_write(&pending, &mut batch) {
+        let (mut batch, mut submissions) = (InjectionBatch::default(), SubmissionBatch::default());
+        for mut pending in take(&mut self.writes) {
+            match self.plan_write(&mut pending, &mut batch, &submissions) {
                 Ok(Step::Propose(mut changes)) => {
                     changes.push(Change::RecordRequest(pending.fingerprint.clone()));
-                    self.propose_changes(changes);
+                    match &pending.write {
+                        Write::RollOut(submission) if submission.is_small() => {
+                            submissions.request_ids.push(submission.request.request_id.clone());
+                            submissions.changes.extend(changes);
+                        }
+                        // Any other write waits for the submissions before it.
+                        _ if !submissions.changes.is_empty() => self.propose_changes(take(&mut submissions).changes),
+                        _ => self.propose_changes(changes),
+                    }
                     self.writes.push(pending);
                 }
                 Ok(Step::Wait) => self.writes.push(pending),
@@ -72,24 +82,37 @@ impl Leader {
                 Err(error) => self.send_response(pending.id, Err(error)),
             }
         }
+        self.propose_changes(submissions.changes);
         self.propose_batch(batch);
     }
 
     /// A different change must not get the answer of the request whose ID it reuses.
-    fn is_recorded(&self, Fingerprint { key, hash }: &Fingerprint) -> ApiResult<bool> {
-        match self.options.environment.read_record(key).map_err(ApiError::unavailable)? {
-            Some(first_hash) if first_hash != hash => {
-                Err(ApiError::bad_input("request_id was already used for a different change: use a new one"))
-            }
-            first_hash => Ok(first_hash.is_some()),
+    fn is_recorded(&self, pending: &mut PendingWrite) -> ApiResult<bool> {
+        let Fingerprint { key, hash } = &mut pending.fingerprint;
+        let Some(first_hash) = self.options.environment.read_record(key).map_err(ApiError::unavailable)? else {
+            return Ok(false);
+        };
+        if let Write::RollOut(submission) = &pending.write
+            && first_hash != *hash
+        {
+            *hash = encode_value(&submission.compute_legacy_content_id()?);
         }
+        if first_hash != *hash {
+            return Err(ApiError::bad_input("request_id was already used for a different change: use a new one"));
+        }
+        Ok(true)
     }
 
-    fn plan_write(&self, pending: &PendingWrite, batch: &mut InjectionBatch) -> ApiResult<Step> {
-        let (is_recorded, elapsed) = (self.is_recorded(&pending.fingerprint)?, self.now - pending.start_time);
+    fn plan_write(
+        &self,
+        pending: &mut PendingWrite,
+        batch: &mut InjectionBatch,
+        submissions: &SubmissionBatch,
+    ) -> ApiResult<Step> {
+        let (is_recorded, elapsed) = (self.is_recorded(pending)?, self.now - pending.start_time);
         match &pending.write {
             Write::RollOut(submission) => {
-                self.plan_submission(submission, elapsed >= submission.request.timeout.to_duration())
+                self.plan_submission(submission, elapsed >= submission.request.timeout.to_duration(), submissions)
             }
             Write::Inject(request) => self.plan_injection((request, &pending.fingerprint), elapsed, batch),
             Write::Administer { .. } if is_recorded => Ok(Step::DONE),

@@ -70,7 +70,6 @@ impl Model for RolloutModel {
         assert_eq!(cluster.clients.pop().unwrap().1, Outcome::Verdict("deployed", Some(1)));
         self.clients.iter().for_each(|&client| cluster.start_client(client));
         cluster.run_leader();
-        (1..self.clients.len()).for_each(|_| cluster.apply_action(Action::CommitCommand, None));
         vec![cluster]
     }
 

@@ -73,14 +73,20 @@ fn an_edit_behind_a_queued_rollback_is_refused_if_its_files_have_the_undone_edit
 }
 
 #[test]
-fn a_burst_of_edits_is_prepared_once() {
+fn a_burst_of_edits_shares_its_log_entries_and_its_prepare() {
     let mut cluster = start_cluster();
     let committed = cluster.leader.state.get_committed_policy().unwrap();
+    let first_revision = cluster.leader.state.revision;
     for name in (0..EDIT_COUNT).map(|index| format!("constant_{index}")) {
         let (policy, base) = (add_definitions(&committed, &[&name]), Base { base_version: Some(1), ..Base::default() });
-        submit_request(&mut cluster, &name, RolloutRequest { policy, base, ..RolloutRequest::default() }, None);
+        // The second request is a retry that arrives with the first.
+        for request in std::iter::repeat_n(RolloutRequest { policy, base, ..RolloutRequest::default() }, 2) {
+            submit_request(&mut cluster, &name, request, None);
+        }
     }
     cluster.wait_for_clients();
+    let entry_count = cluster.leader.state.revision - first_revision;
+    assert!(entry_count < EDIT_COUNT, "{entry_count} log entries");
     let prepared_versions = BTreeSet::from_iter(cluster.stored_versions.iter().map(|&(_, version, _)| version));
     assert_eq!(prepared_versions, [1, 1 + EDIT_COUNT].into());
 }

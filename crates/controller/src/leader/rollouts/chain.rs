@@ -9,9 +9,6 @@ use crate::state::{Change, Rollout};
 
 /// A rollout starts its merge only while fewer than this many before it wait for their merge or proof.
 const MAX_RESOLVING_COUNT: usize = 4;
-/// Nor does it start while the decoded policies before it exceed this size. A compilation takes several times as much.
-const MAX_RESOLVING_BYTES: u64 = 48 << 20;
-const MAX_UNVERIFIED_BYTES: u64 = 128 << 20;
 
 pub(super) struct Chain<'a> {
     /// The verified start.
@@ -67,7 +64,7 @@ impl RolloutQueue {
         // The parent of the next rollout. It is `None` behind one whose result is unknown or changes the inventory.
         let mut tip = Some(Parent::Version(newest));
         let (mut chain_length, mut is_growing) = (0, false);
-        let (mut resolving_count, mut resolving_bytes, mut unverified_bytes) = (0, 0, 0);
+        let mut resolving_count = 0;
         for rollout in context.state.rollouts.iter().filter(|rollout| rollout.record.is_none()) {
             let attempt = self.get_attempt_mut(rollout);
             if let Some(changes) = attempt.plan_bad_input(context, rollout) {
@@ -90,10 +87,7 @@ impl RolloutQueue {
                 !rollout.is_plain_edit() && (attempt.parent.is_none() || attempt.get_failure().is_some());
             let mut parent = chain_parent.clone().or(needs_early_verdict.then_some(Parent::Version(newest)));
             if let Some(new_parent) = parent.clone().filter(|parent| !attempt.has_parent(context, parent)) {
-                if resolving_count < MAX_RESOLVING_COUNT
-                    && resolving_bytes <= MAX_RESOLVING_BYTES
-                    && unverified_bytes <= MAX_UNVERIFIED_BYTES
-                {
+                if resolving_count < MAX_RESOLVING_COUNT {
                     attempt.start_resolution(context, rollout, new_parent, actions);
                 } else {
                     parent = None;
@@ -107,10 +101,7 @@ impl RolloutQueue {
                 attempt.update_dry_run(context, rollout, actions);
             }
             actions.extend(attempt.start_proof(context, rollout));
-            let policy_bytes = rollout.sources.map_or(0, |id| id.length);
             resolving_count += usize::from(attempt.is_resolving());
-            resolving_bytes += if attempt.is_resolving() { policy_bytes } else { 0 };
-            unverified_bytes += if attempt.parent.is_some() && attempt.verdict.is_none() { policy_bytes } else { 0 };
             attempt.wait_reason = describe_wait(context, attempt);
 
             if let Some(reason) = attempt.get_failure().filter(|_| parent.is_some()) {
