@@ -21,7 +21,11 @@ pub struct MergedInventory {
 
 /// Applies the edit from `base` to `local` to `deployed`. A result that fails a separate check has a conflict.
 pub fn merge_inventories(base: &Network, local: &Network, deployed: &Network) -> Merge<MergedInventory> {
-    let (tables, mut conflicts) = ([base, local, deployed].map(Network::to_tables), Vec::new());
+    let prefixes = [[base, local], [local, base], [base, deployed], [deployed, base]]
+        .into_iter()
+        .flat_map(|[own, other]| own.list_differing_destinations(other).map(|id| own.get_prefix(id)))
+        .collect();
+    let (tables, mut conflicts) = ([base, local, deployed].map(|network| network.to_tables(&prefixes)), Vec::new());
     let merged =
         std::array::from_fn(|index| merge_table(tables.each_ref().map(|tables| &tables[index]), &mut conflicts));
     // A traffic matrix is one measurement, so the rows of two are never mixed.
@@ -35,7 +39,7 @@ pub fn merge_inventories(base: &Network, local: &Network, deployed: &Network) ->
         conflicts.push(Conflict { file: DEMANDS_FILE.to_owned(), local: local_excerpt, deployed });
         local.format_demands()
     });
-    let files = NetworkFiles { demands, ..NetworkFiles::from_tables(&merged) };
+    let files = NetworkFiles { demands, ..deployed.format_tables(&merged, &prefixes) };
     let network = files.parse();
     if let Some(network) = network.as_ref().ok().filter(|_| conflicts.is_empty()) {
         conflicts.extend(check_inventories([base, local, deployed, network]).err());

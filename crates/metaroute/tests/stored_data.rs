@@ -42,12 +42,29 @@ fn a_cluster_starts_from_the_data_of_each_release() {
             assert_eq!(json!(summarize_phase(&cluster.run_json(0, &[&"verdict", id])["phases"][0])), *summary);
         }
 
-        let first_verdict = &cluster.run_json(0, &[&"history"])["versions"][2]["verdict"];
+        let versions = &cluster.run_json(0, &[&"history"])["versions"];
+        repeat_rollout(&cluster, &versions[1]);
+        let first_verdict = &versions[2]["verdict"];
         let rollback = cluster.run_json(0, &[&"rollback", &"1"]);
         assert_eq!((&rollback["state"], &rollback["version"]), (&json!("deployed"), &json!(4)));
         let reset = cluster.run_json(0, &[&"inject", &"--reset"]);
         assert_eq!(summarize_phase(&reset["phases"][0]), summarize_phase(&first_verdict["phases"][0]));
     }
+}
+
+/// A retry after the upgrade gets the stored verdict, if the release recorded request IDs.
+fn repeat_rollout(cluster: &TestCluster, version: &Value) {
+    let Some(request_id) = version["verdict"]["request_id"].as_str() else { return };
+    let directory = cluster.directory.path().join("policies/retried");
+    for (name, text) in version["source"]["files"].as_object().unwrap() {
+        fs::create_dir_all(directory.join(name).parent().unwrap()).unwrap();
+        fs::write(directory.join(name), text.as_str().unwrap()).unwrap();
+    }
+    let policy = directory.join(version["source"]["root"].as_str().unwrap());
+    assert_eq!(
+        cluster.run_json(0, &[&"rollout", &policy, &"--request-id", &request_id])["version"],
+        version["version"]
+    );
 }
 
 #[test]

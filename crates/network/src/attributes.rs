@@ -78,7 +78,7 @@ impl Attributes {
 
     /// Returns the id in `other` of each cell.
     pub(crate) fn translate_cells(&self, other: &Self) -> Vec<Option<CellId>> {
-        self.cells.iter().map(|text| other.cells.find(text)).collect()
+        self.cells.translate_ids(&other.cells)
     }
 
     pub(crate) fn list_texts(&self, profile: ProfileId) -> impl Iterator<Item = &str> {

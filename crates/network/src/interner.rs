@@ -45,6 +45,11 @@ impl<T: Copy + Eq + Hash> Interner<T> {
         self.find_hashed(self.hasher.hash_one(slice), slice)
     }
 
+    /// Returns the id in `other` of each slice.
+    pub(crate) fn translate_ids(&self, other: &Self) -> Vec<Option<u32>> {
+        self.iter().map(|slice| other.find(slice)).collect()
+    }
+
     /// Returns the id of `slice`. A new slice gets the id `self.len()`.
     #[inline]
     pub(crate) fn intern(&mut self, slice: &[T]) -> u32 {

@@ -40,7 +40,7 @@ fn renumber_origins(old: &Network, routers: &Routers) -> Option<Overlay<OriginTa
     if old.routers.names.iter().eq(routers.names.iter()) {
         return Some(old.origins.clone());
     }
-    let new_ids: Vec<_> = old.routers.names.iter().map(|name| routers.names.find(name)).collect();
+    let new_ids = old.routers.names.translate_ids(&routers.names);
     let renumber_row = |row: &Origination| Some(Origination { router: new_ids[row.router as usize]?, ..*row });
     // Ids follow the order of names, so each set stays sorted and distinct.
     let mut sets = Interner::default();

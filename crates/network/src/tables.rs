@@ -4,8 +4,10 @@ use crate::attributes::Attributes;
 use crate::files::{DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
 use crate::links::mirror_value;
 use crate::{ArcId, DestinationId, Network, NetworkFiles, Origination, ProfileId, RouterId};
+use ipnet::IpNet;
 use itertools::Itertools;
-use std::{borrow::Cow, fmt};
+use std::borrow::{Borrow, Cow};
+use std::{collections::BTreeSet, fmt};
 
 /// The rows of one file of an inventory.
 #[derive(Clone, Debug)]
@@ -51,7 +53,12 @@ impl Table<'_> {
         [Some(name), name.strip_prefix("reverse_")].iter().flatten().any(|name| self.columns.contains(name))
     }
 
-    fn write_csv(&self) -> csv::Result<Vec<u8>> {
+    /// Writes `rows` under the header of this table.
+    fn format_rows<'a>(&self, rows: impl Iterator<Item = impl Borrow<InventoryRow<'a>>>) -> String {
+        String::from_utf8(self.write_csv(rows).expect("a write to memory succeeds")).expect("cells are text")
+    }
+
+    fn write_csv<'a>(&self, rows: impl Iterator<Item = impl Borrow<InventoryRow<'a>>>) -> csv::Result<Vec<u8>> {
         let used_columns = self.rows.iter().flat_map(|row| &row.cells).map(|(column, _)| column.as_ref());
         let columns = self
             .columns
@@ -63,27 +70,31 @@ impl Table<'_> {
             .collect_vec();
         let mut writer = csv::Writer::from_writer(Vec::new());
         writer.write_record(self.key_columns.iter().chain(&columns))?;
-        for row in &self.rows {
+        for row in rows {
+            let row = row.borrow();
             writer.write_record(row.key.split(' ').chain(columns.iter().map(|column| row.get_cell(column))))?;
         }
         Ok(writer.into_inner().map_err(csv::IntoInnerError::into_error)?)
     }
 }
 
-impl NetworkFiles {
-    /// Writes the tables of routers, links and destinations as CSV.
-    pub fn from_tables(tables: &[Table; 3]) -> Self {
-        let [routers, links, destinations] = tables.each_ref().map(|table| {
-            String::from_utf8(table.write_csv().expect("a write to memory succeeds")).expect("cells are text")
-        });
-        Self { routers, links, destinations, demands: None }
-    }
-}
-
 impl Network {
     /// Returns files that parse to this network, which must have no events.
     pub fn to_files(&self) -> NetworkFiles {
-        NetworkFiles { demands: self.format_demands(), ..NetworkFiles::from_tables(&self.to_tables()) }
+        let prefixes = &BTreeSet::new();
+        NetworkFiles { demands: self.format_demands(), ..self.format_tables(&self.to_tables(prefixes), prefixes) }
+    }
+
+    /// Writes `tables`, which have the destinations of `prefixes`, together with the other destinations of this network.
+    pub fn format_tables<'a>(&'a self, tables: &[Table<'a>; 3], prefixes: &BTreeSet<IpNet>) -> NetworkFiles {
+        let [routers, links] = [&tables[0], &tables[1]].map(|table| table.format_rows(table.rows.iter()));
+        let others = self.list_destinations().filter(|&destination| !prefixes.contains(&self.get_prefix(destination)));
+        let other_rows =
+            others.flat_map(|id| self.list_origin_rows(id).map(move |row| (Some(self.get_prefix(id)), row)));
+        let parse_prefix = |row: &InventoryRow| row.key.split_once(' ')?.0.parse().ok();
+        let rows = tables[2].rows.iter().map(|row| (parse_prefix(row), row.clone())).sorted_by_key(|pair| pair.0);
+        let rows = other_rows.merge_by(rows, |left, right| left.0 < right.0).map(|pair| pair.1);
+        NetworkFiles { routers, links, destinations: tables[2].format_rows(rows), demands: None }
     }
 
     /// Returns the file name and the attribute columns of routers, links and destinations.
@@ -95,14 +106,15 @@ impl Network {
         ]
     }
 
-    /// Returns the tables of routers, links and destinations. Only links keep their order.
-    pub fn to_tables(&self) -> [Table<'_>; 3] {
-        self.build_tables(|_| true, |_| true, self.list_destinations())
+    /// Returns the tables of routers, of links, and of the destinations among `prefixes`: all of those would take gigabytes.
+    /// Only links keep their order.
+    pub fn to_tables(&self, prefixes: &BTreeSet<IpNet>) -> [Table<'_>; 3] {
+        self.build_tables(|_| true, |_| true, prefixes.iter().filter_map(|prefix| self.find_destination(prefix)))
     }
 
     /// As [`Self::to_tables`], but may omit the rows of a router, a pair of routers or a prefix that are the same in `other`.
     pub fn to_differing_tables(&self, other: &Self) -> [Table<'_>; 3] {
-        let routers = self.routers.names.iter().map(|name| other.routers.names.find(name)).collect_vec();
+        let routers = self.routers.names.translate_ids(&other.routers.names);
         let has_same_router = compare_profiles(&self.routers.attributes, &other.routers.attributes);
         let is_router_changed = |router: RouterId| {
             let profile = self.routers.profiles[router as usize];
@@ -122,24 +134,36 @@ impl Network {
                 own.len() != others.len() || !own.iter().zip(others).all(is_same_link)
             })
         };
+        self.build_tables(is_router_changed, is_link_changed, self.list_differing_destinations(other))
+    }
+
+    /// Yields at least the destinations whose rows are not the same in `other`.
+    pub fn list_differing_destinations(&self, other: &Self) -> impl Iterator<Item = DestinationId> {
+        let routers = self.routers.names.translate_ids(&other.routers.names);
         let has_same_origin = compare_profiles(&self.origins.attributes, &other.origins.attributes);
-        let is_same = |(own, others): (&Origination, &Origination)| {
+        let is_same = move |(own, others): (&Origination, &Origination)| {
             routers[own.router as usize] == Some(others.router) && has_same_origin(own.profile, others.profile)
         };
         // For each origin set, one of `other` that is known to be equal.
         let mut equal_sets = vec![None; self.origin_set_count()];
-        let mut find_equal_set = |destination: DestinationId| {
+        let mut find_equal_set = move |destination: DestinationId| {
             let prefix = self.get_prefix(destination);
             let has_same_id = other.prefixes().get(destination as usize) == Some(&prefix);
             let counterpart = if has_same_id { destination } else { other.find_destination(&prefix)? };
             let (own, others) = (self.get_originations(destination), other.get_originations(counterpart));
             let (known, set) =
                 (&mut equal_sets[self.get_origin_set(destination) as usize], other.get_origin_set(counterpart));
-            let is_equal = *known == Some(set) || own.len() == others.len() && own.iter().zip(others).all(is_same);
+            let is_equal = *known == Some(set) || own.len() == others.len() && own.iter().zip(others).all(&is_same);
             is_equal.then(|| *known.insert(set))
         };
-        let destinations = self.list_destinations().filter(|&destination| find_equal_set(destination).is_none());
-        self.build_tables(is_router_changed, is_link_changed, destinations)
+        self.list_destinations().filter(move |&destination| find_equal_set(destination).is_none())
+    }
+
+    fn list_origin_rows(&self, destination: DestinationId) -> impl Iterator<Item = InventoryRow<'_>> {
+        self.get_originations(destination).iter().map(move |origination| {
+            let key = format!("{} {}", self.get_prefix(destination), self.get_router_name(origination.router));
+            InventoryRow::new(key, list_cells(&self.origins.attributes, origination.profile))
+        })
     }
 
     fn build_tables(
@@ -165,12 +189,7 @@ impl Network {
                 .map(|(_, (column, reverse))| (format!("reverse_{column}").into(), reverse));
             InventoryRow::new(key, list_cells(arcs, forward).chain(reverse_cells))
         });
-        let origin_rows = destinations.flat_map(|destination| {
-            self.get_originations(destination).iter().map(move |origination| {
-                let key = format!("{} {}", self.get_prefix(destination), self.get_router_name(origination.router));
-                InventoryRow::new(key, list_cells(origins, origination.profile))
-            })
-        });
+        let origin_rows = destinations.flat_map(|destination| self.list_origin_rows(destination));
         [
             create_table(ROUTERS_FILE, &["name"], routers, router_rows.collect()),
             create_table(LINKS_FILE, &["router", "neighbor"], arcs, link_rows.collect()),

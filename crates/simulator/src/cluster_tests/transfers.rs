@@ -52,10 +52,17 @@ fn the_leader_sends_a_policy_or_a_large_edit_once_and_no_slice_runs_twice() {
     assert_eq!(cluster.started_jobs.iter().filter(|(_, job)| job.priority == JobPriority::Verdict).count(), 8);
     assert!(cluster.uplinks.values().all(|uplink| uplink.sent_byte_count < 2 * POLICY_LENGTH as u64 + 500_000));
 
-    // The dry run and the prepare each have a patch.
+    // The dry run and the prepare share a patch.
     cluster.start_rollout(&create_large_policy(POLICY_LENGTH / 10), None, 30.0);
     let copy_count = finish_rollout(&mut cluster);
     assert!(copy_count < 0.25, "{copy_count} copies");
+
+    // No worker fetches anything for a small edit of both parts.
+    let (mut files, chunk_bytes) = (create_network(80, 60).to_files(), cluster.leader.chunk_byte_count);
+    files.links += &format!("{}\n", files.links.lines().last().unwrap());
+    cluster.start_rollout(&create_large_policy(POLICY_LENGTH / 10 + 100), Some(&files.parse().unwrap()), 30.0);
+    finish_rollout(&mut cluster);
+    assert_eq!(cluster.leader.chunk_byte_count, chunk_bytes);
 }
 
 #[test]
