@@ -29,6 +29,6 @@ pub use network_cache::NetworkCache;
 pub use placement::*;
 pub use relay_tree::{Relay, list_relays};
 pub use report::*;
-pub use shared_value::SharedValue;
+pub use shared_value::{SharedValue, split_chunks};
 pub use time_slice::TimeSlicer;
 pub use types::*;

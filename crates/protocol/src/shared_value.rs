@@ -4,7 +4,14 @@ use metaroute_network::{Network, NetworkPart};
 use metaroute_policy::{SourceText, Sources, list_complete_chunks};
 use serde::de::DeserializeOwned;
 
-use crate::{Blob, encode_value};
+use crate::{Blob, Bytes, encode_value};
+
+/// Cuts `bytes` where their content decides, so that an edit changes only the chunks around it.
+pub fn split_chunks(bytes: &Bytes) -> impl Iterator<Item = Bytes> {
+    let mut ranges = Vec::from_iter(list_complete_chunks(bytes));
+    ranges.push(ranges.last().map_or(0, |last| last.end)..bytes.len());
+    ranges.into_iter().map(|range| bytes.slice(range))
+}
 
 /// A large value whose clones and versions share their parts. Earlier releases stored it as one leaf, in postcard.
 pub trait SharedValue: Clone + DeserializeOwned + Send + Sync + 'static {
@@ -46,10 +53,7 @@ impl SharedValue for Sources {
 /// The children are the chunks of the postcard encoding.
 impl SharedValue for NetworkPart {
     fn build_tree(&self) -> Blob {
-        let bytes = encode_value(self);
-        let mut ranges = Vec::from_iter(list_complete_chunks(&bytes));
-        ranges.push(ranges.last().map_or(0, |last| last.end)..bytes.len());
-        Blob::from_children(ranges.into_iter().map(|range| Blob::from_leaf(bytes[range].to_vec())).collect())
+        Blob::from_children(split_chunks(&encode_value(self)).map(|chunk| Blob::from_leaf(chunk.to_vec())).collect())
     }
 
     fn decode_tree(blob: &Blob) -> Option<Self> {

@@ -11,8 +11,9 @@ use std::{
 };
 use tokio::sync::oneshot;
 
-/// Versions 2 to 4 added kinds of commands, and 5 blobs that are trees. Older encodings are read, so no data is converted.
-const FORMAT_VERSION: u32 = 5;
+/// Versions 2 to 4 added kinds of commands, 5 blobs that are trees, and 6 snapshots in chunks. Older encodings are read, so
+/// no data is converted.
+const FORMAT_VERSION: u32 = 6;
 pub(crate) const FILE_NAME: &str = "controller.redb";
 const FORMAT_VERSION_KEY: &str = "format_version";
 /// The log and the state are in memory anyway, and the kernel caches the archive.
@@ -139,6 +140,6 @@ mod tests {
             write_value(&transaction, FORMAT_VERSION_KEY, &(FORMAT_VERSION + 1)).unwrap();
             transaction.commit().unwrap();
         }
-        assert_eq!(open_store(&path).unwrap_err().to_string(), "the format version is 6, expected 1 to 5");
+        assert_eq!(open_store(&path).unwrap_err().to_string(), "the format version is 7, expected 1 to 6");
     }
 }

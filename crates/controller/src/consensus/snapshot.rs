@@ -1,16 +1,20 @@
 //! Snapshots on disk. The archive is part of a snapshot, and is sent and received in batches of bounded size.
 
 use super::{
-    database::{Database, RECORDS, RecordTable, read_value, write_value},
+    database::{Database, RECORDS, RecordTable, VALUES, read_value, write_value},
     types::{RaftTypes, Record, SnapshotMeta},
 };
 use anyhow::Context;
 use bytes::Bytes;
+use metaroute_protocol::{BlobId, split_chunks};
 use redb::{ReadTransaction, TableHandle, WriteTransaction};
-use std::{io, ops::Bound};
+use std::{collections::HashSet, io, ops::Bound};
 
 const META_KEY: &str = "snapshot_meta";
+/// The whole state, in database formats 1 to 5.
 const STATE_KEY: &str = "snapshot_state";
+/// The identifiers of the state's chunks.
+const CHUNK_LIST_KEY: &str = "snapshot_chunks";
 const INCOMING_TABLE_PREFIX: &str = "incoming_records_";
 /// A batch ends with the record that reaches this size.
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -37,7 +41,16 @@ impl StoredSnapshot {
     }
 
     pub(super) fn read_state(&self) -> anyhow::Result<Bytes> {
-        read_value(&self.transaction, STATE_KEY)?.context("the snapshot has no state")
+        let Some(ids) = read_value::<Vec<BlobId>>(&self.transaction, CHUNK_LIST_KEY)? else {
+            return read_value(&self.transaction, STATE_KEY)?.context("the snapshot has no state");
+        };
+        let table = self.transaction.open_table(VALUES)?;
+        let mut state = Vec::with_capacity(ids.iter().map(|id| id.length as usize).sum());
+        for id in ids {
+            let chunk = table.get(&*format_chunk_key(id))?;
+            state.extend_from_slice(chunk.with_context(|| format!("the snapshot lacks chunk {id:?}"))?.value());
+        }
+        Ok(state.into())
     }
 
     /// Reads the records that follow `last_key`. The batch is empty at the end of the archive.
@@ -80,7 +93,7 @@ impl IncomingArchive {
     }
 
     /// Atomically replaces the stored snapshot with `meta`, `state` and this archive.
-    pub(super) async fn install_snapshot(self, meta: SnapshotMeta, state: Bytes) -> io::Result<()> {
+    pub(super) async fn install_snapshot(self, meta: SnapshotMeta, state: StateChunks) -> io::Result<()> {
         let name = self.table_name.clone();
         let replace_snapshot = move |transaction: &WriteTransaction| {
             let table = RecordTable::new(&name);
@@ -104,16 +117,41 @@ impl Drop for IncomingArchive {
     }
 }
 
+/// An encoded state. A snapshot writes only the chunks that the previous one lacks, since the log waits for that write.
+pub(super) struct StateChunks(Vec<(BlobId, Bytes)>);
+
+impl From<Bytes> for StateChunks {
+    fn from(state: Bytes) -> Self {
+        Self(split_chunks(&state).map(|chunk| (BlobId::compute(&chunk), chunk)).collect())
+    }
+}
+
+fn format_chunk_key(id: BlobId) -> String {
+    format!("snapshot_chunk/{id:?}")
+}
+
 /// Records are never removed, so `new_records` are added to those of the previous snapshot.
 pub(super) fn write_snapshot(
     transaction: &WriteTransaction,
     meta: &SnapshotMeta,
-    state: &Bytes,
+    StateChunks(chunks): &StateChunks,
     new_records: impl IntoIterator<Item = Record>,
 ) -> anyhow::Result<()> {
     write_records(transaction, RECORDS, new_records)?;
-    write_value(transaction, STATE_KEY, state)?;
-    write_value(transaction, META_KEY, meta)
+    write_value(transaction, META_KEY, meta)?;
+    let (mut table, ids) = (transaction.open_table(VALUES)?, Vec::from_iter(chunks.iter().map(|&(id, _)| id)));
+    table.remove(STATE_KEY)?;
+    let old_ids: HashSet<BlobId> = match table.insert(CHUNK_LIST_KEY, &*postcard::to_stdvec(&ids)?)? {
+        Some(list) => postcard::from_bytes(list.value())?,
+        None => HashSet::new(),
+    };
+    for (id, chunk) in chunks.iter().filter(|(id, _)| !old_ids.contains(id)) {
+        table.insert(&*format_chunk_key(*id), &**chunk)?;
+    }
+    for &id in old_ids.difference(&HashSet::from_iter(ids)) {
+        table.remove(&*format_chunk_key(id))?;
+    }
+    Ok(())
 }
 
 fn write_records(
@@ -137,6 +175,24 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn each_snapshot_replaces_the_chunks_of_the_previous_one() {
+        use redb::ReadableTableMetadata;
+        let directory = tempfile::tempdir().unwrap();
+        let database = Database::open(directory.path()).unwrap();
+        for numbers in [0..100_000, 20_000..120_000, 5..9] {
+            let state = Bytes::from_iter(numbers.flat_map(u64::to_le_bytes));
+            IncomingArchive::new(database.clone())
+                .install_snapshot(SnapshotMeta::default(), state.clone().into())
+                .await
+                .unwrap();
+            let snapshot = StoredSnapshot::open(&database).unwrap().unwrap();
+            assert!(snapshot.read_state().unwrap() == state);
+            let value_count = snapshot.transaction.open_table(VALUES).unwrap().len().unwrap();
+            assert_eq!(value_count as usize, 3 + split_chunks(&state).count());
+        }
+    }
+
+    #[tokio::test]
     async fn only_a_complete_transfer_replaces_the_archive() {
         let directory = tempfile::tempdir().unwrap();
         let database = Database::open(directory.path()).unwrap();
@@ -145,7 +201,7 @@ mod tests {
         interrupted.add_records(create_records("interrupted", 1)).await.unwrap();
         abandoned.add_records(create_records("abandoned", 1)).await.unwrap();
         drop(interrupted);
-        complete.install_snapshot(SnapshotMeta::default(), "state".into()).await.unwrap();
+        complete.install_snapshot(SnapshotMeta::default(), Bytes::from("state").into()).await.unwrap();
         let count_tables = || database.begin_read().unwrap().list_tables().unwrap().count();
         assert_eq!(count_tables(), 4);
         database.commit_edit(IncomingArchive::delete_abandoned).await.unwrap();

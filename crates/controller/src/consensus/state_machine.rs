@@ -194,8 +194,9 @@ impl<S: ReplicatedState> RaftStateMachine<RaftTypes> for StateMachine<S> {
             return Err(io::Error::other("the stored snapshot is installed already"));
         };
         let state = tokio::task::block_in_place(|| decode_message(&encoded_state))?;
+        let chunks = tokio::task::block_in_place(|| encoded_state.into());
         let _guard = self.snapshot_lock.lock().await;
-        archive.install_snapshot(meta.clone(), encoded_state).await?;
+        archive.install_snapshot(meta.clone(), chunks).await?;
         self.replace_state(meta.clone(), state).map_err(io::Error::other)
     }
 
@@ -220,10 +221,9 @@ impl<S: ReplicatedState> RaftSnapshotBuilder<RaftTypes> for StateMachine<S> {
         {
             return Ok(snapshot);
         }
+        let chunks = tokio::task::spawn_blocking(move || encode_message(&*state).map(Into::into)).await??;
         let records = recent_records.clone();
-        let store_snapshot = move |transaction: &WriteTransaction| {
-            write_snapshot(transaction, &meta, &encode_message(&*state)?, records)
-        };
+        let store_snapshot = move |transaction: &WriteTransaction| write_snapshot(transaction, &meta, &chunks, records);
         self.database.commit_edit(store_snapshot).await?;
         self.lock_progress().recent_records.retain(|key, value| recent_records.get(key) != Some(value));
         self.get_current_snapshot().await?.ok_or_else(|| io::Error::other("the new snapshot is missing"))
