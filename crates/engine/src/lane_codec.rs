@@ -13,6 +13,22 @@ const FIELD_BIT_COST: u32 = 24;
 /// Has room for a word, for zeros before it, and for a read of 16 bytes at its end.
 type PackedBytes = [u8; size_of::<Word>() + 32];
 
+/// Appends `lanes`, whose first one the receiver knows. Adjacent ones take one byte.
+pub(crate) fn encode_lanes(lanes: LaneMask, bytes: &mut Vec<u8>) {
+    if (lanes >> lanes.trailing_zeros()).trailing_ones() == lanes.count_ones() {
+        return bytes.push(lanes.count_ones() as u8);
+    }
+    bytes.push(0);
+    bytes.extend_from_slice(&lanes.to_le_bytes());
+}
+
+pub(crate) fn decode_lanes(bytes: &mut &[u8], first_lane: u32) -> Option<LaneMask> {
+    match *bytes.split_off_first()? {
+        0 => bytes.try_get_u32_le().ok(),
+        count => Some(LaneMask::MAX >> LaneMask::BITS.checked_sub(count.into())? << first_lane),
+    }
+}
+
 /// Returns those of `lanes` that follow another one with the same value of `word & bit_mask`.
 #[inline(always)]
 pub(crate) fn find_repeated_lanes(simd: impl Simd, word: &Word, bit_mask: u64, lanes: LaneMask) -> LaneMask {

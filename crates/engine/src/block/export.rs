@@ -6,12 +6,11 @@ use crate::Model;
 use crate::adjacency::{Adjacency, Reach};
 use crate::compile::Layout;
 use crate::graph::{Graph, NodeIndex};
-use crate::lane_codec::{decode_word, encode_word};
+use crate::lane_codec::{decode_lanes, decode_word, encode_lanes, encode_word};
 use crate::lane_hashes::LaneHashes;
 use crate::simd::{LaneMask, Simd, Word, iterate_lanes, with_simd};
 use crate::table::PROHIBITED_SLOT;
 use crate::varint::{read_varint, write_varint};
-use bytes::{Buf, BufMut};
 
 /// Returns true if the weight in `lane` of `left` ranks strictly before that of `right`, whatever their slots.
 #[inline]
@@ -138,7 +137,7 @@ impl Block {
             let sets = self.inputs.lock_sets();
             with_simd!(|simd| simd.for_each_value(&row[bits.word], bits.mask, lanes, |value, lanes| {
                 let members = sets.export_set((value >> bits.shift()) as u32);
-                bytes.put_u32_le(lanes);
+                encode_lanes(lanes, bytes);
                 [members.len() as u32].iter().chain(&members).for_each(|&value| write_varint(bytes, value));
             }));
         }
@@ -169,7 +168,8 @@ impl Block {
         for bits in &model.layout.dynamic_sets {
             let (mut sets, mut remaining) = (self.inputs.lock_sets(), lanes);
             while remaining != 0 {
-                let (matching, mut missing_count) = (bytes.try_get_u32_le().ok()?, read_varint(bytes)?);
+                let (matching, mut missing_count) =
+                    (decode_lanes(bytes, remaining.trailing_zeros())?, read_varint(bytes)?);
                 let set = sets
                     .intern_set((0..missing_count).map_while(|_| read_varint(bytes)).inspect(|_| missing_count -= 1));
                 iterate_lanes(matching).for_each(|lane| bits.write_lane(row, lane, set.into()));
