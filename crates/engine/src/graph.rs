@@ -3,7 +3,7 @@
 use crate::adjacency::{Adjacency, Edge, Reach};
 use crate::block::Block;
 use crate::compile::{ExtensionId, Extensions};
-use crate::schedule::{GroupPhases, GroupRoles, SAMPLE_COUNT, Schedule, order_by_topology};
+use crate::schedule::{GroupPhases, GroupRoles, SAMPLE_COUNT, Schedule, compute_mean_loads, order_by_topology};
 use crate::simd::iterate_lanes;
 use crate::table::{FIRST_ARC_SLOT, TableFormat};
 use crate::{Classes, Model, Selection};
@@ -33,6 +33,8 @@ pub(crate) struct Graph {
     /// The nodes of each group of the schedule.
     pub(crate) groups: Vec<Range<usize>>,
     roles: GroupRoles,
+    /// By arc: the mean number of routers whose path has it. It is empty unless this graph has learned its schedule.
+    pub(crate) mean_loads: Arc<[u32]>,
     pub(crate) live_count: u64,
     /// The edges of each node are sorted by slot.
     pub(crate) incoming: Adjacency,
@@ -58,7 +60,8 @@ pub(crate) struct NodeProperties {
 impl Graph {
     /// Builds the graph that hosts every router, and learns its schedule.
     pub(crate) fn new_full(model: &Model) -> Self {
-        Self::build_full(model, Self::new_unscheduled(model).learn_schedule(model))
+        let (schedule, mean_loads) = Self::new_unscheduled(model).learn_schedule(model);
+        Self { mean_loads: mean_loads.into(), ..Self::build_full(model, schedule) }
     }
 
     /// Builds the graph that hosts every router, without running the policy.
@@ -176,12 +179,13 @@ impl Graph {
             properties,
             groups,
             roles,
+            mean_loads: Arc::default(),
             format,
         }
     }
 
-    /// Learns a schedule from a few destinations, spread evenly over those that have an origination.
-    fn learn_schedule(&self, model: &Model) -> Schedule {
+    /// Learns a schedule and the mean loads from a few destinations, spread evenly over those that have an origination.
+    fn learn_schedule(&self, model: &Model) -> (Schedule, Vec<u32>) {
         let (network, count) = (model.network(), model.network().destination_count() as DestinationId);
         let find_sample = |start| (start..count).find(|&destination| !network.get_originations(destination).is_empty());
         let samples = (0..count).step_by(count as usize / SAMPLE_COUNT + 1).filter_map(find_sample).collect_vec();
@@ -209,7 +213,8 @@ impl Graph {
                 dense_arcs.extend(is_dense.then_some([router, receiver]));
             }
         }
-        Schedule::learn(network, self.routers.clone(), trees, dense_arcs)
+        let mean_loads = compute_mean_loads(network, &trees);
+        (Schedule::learn(network, self.routers.clone(), trees, dense_arcs), mean_loads)
     }
 
     #[inline(always)]

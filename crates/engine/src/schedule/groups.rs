@@ -115,23 +115,42 @@ fn list_components(
     roots.filter_map(search_from).collect()
 }
 
-/// Adds the size of each router's subtree to `loads`, and the length of its path to `depths`.
-fn add_tree_statistics(tree: &ForwardingTree, loads: &mut [u32], depths: &mut [u32]) {
+/// Returns, for each arc, the mean number of routers whose path in `trees` has it or a parallel one.
+pub(crate) fn compute_mean_loads(network: &Network, trees: &[ForwardingTree]) -> Vec<u32> {
+    let (sizes, mut sums) =
+        (trees.iter().map(|tree| compute_subtree_sizes(tree).0).collect_vec(), vec![0; network.arc_count()]);
+    for router in 0..network.router_count() {
+        let subtrees = trees.iter().zip(&sizes).map(|(tree, sizes)| (tree[router], sizes[router])).collect_vec();
+        for &arc in network.get_incoming_arcs(router as RouterId) {
+            let sender = Some(network.get_sender(arc));
+            sums[arc as usize] = subtrees.iter().map(|&(next_hop, size)| u32::from(next_hop == sender) * size).sum();
+        }
+    }
+    sums.into_iter().map(|sum: u32| sum / trees.len().max(1) as u32).collect()
+}
+
+/// Returns the size of each router's subtree, and the routers in an order in which each precedes its next hop.
+fn compute_subtree_sizes(tree: &ForwardingTree) -> (Vec<u32>, Vec<usize>) {
     let mut child_counts = vec![0u32; tree.len()];
     tree.iter().flatten().for_each(|&parent| child_counts[parent as usize] += 1);
     let mut leaves_first = child_counts.iter().positions(|&count| count == 0).collect_vec();
     let (mut sizes, mut index) = (vec![1u32; tree.len()], 0);
     while let Some(&router) = leaves_first.get(index) {
         index += 1;
-        loads[router] += sizes[router].min(MAX_TREE_LOAD);
         if let Some(parent) = tree[router].map(|parent| parent as usize) {
             sizes[parent] += sizes[router];
             child_counts[parent] -= 1;
             leaves_first.extend((child_counts[parent] == 0).then_some(parent));
         }
     }
-    let mut lengths = vec![0; tree.len()];
+    (sizes, leaves_first)
+}
+
+/// Adds the size of each router's subtree to `loads`, and the length of its path to `depths`.
+fn add_tree_statistics(tree: &ForwardingTree, loads: &mut [u32], depths: &mut [u32]) {
+    let ((sizes, leaves_first), mut lengths) = (compute_subtree_sizes(tree), vec![0; tree.len()]);
     for &router in leaves_first.iter().rev() {
+        loads[router] += sizes[router].min(MAX_TREE_LOAD);
         lengths[router] = tree[router].map_or(0, |parent| lengths[parent as usize] + 1);
         depths[router] += lengths[router];
     }

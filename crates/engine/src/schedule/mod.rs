@@ -7,7 +7,7 @@ mod groups;
 mod levels;
 mod phase;
 
-pub(crate) use groups::{ForwardingTree, order_by_topology};
+pub(crate) use groups::{ForwardingTree, compute_mean_loads, order_by_topology};
 pub(crate) use phase::{ASCENT_PHASE, GroupPhases, LAST_PHASE, Phase, TRANSIT_PHASE};
 
 use metaroute_network::{Network, RouterId};

@@ -72,6 +72,12 @@ impl Hops {
         self.routers[router as usize]
     }
 
+    /// Returns the router that has `candidate`.
+    #[inline]
+    pub(super) fn get_receiver(&self, candidate: usize) -> RouterId {
+        self.senders[self.reverse_candidates[candidate] as usize].router
+    }
+
     /// Returns the next hop that `slot` names, if it is the slot of an arc.
     #[inline]
     pub(super) fn follow_slot(&self, hop: Hop, slot: u32) -> Option<Hop> {

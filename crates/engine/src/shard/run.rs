@@ -10,7 +10,7 @@ use super::tasks::{BlockResult, ClosedBlock, Task, distribute_lanes, list_tasks}
 use super::{BlockBases, Checkpoint, CheckpointId, Shard, ShardAudit, ShardPlan, UpdateError, WorkerIndex, Workload};
 use crate::LANE_COUNT;
 use crate::schedule::{LAST_PHASE, Phase};
-use crate::simd::{LaneMask, Word};
+use crate::simd::{LaneMask, Word, iterate_lanes};
 use itertools::{Itertools, izip};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -207,21 +207,21 @@ impl ShardRun {
                         restarted => distribute_lanes(
                             &self.results,
                             setup,
-                            (&closed.routes, setup.order.get_classes(index)),
+                            (closed.into(), setup.order.get_classes(index)),
                             !restarted,
                         ),
                     }
                 }
                 Task::Restart(ref classes) => {
                     let closed = self.close_block(open.expect("a restart is always opened"), &self.restart_pool);
-                    distribute_lanes(&self.results, setup, (&closed.routes, classes), LaneMask::MAX);
+                    distribute_lanes(&self.results, setup, (closed.into(), classes), LaneMask::MAX);
                 }
             }
         });
     }
 
     fn close_block(&self, mut open: Box<OpenBlock>, pool: &Pool<Box<OpenBlock>>) -> ClosedBlock {
-        let (context, change_counts) = (&*self.plan.context, Some(open.block.change_counts()));
+        let (context, change_counts) = (&*self.plan.context, open.block.change_counts());
         let (routes, checksums) =
             Auditor::with_pooled(context, &self.auditors, |auditor| auditor.close_block(context, &mut open));
         add_checksums(&mut self.checksums.lock().expect("no thread panics with the lock"), &checksums);
@@ -231,7 +231,7 @@ impl ShardRun {
 
     fn keep_base(&self, index: usize) -> ClosedBlock {
         let base = self.plan.bases[index].as_ref().expect("a block without a base is always opened");
-        ClosedBlock { routes: base.routes.clone(), change_counts: Some([0; LANE_COUNT]) }
+        ClosedBlock { routes: base.routes.clone(), change_counts: [0; LANE_COUNT] }
     }
 
     /// Returns the blocks of the groups that are closed.
@@ -241,10 +241,21 @@ impl ShardRun {
         Checkpoint { id: self.id, setup, missing_sessions, blocks }
     }
 
+    /// The old routes of a restarted class stay in use, so each one whose path differs has changed once.
+    fn count_protocol_changes(&self, index: usize, closed: &ClosedBlock) -> [u64; LANE_COUNT] {
+        let (mut counts, restarted) = (closed.change_counts, self.plan.strategy.get_restarted_lanes(index));
+        if let Some(base) = self.plan.bases[index].as_ref().filter(|_| restarted != 0) {
+            let path_counts =
+                closed.routes.count_path_changes(&self.plan.context.graph.format.routers, &base.routes, restarted);
+            iterate_lanes(restarted).for_each(|lane| counts[lane] = path_counts[lane]);
+        }
+        counts
+    }
+
     /// Returns the stable state, once every group is closed. `previous` is the state that it replaces.
     ///
     /// While the policy stays the same, the routes change as the protocol runs. Otherwise, and in a block that an abandoned
-    /// run has closed or in which a class has restarted, each switches once to its final selection.
+    /// run has closed, each switches once to its final selection.
     pub fn finish(self, previous: Option<&Shard>) -> Shard {
         let get_result = |index: usize| self.results[index].closed.get_or_init(|| self.keep_base(index));
         let (context, results) = (self.plan.context.clone(), (0..self.results.len()).map(get_result).collect_vec());
@@ -258,8 +269,13 @@ impl ShardRun {
                     && self.plan.bases[index].as_ref().is_some_and(|base| base.checkpoint_id == old.id)
             };
             let protocol_counts =
-                closed.change_counts.as_ref().filter(|_| previous.is_none_or(continues_from)).map(|counts| &counts[..]);
-            count_route_changes(&context, (index, &closed.routes), previous, protocol_counts)
+                previous.is_none_or(continues_from).then(|| self.count_protocol_changes(index, closed));
+            count_route_changes(
+                &context,
+                (index, &closed.routes),
+                previous,
+                protocol_counts.as_ref().map(|counts| &counts[..]),
+            )
         };
         let route_change_count = results.par_iter().enumerate().map(count_changes).sum();
         let findings = results.iter().map(|closed| &closed.routes.findings);

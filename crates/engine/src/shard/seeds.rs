@@ -16,7 +16,7 @@ use crate::simd::LaneMask;
 use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT};
 use crate::translation::Translation;
 use itertools::Itertools;
-use metaroute_network::RouterId;
+use metaroute_network::{ArcId, RouterId};
 use std::sync::Arc;
 
 /// A new policy starts from empty tables if it changes more than one arc in this many, even under a guard.
@@ -41,6 +41,8 @@ pub(super) struct Seeds {
     pub(super) reselections: Vec<(NodeIndex, LaneMask)>,
     /// The exports that the policy has begun or ceased to let pass.
     pub(super) exports: Vec<(usize, LaneMask)>,
+    /// The arcs that have begun to let routes of those exports pass.
+    pub(super) opened_arcs: Vec<(ArcId, LaneMask)>,
     /// The changed candidates of hosted routers, for the audit.
     pub(super) candidates: Vec<Candidate>,
 }
@@ -115,8 +117,10 @@ impl<'a> Transition<'a> {
         let block = &mut open.block;
         for (change, lanes) in changes {
             if let Some(export) = find_export(change) {
-                let differing =
-                    context.find_exported_lanes(block, export, [lanes; 2]) ^ stored.exported.get_mask(export) & lanes;
+                let exported = context.find_exported_lanes(block, export, [lanes; 2]);
+                let differing = exported ^ stored.exported.get_mask(export) & lanes;
+                let arc = model.network().get_incoming_arcs(change.receiver)[(change.slot - FIRST_ARC_SLOT) as usize];
+                seeds.opened_arcs.extend((differing & exported != 0).then_some((arc, differing & exported)));
                 seeds.exports.extend((differing != 0).then_some((export, differing)));
             }
             let lanes = filter_lanes(change, lanes);

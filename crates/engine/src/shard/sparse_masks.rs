@@ -40,7 +40,7 @@ impl SparseMasks {
     }
 
     /// Visits the masks that are not zero among `indexes`, which must not be empty.
-    #[inline]
+    #[inline(always)]
     pub(super) fn for_each_in_range(&self, indexes: Range<usize>, mut visit: impl FnMut(usize, LaneMask)) {
         let (mut rank, mut word_index, last) = (self.get_rank(indexes.start), indexes.start / 64, indexes.end - 1);
         let mut word = self.bitmap[word_index] & u64::MAX << (indexes.start % 64);

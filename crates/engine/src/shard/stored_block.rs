@@ -9,7 +9,7 @@ use super::path::Hop;
 use super::scan::Scan;
 use super::sparse_masks::{SparseMasks, SparseMasksBuilder};
 use crate::block::{NodeLanes, SlotLanes, SlotTable};
-use crate::simd::{LaneMask, iterate_lanes};
+use crate::simd::{LANE_COUNT, LaneMask, iterate_lanes};
 use crate::table::{Findings, PROHIBITED_SLOT};
 use itertools::Itertools;
 use metaroute_network::RouterId;
@@ -67,7 +67,7 @@ impl StoredBlock {
     }
 
     /// Visits the slots that `hop` selects in `lanes`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn for_each_slot(&self, hop: Hop, lanes: LaneMask, mut visit: impl FnMut(u32, LaneMask)) {
         self.selections.for_each_in_range(hop.list_candidates(), |candidate, selected| {
             if selected & lanes != 0 {
@@ -93,6 +93,26 @@ impl StoredBlock {
             }
         }
         dependent
+    }
+
+    /// Returns, for each of `lanes`, the number of `routers` whose path differs from that in `old`.
+    pub(super) fn count_path_changes(&self, routers: &[RouterId], old: &Self, lanes: LaneMask) -> [u64; LANE_COUNT] {
+        let (hops, mut new_selections, mut counts) = (&self.border.hops, Vec::new(), [0; LANE_COUNT]);
+        self.selections.for_each_mask(|candidate, selected| {
+            let selected = selected & lanes & !old.selections.get_mask(candidate);
+            if selected != 0 {
+                new_selections.push((hops.get_receiver(candidate), selected));
+            }
+        });
+        let changed = self.find_dependent_routes(new_selections.into_iter());
+        for &router in routers {
+            let (hop, mut changed) = (hops.get_hop(router), changed[router as usize]);
+            old.for_each_slot(hop, lanes, |slot, lanes| {
+                changed |= lanes & !self.selections.get_mask(hop.get_candidate(slot))
+            });
+            iterate_lanes(changed).for_each(|lane| counts[lane] += 1);
+        }
+        counts
     }
 
     /// Returns, for each lane, the number of `routers` whose slot differs from that in the lane's entry of `others`.

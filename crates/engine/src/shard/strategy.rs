@@ -7,15 +7,18 @@ use super::context::Context;
 use super::plan::BlockBase;
 use crate::simd::{LANE_COUNT, LaneMask, iterate_lanes};
 use itertools::Itertools;
+use metaroute_network::ArcId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// The cost of one class in a full block that starts from empty tables, on all shards together.
 const RESTART_COST: u32 = 4096;
 /// A repair costs this many times as much as a run from empty tables, at the routers that it changes.
-const REPAIR_FACTOR: u64 = 6;
+const REPAIR_FACTOR: u64 = 8;
 /// The routes that a returned arc improves are not known in advance. They are assumed to be at routers with this many arcs.
 const ARCS_PER_RETURNED_ARC: u64 = 32;
+/// The routers that select an opened arc are assumed to do so in one lane of this many.
+const OPENED_ARC_FACTOR: u64 = 2;
 /// Below this cost, the phases take more time in round trips than they save.
 const MIN_PHASED_COST: u64 = 2 * LANE_COUNT as u64 * RESTART_COST as u64;
 
@@ -91,13 +94,31 @@ pub(super) fn estimate_lane_costs(context: &Context, block: usize, base: Option<
         base.map_or(graph.outgoing.edges.len() as u64, |base| base.returned_arc_count * ARCS_PER_RETURNED_ARC);
     // In arcs, times the number of lanes.
     let mut shares = vec![common_share; context.setup.order.get_classes(block).len()];
-    if let Some(BlockBase { routes, seeds, .. }) = base.filter(|base| !base.seeds.is_empty()) {
-        let improved = seeds.reselections.iter().map(|&(node, lanes)| (graph.routers[node as usize], lanes));
-        let changed = routes.find_dependent_routes(seeds.reweighted.iter().copied().chain(improved));
-        for &router in graph.format.routers.iter().filter(|&&router| changed[router as usize] != 0) {
-            let (lanes, arc_count) = (changed[router as usize], network.get_incoming_arcs(router).len());
-            let share = (arc_count * LANE_COUNT) as u64 / u64::from(lanes.count_ones());
-            iterate_lanes(lanes).for_each(|lane| shares[lane] += share);
+    let mut add_arcs = |arc_count: usize, lanes: LaneMask| {
+        let share = (arc_count * LANE_COUNT) as u64 / u64::from(lanes.count_ones());
+        iterate_lanes(lanes).for_each(|lane| shares[lane] += share);
+    };
+    let count_dependent_arcs = |arc: ArcId| {
+        let load = context.setup.schedule.mean_loads.get(arc as usize).copied().unwrap_or(0);
+        load as usize * network.arc_count() / network.router_count()
+    };
+    if let Some(BlockBase { routes, seeds, .. }) = base {
+        if !seeds.reweighted.is_empty() {
+            let changed = routes.find_dependent_routes(seeds.reweighted.iter().copied());
+            for &router in graph.format.routers.iter().filter(|&&router| changed[router as usize] != 0) {
+                add_arcs(network.get_incoming_arcs(router).len(), changed[router as usize]);
+            }
+        }
+        // A better route is assumed to reach as many routers as usually forward through its router.
+        for (node, lanes) in
+            seeds.reselections.iter().copied().into_grouping_map().reduce(|left, _, right| left | right)
+        {
+            let arcs = network.get_incoming_arcs(graph.routers[node as usize]);
+            add_arcs(arcs.iter().copied().map(count_dependent_arcs).sum(), lanes);
+        }
+        // The receiver is on another shard, so it is not known in which lanes it will select the arc.
+        for &(arc, lanes) in &seeds.opened_arcs {
+            iterate_lanes(lanes).for_each(|lane| shares[lane] += OPENED_ARC_FACTOR * count_dependent_arcs(arc) as u64);
         }
     }
     let to_cost = |share| share * REPAIR_FACTOR * u64::from(RESTART_COST) / network.arc_count().max(1) as u64;

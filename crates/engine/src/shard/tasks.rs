@@ -37,35 +37,39 @@ pub(super) fn list_tasks(plan: &ShardPlan, blocks: impl Iterator<Item = usize>) 
 
 pub(super) struct ClosedBlock {
     pub(super) routes: Arc<StoredBlock>,
-    /// How often the protocol has changed the routes of each lane, unless some lane has restarted.
-    pub(super) change_counts: Option<[u64; LANE_COUNT]>,
+    /// How often the protocol has changed the routes of each lane. A restarted one counts from empty tables.
+    pub(super) change_counts: [u64; LANE_COUNT],
 }
 
 /// One block of the result of a run.
 #[derive(Default)]
 pub(super) struct BlockResult {
-    /// Until it is complete: each closed lane, with the routes of its task and its lane there.
-    parts: Mutex<Vec<(usize, Arc<StoredBlock>, usize)>>,
+    /// Until it is complete: each closed lane, with the result of its task and its lane there.
+    parts: Mutex<Vec<(usize, Arc<ClosedBlock>, usize)>>,
     pub(super) closed: OnceLock<ClosedBlock>,
 }
 
-/// Adds `lanes` of the `routes` of a task, which has `classes`, to their blocks in `results`.
+/// Adds `lanes` of the `closed` block of a task, which has `classes`, to their blocks in `results`.
 pub(super) fn distribute_lanes(
     results: &[BlockResult],
     setup: &ShardSetup,
-    (routes, classes): (&Arc<StoredBlock>, &[ClassId]),
+    (closed, classes): (Arc<ClosedBlock>, &[ClassId]),
     lanes: LaneMask,
 ) {
     for task_lane in iterate_lanes(lanes).take_while(|&lane| lane < classes.len()) {
         let (block, lane) = setup.order.get_position(classes[task_lane]);
         let mut parts = results[block].parts.lock().expect("no thread panics with the lock");
-        parts.push((lane, routes.clone(), task_lane));
+        parts.push((lane, closed.clone(), task_lane));
         if parts.len() == setup.order.get_classes(block).len() {
-            let parts = std::mem::take(&mut *parts);
-            let sources =
-                parts.iter().sorted_by_key(|part| part.0).map(|&(_, ref block, lane)| Some(StoredLane { block, lane }));
+            let parts = std::mem::take(&mut *parts).into_iter().sorted_by_key(|part| part.0).collect_vec();
+            let sources = parts.iter().map(|(_, closed, lane)| Some(StoredLane { block: &closed.routes, lane: *lane }));
             let routes = StoredBlock::gather_lanes(&setup.border, &sources.collect_vec());
-            results[block].closed.get_or_init(|| ClosedBlock { routes, change_counts: None });
+            let get_count = |index| {
+                parts
+                    .get(index)
+                    .map_or(0, |(_, closed, lane): &(_, Arc<ClosedBlock>, usize)| closed.change_counts[*lane])
+            };
+            results[block].closed.get_or_init(|| ClosedBlock { routes, change_counts: std::array::from_fn(get_count) });
         }
     }
 }

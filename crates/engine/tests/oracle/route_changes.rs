@@ -48,9 +48,12 @@ fn assert_changes_per_route(max_ratio: f64, regression_bounds: [f64; 3], list_ev
             (generate_network(options).unwrap().files.parse().unwrap(), placements.to_vec(), regression_bounds)
         }
     };
-    let ratios = measure_changes_per_route(&list_events(&network), network, &placements);
-    println!("route changes for each affected route: {ratios:.2?}");
-    assert!(ratios.iter().zip(bounds).all(|(ratio, bound)| (1.0..=bound.min(max_ratio)).contains(ratio)));
+    // With a factor of 0, no class restarts.
+    for cost_factor in [0, 1] {
+        let ratios = measure_changes_per_route(&list_events(&network), network.clone(), &placements, cost_factor);
+        println!("route changes for each affected route: {ratios:.2?}");
+        assert!(ratios.iter().zip(bounds).all(|(ratio, bound)| (1.0..=bound.min(max_ratio)).contains(ratio)));
+    }
 }
 
 /// Assigns runs of consecutive routers to the workers in turn.
@@ -61,13 +64,19 @@ struct Placement {
 }
 
 /// Returns the ratio in one process, then under each of `placements`.
-fn measure_changes_per_route(events: &[Event], mut network: Network, placements: &[Placement]) -> Vec<f64> {
+fn measure_changes_per_route(
+    events: &[Event],
+    mut network: Network,
+    placements: &[Placement],
+    cost_factor: usize,
+) -> Vec<f64> {
     let before = converge_simulation(&Arc::new(compile_policy(RASMARK)), &network);
     events.iter().for_each(|event| network.apply(event).unwrap());
     let after = apply_network(&before, &network);
     let count_sharded_changes = |&Placement { worker_count, run_length }| {
         let owners = (0..network.router_count()).map(|router| (router / run_length) as u32 % worker_count).collect();
         let (mut driver, rng) = (ShardDriver::new(before.model().clone(), owners, worker_count), &mut create_rng(0));
+        driver.cost_factors = vec![cost_factor];
         driver.converge_shards(rng);
         driver.model = after.model().clone();
         let totals = driver.converge_shards(rng);

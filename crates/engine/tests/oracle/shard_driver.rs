@@ -17,7 +17,7 @@ pub(crate) struct WorkerState {
     owners: Arc<[WorkerIndex]>,
     stable: Option<Shard>,
     /// Of the runs that were abandoned since `stable`.
-    checkpoints: Vec<Checkpoint>,
+    pub(crate) checkpoints: Vec<Checkpoint>,
 }
 
 pub(crate) struct ShardDriver {

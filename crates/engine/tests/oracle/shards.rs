@@ -100,16 +100,24 @@ fn converge_regions(rng: &mut TestRng) -> (ShardDriver, usize) {
 
 #[test]
 fn the_loss_and_the_return_of_a_shard_cost_a_fraction_of_a_run_from_empty_tables() {
-    let rng = &mut create_rng(0);
-    let (mut driver, full_byte_count) = converge_regions(rng);
-    driver.cost_factors = vec![0];
-    driver.cuts.extend((0..11).map(|peer| [11, peer]));
-    driver.assert_convergence(rng);
-    assert!(driver.byte_count < full_byte_count / 3, "{} of {full_byte_count} bytes", driver.byte_count);
-    driver.cuts.clear();
-    driver.shards[11] = None;
-    driver.assert_convergence(rng);
-    assert!(driver.byte_count < full_byte_count / 3, "{} of {full_byte_count} bytes", driver.byte_count);
+    // As on a worker; and by repairs alone, with no restarted class and no routes from before the loss.
+    for is_repair_only in [false, true] {
+        let rng = &mut create_rng(0);
+        let (mut driver, full_byte_count) = converge_regions(rng);
+        driver.cost_factors = vec![usize::from(!is_repair_only)];
+        let checkpoints: Vec<_> =
+            (0..11).map(|worker| driver.get_shard(worker).unwrap().checkpoint().clone()).collect();
+        driver.cuts.extend((0..11).map(|peer| [11, peer]));
+        driver.assert_convergence(rng);
+        assert!(driver.byte_count < full_byte_count / 3, "{} of {full_byte_count} bytes", driver.byte_count);
+        driver.cuts.clear();
+        driver.shards[11] = None;
+        for (state, checkpoint) in driver.shards.iter_mut().flatten().zip(checkpoints).filter(|_| !is_repair_only) {
+            state.checkpoints.push(checkpoint);
+        }
+        driver.assert_convergence(rng);
+        assert!(driver.byte_count < full_byte_count / 3, "{} of {full_byte_count} bytes", driver.byte_count);
+    }
 }
 
 #[test]
@@ -121,6 +129,30 @@ fn a_restarted_shard_changes_no_route_of_the_others() {
     assert!(driver.byte_count < full_byte_count / 4, "{} of {full_byte_count} bytes", driver.byte_count);
     let count_changes = |worker| driver.get_shard(worker).unwrap().closing_audit().totals.route_change_count;
     assert_eq!(((0..11).map(count_changes).sum::<u64>(), driver.restart_count), (0, 0));
+}
+
+#[test]
+fn the_classes_restart_after_large_events_but_not_after_small_ones() {
+    let rng = &mut create_rng(0);
+    let (mut driver, _) = converge_regions(rng);
+    let (policy, mut network) = (driver.model.policy().clone(), driver.model.network().clone());
+    let is_origin = |router| {
+        network.list_destinations().any(|id| network.get_originations(id).iter().any(|entry| entry.router == router))
+    };
+    let routers = (0..network.router_count() as u32).filter(|&router| !is_origin(router));
+    let leaf = network.get_router_name(routers.min_by_key(|&router| network.get_incoming_arcs(router).len()).unwrap());
+    let region = network.get_router_attribute(0, "region").unwrap();
+    for (event, is_large) in [
+        (format!("router-crash {leaf}"), false),
+        (format!("router-restart {leaf}"), false),
+        (format!("isolate region={region}"), true),
+        ("heal".to_owned(), true),
+    ] {
+        network.apply(&event.parse().unwrap()).unwrap();
+        driver.model = create_model(&policy, &network);
+        driver.assert_convergence(rng);
+        assert_eq!(driver.restart_count > 0, is_large, "{event}");
+    }
 }
 
 /// Each small shard hosts a few origins, so only some lanes of each block restart.
