@@ -14,7 +14,7 @@ most routers are on a border.
 | A slot for every router and class on every worker | On paper: 6,000 bytes a class on each of 8 workers, and 20,000 at the target size. Rejected. |
 | Interned path segments, with a dictionary for each session | On paper: a third fewer path bytes, for state on both ends and a node to build for each hop. Rejected. |
 | A hash of the path during the convergence, and the path at its end | A router could not refuse a path that contains it. Rejected. |
-| **One varint slot a hop on the wire; one slot for each router on any received path at rest** | Built. Extending a path is a copy. |
+| **One varint slot a hop on the wire; one slot for each router on any received path at rest** | Built. Extending a path is a copy. The wire format has since changed: see [below](#paths-in-lanes). |
 
 Every worker has the whole model, so a path determines its weight, and no weight is stored. That had three effects which were
 not the aim:
@@ -62,6 +62,33 @@ at the end, and stops at the first router whose path is already known.
 Looking only for the selecting router itself on that path was too little. On a scattered placement, the loss of an origin then
 cost 4.5 changes for each affected route, where the eager check had stayed under 4.2. The router now also refuses a path
 through any other hosted router whose route has got worse than the advertised one.
+
+## Paths in lanes
+
+Encoding, merging and hashing paths were scalar loops over lanes and hops, which together cost about as much as the protocol. The
+varints were replaced.
+
+| option | outcome |
+|---|---|
+| A forest of (next hop, lane mask) pairs for each session | On paper: with 96 workers a session has a few routers, and each would repeat the backbone. Rejected. |
+| The path as payload words of the kernel | On paper: it doubles every row, for the third of the routers that export. Rejected. |
+| **A path as an integer with 1 to 9 bits a hop, in rows of 32 lanes** | Built. Extending or following a hop is one vector shift for all lanes that share it, and comparing two paths is one vector comparison. |
+
+The checks are the same as before. The merge keeps the remainder of the path at each router, so two paths that meet are still compared
+exactly. The sender's checksum traces its paths again from the next hops.
+
+A byte costs a one-core machine 8 to 15 ns in its sockets, which is more than packing it. Megabytes from empty tables:
+
+| | `transit`, 2,700 rules, 8 workers | `transit-growth`, `rasmark.mr`, 16 | BGP policy, 8 |
+|---|--:|--:|--:|
+| share of the classes | 1/4 | 1/32 | 1/8 |
+| before | 255 | 245 | 179 |
+| the new [schedule](schedule.md#levels-and-phases), and paths as whole words | 200 | 215 | 154 |
+| only the bits that differ between lanes; one bit for a lane that repeats its neighbor; a length for each path | 137 | 152 | |
+| that, and one byte for adjacent lanes with the same interned set | | | 104 |
+
+The last figure of the second and third columns also has the placement that keeps regions whole. Not built: differences from the previous
+advertisement to the same peer. On paper they save a quarter of the bytes, and need an encoding for each peer.
 
 ## Frequent events
 

@@ -112,6 +112,43 @@ others have settled. Passes, then those of reselections:
 The wrong guess was that it would help `transit`. Its core has provider links between regions, so the core settles twice. It
 saved 27% of the time on the AS graph and cost 49% on `carrier`, and is not kept.
 
+## Levels and phases
+
+Between workers a late route costs a message and a visit of a cold block as well, so the order was revisited. Over half of the links
+of a transit network lead to or from customers, and those carried routes again whenever a provider's changed.
+
+The trial above deferred every provider link, the core's too. Now the samples say which links are *dense*: over a quarter of the
+sender's routes pass. Routers from which dense links lead into no cycle form *levels*, in topological order, and only the rest is
+split into groups. A block then converges in five phases: up through the levels, the transit group, the inner groups, their offers
+to the levels, and the levels. No rule or attribute is inspected.
+
+Millions of extensions and reselections in one process, with those that learn the schedule, for a share of the classes:
+
+| | before | after |
+|---|--:|--:|
+| `transit-growth`, `rasmark.mr` | 18.4 | 9.2 |
+| `carrier`: `rasmark.mr`; `widest.mr` | 11.2; 13.8 | 10.9; 13.5 |
+| mesh | 48.3; 22.3 | 19.3; 22.1 |
+| uneven regions | 17.0; 21.6 | 14.2; 20.1 |
+| grid | 16.7; 21.6 | 16.2; 20.7 |
+| rings, hubs | | within 1% |
+
+That is 2.1 passes on `transit-growth`, where the floor is 1. The AS graph was not measured again.
+
+Each phase costs workers a round trip along their tree, so their number was varied. `transit-growth`, 33 blocks, 16 workers:
+
+| phases after the transit group's | thousands of updates in them | kept |
+|---|--:|---|
+| one, without levels | 510 | |
+| the inner groups with their offers; the levels | 457 | |
+| the same, and three more for the levels | 445 | |
+| the inner groups; their offers; the levels | 350 | yes |
+| the same, and one for the last level | 350 | |
+| the same, and seven more for the levels | 341 | |
+
+Wrong guesses: that each level would need a phase, whereas messages already arrive about one level at a time. And that 16 workers
+needed 11 passes. They needed 5.6; the counter included the samples, which every worker converges.
+
 ## Left
 
 A grid and a random mesh are the worst cases: their trees point in every direction, so no single order suits 32 lanes.
