@@ -15,6 +15,14 @@ pub(crate) fn find_mismatch(recomputed: &Simulation, cached: &[Simulation]) -> O
         |destination, router| format!("{} at {}", network.get_prefix(destination), network.get_router_name(router));
     let destinations: Vec<DestinationId> = recomputed.classes().iter().flatten().copied().collect();
 
+    // A compilation takes as much memory as the policy, so only the slice with the first destination does this.
+    if network.list_destinations().next().is_some_and(|first| recomputed.get_class(first).is_some())
+        && !recomputed.model().policy().matches_sources()
+    {
+        metaroute_policy::memo::clear_cache();
+        return Some("the compiled policy differs from a compilation with an empty cache".to_owned());
+    }
+
     let step = destinations.len().div_ceil(SAMPLE_DESTINATION_COUNT).max(1);
     // The digest varies the sample between versions.
     let sample = destinations.iter().skip(recomputed.totals().digest as usize % step).step_by(step);

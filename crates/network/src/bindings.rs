@@ -12,7 +12,7 @@ use std::{borrow::Cow, sync::Arc};
 pub struct Bindings {
     /// For each attribute, its value at each arc, router or origin profile.
     values: Vec<Arc<[Value]>>,
-    symbols: Vec<String>,
+    symbols: Arc<[String]>,
     profile_count: usize,
     warnings: Vec<Diagnostic>,
 }
@@ -67,6 +67,11 @@ impl Network {
     /// As [`Self::bind`], but shares the columns that `base` declares in the same way. Those bindings must be from a network
     /// that [`Self::shares_attributes_with`] this one.
     pub fn rebind(&self, program: &Program, base: Option<(&Program, &Bindings)>) -> Result<Bindings, NetworkError> {
+        if let Some((_, bindings)) =
+            base.filter(|(old, bindings)| bindings.warnings.is_empty() && has_same_names(old, program))
+        {
+            return Ok(bindings.clone());
+        }
         let program_symbols = program.symbols.iter().zip(0..).filter(|(symbol, _)| !symbol.is_ascii());
         let program_symbols = program_symbols.map(|(symbol, id)| (normalize_unicode(symbol), id)).collect();
         let mut binder = Binder { program, program_symbols, symbols: Interner::default(), warnings: Vec::new() };
@@ -114,6 +119,15 @@ impl Network {
         }
         (0..).zip(is_profile_used).filter_map(|(profile, is_used)| is_used.then_some(profile)).collect()
     }
+}
+
+/// Whether two programs have the same symbols and attributes, apart from their spans.
+fn has_same_names(old: &Program, new: &Program) -> bool {
+    let remove_spans = |attribute: &Attribute| {
+        let quoted_symbols = attribute.quoted_symbols.iter().map(|&(symbol, _)| (symbol, Default::default())).collect();
+        Attribute { span: Default::default(), quoted_symbols, ..attribute.clone() }
+    };
+    old.symbols == new.symbols && old.attributes.iter().map(remove_spans).eq(new.attributes.iter().map(remove_spans))
 }
 
 /// Whether two declarations give each cell the same value. That of a symbol depends on the whole program.

@@ -9,7 +9,7 @@ use crate::load::FileKind;
 use crate::memo::{Memoized, count_compilation, get_or_compute};
 use crate::parsed_files::{FileContent, ParsedFile};
 use crate::syntax::SyntaxSize;
-use crate::weak_cache::Retained;
+use crate::weak_cache::{Retained, run_isolated};
 use crate::{Algebra, Diagnostic, Diagnostics, Program, Sources, Span};
 
 /// A policy that compiled. It has not yet been proved safe.
@@ -27,6 +27,16 @@ pub struct Policy {
     pub checked_step_count: usize,
     /// Keeps the parsed and checked parts of the sources, for the compilation of an edit.
     pub(crate) _parts: Option<Retained>,
+}
+
+impl Policy {
+    /// Whether a compilation of its sources that reuses nothing gives the same program. It is false only after a fault.
+    pub fn matches_sources(&self) -> bool {
+        run_isolated(|| check_sources(&self.sources, false))
+            .analysis
+            .policy
+            .is_some_and(|policy| policy.program == self.program)
+    }
 }
 
 /// A use or declaration of a definition, parameter or attribute, or the path of a file.

@@ -20,6 +20,11 @@ pub(crate) trait Renumbering {
         id
     }
 
+    /// Whether only spans change, so that the copy can share the conditions of the original.
+    fn keeps_ids(&self) -> bool {
+        false
+    }
+
     fn has_symbols(&self, operand: Operand) -> bool {
         operand.get_attribute().is_some_and(|id| !matches!(self.get_attribute(id).domain, Domain::Integer { .. }))
     }
@@ -83,6 +88,7 @@ pub(crate) trait Renumbering {
         let map_operands =
             |operands: &[Condition]| operands.iter().map(|operand| self.map_condition(operand)).collect();
         match *condition {
+            _ if self.keeps_ids() => condition.clone(),
             Condition::Constant(value) => Condition::Constant(value),
             Condition::Not(ref operand) => Condition::Not(self.map_condition(operand).into()),
             Condition::All(ref operands) => Condition::All(map_operands(operands)),

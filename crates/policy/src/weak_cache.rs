@@ -3,7 +3,9 @@
 //! It owns nothing: a part stays as long as some version has it. So it needs no capacity, and an edit leaves nothing behind.
 
 use std::any::{Any, TypeId};
+use std::cell::Cell;
 use std::hash::Hash;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
@@ -45,8 +47,26 @@ impl Shard {
     }
 }
 
+thread_local! {
+/// A part of each key that this thread computes.
+static NAMESPACE: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Calls `compute` with an empty cache of its own on this thread.
+pub(crate) fn run_isolated<T>(compute: impl FnOnce() -> T) -> T {
+    struct RestoreOnDrop(u64);
+    impl Drop for RestoreOnDrop {
+        fn drop(&mut self) {
+            NAMESPACE.set(self.0);
+        }
+    }
+    static LAST_NAMESPACE: AtomicU64 = AtomicU64::new(0);
+    let _guard = RestoreOnDrop(NAMESPACE.replace(LAST_NAMESPACE.fetch_add(1, Ordering::Relaxed) + 1));
+    compute()
+}
+
 pub(crate) fn compute_key<T: Any>(input: &impl Hash) -> Fingerprint {
-    compute_fingerprint(&(TypeId::of::<T>(), input))
+    compute_fingerprint(&(NAMESPACE.get(), TypeId::of::<T>(), input))
 }
 
 /// Returns the value of this type that was last inserted for `input`, unless it has been dropped.
@@ -96,6 +116,8 @@ mod tests {
     fn value_stays_while_it_has_an_owner() {
         let value = get_or_build(&"owned", || 1);
         assert_eq!(*get_or_build(&"owned", || 2), 1);
+        assert_eq!(*run_isolated(|| get_or_build(&"owned", || 2)), 2);
+        assert_eq!(find_value(&"owned"), Some(value.clone()));
         drop(value);
         assert_eq!(*get_or_build(&"owned", || 3), 3);
     }

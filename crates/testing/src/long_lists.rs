@@ -21,6 +21,7 @@ const FILES: [(&str, &str); 7] = [
             extend do { «chain|(if link.metric != absent then chain else add 2)», choose(«is_peer|route.hops > 2», add «1|2»),
                 match router.name { @1@ _ => keep }, match link.metric { absent => keep, _ => steps }, steps } }
         let marks = tags(router.region, rank = «none|cost { "r01": 0, _: 0 }») { originate {}  extend do { @2@ } }
+        let is_local = router.region == neighbor.region
         let chain = @3@ keep
         policy main = filter(lex(cost, hops, marks)) { @4@ deny is_peer and is_listed «|deny is_listed and is_slow» }
         «|let unused = is_listed or router.name == "unused"»"#,
@@ -55,7 +56,8 @@ const ITEMS: [&str; 9] = [
     "let dK = T",
 ];
 const DEFINITION_COUNT: usize = 200;
-const TESTS: [&str; 18] = [
+const TESTS: [&str; 19] = [
+    "is_local",
     "link.delay_us > N00",
     "link.delay_us <= N00 and link.delay_us != 7",
     "neighbor.name in [R, R, R]",

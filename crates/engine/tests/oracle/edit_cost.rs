@@ -149,6 +149,23 @@ fn edits_of_lists_of_several_chunks_give_the_stable_state() {
 }
 
 #[test]
+fn links_share_a_group_of_rules_only_if_it_cannot_tell_them_apart() {
+    let options = GeneratorOptions { destination_count: 4, ..GeneratorOptions::SMALL };
+    let network: Network = generate_network(options).unwrap().files.parse().unwrap();
+    let format_rule = |(index, comparison): (u32, &str)| {
+        let (metric, prefix) = (index * 7 % 101, network.get_prefix(index % 4));
+        let action = if index % 300 == 0 { "(if link.metric == 10 then keep else add link.delay_us)" } else { "add 1" };
+        format!("if link.metric {comparison} {metric} and prefix in [{prefix}] then {action} else keep,")
+    };
+    let rules = (0..2500).zip(["<", "<=", ">", ">=", "!="].into_iter().cycle()).map(format_rule).join("\n");
+    let source = format!(
+        "attribute link.metric: 0..1_000_000  attribute link.delay_us: 0..500_000
+        policy main = distance(max = 1_000_000_000) {{ originate 0  extend do {{ add 1, {rules} }} }}"
+    );
+    assert_stable_state(&converge_simulation(&compile_files(&source, &[]), &network));
+}
+
+#[test]
 fn no_stage_finishes_after_a_cancellation() {
     let (network, cancellation) = (create_network(), Cancellation::default());
     let [old, new] =

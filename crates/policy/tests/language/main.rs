@@ -10,5 +10,6 @@ mod loading;
 mod narrowing;
 mod prefix_lists;
 mod registries;
+mod reuse;
 mod semantics;
 mod support;

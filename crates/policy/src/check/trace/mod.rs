@@ -15,7 +15,7 @@ mod replay;
 use std::collections::VecDeque;
 use std::hash::Hash;
 use std::mem::discriminant;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use compact_str::CompactString;
 use foldhash::HashMap;
@@ -88,9 +88,10 @@ impl Tracer {
 }
 
 /// The *regions* of a trace are the text of its unit, of its `definitions` and of its `arguments`. The `file` of a span in it
-/// is the index of a region, and its offsets count from the start of that. Its results refer to `symbols` and `lists`.
+/// is the index of a region, and its offsets count from the start of that.
 struct Trace<T> {
-    results: Vec<T>,
+    /// Those of its last use, whose ids the next one is likely to have.
+    results: Mutex<Arc<NumberedResults<T>>>,
     definitions: Vec<(CompactString, Fingerprint)>,
     undefined_names: Vec<CompactString>,
     arguments: Vec<ArgumentUse>,
@@ -107,6 +108,13 @@ struct Trace<T> {
     step_count: usize,
     /// The traces within it. They are replayed if this one is outdated.
     _retained: Vec<Retained>,
+}
+
+/// The results of a trace in a program that has these ids for its `symbols` and `lists`.
+struct NumberedResults<T> {
+    items: Vec<T>,
+    symbol_ids: Vec<Value>,
+    list_ids: Vec<PrefixListId>,
 }
 
 /// An argument of a call around the unit.

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet, fast::RandomState};
+use foldhash::{HashSet, fast::RandomState};
 use indexmap::IndexSet;
 use itertools::Itertools;
 
-use super::relocation::{FIRST_QUOTED_SYMBOL, Relocation};
-use super::{ArgumentUse, Checker, Event, FileUse, Relocate, Trace, Unit};
+use super::relocation::Relocation;
+use super::{ArgumentUse, Checker, Event, FileUse, NumberedResults, Relocate, Trace, Unit};
 use crate::ir::Fingerprint;
 use crate::weak_cache::insert_value;
 use crate::{Span, Value};
@@ -76,7 +76,7 @@ impl Checker<'_> {
         let (mut definitions, mut arguments, mut files) =
             <(IndexSet<_, RandomState>, IndexSet<_, RandomState>, IndexSet<_, RandomState>)>::default();
         let (mut undefined_names, mut symbol_uses, mut list_uses) = <(HashSet<_>, HashSet<_>, HashSet<_>)>::default();
-        let (mut symbol_indexes, mut list_indexes) = <(HashMap<_, _>, HashMap<_, _>)>::default();
+        let mut list_ids = Vec::new();
         let (mut router_name, mut symbols, mut lists) = (None, Vec::new(), Vec::new());
         for event in self.tracer.events.range(first_event..) {
             match *event {
@@ -86,11 +86,10 @@ impl Checker<'_> {
                 Event::File(file, kind) => _ = files.insert((file, kind)),
                 Event::RouterName(span) => _ = router_name.get_or_insert(span),
                 Event::Symbol(symbol, attribute, span) if symbol_uses.insert((symbol, attribute)) => {
-                    symbol_indexes.insert(symbol, FIRST_QUOTED_SYMBOL + symbols.len() as Value);
                     symbols.push((symbol, attribute, span));
                 }
                 Event::List(id, charge, ref renamed) if list_uses.insert(charge.key) => {
-                    list_indexes.insert(id, lists.len());
+                    list_ids.push(id);
                     lists.push((renamed.as_ref().unwrap_or(&self.program.prefix_lists[id]).clone(), charge));
                 }
                 Event::Argument(..) | Event::Symbol(..) | Event::List(..) => {}
@@ -130,15 +129,12 @@ impl Checker<'_> {
         let describe_symbol = |&(symbol, attribute, span): &(Value, _, _)| {
             (self.program.symbols[symbol as usize].as_str().into(), attribute, map_span(span))
         };
-        let relocation = Relocation {
-            checker: self,
-            map_symbol: |symbol| symbol_indexes.get(&symbol).copied().unwrap_or(symbol),
-            map_list: |id| list_indexes[&id],
-            map_span,
-        };
+        let relocation = Relocation::new(self, map_span);
+        let symbol_ids = symbols.iter().map(|&(id, ..)| id).collect();
+        let results = NumberedResults { items: relocation.map_results(results).collect(), symbol_ids, list_ids };
         lists.shrink_to_fit();
         Some(Trace {
-            results: relocation.map_results(results).collect(),
+            results: Arc::new(results).into(),
             definitions: definitions
                 .iter()
                 .map(|&id| (self.definitions.keys()[id].clone(), self.definitions[id].fingerprint))

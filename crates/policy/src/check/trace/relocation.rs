@@ -1,13 +1,11 @@
 //! Converts results between the numbering of a program and that of a trace.
 
+use foldhash::HashMap;
+
 use super::super::allow_list::{AllowLists, BareTest};
 use super::Checker;
 use crate::renumbering::Renumbering;
 use crate::{Action, Attribute, AttributeId, ComponentId, ComponentKind, Condition, Denial, PrefixListId, Span, Value};
-
-/// In a trace, this plus an index into its symbols is a quoted symbol. An enum value has the id of the program, which the
-/// environment fixes.
-pub(super) const FIRST_QUOTED_SYMBOL: Value = 1 << 62;
 
 /// The result of checking an item or a definition.
 pub(in crate::check) trait Relocate: Sized + Send + Sync + 'static {
@@ -40,14 +38,20 @@ impl Relocate for u64 {
     }
 }
 
-pub(super) struct Relocation<'c, S, L, P> {
-    pub checker: &'c Checker<'c>,
-    pub map_symbol: S,
-    pub map_list: L,
-    pub map_span: P,
+pub(super) struct Relocation<'c, P> {
+    checker: &'c Checker<'c>,
+    /// The ids that change. That of an enum value is fixed by the environment.
+    pub symbols: HashMap<Value, Value>,
+    pub lists: HashMap<PrefixListId, PrefixListId>,
+    map_span: P,
 }
 
-impl<S: Fn(Value) -> Value, L: Fn(PrefixListId) -> PrefixListId, P: Fn(Span) -> Span> Relocation<'_, S, L, P> {
+impl<'c, P: Fn(Span) -> Span> Relocation<'c, P> {
+    /// Changes only spans.
+    pub(super) fn new(checker: &'c Checker<'c>, map_span: P) -> Self {
+        Self { checker, symbols: HashMap::default(), lists: HashMap::default(), map_span }
+    }
+
     pub(super) fn map_results<T: Relocate>(&self, results: &[T]) -> impl Iterator<Item = T> {
         let has_symbols = self.checker.component.is_some_and(|id| self.get_kind(id).has_symbols());
         results.iter().map(move |result| result.relocate(self, has_symbols))
@@ -67,9 +71,11 @@ impl<S: Fn(Value) -> Value, L: Fn(PrefixListId) -> PrefixListId, P: Fn(Span) -> 
     }
 }
 
-impl<S: Fn(Value) -> Value, L: Fn(PrefixListId) -> PrefixListId, P: Fn(Span) -> Span> Renumbering
-    for Relocation<'_, S, L, P>
-{
+impl<P: Fn(Span) -> Span> Renumbering for Relocation<'_, P> {
+    fn keeps_ids(&self) -> bool {
+        self.symbols.is_empty() && self.lists.is_empty()
+    }
+
     fn get_attribute(&self, id: AttributeId) -> &Attribute {
         &self.checker.program.attributes[id]
     }
@@ -79,11 +85,11 @@ impl<S: Fn(Value) -> Value, L: Fn(PrefixListId) -> PrefixListId, P: Fn(Span) -> 
     }
 
     fn map_symbol(&self, symbol: Value) -> Value {
-        (self.map_symbol)(symbol)
+        self.symbols.get(&symbol).copied().unwrap_or(symbol)
     }
 
     fn map_list(&self, id: PrefixListId) -> PrefixListId {
-        (self.map_list)(id)
+        self.lists.get(&id).copied().unwrap_or(id)
     }
 
     fn map_span(&self, span: Span) -> Span {

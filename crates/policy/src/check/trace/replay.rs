@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use itertools::Itertools;
 
 use super::super::prefix::MAX_UNCHARGED_SIZE;
-use super::relocation::{FIRST_QUOTED_SYMBOL, Relocation};
-use super::{Checker, Event, Relocate, Trace, Unit};
+use super::relocation::Relocation;
+use super::{Checker, Event, NumberedResults, Relocate, Trace, Unit};
 use crate::limits::{MAX_EXPANDED_SIZE, MAX_NESTING_DEPTH};
+use crate::renumbering::Renumbering;
 use crate::{Span, Value, poll_cancellation};
 
 impl Checker<'_> {
@@ -37,15 +39,8 @@ impl Checker<'_> {
             .map(|(text, attribute, span)| self.record_symbol(text, *attribute, map_span(*span)))
             .collect_vec();
         let lists = trace.lists.iter().map(|(list, charge)| self.add_prefix_list(list, *charge)).collect_vec();
-        let relocation = Relocation {
-            checker: self,
-            map_symbol: |symbol: Value| {
-                symbol.checked_sub(FIRST_QUOTED_SYMBOL).map_or(symbol, |index| symbols[index as usize])
-            },
-            map_list: |index: usize| lists[index],
-            map_span,
-        };
-        results.extend(relocation.map_results(&trace.results));
+        let relocation = Relocation::new(self, map_span);
+        results.extend(relocation.map_results(&self.renumber_results(&trace, symbols, lists).items));
         let tests = &trace.allow_lists;
         let tests = relocation.map_allow_lists(&tests.pending, &tests.candidates, tests.tested_components);
         self.allow_lists.pending.extend(tests.pending);
@@ -59,6 +54,23 @@ impl Checker<'_> {
         self.tracer.replayed_step_count += trace.step_count;
         self.tracer.retained.push(trace);
         Some(())
+    }
+
+    fn renumber_results<T: Relocate>(
+        &self,
+        trace: &Trace<T>,
+        symbol_ids: Vec<Value>,
+        list_ids: Vec<usize>,
+    ) -> Arc<NumberedResults<T>> {
+        let mut results = trace.results.lock().expect("renumbering does not panic");
+        let mut relocation = Relocation::new(self, std::convert::identity);
+        relocation.symbols = list_changed_ids(&results.symbol_ids, &symbol_ids);
+        relocation.lists = list_changed_ids(&results.list_ids, &list_ids);
+        if !relocation.keeps_ids() {
+            let items = relocation.map_results(&results.items).collect();
+            *results = Arc::new(NumberedResults { items, symbol_ids, list_ids });
+        }
+        results.clone()
     }
 
     /// Returns the regions of `trace`. Changes nothing and fails unless all that it has read is unchanged.
@@ -94,4 +106,8 @@ impl Checker<'_> {
         }
         Some(regions)
     }
+}
+
+fn list_changed_ids<T: Copy + Eq + std::hash::Hash>(old: &[T], new: &[T]) -> HashMap<T, T> {
+    old.iter().copied().zip(new.iter().copied()).filter(|(old, new)| old != new).collect()
 }
