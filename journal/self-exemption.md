@@ -45,10 +45,14 @@ result with the target version. Searching the whole history would add nothing, s
 A locale that groups with a point has a decimal comma, so its spreadsheets write another delimiter. Other cells of the file
 are no evidence: a user whose `0,5` was refused corrects that cell and leaves `50.000`.
 
-## Known gaps
+## `rollout` lines
+
+Only the end of a phase converges, so a policy that a later line replaced was never judged. Splitting the phase would renumber
+the phases of the report, so such a line is refused. A crash in the same plan also hid a rollout's loss, so the policy of
+each such phase is compared with no events too.
+
+## Known gap
 
 - `survives` compares each prefix with itself. If a change removes a longer prefix with two origins, and one of them owns the
   covering prefix, the packets lose their redundancy with only a `loss` finding. Seed 321 of the property test has this case.
   The model followed those packets only if the covering prefix had none of its own, and now never does.
-- A `rollout` line is judged at the end of each phase, but not with no events. A crash in the same plan can hide its loss
-  from `verify`. `inject` still refuses it.

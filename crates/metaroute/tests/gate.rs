@@ -285,6 +285,18 @@ fn policy_that_is_replaced_within_its_phase_is_refused() {
 }
 
 #[test]
+fn crash_in_the_same_plan_does_not_hide_the_loss_of_a_rollout() {
+    let base = create_version();
+    for (rule, expected) in [(r#"deny router.name == "rival""#, &["loss"][..]), (NO_BACKUP, &[])] {
+        let directory = base.add_rule(rule).write_files();
+        let rollout = format!("rollout {}", directory.path().join("policy.mr").display());
+        for events in [format!("{rollout}\nrouter-crash rival"), format!("router-crash rival\nwait\n{rollout}")] {
+            assert_findings_after([&base, &base], &events, expected);
+        }
+    }
+}
+
+#[test]
 fn rate_with_a_thousands_point_is_refused_unless_the_file_is_comma_separated() {
     let base = create_version();
     for (cell, expected) in [(",80", r#"mbps is "50.000""#), (",100\n", r#"bandwidth_mbps is "50.000""#)] {

@@ -90,7 +90,7 @@ impl DryRun<'_> {
             run.output.unknown_names = list_new_unknown_names(&with_events, without_events.as_ref());
         }
 
-        let simulation = run.run_phases(base, simulation)?;
+        let simulation = run.run_phases(base, simulation, bases)?;
         run.output.shift_clock(-run.start.elapsed().as_secs_f64());
         Ok((run.output, simulation))
     }
@@ -162,7 +162,7 @@ impl<'a> SliceRun<'a> {
     }
 
     /// Applies each phase of the events to the change and to the base. Returns the final routes of the change.
-    fn run_phases(&mut self, base: Option<Base>, mut simulation: Simulation) -> Result<Simulation> {
+    fn run_phases(&mut self, base: Option<Base>, mut simulation: Simulation, bases: &BaseCache) -> Result<Simulation> {
         let DryRun { events, progress, version, .. } = *self.inputs;
         let create_scenario = |model: &Model| Scenario::new(model.network().clone(), model.policy().clone(), version);
         let mut scenario = create_scenario(simulation.model());
@@ -198,12 +198,34 @@ impl<'a> SliceRun<'a> {
                 let names =
                     list_new_unknown_names(&[base.simulation.model().clone(), simulation.model().clone()], None);
                 self.output.unknown_names = self.output.unknown_names.drain(..).merge(names).dedup().collect();
+                self.judge_rollout_without_events(index, simulation.model(), bases)?;
             }
             let lost_count = initial.as_ref().map_or(0, |initial| count_lost_routes(initial, &simulation));
             self.compare_state(Some(index), base.as_ref().map(|(_, base)| base), &simulation, lost_count)?;
         }
         self.output.refused_rollouts.extend(scenario.refused_rollouts);
         Ok(simulation)
+    }
+
+    /// Compares the policy of `model`, which `phase` deploys, with the base after the events of `model` end.
+    fn judge_rollout_without_events(&mut self, phase: u32, model: &Arc<Model>, bases: &BaseCache) -> Result<()> {
+        let Some(base) = self.inputs.base.as_ref().filter(|_| model.network().has_events_in_force()) else {
+            return Ok(());
+        };
+        let network = model.network().without_events();
+        let model = derive_model(model, model.policy(), &network);
+        let Some(model) = self.record_error(Some(phase), "the policy does not fit without events", model)? else {
+            return Ok(());
+        };
+        let base =
+            Some(BaseVersion { network: base.network.retain_required_events(&base.policy.program), ..base.clone() });
+        let destinations = self.destinations.iter().copied().filter(|id| network.list_destinations().contains(id));
+        let run = DryRun { model, base, events: &EventScript::default(), on_phase: &|_| (), ..*self.inputs };
+        let (mut output, _) = run.run_slice(self.slice, destinations.collect(), bases)?;
+        let mut comparison = output.states.remove(&Some(0)).expect("a run with a base compares phase 0").comparison;
+        comparison.discard_diff_details();
+        self.output.rollouts.push((phase, comparison));
+        Ok(())
     }
 
     fn derive_base(&self, previous: &Simulation, scenario: &Scenario, changed_network: &Network) -> Result<Simulation> {

@@ -14,6 +14,8 @@ use std::collections::{BTreeMap, btree_map::Entry};
 pub(crate) struct DryRunOutput {
     pub(super) phases: Vec<PhaseOutput>,
     pub(super) states: BTreeMap<Option<u32>, StateOutput>,
+    /// Each phase that deploys a policy while events are in force, and the comparison of that policy with no events.
+    pub(super) rollouts: Vec<(u32, ComparisonOutput)>,
     /// Why a state cannot be compared.
     pub(super) errors: BTreeMap<Option<u32>, String>,
     pub(crate) sweep: Option<Box<crate::sweep::SweepOutput>>,
@@ -74,6 +76,7 @@ impl DryRunOutput {
                 }
             }
         }
+        self.rollouts.iter_mut().zip(other.rollouts).for_each(|((_, own), (_, other))| own.merge(other));
         self.errors.extend(other.errors);
         if let Some((sweep, other)) = self.sweep.as_mut().zip(other.sweep) {
             sweep.merge(*other);
@@ -81,7 +84,7 @@ impl DryRunOutput {
     }
 
     pub(crate) fn finish(self, assertions: &Assertions, network: &Network) -> DryRunReport {
-        let Self { phases, states, errors, unknown_names, refused_rollouts, warnings, .. } = self;
+        let Self { phases, states, rollouts, errors, unknown_names, refused_rollouts, warnings, .. } = self;
         let phases = phases.into_iter().map(|phase| {
             PhaseReport::from_totals(&phase.totals, phase.version, measure_union(phase.intervals), network)
         });
@@ -126,6 +129,11 @@ impl DryRunOutput {
                 (report.diff, report.removed_routers) = (Some(diff), comparison.removed_routers);
                 report.warnings.extend(comparison.warnings);
             }
+        }
+        for (phase, comparison) in rollouts {
+            findings.extend(comparison.finish(assertions, network).findings.into_iter().map(|finding| {
+                (Some(phase), StateFinding { detail: format!(" once its events end{}", finding.detail), ..finding })
+            }));
         }
         // A tie goes to phase 0, then to the earlier state.
         let largest = reassignments
