@@ -4,13 +4,14 @@ use crate::block::{Block, OutdatedTable};
 use crate::difference::Difference;
 use crate::graph::Graph;
 use crate::recheck::recheck_table;
+use crate::simd::Word;
 use crate::table::Findings;
 use crate::{ClassId, Classes, LANE_COUNT, Model, Progress, Table, Totals};
 use itertools::{Itertools, izip};
 use rayon::prelude::*;
 use std::borrow::Cow;
 use std::sync::atomic::{AtomicIsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// The reference evaluator rechecks the first class of every this many blocks.
 const RECHECK_BLOCK_INTERVAL: usize = 32;
@@ -21,6 +22,8 @@ const MAX_RECHECK_ROUTER_COUNT: usize = 256;
 const MAX_LOSS_FRACTION: usize = 32;
 /// On a network with fewer arcs, neither way takes long.
 const MIN_FRESH_COST: usize = 4096;
+/// The most route buffers that are kept between runs. Their page faults would take longer than a small repair.
+const MAX_SPARE_BUFFER_COUNT: usize = 2;
 
 /// An audited table, and the number of route changes that led to it.
 pub(crate) type ClassResult = (Arc<Table>, u64);
@@ -100,7 +103,11 @@ impl<'a> ParallelRun<'a> {
         let lock_idle_blocks = || self.idle_blocks.lock().expect("no thread panics with the lock");
         let run_block = |(index, class_ids): (usize, &[ClassId])| {
             let idle_block = lock_idle_blocks().pop();
-            let mut block = idle_block.unwrap_or_else(|| Block::new(self.model, self.graph));
+            let mut block = idle_block.unwrap_or_else(|| {
+                let mut block = Block::new(self.model, self.graph);
+                block.replace_route_buffer(lock_spare_buffers().pop().unwrap_or_default());
+                block
+            });
             let results = run(&mut block, index, class_ids);
             lock_idle_blocks().push(block);
             self.progress.add_done(class_ids.len());
@@ -127,4 +134,17 @@ impl<'a> ParallelRun<'a> {
         }
         tables
     }
+}
+
+impl Drop for ParallelRun<'_> {
+    fn drop(&mut self) {
+        let (blocks, mut buffers) = (self.idle_blocks.get_mut().into_iter().flatten(), lock_spare_buffers());
+        let free_count = MAX_SPARE_BUFFER_COUNT - buffers.len();
+        buffers.extend(blocks.take(free_count).map(|block| block.replace_route_buffer(Vec::new())));
+    }
+}
+
+fn lock_spare_buffers() -> MutexGuard<'static, Vec<Vec<Word>>> {
+    static BUFFERS: Mutex<Vec<Vec<Word>>> = Mutex::new(Vec::new());
+    BUFFERS.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -115,6 +115,12 @@ impl Block {
         });
     }
 
+    /// Exchanges the memory of the routes, and discards them. The block must be loaded before its next use.
+    pub(crate) fn replace_route_buffer(&mut self, mut buffer: Vec<Word>) -> Vec<Word> {
+        buffer.clear();
+        std::mem::replace(&mut self.state.routes, buffer)
+    }
+
     pub(crate) fn classes(&self) -> &[ClassId] {
         &self.inputs.classes
     }
