@@ -29,12 +29,23 @@ impl<'a> FailedSide<'a> {
         classes: impl Iterator<Item = PacketClassId>,
         failures: Vec<&'a Failure>,
     ) -> Self {
+        Self::for_routers(intact, classes, failures, None)
+    }
+
+    /// As [`Self::new`], but only the paths of the packets from the `watched` routers are certain to be right.
+    pub(super) fn for_routers(
+        intact: &'a Side,
+        classes: impl Iterator<Item = PacketClassId>,
+        failures: Vec<&'a Failure>,
+        watched: Option<&[RouterId]>,
+    ) -> Self {
         let tables = classes.flat_map(|class| intact.classes.list_table_indexes(Some(class))).sorted_unstable().dedup();
         let class_ids = tables.map(|table_index| intact.locate_table(table_index)).into_group_map();
         let simulations = &intact.classes.simulations;
         let table_count = simulations.iter().map(|simulation| simulation.classes().len()).sum();
-        let create_sweeper =
-            |index| Some(FailureSweeper::new(simulations.get(index)?, class_ids.get(&index)?, &failures));
+        let create_sweeper = |index| {
+            Some(FailureSweeper::for_routers(simulations.get(index)?, class_ids.get(&index)?, &failures, watched))
+        };
         Self {
             intact,
             sweepers: [0, 1].map(create_sweeper),

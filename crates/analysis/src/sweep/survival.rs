@@ -101,7 +101,12 @@ impl<'a> SurvivalChecker<'a> {
 
     fn check_batch(&self, batch: &[Group]) -> Result<AssertionOutputs> {
         let failures = self.cases.iter().map(|case| &case.failure).collect();
-        let mut side = FailedSide::new(&self.sides[CHANGE], batch.iter().map(|group| group.class), failures);
+        let (intact, classes) = (&self.sides[CHANGE], batch.iter().map(|group| group.class));
+        let is_used = |&&index: &&usize| batch.iter().any(|group| group.checked_prefixes[index].is_some());
+        let checks = self.check_indexes.iter().filter(is_used).map(|&index| &intact.checks.items[index]).collect_vec();
+        let is_checked = |&router: &RouterId| checks.iter().any(|check| check.is_router_checked[router as usize]);
+        let watched = (0..intact.network().router_count() as RouterId).filter(is_checked).collect_vec();
+        let mut side = FailedSide::for_routers(intact, classes, failures, Some(&watched));
         let outages = self.find_outages(batch, self.list_stops(&mut side, batch));
         let mut outputs = AssertionOutputs::default();
         let pairs = outages

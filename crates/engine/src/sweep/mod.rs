@@ -66,8 +66,19 @@ pub struct FailureSweeper<'a> {
 impl<'a> FailureSweeper<'a> {
     /// Converges `class_ids` under each of `failures`, on the calling thread. The other methods take an index into those.
     pub fn new(simulation: &'a Simulation, class_ids: &[ClassId], failures: &[&Failure]) -> Self {
-        let blocks =
-            class_ids.chunks(LANE_COUNT).map(|class_ids| Runner::new(simulation, class_ids).run_failures(failures));
+        Self::for_routers(simulation, class_ids, failures, None)
+    }
+
+    /// As [`Self::new`], but if all `watched` routers have a route of a class, and a failure leaves their paths the same,
+    /// its other changes in that class may be missing.
+    pub fn for_routers(
+        simulation: &'a Simulation,
+        class_ids: &[ClassId],
+        failures: &[&Failure],
+        watched: Option<&[RouterId]>,
+    ) -> Self {
+        let runners = class_ids.chunks(LANE_COUNT).map(|class_ids| Runner::new(simulation, class_ids, watched));
+        let blocks = runners.map(|runner| runner.run_failures(failures));
         Self { network: simulation.model().network(), blocks: blocks.collect() }
     }
 

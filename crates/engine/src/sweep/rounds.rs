@@ -22,6 +22,8 @@ const MIN_SAMPLE_COUNT: u32 = 2;
 pub(super) struct Task {
     pub(super) failure_index: usize,
     pub(super) lanes: LaneMask,
+    /// The first lane of the copy of the classes that `lanes` are in.
+    pub(super) first_lane: usize,
 }
 
 pub(super) struct RoundPlanner {
@@ -55,6 +57,13 @@ impl RoundPlanner {
     pub(super) fn estimate_size(&self, arcs: impl Iterator<Item = ArcId>) -> u32 {
         let samples = arcs.filter_map(|arc| self.arc_samples.get(&arc)).flat_map(|samples| samples.iter());
         samples.map(|samples| samples.count_ones()).sum()
+    }
+
+    /// Returns a key that is likely to be equal for failures of `arcs` that affect mostly the same routers.
+    pub(super) fn compute_sort_key(&self, arcs: impl Iterator<Item = ArcId>) -> (Option<u32>, u32) {
+        let rows = arcs.filter_map(|arc| self.arc_samples.get(&arc));
+        let samples = rows.flat_map(|samples| samples.iter()).fold(0, |union: Samples, samples| union | samples);
+        (samples.count_ones().checked_ilog(MAX_SIZE_RATIO), samples.trailing_zeros())
     }
 
     /// Queues the lanes of `task` in which the failed `arcs` carry many routes. Returns the other lanes.

@@ -2,7 +2,7 @@
 
 use super::rounds::{RoundPlanner, Task};
 use super::{BlockEffects, Effect, Failure, ParallelOffer, SlotChange};
-use crate::block::Block;
+use crate::block::{Block, ranks_before};
 use crate::graph::Graph;
 use crate::simd::{LANE_COUNT, LaneMask, iterate_lanes};
 use crate::table::PROHIBITED_SLOT;
@@ -14,7 +14,11 @@ use metaroute_policy::poll_cancellation;
 pub(super) struct Runner<'a> {
     model: &'a Model,
     graph: Graph,
+    /// It has as many copies of the classes as fit, and each copy can have another failure.
     block: Block,
+    class_count: usize,
+    /// By node: the lanes of the first copy in which a failure of its route matters.
+    relevant_lanes: Vec<LaneMask>,
     planner: RoundPlanner,
     /// By arc.
     slots: Vec<u32>,
@@ -24,11 +28,12 @@ pub(super) struct Runner<'a> {
 }
 
 impl<'a> Runner<'a> {
-    pub(super) fn new(simulation: &'a Simulation, class_ids: &[ClassId]) -> Self {
+    pub(super) fn new(simulation: &'a Simulation, class_ids: &[ClassId], watched: Option<&[RouterId]>) -> Self {
         let (model, graph) = (&**simulation.model(), Graph::clone(&simulation.graph));
         let mut block = Block::new(model, &graph);
-        block.load_classes(model, &graph, simulation.classes(), class_ids);
-        let tables = class_ids.iter().map(|&class| Some(simulation.get_table(class).clone())).collect_vec();
+        let lane_classes = class_ids.repeat(LANE_COUNT / class_ids.len());
+        block.load_classes(model, &graph, simulation.classes(), &lane_classes);
+        let tables = lane_classes.iter().map(|&class| Some(simulation.get_table(class).clone())).collect_vec();
         block.restore_tables(model, &graph, &tables);
         block.converge(model, &graph);
         block.take_snapshot();
@@ -41,7 +46,19 @@ impl<'a> Runner<'a> {
             parallel_edges.push(pairs.flat_map(<[_; 2]>::from).dedup().collect());
         }
         let planner = RoundPlanner::new(simulation, class_ids);
-        Self { model, graph, block, planner, slots, parallel_edges, failed_arcs: Vec::new() }
+        let class_count = class_ids.len();
+        let relevant_lanes = find_relevant_lanes((model, &graph), &block, class_count, watched);
+        Self {
+            model,
+            graph,
+            block,
+            class_count,
+            relevant_lanes,
+            planner,
+            slots,
+            parallel_edges,
+            failed_arcs: Vec::new(),
+        }
     }
 
     pub(super) fn run_failures(mut self, failures: &[&Failure]) -> BlockEffects {
@@ -57,7 +74,7 @@ impl<'a> Runner<'a> {
         }
         let nodes = (0..self.graph.routers.len() as u32).map(|node| (node, LaneMask::MAX));
         let intact_offers = self.list_offers(nodes.collect()).into_iter().sorted_by_key(|offer| offer.arc).collect();
-        BlockEffects { class_ids: self.block.classes().to_vec(), effects, intact_offers }
+        BlockEffects { class_ids: self.block.classes()[..self.class_count].to_vec(), effects, intact_offers }
     }
 
     /// Groups the failures of two links by the link that carries more routes. All others form one group.
@@ -78,9 +95,15 @@ impl<'a> Runner<'a> {
     /// Runs the failures at `indexes`, which all have `link`, from the stable state without that link.
     fn run_pairs(&mut self, link: LinkId, failures: &[&Failure], indexes: &[usize], effects: &mut [Effect]) {
         let (first, mut first_effect) = (Failure { links: vec![link], routers: Vec::new() }, [Effect::default()]);
-        self.run_round(&[&first], &[Task { failure_index: 0, lanes: self.block.used_lanes() }], &mut first_effect);
+        self.run_round(
+            &[&first],
+            &[Task { failure_index: 0, lanes: self.block.used_lanes(), first_lane: 0 }],
+            &mut first_effect,
+        );
         first_effect[0].changes.sort_unstable_by_key(|change| change.router);
         self.block.advance_snapshot(self.model);
+        // They hold only for the ranks of the intact state.
+        self.relevant_lanes.fill(LaneMask::MAX >> (LANE_COUNT - self.class_count));
         self.run_group(failures, indexes, effects);
         self.block.restore_snapshot(self.model);
         indexes.iter().for_each(|&index| self.prepend_effect(&first_effect[0], &mut effects[index]));
@@ -88,22 +111,31 @@ impl<'a> Runner<'a> {
 
     /// Runs the failures at `indexes` from the snapshot. A failure changes only the lanes that use one of its arcs.
     fn run_group(&mut self, failures: &[&Failure], indexes: &[usize], effects: &mut [Effect]) {
-        let network = self.model.network();
+        let (network, copy_count) = (self.model.network(), LANE_COUNT / self.class_count);
+        let (mut rounds, mut copied_tasks) = (Vec::new(), Vec::new());
         for &failure_index in indexes {
-            let mut lanes = 0;
+            let (mut task, mut first_node) = (Task { failure_index, lanes: 0, first_lane: 0 }, None);
             let used_arcs = failures[failure_index].list_arcs(network).filter(|&arc| {
-                let used_lanes = self.find_slot_lanes(network.get_receiver(arc), self.slots[arc as usize]);
-                lanes |= used_lanes;
+                let node = self.graph.get_node(network.get_receiver(arc));
+                let used_lanes = self.block.find_slot_lanes(self.model, node, self.slots[arc as usize]);
+                task.lanes |= used_lanes & self.relevant_lanes[node as usize];
+                first_node = first_node.or((used_lanes != 0).then_some(node));
                 used_lanes != 0
             });
-            let used_arcs: smallvec::SmallVec<[_; 16]> = used_arcs.collect();
-            let lanes = self.planner.queue_large_lanes(Task { failure_index, lanes }, used_arcs.into_iter());
-            if lanes != 0 {
-                self.run_round(failures, &[Task { failure_index, lanes }], effects);
-                self.block.revert_changes(self.model);
+            let used_arcs = used_arcs.collect::<smallvec::SmallVec<[_; 16]>>().into_iter();
+            if copy_count == 1 {
+                let lanes = self.planner.queue_large_lanes(task, used_arcs);
+                rounds.extend((lanes != 0).then(|| vec![Task { lanes, ..task }]));
+            } else if task.lanes != 0 {
+                copied_tasks.push(((self.planner.compute_sort_key(used_arcs), first_node), task));
             }
         }
-        for tasks in self.planner.take_rounds() {
+        copied_tasks.sort_by_key(|&(key, _)| key);
+        rounds.extend(copied_tasks.chunks(copy_count).map(|tasks| {
+            let tasks = tasks.iter().zip((0..).step_by(self.class_count));
+            tasks.map(|(&(_, task), first_lane)| Task { lanes: task.lanes << first_lane, first_lane, ..task }).collect()
+        }));
+        for tasks in rounds.into_iter().chain(self.planner.take_rounds()) {
             self.run_round(failures, &tasks, effects);
             self.block.revert_changes(self.model);
         }
@@ -130,13 +162,16 @@ impl<'a> Runner<'a> {
             let router = self.graph.routers[node as usize];
             while let Some(task) = lane_tasks.get(lanes.trailing_zeros() as usize) {
                 assert!(lanes & task.lanes != 0, "a lane without a failure has changed");
-                effects[task.failure_index].changes.push(SlotChange { router, slot, lanes: lanes & task.lanes });
+                let change = SlotChange { router, slot, lanes: (lanes & task.lanes) >> task.first_lane };
+                effects[task.failure_index].changes.push(change);
                 lanes &= !task.lanes;
             }
         });
         let nodes = self.block.list_changes().filter(|&(node, _)| !self.parallel_edges[node as usize].is_empty());
         for (offer, task) in self.list_offers(nodes.collect()).into_iter().cartesian_product(tasks) {
-            let offer = ParallelOffer { lanes: offer.lanes & task.lanes, ..offer };
+            let [lanes, equal_lanes] =
+                [offer.lanes, offer.equal_lanes].map(|lanes| (lanes & task.lanes) >> task.first_lane);
+            let offer = ParallelOffer { lanes, equal_lanes, ..offer };
             effects[task.failure_index].offers.extend((offer.lanes != 0).then_some(offer));
         }
     }
@@ -178,7 +213,34 @@ impl<'a> Runner<'a> {
                 lanes: !self.find_slot_lanes(router, PROHIBITED_SLOT),
             }));
         }
+        effect.changes.iter_mut().for_each(|change| change.lanes &= LaneMask::MAX >> (LANE_COUNT - self.class_count));
         effect.changes.sort_by_key(|change| change.router);
         effect.offers.sort_by_key(|offer| offer.arc);
     }
+}
+
+/// Returns for each node the lanes in which a failure of its route can change the path of one of the `watched` routers.
+///
+/// Every extension makes a route worse, so a failure changes no route that ranks before all those that it hits directly.
+fn find_relevant_lanes(
+    (model, graph): (&Model, &Graph),
+    block: &Block,
+    lane_count: usize,
+    watched: Option<&[RouterId]>,
+) -> Vec<LaneMask> {
+    let mut relevant_lanes = vec![LaneMask::MAX >> (LANE_COUNT - lane_count); graph.routers.len()];
+    let nodes = watched.into_iter().flatten().map(|&router| graph.get_node(router));
+    for lane in 0..lane_count {
+        let is_better = |left, right| {
+            ranks_before(&model.layout, block.get_routes(model, left), block.get_routes(model, right), lane)
+        };
+        if nodes.clone().all(|node| block.get_slot(model, node, lane) != PROHIBITED_SLOT)
+            && let Some(worst) = nodes.clone().reduce(|worst, node| if is_better(worst, node) { node } else { worst })
+        {
+            for (node, lanes) in (0..).zip(&mut relevant_lanes) {
+                *lanes &= !(LaneMask::from(is_better(worst, node)) << lane);
+            }
+        }
+    }
+    relevant_lanes
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use metaroute_engine::{Failure, FailureSweeper};
+use metaroute_engine::{Failure, FailureSweeper, Selection};
 use metaroute_network::Event;
 use metaroute_testing::{Oracle, RandomCase, for_each_seed};
 use rand::Rng;
@@ -39,6 +39,8 @@ fn each_outcome_matches_the_oracle() {
 
         let classes: Vec<_> = (0..simulation.classes().len() as u32).rev().collect();
         let sweeper = FailureSweeper::new(&simulation, &classes, &Vec::from_iter(&failures));
+        let watched = [(); 2].map(|()| case.rng.random_range(0..case.network.router_count() as u32));
+        let pruned = FailureSweeper::for_routers(&simulation, &classes, &Vec::from_iter(&failures), Some(&watched));
         for (index, oracle) in oracles.into_iter().enumerate() {
             let mut changes = HashMap::new();
             sweeper.for_each_change(index, |router, class, selection| {
@@ -49,6 +51,19 @@ fn each_outcome_matches_the_oracle() {
                 let change = changes.get(&(router, simulation.get_class(destination).unwrap()));
                 change.copied().unwrap_or_else(|| simulation.get_selection(router, destination))
             });
+            let mut pruned_changes = HashMap::new();
+            pruned.for_each_change(index, |router, class, selection| {
+                _ = pruned_changes.insert((router, class), selection)
+            });
+            for (&class, mut router) in itertools::iproduct!(&classes, watched) {
+                loop {
+                    let change = changes.get(&(router, class));
+                    assert_eq!(pruned_changes.get(&(router, class)), change);
+                    let selection = change.copied().unwrap_or(simulation.get_table(class).get_selection(router));
+                    let Selection::Learned(arc) = selection else { break };
+                    router = case.network.get_sender(arc);
+                }
+            }
         }
     });
 }
