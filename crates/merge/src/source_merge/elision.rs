@@ -14,6 +14,7 @@ use metaroute_policy::{SourceText, TextBuilder};
 use quick_cache::sync::Cache;
 use std::array::from_fn;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
 
 /// The size of a run. Tests use short ones.
@@ -35,6 +36,8 @@ static OUTLINES: LazyLock<Cache<String, Arc<Outline>>> = LazyLock::new(|| Cache:
 struct Outline {
     text: SourceText,
     runs: Vec<Run>,
+    /// The bytes that all merges so far could not elide because their bases differ from `text`.
+    missed_byte_count: AtomicUsize,
 }
 
 /// Byte offsets in [`Outline::text`].
@@ -64,7 +67,8 @@ impl Elision {
         let load_outline =
             || OUTLINES.get_or_insert_with(name, || Outline::build(kind, base).map(Arc::new).ok_or(())).ok();
         let elision = Self::from_outline(load_outline()?, texts);
-        if elision.texts[0].len() < base.len() / 4 || elision.outline.text == *base {
+        // A merge parses four versions, so the outline is replaced once it has cost as much as a new one.
+        if elision.outline.missed_byte_count.load(Ordering::Relaxed) < base.len() / 4 {
             return Some(elision);
         }
         OUTLINES.remove(name);
@@ -73,6 +77,9 @@ impl Elision {
 
     fn from_outline(outline: Arc<Outline>, texts: [&SourceText; 3]) -> Self {
         let offsets = texts.map(|text| outline.locate_runs(text));
+        let missed_runs = outline.runs.iter().zip(&offsets[0]).filter(|(_, offset)| offset.is_none());
+        let missed_bytes = texts[0].len() + missed_runs.map(|(run, _)| run.middle.len()).sum::<usize>();
+        outline.missed_byte_count.fetch_add(missed_bytes.saturating_sub(outline.text.len()), Ordering::Relaxed);
         let common = outline.runs.iter().enumerate().filter_map(|(index, run)| {
             Some((run.clone(), [offsets[0][index]?, offsets[1][index]?, offsets[2][index]?]))
         });
@@ -154,7 +161,7 @@ impl Outline {
             line
         };
         runs.iter_mut().for_each(|run| run.lines = find_line(run.middle.start)..find_line(run.middle.end));
-        Some(Self { text: source.clone(), runs })
+        Some(Self { text: source.clone(), runs, missed_byte_count: AtomicUsize::new(0) })
     }
 
     /// Returns the offset in `text` of each run that it has. The offsets ascend, and the middles do not overlap.
@@ -268,6 +275,18 @@ mod tests {
                 prop_assert_eq!((merge.conflicts, &merge.result.files["large.mr"]), (Vec::new(), &expected));
             }
         }
+    }
+
+    #[test]
+    fn the_parsed_part_does_not_grow_with_the_history() {
+        let mut lines = Vec::from_iter((1000..3000).map(|number| format!("deny n.asn == {number}\n")));
+        let measure_percentage = |index: usize| {
+            lines[index] = lines[index].replace("==", "!=");
+            let text = SourceText::from(format!("policy p = filter(h) {{\n{}}}", lines.concat()));
+            100 * Elision::compute("history.mr", FileKind::Module, [&text; 3]).unwrap().texts[0].len() / text.len()
+        };
+        let percentage = (0..2000).step_by(20).map(measure_percentage).max().unwrap();
+        assert!(percentage < 15, "{percentage}% of the file was parsed");
     }
 
     #[test]
