@@ -88,6 +88,8 @@ impl Compute {
         let job_thread_count = self.thread_count.max(self.max_thread_count / task.request.slice_count as usize);
         let key = (pool, if pool == Pool::Job { job_thread_count } else { 1 }, task.request.is_idle);
         let threads = self.idle_threads.remove(&key).unwrap_or_else(|| Self::start_threads(key));
+        // Their last task may have ended while it was throttled.
+        threads.cancellation.throttle_for(Duration::ZERO);
         let (runner, inputs, cancellation) = (self.runner.clone(), self.inputs.clone(), threads.cancellation.clone());
         threads.threads.spawn(move || {
             let timer = METRICS.task_seconds.start_timer();
