@@ -54,3 +54,50 @@ under their first link. Neither has been tried.
 `verify --sweep` of a new origin filter first exceeded its 90 s timeout. The rule has `not prefix in LIST`, so it seemed to
 affect every other prefix. Its `route.hops == 0` holds only for a route that the sender originates, which
 `list_affected_destinations` now uses. That case has not been timed again at this size.
+
+## A failure in each lane
+
+Counting showed that the engine's cost was not the withdrawal of subtrees. A changed router had 5.5 changed lanes of 32. The
+classes of a block have nearby origins, but the first two or three links from each origin are its own, and each of those carries
+the routes of all 6,000 routers in one lane.
+
+| option | result |
+|---|---|
+| One class in all lanes, with 32 of its failures | Rejected by estimate for whole sweeps: about 3.5 visits of each (class, router), where blocks needed 2.7. |
+| Skip the failures that lose nothing | Only 34 of 17,406 links lose routes. But a policy that is not isotonic can lose a route far from the failure, and loads need every failure. |
+| **Close an arc in some lanes only, and give each lane its own failure** | Chosen. The paths of 128 sample routers estimate the routers behind each link. Large failures with disjoint lanes and common samples share a convergence. |
+| Converge those in the phases of a run from empty tables | No gain: 41 and 43 times the audit's samples. |
+| **Continue a pair from the state without its larger link** | Chosen. Only lanes that then use the second link run. |
+
+The engine therefore records the changed selections of all failures of a block, and they are judged afterwards. This was the
+first design above; it now also records which parallel links rank equal. Flows are indexed by the routers that they visit, and
+assertions [run in lanes](assertions-in-lanes.md) on the changed paths.
+
+One run each on 8 cores of a shared 32-core EPYC with AVX-512, with only the engine and the analysis fully optimized. The earlier
+figures above are from another machine.
+
+| sweep | wall time | CPU time | the baseline at that time |
+|---|--:|--:|--:|
+| all links | 20.4 s | 155 s | 2.6 s |
+| with 100 assertions | 31.5 s | 235 s | 2.6 s |
+| with 1,000,000 demands | 27.5 s | 192 s | 2.6 s |
+| the 58,311 pairs | 140 s | 1,045 s | 1.6 s |
+
+The protocol still takes 58% of the first. On two small networks, the reports of all single failures and of 8,778 pairs, with
+loads and six assertions, equal those of the previous engine.
+
+## Exact loads in a verdict
+
+`verify --sweep` compared loads only under the failures that reroute the edited traffic differently. That missed an overload: the
+edit moves traffic onto a link, and an unrelated failure moves more onto it. The shortcut is exact only if the edit changes no load
+of the intact network, and is now limited to that case.
+
+No cheap bound was found for the other case. The traffic that a failure moves is bounded by the load of the failed link only under
+an isotonic policy, and the failures that such a bound excludes are the cheap ones. So each worker sweeps its destinations once and
+keeps the loads under each failure. For a later base it sweeps only the prefixes that differ, and corrects them.
+
+Sending all those loads would cost more than the rest of the verdict. Each slice therefore sweeps the edit's prefixes itself, and
+sends only the links on which the versions differ. The report of a comparison is defined over those links, so it equals that of
+`sweep --base`. With 1,000,000 demands and 8 workers, the first verdict that moved traffic took 39 s, and the next three 2.3 to 2.8 s.
+
+A comparison also subtracted the two sums of overload. Relief on one link then hid a new overload on another.

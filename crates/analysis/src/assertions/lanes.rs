@@ -1,7 +1,8 @@
 //! Runs the checks on all routers, for up to [`LANE_COUNT`] packet classes at once.
 
 use super::check::{Check, Checks, Margins, Test, Violation};
-use super::outcomes::{LaneOutcomes, LaneValues, describe_origin};
+use super::measure::Measure;
+use super::outcomes::{LaneOutcomes, LaneValues, bound_sums, describe_origin};
 use crate::forwarding::{ArcIndex, Forwarding, LanePaths, RouterLanes};
 use itertools::Itertools;
 use metaroute_engine::{LANE_COUNT, LaneMask, iterate_lanes, vectorize};
@@ -66,6 +67,8 @@ pub(crate) struct LaneChecker<'a> {
     unmeasured_indexes: Vec<usize>,
     paths: LanePaths<'a>,
     outcomes: LaneOutcomes,
+    /// If false, a sum that is far below all its limits is not computed, and its margin is meaningless.
+    pub(crate) needs_margins: bool,
 }
 
 impl<'a> LaneChecker<'a> {
@@ -75,7 +78,13 @@ impl<'a> LaneChecker<'a> {
             _ => None,
         };
         let unmeasured_indexes = checks.unmeasured_indexes.iter().copied().sorted_by_key(get_avoided_set).collect();
-        Self { checks, unmeasured_indexes, paths: LanePaths::new(arcs), outcomes: LaneOutcomes::default() }
+        Self {
+            checks,
+            unmeasured_indexes,
+            paths: LanePaths::new(arcs),
+            outcomes: LaneOutcomes::default(),
+            needs_margins: true,
+        }
     }
 
     /// Runs each check in its `selected_lanes` of `forwardings`, and visits the index of each violated one.
@@ -86,7 +95,17 @@ impl<'a> LaneChecker<'a> {
         mut visit: impl FnMut(usize, LaneViolations),
     ) -> Vec<Margins> {
         self.paths.load_paths(forwardings);
-        let measured_lanes = self.checks.list_measured_lanes(selected_lanes);
+        let mut measured_lanes = self.checks.list_measured_lanes(selected_lanes);
+        for ((measure, sets), lanes) in
+            self.checks.measures.iter().zip(&mut measured_lanes).filter(|_| !self.needs_margins)
+        {
+            let bounds = sets.iter().flatten().filter(|&&(_, index)| selected_lanes[index] != 0);
+            if let (Measure::Sum(costs), Some(&(limit, _))) = (measure, bounds.min())
+                && bound_sums(&self.paths, costs, *lanes) <= limit
+            {
+                *lanes = 0;
+            }
+        }
         self.outcomes.fold_paths(self.checks, &self.paths, &measured_lanes, |lane, router| {
             describe_origin(&forwardings[lane], router)
         });

@@ -135,6 +135,17 @@ fn measure_valleys(lanes: LaneMask) -> LaneValues {
     values
 }
 
+/// Returns at least the highest sum in any of `lanes`. It keeps one number for each router, which stays in the cache.
+pub(super) fn bound_sums(paths: &LanePaths, costs: &[u64], lanes: LaneMask) -> u64 {
+    let mut bounds = vec![0u64; paths.routers.len()];
+    for step in paths.steps() {
+        let sum = bounds[step.sender as usize].saturating_add(costs[step.arc as usize]);
+        let bound = &mut bounds[step.receiver as usize];
+        *bound = std::hint::select_unpredictable(step.lanes & lanes != 0, sum, 0).max(*bound);
+    }
+    bounds.into_iter().max().unwrap_or(0)
+}
+
 /// Returns the highest sum in each of `lanes`.
 fn sum_costs(paths: &LanePaths, costs: &[u64], lanes: LaneMask, sums: &mut Vec<LaneValues>) -> LaneValues {
     sums.resize(paths.routers.len(), LaneValues::default());

@@ -38,6 +38,7 @@ impl Side {
         };
         let groups = groups.par_iter().filter(|group| !select_checks(group).is_clear()).collect();
         let outputs = self.check_blocks(groups, select_checks, |checker, block, outputs: &mut AssertionOutputs| {
+            checker.needs_margins = false;
             // By lane, and by whether a check without `to` judges packets.
             let all_prefixes: [[OnceCell<Vec<_>>; 2]; LANE_COUNT] = Default::default();
             checker.check_lanes(&block.forwardings, &block.selected_lanes, |index, violations| {

@@ -82,10 +82,13 @@ impl Owners {
         let (inventory, mut lists) = (network.without_events(), IndexSet::<Box<[Origin]>, _>::default());
         let inventory_count = inventory.list_destinations().end;
         // Events only append origin sets and profiles, so the inventory's ids are valid in `network`.
-        let mut list_ids = vec![None; network.origin_set_count()];
+        let (mut list_ids, mut profiles) = (vec![None; network.origin_set_count()], foldhash::HashMap::default());
         let mut intern_origins = |source: &Network, destination| {
             *list_ids[source.get_origin_set(destination) as usize].get_or_insert_with(|| {
-                let origins = source.get_originations(destination).iter().map(|&entry| Origin::new(network, entry));
+                let origins = source.get_originations(destination).iter().map(|&entry| Origin {
+                    router: entry.router,
+                    ..*profiles.entry(entry.profile).or_insert_with(|| Origin::new(network, entry))
+                });
                 lists.insert_full(origins.collect()).0 as OriginListId
             })
         };

@@ -7,7 +7,9 @@ use crate::assertions::{AssertionOutputs, UtilizationLimit};
 use crate::error::Result;
 use crate::gate::format_count;
 use crate::route_counter::RouteCounter;
-use crate::{AssertionResult, Assertions, ComparisonOutput, FailureImpact, FailureTraffic, SweepQuery, SweepReport};
+use crate::{
+    AssertionResult, Assertions, ComparisonOutput, FailureImpact, FailureTraffic, LinkLoad, SweepQuery, SweepReport,
+};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, Rate, to_mbps};
 use serde::{Deserialize, Serialize};
@@ -35,6 +37,8 @@ pub(super) struct FailureOutput {
     pub(super) prevented_violation_count: u64,
     /// For each side.
     pub(super) loads: [LoadChange; 2],
+    /// Further loads of both sides.
+    pub(super) shared_loads: LoadChange,
 }
 
 impl FailureOutput {
@@ -51,6 +55,7 @@ impl FailureOutput {
         self.changed_count += other.changed_count;
         self.kept_count += other.kept_count;
         self.violations.merge(other.violations);
+        self.shared_loads.merge(other.shared_loads);
         self.prevented_violation_count += other.prevented_violation_count;
         self.loads.iter_mut().zip(other.loads).for_each(|(loads, other)| loads.merge(other));
     }
@@ -65,8 +70,18 @@ impl SweepOutput {
         merge_option(&mut self.intact, other.intact, ComparisonOutput::merge);
     }
 
-    pub(crate) fn finish(self, query: &SweepQuery, assertions: &Assertions, network: &Network) -> Result<SweepReport> {
+    pub(crate) fn finish(
+        mut self,
+        query: &SweepQuery,
+        assertions: &Assertions,
+        network: &Network,
+    ) -> Result<SweepReport> {
         let (cases, limits) = (list_cases(network, query)?, assertions.list_utilization_limits(network, None));
+        for failure in self.failures.values_mut() {
+            let shared_loads = std::mem::take(&mut failure.shared_loads);
+            failure.loads[BASE].merge(shared_loads.clone());
+            failure.loads[CHANGE].merge(shared_loads);
+        }
         let (mut evaluators, mut base_counterparts) =
             (self.loads.map(|loads| loads.map(LoadEvaluator::new)), Vec::new());
         if let [Some(evaluator), Some(base)] = &mut evaluators {
@@ -76,8 +91,7 @@ impl SweepOutput {
         let reporter = Reporter { assertions, network, limits, evaluators, base_counterparts };
         let unjudged_arcs = reporter.list_arcs_without_capacity(&self.failures);
         let mut impacts = (self.failures.into_iter().sorted_unstable_by_key(|&(index, _)| index))
-            .map(|(index, output)| reporter.describe_failure(&cases[index], output))
-            .filter(|impact| impact.is_worse() || impact.is_better())
+            .filter_map(|(index, output)| reporter.describe_failure(&cases[index], output))
             .collect_vec();
         // No policy can keep a route whose origins have all failed, so such losses rank last.
         impacts.sort_by_key(|impact| {
@@ -128,13 +142,14 @@ struct Reporter<'a> {
 }
 
 impl Reporter<'_> {
-    fn describe_failure(&self, case: &Case, output: FailureOutput) -> FailureImpact {
+    /// Returns `None` if the failure is neither worse nor better.
+    fn describe_failure(&self, case: &Case, output: FailureOutput) -> Option<FailureImpact> {
         let [traffic, base_traffic] = self.summarize_traffic(&output.loads);
         let has_results = output.violations.has_violations() || !self.limits.is_empty();
         let results = if has_results { output.violations.finish(self.assertions, true) } else { Vec::new() };
         let mut results = results.into_iter().map(|(result, _)| result).collect_vec();
         self.check_utilization(&output.loads, &mut results);
-        FailureImpact {
+        let mut impact = FailureImpact {
             kind: case.kind,
             name: case.format_name(self.network),
             lost_count: output.lost.count,
@@ -147,24 +162,40 @@ impl Reporter<'_> {
             traffic,
             base_traffic,
             added_overload_mbps: to_mbps(self.sum_added_overload(&output.loads)),
-        }
+        };
+        (impact.is_worse() || impact.is_better()).then(|| {
+            impact.traffic.iter_mut().for_each(|traffic| traffic.busiest_link = self.find_busiest_link(&output.loads));
+            impact
+        })
     }
 
     /// A comparison leaves out the links that are alike on both sides. The slices need not report their loads.
-    fn summarize_traffic(&self, changes: &[LoadChange; 2]) -> [Option<FailureTraffic>; 2] {
-        let [Some(evaluator), base] = &self.evaluators else { return [None, None] };
-        let is_reported = |arc: &ArcId| base.as_ref().is_none_or(|base| evaluator.differs_from(base, changes, *arc));
-        let shared = evaluator.list_overloads(&changes[CHANGE]).filter(|(arc, _)| !is_reported(arc));
-        let shared_overload: Rate = shared.map(|(_, overload)| overload).sum();
+    fn is_reported(&self, changes: &[LoadChange; 2], arc: ArcId) -> bool {
+        !matches!(&self.evaluators, [Some(evaluator), Some(base)] if !evaluator.differs_from(base, changes, arc))
+    }
+
+    fn find_busiest_link(&self, changes: &[LoadChange; 2]) -> Option<LinkLoad> {
+        let evaluator = self.evaluators[CHANGE].as_ref()?;
         let base_arcs = changes[BASE].rates.iter().filter_map(|&(arc, _)| self.base_counterparts[arc as usize]);
-        let candidates = evaluator.list_candidates(&changes[CHANGE]).chain(base_arcs).filter(is_reported);
-        let mut busiest_link = evaluator.find_busiest_link(&changes[CHANGE], candidates, self.network);
+        let candidates = evaluator.list_candidates(&changes[CHANGE]).chain(base_arcs);
+        evaluator.find_busiest_link(
+            &changes[CHANGE],
+            candidates.filter(|&arc| self.is_reported(changes, arc)),
+            self.network,
+        )
+    }
+
+    /// Leaves out the busiest link.
+    fn summarize_traffic(&self, changes: &[LoadChange; 2]) -> [Option<FailureTraffic>; 2] {
+        let overloads = self.evaluators[CHANGE].iter().flat_map(|evaluator| evaluator.list_overloads(&changes[CHANGE]));
+        let shared = overloads.filter(|&(arc, _)| !self.is_reported(changes, arc));
+        let shared_overload: Rate = shared.map(|(_, overload)| overload).sum();
         [CHANGE, BASE].map(|side| {
             let overloads = self.evaluators[side].as_ref()?.list_overloads(&changes[side]);
             Some(FailureTraffic {
                 dropped_mbps: to_mbps(changes[side].dropped_rate),
                 overload_mbps: to_mbps(overloads.map(|(_, overload)| overload).sum::<Rate>() - shared_overload),
-                busiest_link: busiest_link.take(),
+                busiest_link: None,
             })
         })
     }

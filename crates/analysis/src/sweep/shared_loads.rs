@@ -186,13 +186,7 @@ fn add_remainder(output: &mut SweepOutput, [total, own]: [&SweptLoads; 2], diffe
         match key {
             _ if remainder == no_loads => {}
             None => output.loads.iter_mut().flatten().for_each(|intact| intact.loads.merge(remainder.clone())),
-            Some(index) => output
-                .failures
-                .entry(*index)
-                .or_default()
-                .loads
-                .iter_mut()
-                .for_each(|loads| loads.merge(remainder.clone())),
+            Some(index) => output.failures.entry(*index).or_default().shared_loads = remainder,
         }
     }
 }

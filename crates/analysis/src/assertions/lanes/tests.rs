@@ -49,7 +49,8 @@ fn lanes_and_forest_find_equal_violations() {
         let selected = checks.items.iter().map(|_| rng.random_range(0..1 << forwardings.len())).collect_vec();
 
         let mut actual = vec![Vec::new(); forwardings.len()];
-        LaneChecker::new(&checks, &ArcIndex::new(&network)).check_lanes(
+        let arcs = ArcIndex::new(&network);
+        LaneChecker { needs_margins: seed % 2 == 0, ..LaneChecker::new(&checks, &arcs) }.check_lanes(
             &forwardings,
             &selected,
             |index, violations| {
