@@ -1,13 +1,19 @@
 //! Cache lookups that are safe on a rayon pool.
 
 use crate::error::Result;
-use metaroute_policy::poll_cancellation;
-use quick_cache::sync::{Cache, GuardResult};
+use metaroute_policy::{Cancellation, poll_cancellation};
+use quick_cache::sync::Cache;
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
-use std::{sync::LazyLock, time::Duration};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The job that computes each cache entry, by the hash of its key.
+static OWNERS: Mutex<BTreeMap<u64, Cancellation>> = Mutex::new(BTreeMap::new());
+static RELEASED: Condvar = Condvar::new();
 
 thread_local! {
     static IS_BACKGROUND_THREAD: Cell<bool> = const { Cell::new(false) };
@@ -21,14 +27,33 @@ pub fn mark_background_thread() {
 /// Waits until no other job computes the cache entry of `key`, and makes others wait until the result is dropped.
 /// Jobs that may use the same key must run on separate rayon pools.
 pub(crate) fn lock_computation(key: impl Hash) -> Option<impl Sized + 'static> {
-    static LOCKS: LazyLock<Cache<u64, ()>> = LazyLock::new(|| Cache::new(1));
     let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(key);
     loop {
-        match LOCKS.get_value_or_guard(&hash, Some(CANCELLATION_POLL_INTERVAL)) {
-            GuardResult::Guard(guard) => return (!IS_BACKGROUND_THREAD.get()).then_some(guard),
-            _ => poll_cancellation(),
-        }
+        let mut owners = lock_owners();
+        let Some(owner) = owners.get(&hash) else {
+            return (!IS_BACKGROUND_THREAD.get()).then(|| {
+                owners.insert(hash, Cancellation::get_current());
+                ComputationLock(hash)
+            });
+        };
+        // The owner may have been throttled in favor of this job.
+        owner.throttle_for(Duration::ZERO);
+        drop(RELEASED.wait_timeout(owners, CANCELLATION_POLL_INTERVAL));
+        poll_cancellation();
     }
+}
+
+struct ComputationLock(u64);
+
+impl Drop for ComputationLock {
+    fn drop(&mut self) {
+        lock_owners().remove(&self.0);
+        RELEASED.notify_all();
+    }
+}
+
+fn lock_owners() -> MutexGuard<'static, BTreeMap<u64, Cancellation>> {
+    OWNERS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Returns the cached value of `key`, or computes and caches it.
@@ -46,7 +71,7 @@ pub(crate) fn get_or_compute<K: Eq + Hash, V: Clone>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use metaroute_policy::{Cancellation, Cancelled};
+    use metaroute_policy::Cancelled;
 
     #[test]
     fn a_job_waits_for_another_until_cancelled_but_not_for_a_background_job() {
