@@ -26,6 +26,10 @@ A violation is a (prefix, router) pair, not a pair and a failure. Otherwise, rep
 would count as a new violation. Each side then needs only its own failures, and the base is swept only for batches in which
 the change has a violation.
 
+Each prefix was first compared with itself. If a change removed a longer prefix with two origins, and one of them owned the
+covering prefix, the packets lost their redundancy with only a `loss` finding. A removed prefix is now swept too: in the base by
+its own routes, and in the change by its longest match. The property test's model follows every address.
+
 ## Canaries
 
 A mixed model in the engine would have needed a second policy in the reference evaluator, the plain protocol and the diff's

@@ -50,9 +50,3 @@ are no evidence: a user whose `0,5` was refused corrects that cell and leaves `5
 Only the end of a phase converges, so a policy that a later line replaced was never judged. Splitting the phase would renumber
 the phases of the report, so such a line is refused. A crash in the same plan also hid a rollout's loss, so the policy of
 each such phase is compared with no events too.
-
-## Known gap
-
-- `survives` compares each prefix with itself. If a change removes a longer prefix with two origins, and one of them owns the
-  covering prefix, the packets lose their redundancy with only a `loss` finding. Seed 321 of the property test has this case.
-  The model followed those packets only if the covering prefix had none of its own, and now never does.

@@ -6,6 +6,7 @@ use super::failed_side::FailedSide;
 use super::failures::match_arc;
 use super::groups::{Group, build_batches};
 use super::loads::{IntactLoads, LoadChange};
+use super::members::list_members;
 use super::output::{FailureOutput, SweepOutput};
 use super::side::{CHANGE, Side, Version};
 use super::traffic::{BatchTraffic, TrafficInputs};
@@ -38,7 +39,8 @@ impl<'a> Sweep<'a> {
     ) -> Self {
         let path_checks = plan.assertions.list_path_checks();
         let follows_packets = !plan.demands.is_empty() || !path_checks.is_empty();
-        let sides = Side::create_sides(versions, if follows_packets { destinations } else { &[] }, plan.progress);
+        let members = list_members(versions, destinations);
+        let sides = Side::create_sides(versions, if follows_packets { &members } else { &[] }, plan.progress);
         let check_indexes = plan.assertions.list_check_indexes().filter(|_| !has_only_loads).collect_vec();
         let judged_side_count = if plan.is_comparison { sides.len() } else { 1 };
         let traffic = sides[..judged_side_count]
@@ -46,7 +48,7 @@ impl<'a> Sweep<'a> {
             .zip(&plan.demands)
             .map(|(side, index)| TrafficInputs::new(index.clone(), side.network()))
             .collect();
-        let batches = build_batches(&sides, destinations.to_vec(), &check_indexes);
+        let batches = build_batches(&sides, members, &check_indexes);
         Self { plan, sides, batches, judged_side_count, traffic, path_checks, has_only_loads }
     }
 
@@ -100,7 +102,7 @@ impl<'a> Sweep<'a> {
         let mut sides = (0..self.sides.len()).map(load_side).collect_vec();
         let (mut output, mut traffic) = (SweepOutput::default(), Vec::new());
         for (index, inputs) in self.traffic.iter().enumerate() {
-            traffic.push(BatchTraffic::new(inputs, &sides[index], index, batch, self.sides[CHANGE].network()));
+            traffic.push(BatchTraffic::new(inputs, &sides[index], index, batch));
             output.loads[index] =
                 counts_intact_loads.then(|| IntactLoads { loads: traffic[index].sum_loads(), ..Default::default() });
         }

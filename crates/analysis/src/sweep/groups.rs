@@ -1,13 +1,13 @@
 //! Groups of destinations that every failure affects alike, and batches of them that fit in memory.
 
+use super::members::Member;
 use super::side::{BASE, CHANGE, Side, Version};
-use crate::diff::match_destination;
 use crate::forwarding::PacketClassId;
 use foldhash::HashSet;
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::LANE_COUNT;
-use metaroute_network::{DestinationId, Network};
+use metaroute_network::DestinationId;
 
 /// The most tables of a batch, with those of covering destinations and of the base.
 const MAX_BATCH_TABLE_COUNT: usize = 4 * LANE_COUNT;
@@ -20,17 +20,16 @@ pub(super) struct Prefixes {
 }
 
 impl Prefixes {
-    fn new(network: &Network, destinations: impl Iterator<Item = DestinationId> + Clone) -> Option<Self> {
-        let lowest = destinations.clone().map(|destination| network.get_prefix(destination)).min()?;
-        Some(Self { count: destinations.count(), lowest })
+    fn new<'a>(members: impl Iterator<Item = &'a Member> + Clone) -> Option<Self> {
+        Some(Self { lowest: members.clone().map(|member| member.prefix).min()?, count: members.count() })
     }
 }
 
-/// Destinations of the change that have one packet class on each side.
+/// Prefixes that have one packet class on each side.
 pub(super) struct Group {
     pub(super) class: PacketClassId,
     pub(super) base_class: Option<PacketClassId>,
-    pub(super) destinations: Vec<DestinationId>,
+    pub(super) members: Vec<Member>,
     pub(super) prefixes: Prefixes,
     /// By check index: the prefixes that it applies to.
     pub(super) checked_prefixes: Vec<Option<Prefixes>>,
@@ -58,33 +57,26 @@ pub(super) fn list_destinations(versions: &[Version]) -> Vec<DestinationId> {
     versions[CHANGE].0.classes().iter().flatten().copied().collect()
 }
 
-/// Groups `destinations`. The change's own tables of a batch fill at most one block.
-pub(super) fn build_batches(
-    sides: &[Side],
-    destinations: Vec<DestinationId>,
-    check_indexes: &[usize],
-) -> Vec<Vec<Group>> {
-    let (side, network) = (&sides[CHANGE], sides[CHANGE].network());
-    let classify_destination = |&destination: &DestinationId| {
-        let class = side.classes.get_class(destination).expect("the simulation holds the destination");
-        let find_base_class =
-            |base: &Side| base.classes.get_class(match_destination(network, destination, base.network())?);
-        (side.get_table_index(class), class, sides.get(BASE).and_then(find_base_class))
+/// Groups `members`. The change's own tables of a batch fill at most one block.
+pub(super) fn build_batches(sides: &[Side], members: Vec<Member>, check_indexes: &[usize]) -> Vec<Vec<Group>> {
+    let side = &sides[CHANGE];
+    let classify_member = |member: &Member| {
+        let class = side.classes.get_class(member.destination).expect("the simulation holds the destination");
+        let base_class = sides.get(BASE).and_then(|base| base.classes.get_class(member.base_destination?));
+        (side.get_table_index(class), class, base_class)
     };
     let (mut batches, mut tables, mut own_tables) = (Vec::<Vec<_>>::new(), HashSet::default(), HashSet::default());
-    for ((table_index, class, base_class), destinations) in
-        destinations.into_iter().into_group_map_by(classify_destination).into_iter().sorted()
-    {
+    let groups = members.into_iter().into_group_map_by(classify_member).into_iter().sorted_by_key(|&(key, _)| key);
+    for ((table_index, class, base_class), members) in groups {
         let mut checked_prefixes = vec![None; side.checks.items.len()];
         for &index in check_indexes {
-            let checked =
-                destinations.iter().copied().filter(|&destination| side.checks.applies_to(index, destination));
+            let checked = members.iter().filter(|member| member.is_checked(index, |side| &sides[side].checks));
             let exempt = side.checks.items[index].get_exempt_prefixes();
-            let is_exempt = |destination| exempt.is_some_and(|list| list.contains(&network.get_prefix(destination)));
-            checked_prefixes[index] = Prefixes::new(network, checked.filter(|&destination| !is_exempt(destination)));
+            checked_prefixes[index] =
+                Prefixes::new(checked.filter(|member| exempt.is_none_or(|list| !list.contains(&member.prefix))));
         }
-        let prefixes = Prefixes::new(network, destinations.iter().copied()).expect("a group is not empty");
-        let group = Group { class, base_class, destinations, prefixes, checked_prefixes };
+        let prefixes = Prefixes::new(members.iter()).expect("a group is not empty");
+        let group = Group { class, base_class, members, prefixes, checked_prefixes };
         own_tables.insert(table_index);
         if batches.is_empty() || own_tables.len() > LANE_COUNT || tables.len() >= MAX_BATCH_TABLE_COUNT {
             (tables, own_tables) = (HashSet::default(), HashSet::from_iter([table_index]));

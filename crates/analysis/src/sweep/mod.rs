@@ -11,6 +11,7 @@ mod failures;
 mod groups;
 mod increases;
 mod loads;
+mod members;
 mod output;
 mod routes;
 mod shared_loads;

@@ -1,12 +1,12 @@
 //! The change or its base in a sweep, and its state under one failure.
 
+use super::members::Member;
 use crate::Progress;
 use crate::assertions::Checks;
-use crate::diff::match_destination;
 use crate::forwarding::{ArcIndex, Forwarding, PacketClassId, PacketClasses};
 use itertools::Itertools;
 use metaroute_engine::{ClassId, Simulation, Table};
-use metaroute_network::{DestinationId, Network, RouterId};
+use metaroute_network::{Network, RouterId};
 use std::sync::{Arc, OnceLock};
 
 /// The indexes of the two sides. A sweep without a base has only the first.
@@ -25,13 +25,11 @@ pub(super) struct Side {
 }
 
 impl Side {
-    /// Returns a side for each of `versions`. Only the packets of `followed`, which are destinations of the change,
-    /// take covering routes.
-    pub(super) fn create_sides(versions: &[Version], followed: &[DestinationId], progress: &Progress) -> Vec<Self> {
+    /// Returns a side for each of `versions`. Only the packets of `followed` take covering routes.
+    pub(super) fn create_sides(versions: &[Version], followed: &[Member], progress: &Progress) -> Vec<Self> {
         let networks = versions.iter().map(|(simulation, _)| simulation.model().network()).collect_vec();
         let create_side = |(index, &(simulation, checks)): (usize, &Version)| {
-            let destinations =
-                followed.iter().filter_map(|&id| match_destination(networks[CHANGE], id, networks[index]));
+            let destinations = followed.iter().filter_map(|member| member.get_destination(index));
             let simulations =
                 PacketClasses::add_covering_simulation(simulation, &checks.tree, destinations, None, progress);
             let classes = PacketClasses::new(simulations, &checks.tree, &checks.owners, |_| !followed.is_empty());

@@ -4,6 +4,7 @@ use super::failed_paths::PathTracker;
 use super::failed_side::FailedSide;
 use super::failures::{Case, list_former_groups, list_kind, match_failures};
 use super::groups::{Group, build_batches, list_destinations, retain_affected_destinations};
+use super::members::{add_removed_prefixes, list_members};
 use super::routes::list_paths;
 use super::side::{BASE, CHANGE, Side, Version};
 use crate::assertions::{AssertionOutputs, Violation};
@@ -63,12 +64,14 @@ pub(crate) fn check_survival(
                 |destinations: &[_]| destinations.iter().filter(|&&id| checks.applies_to(index, id)).count();
             outputs.partial_checks.extend((count_checked(&destinations) < count_checked(&checked)).then_some(index));
         }
-        if destinations.is_empty() {
+        let mut members = list_members(versions, &destinations);
+        add_removed_prefixes(versions, &mut members);
+        if members.is_empty() {
             continue;
         }
-        let sides = Side::create_sides(versions, &destinations, progress);
+        let sides = Side::create_sides(versions, &members, progress);
         let checker = SurvivalChecker::new(&sides, kinds, &check_indexes, exemptions);
-        let batches = build_batches(&sides, destinations, &check_indexes);
+        let batches = build_batches(&sides, members, &check_indexes);
         let results: Vec<_> =
             batches.par_iter().with_max_len(1).map(|batch| checker.check_batch(batch)).collect::<Result<_>>()?;
         results.into_iter().for_each(|result| outputs.merge(result));
@@ -232,8 +235,9 @@ impl<'a> SurvivalChecker<'a> {
             list_paths([&side.intact.get_forwarding(group.class), &side.get_forwarding(group.class)], router, true)
         };
         for &index in self.check_indexes {
-            let destinations = group.destinations.iter().filter(|&&id| checks.applies_to(index, id));
-            let prefixes = destinations.map(|&id| network.get_prefix(id)).sorted().collect_vec();
+            let members =
+                group.members.iter().filter(|member| member.is_checked(index, |side| &self.sides[side].checks));
+            let prefixes = members.map(|member| member.prefix).sorted().collect_vec();
             let routers =
                 routers.iter().copied().filter(|&router| checks.items[index].is_router_checked[router as usize]);
             let (violations, mut counter) = (routers.map(Violation::new).collect_vec(), FindingCounter::default());

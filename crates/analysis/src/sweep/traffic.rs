@@ -3,7 +3,6 @@
 use super::failed_side::FailedSide;
 use super::groups::Group;
 use super::loads::LoadChange;
-use crate::diff::match_destination;
 use crate::forwarding::{Forwarding, PacketClassId};
 use crate::traffic::DemandIndex;
 use fixedbitset::FixedBitSet;
@@ -54,18 +53,12 @@ pub(super) struct BatchTraffic<'a> {
 }
 
 impl<'a> BatchTraffic<'a> {
-    /// `side` must have no failure. The destinations of `batch` are those of `network`.
-    pub(super) fn new(
-        inputs: &'a TrafficInputs,
-        side: &FailedSide,
-        side_index: usize,
-        batch: &[Group],
-        network: &Network,
-    ) -> Self {
+    /// `side` must have no failure.
+    pub(super) fn new(inputs: &'a TrafficInputs, side: &FailedSide, side_index: usize, batch: &[Group]) -> Self {
         let (own_network, mut hops) = (side.intact.network(), Vec::new());
         let list_flows = |group: &Group| {
             let class = group.get_class(side_index)?;
-            let destinations = group.destinations.iter().filter_map(|&id| match_destination(network, id, own_network));
+            let destinations = group.members.iter().filter_map(|member| member.get_destination(side_index));
             let demands = destinations.flat_map(|destination| inputs.index.list_demands(destination as usize));
             let rates = demands.map(|(_, demand)| (demand.router, demand.rate)).into_grouping_map().sum();
             let forwarding = side.get_forwarding(class);

@@ -301,3 +301,17 @@ fn verdicts_with_cached_loads_equal_separate_sweeps_as_the_base_changes() {
         assert!(failures == run_sweep(&state.network, policy, Some(base), query, assertion).failures, "{count} rules");
     }
 }
+
+#[test]
+fn survives_follows_the_packets_of_a_removed_prefix() {
+    let networks = ["10.0.0.0/8,b\n10.1.0.0/16,b\n10.1.0.0/16,c", "10.0.0.0/8,b"]
+        .map(|destinations| create_network("a,b,1,9\na,c,1,9", destinations, "a,10.0.0.0/8,1"));
+    let policy = create_policy("delay, hops", "");
+    for (prefixes, slice_count) in ["", " to 10.1.0.0/16"].into_iter().cartesian_product(1..4) {
+        let job = create_dry_run(&policy, Some(&policy), "", &format!("survives router from name=a{prefixes}"));
+        let result = run_change(networks.each_ref(), &job, slice_count).assertions.remove(0);
+        assert_eq!(result.new_violation_count(), 1);
+        let example = result.example.unwrap();
+        assert_eq!([example.prefix.to_string(), example.failure.unwrap()], ["10.1.0.0/16", "router b"]);
+    }
+}

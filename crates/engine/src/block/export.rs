@@ -134,7 +134,7 @@ impl Block {
             encode_word(word, get_portable_bits(layout, index), lanes, bytes);
         }
         for bits in &layout.dynamic_sets {
-            let sets = self.inputs.lock_sets();
+            let sets = self.inputs.borrow_sets();
             with_simd!(|simd| simd.for_each_value(&row[bits.word], bits.mask, lanes, |value, lanes| {
                 let members = sets.export_set((value >> bits.shift()) as u32);
                 encode_lanes(lanes, bytes);
@@ -150,7 +150,7 @@ impl Block {
             hashes.add_word(word, get_portable_bits(layout, index));
         }
         for bits in &layout.dynamic_sets {
-            let (sets, mut word) = (self.inputs.lock_sets(), row[bits.word]);
+            let (sets, mut word) = (self.inputs.borrow_sets(), row[bits.word]);
             iterate_lanes(lanes).for_each(|lane| word.0[lane] = sets.hash_set(bits.read_lane(row, lane) as u32));
             hashes.add_word(&word, u64::MAX);
         }
@@ -166,7 +166,7 @@ impl Block {
     ) -> Option<()> {
         row.iter_mut().try_for_each(|word| decode_word(bytes, lanes, word))?;
         for bits in &model.layout.dynamic_sets {
-            let (mut sets, mut remaining) = (self.inputs.lock_sets(), lanes);
+            let (mut sets, mut remaining) = (self.inputs.borrow_sets(), lanes);
             while remaining != 0 {
                 let (matching, mut missing_count) =
                     (decode_lanes(bytes, remaining.trailing_zeros())?, read_varint(bytes)?);

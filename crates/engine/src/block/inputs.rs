@@ -47,7 +47,7 @@ impl Inputs {
     }
 
     #[inline(always)]
-    pub(super) fn lock_sets(&self) -> RefMut<'_, SetLanes> {
+    pub(super) fn borrow_sets(&self) -> RefMut<'_, SetLanes> {
         self.sets.borrow_mut()
     }
 }

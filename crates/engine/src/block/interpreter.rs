@@ -338,7 +338,7 @@ impl<S: Simd> Interpreter<'_, S> {
     /// Returns those of `lanes` whose interned set has any of `members`.
     #[inline(always)]
     fn find_member_lanes(&self, row: &[Word], bits: Bits, members: &[u32], lanes: LaneMask) -> LaneMask {
-        let filter = self.inputs.lock_sets().compute_test_filter(members);
+        let filter = self.inputs.borrow_sets().compute_test_filter(members);
         if filter == 0 { 0 } else { self.search_sets(row, bits, (members, filter), lanes) }
     }
 
@@ -346,7 +346,7 @@ impl<S: Simd> Interpreter<'_, S> {
     fn search_sets(&self, row: &[Word], bits: Bits, members: (&[u32], u64), lanes: LaneMask) -> LaneMask {
         self.simd.vectorize(
             #[inline(always)]
-            || self.inputs.lock_sets().find_member_lanes(self.simd, (&row[bits.word], bits), members, lanes),
+            || self.inputs.borrow_sets().find_member_lanes(self.simd, (&row[bits.word], bits), members, lanes),
         )
     }
 
@@ -355,7 +355,7 @@ impl<S: Simd> Interpreter<'_, S> {
     fn change_sets(&self, offer: &mut [Word], bits: Bits, membership: (u32, bool), lanes: LaneMask) {
         self.simd.vectorize(
             #[inline(always)]
-            || self.inputs.lock_sets().set_membership(self.simd, (&mut offer[bits.word], bits), membership, lanes),
+            || self.inputs.borrow_sets().set_membership(self.simd, (&mut offer[bits.word], bits), membership, lanes),
         )
     }
 }

@@ -93,16 +93,17 @@ fn is_more_fragile([old, new]: [&Walker; 2], policies: &[Arc<Sources>; 2]) -> bo
         let [old_failed, failed] = [(old, 0), (new, 1)].map(|(walker, side)| {
             Walker::new(&apply_events(&walker.network, &[format!("router-crash {router}")]), &policies[side])
         });
-        new.network.prefixes().iter().any(|&prefix| {
-            let Some(address) = find_address(prefix, new.network.prefixes()) else { return false };
-            // `survives` compares each prefix with itself, and so does not follow the packets of a removed one.
-            let (owner, base_owner) = (new.find_owner(address), old.find_owner(prefix));
-            let removes_origins = old.network.prefixes().contains(&prefix)
-                && owner.iter().all(|origin| base_owner.iter().any(|other| other.0 == origin.0));
+        list_packets(new).map(|(address, _)| address).dedup().any(|address| {
+            let [old_match, new_match] = [old, new]
+                .map(|walker| walker.network.prefixes().iter().filter(|prefix| prefix.contains(&address)).max());
+            let (is_added, owner, base_owner) =
+                (new_match > old_match, new.find_owner(address), old.find_owner(address));
+            let removes_origins =
+                !is_added && owner.iter().all(|origin| base_owner.iter().any(|other| other.0 == origin.0));
             (removes_origins || owner.iter().any(|origin| failed.list_routers().contains(&&*origin.0)))
                 && new.is_delivered(address, "n02")
                 && !failed.is_delivered(address, "n02")
-                && (!old.network.prefixes().contains(&prefix) || old_failed.is_delivered(prefix, "n02"))
+                && (is_added || old_failed.is_delivered(address, "n02"))
         })
     })
 }
