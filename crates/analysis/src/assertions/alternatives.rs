@@ -5,7 +5,7 @@ use crate::forwarding::RouterLanes;
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use metaroute_engine::LaneMask;
-use metaroute_network::{ArcId, Network, RouterId};
+use metaroute_network::{Network, RouterId};
 use smallvec::SmallVec;
 use std::{borrow::Cow, cell::Cell, sync::OnceLock};
 
@@ -28,37 +28,38 @@ pub(super) struct AlternativeGraph {
 impl AlternativeGraph {
     pub(super) fn new(network: &Network, is_inside: &[bool], valley_triggers: &[Triggers]) -> Self {
         const UNASSIGNED: usize = usize::MAX;
-        let get_triggers = |arc: ArcId| {
-            let [is_receiver_inside, is_sender_inside] =
-                [arc, arc ^ 1].map(|arc| is_inside[network.get_receiver(arc) as usize]);
-            [
-                [is_receiver_inside && !is_sender_inside, is_sender_inside && !is_receiver_inside],
-                valley_triggers[arc as usize],
-            ]
-        };
-        let is_contracted = |&&arc: &&ArcId| network.is_arc_up(arc) && get_triggers(arc) == [[false; 2]; 2];
-        let (mut nodes, mut node_count) = (vec![UNASSIGNED; network.router_count()], 0);
+        let (mut nodes, mut edges) = (vec![UNASSIGNED; network.router_count()], Vec::new());
         for start in 0..network.router_count() {
             if nodes[start] != UNASSIGNED {
                 continue;
             }
-            let mut stack = vec![start as RouterId];
-            while let Some(router) = stack.pop() {
-                if std::mem::replace(&mut nodes[router as usize], node_count) == UNASSIGNED {
-                    let arcs = network.get_incoming_arcs(router).iter().filter(is_contracted);
-                    stack.extend(arcs.map(|&arc| network.get_sender(arc)));
+            // Until all nodes are assigned, an edge has the id of a router.
+            let (mut stack, mut node_edges) = (vec![start], Vec::new());
+            nodes[start] = edges.len();
+            while let Some(sender) = stack.pop() {
+                for &arc in network.get_incoming_arcs(sender as RouterId).iter().filter(|&&arc| network.is_arc_up(arc))
+                {
+                    let receiver = network.get_sender(arc) as usize;
+                    let transit_triggers =
+                        [is_inside[receiver] & !is_inside[sender], is_inside[sender] & !is_inside[receiver]];
+                    let triggers = [transit_triggers, valley_triggers[arc as usize ^ 1]];
+                    if triggers != [[false; 2]; 2] {
+                        node_edges.push((receiver, triggers));
+                    } else if nodes[receiver] == UNASSIGNED {
+                        nodes[receiver] = edges.len();
+                        stack.push(receiver);
+                    }
                 }
             }
-            node_count += 1;
+            edges.push(node_edges);
         }
-        let get_node = |arc| nodes[network.get_receiver(arc) as usize];
-        let arcs = (0..network.arc_count() as ArcId).filter(|&arc| network.is_arc_up(arc));
-        let arcs = arcs.map(|arc| (get_node(arc ^ 1), get_node(arc), get_triggers(arc)));
-        let mut edges = vec![Vec::new(); node_count];
-        for (sender, receiver, triggers) in arcs.filter(|(sender, receiver, _)| sender != receiver).unique() {
-            edges[sender].push((receiver, triggers));
+        for (node, edges) in edges.iter_mut().enumerate() {
+            edges.iter_mut().for_each(|(receiver, _)| *receiver = nodes[*receiver]);
+            edges.retain(|&(receiver, _)| receiver != node);
+            edges.sort_unstable();
+            edges.dedup();
         }
-        let hubs = (0..node_count).k_largest_by_key(HUB_COUNT, |&node| edges[node].len());
+        let hubs = (0..edges.len()).k_largest_by_key(HUB_COUNT, |&node| edges[node].len());
         Self {
             hubs: hubs.map(|node| (node, Default::default())).collect(),
             nodes: nodes.iter().map(|&node| node as u32).collect(),

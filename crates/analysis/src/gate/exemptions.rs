@@ -132,17 +132,24 @@ impl<'a> Exemptions<'a> {
         counter: &mut FindingCounter,
     ) {
         let (has_exemptions, mut refused_lanes) = (self.list_items(FindingKind::Assertion).next().is_some(), 0);
+        let mut example = None;
         for (lane, count, worst) in violations.summarize_lanes() {
             let (prefixes, list_paths) = (&*list_prefixes(lane), &|router| list_paths(lane, router));
             if has_exemptions {
                 let pairs = PairSet { prefixes, violations: &violations.list_violations(lane), list_paths };
                 self.count_findings(FindingKind::Assertion, pairs, counter);
             } else if !prefixes.is_empty() {
-                self.count_pairs(PairSet { prefixes, violations: &[worst], list_paths }, &mut counter.refused);
-                counter.refused.count += ((count - 1) * prefixes.len()) as u64;
+                let rank = (worst.value, prefixes[0], worst.router, lane);
+                example = Some(example.map_or(rank, |other| rank.min(other)));
+                counter.refused.count += (count * prefixes.len()) as u64;
                 counter.extent.add_prefixes(prefixes);
                 refused_lanes |= 1 << lane;
             }
+        }
+        if let Some((value, prefix, router, lane)) = example {
+            let (value, route) =
+                (Violation { value, router }.get_measured_value(), (prefix, self.network.get_router_name(router)));
+            counter.refused.add_routes(0, value, route, || list_paths(lane, router));
         }
         let refused = violations.routers.iter().filter(|&&(_, lanes)| lanes & refused_lanes != 0);
         self.add_routers(refused.map(|&(router, _)| router), counter);
