@@ -66,7 +66,10 @@ impl Arguments {
                     runner.base_network = self.target.load_network(directory)?;
                 }
                 assertions.validate(runner.network())?;
-                ensure!(compare || !assertions.needs_base(), "an `only-change` assertion requires --base");
+                ensure!(
+                    compare || !assertions.needs_base(),
+                    "an `only-change` or `max-increase` assertion requires --base"
+                );
                 let base = self.base.as_deref().map(load_base_policy).transpose()?;
                 let base = base.map(|base| base.sources.clone().into()).or(compare.then(|| policy.clone()));
                 let job = Job { policy, task: Task::Sweep { query, base, assertions } };
