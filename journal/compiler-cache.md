@@ -34,6 +34,8 @@ after, on a loaded machine.
 
 ## Not built: reusing checked rules
 
+This was [built later](incremental-compiler.md), as the second option with segments of long lists.
+
 Checking is still linear in the rules, at 3 to 4 µs each. Its profile is flat.
 A checked rule holds spans, and the indexes of symbols and lists in order of first use. An edit shifts all three.
 

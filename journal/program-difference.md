@@ -79,6 +79,8 @@ Ten small generators found what three realistic ones had not. The figures are th
 | `link.delay_us > N`, or ranges of AS numbers | 0.8 to 1.6 s | 1.1 to 2.2 s | None. The index has no keys for ranges, so each distinct value visits each rule. An edit takes a few milliseconds. |
 | `if prefix in P then (if router.name == R ...)` | 1.1 s, 100 MB | 1.4 s, 27 MB | Sections only. An edit of such a chain costs a new model. |
 
+[Value classes](incremental-compiler.md) later made the last two forms 4 to 8 times faster.
+
 A wrong guess: memoizing every action that reads at most two attributes. On the last form it inserted 12 million entries and took 10 s.
 
 ## Planted bugs
