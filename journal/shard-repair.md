@@ -92,10 +92,68 @@ P2. The gap between the columns suggests that the repair is concentrated on some
 - That priorities alone let events starve a rollout. An event also waited only for half of its own timeout, and then restarted
   the dry run. It now fails instead, without being stored.
 
+## Restarting classes
+
+The [new schedule](schedule.md#levels-and-phases) and [paths in lanes](path-vector.md#paths-in-lanes) about halved a run from empty
+tables. The repair after a lost worker then cost about twice that run.
+
+A block has about 80 origins, so almost any worker is near an origin of some lane in every block. That lane changes at a large part
+of the network, and pays for 32. The other lanes change only behind the lost worker, and mostly together. So each worker now charges
+every changed router to its changed lanes in equal shares, and the root sums those costs. The expensive classes are packed into full
+blocks and converge from empty tables. The others are repaired, and the lanes are gathered into their blocks afterwards.
+
+`transit-growth` with `rasmark.mr`, 1,013 of its classes and 16 simulated workers. The *factor* is the assumed cost of a repair at a
+changed router, relative to a run from empty tables. Single runs on a saturated machine: a run from empty tables took between 4.3 and
+7.3 core-seconds with warm memory, and sends 152 MB.
+
+| factor | worker 1 is lost: restarts; core-seconds; MB | worker 9 |
+|---|---|---|
+| no restarts, and only the last phase | 0; 10.2; 22 | 0; 12.2; 37 |
+| 2 | 172; 5.3; 30 | 181; 6.5; 37 |
+| 4 | 266; 6.0; 45 | 380; 6.0; 66 |
+| **8** | 407; 4.1; 67 | 714; 5.7; 116 |
+| 999 | | 819; 4.2; 128 |
+
+The optimum is flat. The goal of a third of a run from empty tables is missed with 16 workers, where a quarter to two thirds of the classes
+restart. On 96 one-core machines, the loss of a backbone worker took a mean of 4.6 core-seconds of routing on each. A start from empty
+tables took 10.3, compilation included.
+
+| other change | before | after |
+|---|---|---|
+| A restarted worker listens until the last phase, and its peers advertise to it at once. With phases, it had first withdrawn every route that it did not have yet. | 7.1 to 8.2 core-seconds; 8,000 messages | 3.9 to 4.1; 1,400 |
+| An audit verifies a new block against its closing audit and its peers, and recomputes the weights of one block in 32. | 10 s on 96 machines | 1.8 s |
+| A small repair runs only the last phase. | 2 phases | 1 phase, and 1 round for the costs; not timed alone |
+
+What failed, or was rejected:
+
+- The first estimate followed only stored paths, so it missed returning links: `heal` after four isolated regions took 21 core-seconds,
+  three times a run from empty tables. It now uses the number of routers behind each link in the sample routes. A link between two
+  workers needed its own term, because only its sender sees a change.
+- Prefetching the row of each update gained 5%, which is within the noise. Prefetching its neighbors too, or the whole block before
+  its audit, gained no more. None is kept.
+- Restoring a whole block and auditing all of it costs at least 60% of a run from empty tables, on paper.
+- Keeping the received weights at rest would take about 1 GB on each of 16 workers, on paper.
+
+## Roofline after these changes
+
+`transit` with `delay-first.mr`, 8 simulated workers, core-seconds on a saturated machine. One worker takes 4.5 in all.
+
+| | floor | measured |
+|---|---|---|
+| passes over the links | 1 | 2.4; 2.3 in one process |
+| the protocol and the audit | as in one process | 6.8, because the rows are cold at each of 50 visits |
+| merging and tracing paths | | 3.1 |
+| decoding and storing updates, and copies | | 3.3 |
+| filtering and encoding exports | | 1.1 |
+| all | 4.5 | 18.0 |
+| advertisements for each class | about 1,800 final ones | 2,070 |
+
+The ratio to a simulation has hardly changed, because the schedule made that faster too. An advertisement costs about 430 ns in all, and
+a route in a simulation 50. With one advertisement for every three routes, a ratio of 2 would need 150 ns.
+
 ## Left
 
-- A loss that breaks most paths should start from empty tables. The neighbors could estimate the broken share from a few blocks,
-  and add it to their proposals. The threshold has not been measured.
-- A change that touches one lane in many blocks is not packed into full blocks.
+- `compute_group_size` counts only weights. With a BGP policy an open block also has its table of sets, and takes about three times that.
+- A new origination has no estimate, so its class is always repaired.
 - Heartbeats to 95 peers are still 190 messages a second each way, at half the usual rate.
 - Other routers or links in the inventory, and another placement, still start from empty tables.
