@@ -8,7 +8,7 @@ use super::{Assertion, Assertions, Rule};
 use crate::FailureKind;
 use crate::forwarding::Owners;
 use crate::prefix_tree::PrefixTree;
-use crate::selector::{PrefixItem, RouterSelector, VersionRule, select_in_versions};
+use crate::selector::{PrefixItem, RouterIndex, RouterSelector, VersionRule};
 use crate::sweep::{NO_GROUP_MESSAGE, has_shared_risk_groups};
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -52,6 +52,7 @@ struct Binder<'a> {
     network: &'a Network,
     base: Option<&'a Network>,
     checks: Checks,
+    routers: RouterIndex<'a>,
     valley_triggers: Resolved<Arc<[Triggers]>>,
     avoided_sets: HashMap<&'a RouterSelector, Arc<AvoidedSet>>,
     /// The live routers that each selector matches.
@@ -112,6 +113,7 @@ impl<'a> Binder<'a> {
                 bindings,
             },
             valley_triggers: (triggers.into(), relation_error),
+            routers: RouterIndex::new(network),
             avoided_sets: HashMap::default(),
             router_sets: HashMap::default(),
             measure_indexes: HashMap::default(),
@@ -230,7 +232,7 @@ impl<'a> Binder<'a> {
 
     fn select_routers(&mut self, selector: &'a RouterSelector, rule: VersionRule) -> RouterSet {
         let resolved = self.router_sets.entry((selector, rule)).or_insert_with(|| {
-            let (is_selected, error) = select_in_versions(selector, self.network, self.base, rule);
+            let (is_selected, error) = self.routers.select_in_versions(selector, self.base, rule);
             let routers = 0..self.network.router_count() as RouterId;
             let is_member: Arc<[bool]> = routers
                 .clone()

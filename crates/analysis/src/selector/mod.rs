@@ -5,7 +5,7 @@ mod routers;
 
 pub(crate) use prefixes::PrefixSelector;
 pub use prefixes::{PrefixItem, list_destinations_within};
-pub(crate) use routers::{RouterSelector, VersionRule, select_in_versions, select_routers};
+pub(crate) use routers::{RouterIndex, RouterSelector, VersionRule, select_in_versions, select_routers};
 
 /// A line that may end in `from ROUTERS` and `to PREFIXES`.
 pub(crate) struct Clauses<'a> {

@@ -1,9 +1,11 @@
 //! Selectors of routers.
 
+use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_network::{Network, RouterId, normalize_unicode};
 use serde::{Deserialize, Serialize};
-use std::str::FromStr;
+use smallvec::SmallVec;
+use std::{borrow::Cow, str::FromStr};
 
 /// Each condition costs a pass over all routers.
 const MAX_CONDITION_COUNT: usize = 16;
@@ -57,36 +59,80 @@ fn parse_condition(text: &str) -> Result<Condition, String> {
 
 /// Returns whether each router matches, and an error message for each value of `selector` that no router has.
 pub(crate) fn select_routers(selector: &RouterSelector, network: &Network) -> (Vec<bool>, Vec<String>) {
-    let (mut is_selected, mut errors) = (vec![true; network.router_count()], Vec::new());
-    for Condition { column, is_negated, values } in &selector.0 {
-        let (has_value, unknown_values) = match_column(network, column, values);
-        is_selected
-            .iter_mut()
-            .zip(has_value)
-            .for_each(|(is_selected, has_value)| *is_selected &= has_value != *is_negated);
-        errors.extend(unknown_values.iter().map(|value| format!("no router has {column} `{value}`")));
-    }
-    if selector.0.len() > 1 && !is_selected.contains(&true) {
-        let columns = selector.0.iter().map(|condition| &condition.column).join(", ");
-        errors.push(format!("no router satisfies all conditions on {columns}"));
-    }
-    (is_selected, errors)
+    RouterIndex::new(network).select_routers(selector)
 }
 
-/// Returns whether each router has one of `values` in `column`, and the values that none has.
-fn match_column<'a>(network: &Network, column: &str, values: &'a [String]) -> (Vec<bool>, Vec<&'a String>) {
-    let mut has_value = vec![false; network.router_count()];
-    let mut is_found: foldhash::HashMap<_, _> = values.iter().map(|value| (normalize_unicode(value), false)).collect();
-    let named: Option<Vec<_>> =
-        is_found.keys().map(|name| network.find_router(name).filter(|_| column == "name")).collect();
-    for router in named.unwrap_or_else(|| (0..network.router_count() as RouterId).collect()) {
-        if let Some(is_found) =
-            network.get_router_attribute(router, column).and_then(|cell| is_found.get_mut(&*normalize_unicode(cell)))
-        {
-            (*is_found, has_value[router as usize]) = (true, true);
-        }
+/// Evaluates many selectors, and reads each column once.
+pub(crate) struct RouterIndex<'a> {
+    network: &'a Network,
+    /// By column and normalized value: the routers that have it.
+    columns: HashMap<&'a str, HashMap<Cow<'a, str>, SmallVec<[RouterId; 2]>>>,
+}
+
+impl<'a> RouterIndex<'a> {
+    pub(crate) fn new(network: &'a Network) -> Self {
+        Self { network, columns: HashMap::default() }
     }
-    (has_value, values.iter().filter(|value| !is_found[&*normalize_unicode(value)]).collect())
+
+    fn select_routers(&mut self, selector: &'a RouterSelector) -> (Vec<bool>, Vec<String>) {
+        let (mut is_selected, mut errors) = (vec![true; self.network.router_count()], Vec::new());
+        for Condition { column, is_negated, values } in &selector.0 {
+            let (has_value, unknown_values) = self.match_column(column, values);
+            is_selected
+                .iter_mut()
+                .zip(has_value)
+                .for_each(|(is_selected, has_value)| *is_selected &= has_value != *is_negated);
+            errors.extend(unknown_values.iter().map(|value| format!("no router has {column} `{value}`")));
+        }
+        if selector.0.len() > 1 && !is_selected.contains(&true) {
+            let columns = selector.0.iter().map(|condition| &condition.column).join(", ");
+            errors.push(format!("no router satisfies all conditions on {columns}"));
+        }
+        (is_selected, errors)
+    }
+
+    /// Returns whether each router has one of `values` in `column`, and the values that none has.
+    fn match_column(&mut self, column: &'a str, values: &'a [String]) -> (Vec<bool>, Vec<&'a String>) {
+        let routers = self.columns.entry(column).or_insert_with(|| {
+            let mut routers = HashMap::<_, SmallVec<_>>::default();
+            for router in 0..self.network.router_count() as RouterId {
+                if let Some(cell) = self.network.get_router_attribute(router, column) {
+                    routers.entry(normalize_unicode(cell)).or_default().push(router);
+                }
+            }
+            routers
+        });
+        let (mut has_value, mut unknown_values) = (vec![false; self.network.router_count()], Vec::new());
+        for value in values.iter().unique() {
+            match routers.get(&*normalize_unicode(value)) {
+                Some(routers) => routers.iter().for_each(|&router| has_value[router as usize] = true),
+                None => unknown_values.push(value),
+            }
+        }
+        (has_value, unknown_values)
+    }
+
+    /// Like [`select_routers`], in a change from `base`.
+    pub(crate) fn select_in_versions(
+        &mut self,
+        selector: &'a RouterSelector,
+        base: Option<&Network>,
+        rule: VersionRule,
+    ) -> (Vec<bool>, Vec<String>) {
+        let ((mut is_selected, errors), network) = (self.select_routers(selector), self.network);
+        if let Some(base) = base.filter(|base| !selector.0.is_empty() && !base.shares_attributes_with(network)) {
+            for (old_router, was_selected) in (0..).zip(select_routers(selector, base).0) {
+                let Some(router) = network.find_router(base.get_router_name(old_router)) else { continue };
+                let is_selected = &mut is_selected[router as usize];
+                match rule {
+                    VersionRule::Either => *is_selected |= was_selected,
+                    VersionRule::Both => *is_selected &= was_selected,
+                    VersionRule::Base => *is_selected = was_selected,
+                }
+            }
+        }
+        (is_selected, errors)
+    }
 }
 
 /// Which versions must match a router that both have. The rule keeps a change from exempting itself.
@@ -104,19 +150,7 @@ pub(crate) fn select_in_versions(
     base: Option<&Network>,
     rule: VersionRule,
 ) -> (Vec<bool>, Vec<String>) {
-    let (mut is_selected, errors) = select_routers(selector, network);
-    if let Some(base) = base.filter(|base| !selector.0.is_empty() && !base.shares_attributes_with(network)) {
-        for (old_router, was_selected) in (0..).zip(select_routers(selector, base).0) {
-            let Some(router) = network.find_router(base.get_router_name(old_router)) else { continue };
-            let is_selected = &mut is_selected[router as usize];
-            match rule {
-                VersionRule::Either => *is_selected |= was_selected,
-                VersionRule::Both => *is_selected &= was_selected,
-                VersionRule::Base => *is_selected = was_selected,
-            }
-        }
-    }
-    (is_selected, errors)
+    RouterIndex::new(network).select_in_versions(selector, base, rule)
 }
 
 #[cfg(test)]
