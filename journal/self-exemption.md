@@ -24,9 +24,9 @@ Packets that ended at an aggregate and now reach the longer prefix are a repair 
 |---|---|
 | The base's inventory names the new endpoint as the owner. | The removal of any filter that stopped a listed hijacker. |
 | The owner is also a customer of the aggregate's origin. | The removal of a prefix filter on that router's own customer. |
-| No neighbor accepted any prefix of the owner, either. | Chosen. Only a hijacker that was such a customer and was cut off entirely. |
+| No neighbor accepted any prefix of the owner, either. | Built and removed. A customer with one prefix is cut off by any filter, and a change could relabel a peer as a customer. |
 
-The last condition is evaluated from the policy, because the owner's other prefixes may be in other slices.
+So all of these need an override. Only the route of a prefix that an event added may be lost, where its packets then reach their owner.
 
 ## The default route
 

@@ -109,7 +109,7 @@ fn contradictory_edits_and_ordered_insertions_conflict() {
         ),
         ("let a = @ keep", ["if b then 1 else", "if c then 2 else if b then 1 else", "if b then 3 else"]),
         // One side calls a definition whose parameters the other reorders.
-        ("let f(@\n", ["a, b) = a", "b, a) = a", "a, b) = a\nlet c = f(1, 2)"]),
+        ("let f(@\n", ["a, b) = a", "b, a) = a", "a, b) = a\nlet c = F(1, 2)"]),
     ] {
         assert!(merge_template(template, parts).is_err(), "{parts:?}");
     }

@@ -226,20 +226,18 @@ fn taking_traffic_from_a_default_route_gives_the_first_warning() {
 }
 
 #[test]
-fn reconnecting_a_customer_of_the_origin_of_an_aggregate_is_no_diversion() {
-    let cut_off = r#"deny neighbor.name == "bank""#;
-    for (aggregate_origin, relation, expected) in
-        [("east", "customer", &[][..]), ("east", "peer", &["diversion"]), ("shop", "customer", &["diversion"])]
-    {
-        let link = format!("east,bank,{relation},1,10,1000");
-        let repaired = create_version()
-            .add_destinations(&format!("10.0.0.0/8,{aggregate_origin}\n11.0.0.0/8,bank"))
-            .replace_text("east,bank,customer,1,10,1000", &link);
-        for base in [repaired.replace_text(&link, ""), repaired.add_rule(cut_off)] {
-            assert_findings([&base, &repaired], "allow leak", &[], expected);
-        }
-        let filtered = repaired.add_rule(&format!("{cut_off} and prefix in [10.0.0.0/8]"));
-        assert_findings([&filtered, &repaired], "allow leak", &[], &["diversion"]);
+fn accepting_a_longer_prefix_within_another_owners_aggregate_is_a_diversion() {
+    let changed = create_version().add_destinations("10.0.0.0/8,east");
+    for rule in [r#"deny neighbor.name == "bank""#, "deny prefix in [10.2.0.0/16]"] {
+        assert_findings([&changed.add_rule(rule), &changed], "allow leak", &[], &["diversion"]);
+    }
+}
+
+#[test]
+fn any_other_text_in_origin_as_is_another_owner_at_one_router() {
+    for (old, new) in [("64500", "23456"), ("64500", "{666 667}"), ("first", "second")] {
+        let base = create_version().replace_text("/16,bank", &format!("/16,bank,,{old}"));
+        assert_findings([&base, &base.add_destinations(&format!("10.2.5.0/24,bank,,{new}"))], "", &[], &["diversion"]);
     }
 }
 
@@ -262,6 +260,8 @@ fn filtering_a_hijacked_route_is_no_loss() {
     assert_findings_after([&base, &filtered], hijack, &[]);
     assert_findings_after([&filtered, &base], hijack, &["loss"]);
     assert_findings_after([&base, &filtered], "announce 30.0.0.0/8 rival", &["loss"]);
+    let [base, filtered] = [base, filtered].map(|version| version.add_destinations("0.0.0.0/0,bank"));
+    assert_findings_after([&base, &filtered], "withdraw 10.2.0.0/16 bank\nannounce 10.2.0.0/16 rival", &["loss"]);
 }
 
 #[test]

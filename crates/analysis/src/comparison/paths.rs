@@ -12,7 +12,7 @@ use crate::groups::Groups;
 use crate::prefix_tree::{PrefixTree, find_covering_destinations};
 use crate::route_counter::RouteCounter;
 use fixedbitset::FixedBitSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use crate::traffic::DemandIndex;
 
@@ -77,8 +77,6 @@ pub(super) struct PathComparison<'a> {
     pub(super) check_difference: Option<CheckDifference>,
     /// The result of [`Checks::list_base_triggers`].
     pub(super) base_triggers: Option<Vec<[bool; 2]>>,
-    /// The routers of the base from which a neighbor accepts an origination, computed on first use.
-    pub(super) accepted_origins: OnceLock<FixedBitSet>,
     /// The indexes of the checks of `only-change`.
     pub(super) only_change_indexes: Vec<usize>,
     /// The prefixes of both sides, if they differ.
@@ -106,7 +104,6 @@ impl<'a> PathComparison<'a> {
             has_events: pair.networks[OLD].has_events_in_force(),
             check_difference: CheckDifference::new(pair, [old, new]),
             base_triggers: Checks::list_base_triggers(pair, [old, new]),
-            accepted_origins: OnceLock::new(),
             only_change_indexes: new.items.iter().positions(|check| check.get_exempt_prefixes().is_some()).collect(),
             merged_demand_index: merged_tree.as_ref().and_then(|tree| DemandIndex::new(network, network, tree)),
             merged_tree,

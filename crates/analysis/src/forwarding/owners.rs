@@ -4,7 +4,7 @@ use crate::prefix_tree::PrefixTree;
 use foldhash::fast::RandomState;
 use indexmap::IndexSet;
 use itertools::Itertools;
-use metaroute_network::{DestinationId, Network, Origination, RouterId, parse_integer};
+use metaroute_network::{DestinationId, Network, Origination, RouterId, hash_text, parse_integer};
 
 const ORIGIN_AS_COLUMN: &str = "origin_as";
 pub(crate) const CLASS_COLUMN: &str = "class";
@@ -21,12 +21,19 @@ fn parse_asn(cell: &str) -> Option<u32> {
     parse_integer(text).map_or_else(parse_asdot, |asn| asn.try_into().ok()).filter(|asn| !RESERVED_ASNS.contains(asn))
 }
 
+/// A cell of `origin_as`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum OwnerLabel {
+    Asn(u32),
+    /// The hash of any other text. It separates the owners at one router, and joins none across routers.
+    Text(u64),
+}
+
 /// What outcomes need to know about an origination.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Origin {
     pub(crate) router: RouterId,
-    /// The origin AS.
-    pub(crate) asn: Option<u32>,
+    pub(crate) label: Option<OwnerLabel>,
     /// Whether the `class` says that the route was learned from a peer or provider.
     pub(crate) is_upstream: bool,
 }
@@ -37,7 +44,8 @@ impl Origin {
         let is_upstream = |cell: &str| cell.eq_ignore_ascii_case("peer") || cell.eq_ignore_ascii_case("provider");
         Self {
             router: origination.router,
-            asn: get_cell(ORIGIN_AS_COLUMN).and_then(parse_asn),
+            label: get_cell(ORIGIN_AS_COLUMN)
+                .map(|cell| parse_asn(cell).map_or_else(|| OwnerLabel::Text(hash_text(cell)), OwnerLabel::Asn)),
             is_upstream: get_cell(CLASS_COLUMN).is_some_and(is_upstream),
         }
     }
@@ -45,9 +53,11 @@ impl Origin {
     /// Compares origin ASes where both originations name one, and otherwise routers.
     #[inline]
     pub(crate) fn belongs_to(self, owner: &[Self]) -> bool {
-        owner
-            .iter()
-            .any(|other| self.asn.zip(other.asn).map_or(self.router == other.router, |(own, other)| own == other))
+        owner.iter().any(|other| match self.label.zip(other.label) {
+            Some((own, other)) if own != other => false,
+            Some((OwnerLabel::Asn(_), _)) => true,
+            _ => self.router == other.router,
+        })
     }
 }
 

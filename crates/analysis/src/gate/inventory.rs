@@ -8,10 +8,9 @@ use crate::path::Path;
 use crate::replay::PathEvaluator;
 use crate::route_counter::RouteCounter;
 use crate::slice::list_origin_routers;
-use fixedbitset::FixedBitSet;
 use itertools::Itertools;
-use metaroute_engine::{Model, Selection};
-use metaroute_network::{ArcId, DestinationId, Network, RouterId};
+use metaroute_engine::Selection;
+use metaroute_network::{ArcId, DestinationId, RouterId};
 
 /// Finds removed routers, and removed values from which leaks are found.
 pub(crate) fn judge_inventory(pair: &SimulationPair, exemptions: &Exemptions) -> Vec<StateFinding> {
@@ -69,27 +68,6 @@ fn removes_origin_classes(pair: &SimulationPair) -> bool {
     )
 }
 
-/// Returns whether the policy lets a neighbor learn the origination of `destination` at `router`.
-fn is_accepted(evaluator: &PathEvaluator, network: &Network, destination: DestinationId, router: RouterId) -> bool {
-    let mut arcs = network.get_incoming_arcs(router).iter().map(|arc| arc ^ 1);
-    (evaluator.evaluate_path(destination, &Path { router, arcs: Vec::new() }))
-        .is_ok_and(|weight| arcs.any(|arc| evaluator.extend_weight(destination, &weight, arc).is_ok()))
-}
-
-/// Returns the routers that have an origination that a neighbor accepts.
-pub(crate) fn find_accepted_origins(model: &Model) -> FixedBitSet {
-    let (network, evaluator) = (model.network(), PathEvaluator::new(model));
-    let mut routers = FixedBitSet::with_capacity(network.router_count());
-    for destination in network.list_destinations() {
-        for router in list_origin_routers(network, destination) {
-            if !routers.contains(router as usize) && is_accepted(&evaluator, network, destination, router) {
-                routers.insert(router as usize);
-            }
-        }
-    }
-    routers
-}
-
 /// Counts the originations of `prefixes` that the change adds, and that the policy prohibits at every neighbor.
 pub(crate) fn count_rejected_originations(pair: &SimulationPair, prefixes: &[PrefixPair]) -> RouteCounter {
     let ([base, network], simulation, mut counter) = (pair.networks, pair.simulations[NEW], RouteCounter::default());
@@ -100,8 +78,9 @@ pub(crate) fn count_rejected_originations(pair: &SimulationPair, prefixes: &[Pre
     let is_rejected = |destination: DestinationId, router| {
         let table = get_table(simulation, destination);
         let mut arcs = network.get_incoming_arcs(router).iter().map(|arc| arc ^ 1);
-        !arcs.any(|arc| table.get_selection(network.get_receiver(arc)) == Selection::Learned(arc))
-            && !is_accepted(&evaluator, network, destination, router)
+        !arcs.clone().any(|arc| table.get_selection(network.get_receiver(arc)) == Selection::Learned(arc))
+            && !(evaluator.evaluate_path(destination, &Path { router, arcs: Vec::new() }))
+                .is_ok_and(|weight| arcs.any(|arc| evaluator.extend_weight(destination, &weight, arc).is_ok()))
     };
     for &PrefixPair { prefix, destinations: [old, new] } in prefixes {
         let Some(destination) = new else { continue };

@@ -13,7 +13,7 @@ pub(crate) use decision::{format_count, qualify_state, summarize_names};
 pub(crate) use exemptions::{Exemptions, PairSet, SenderExemptions};
 pub(crate) use extent::Extent;
 pub(crate) use findings::{FindingCounter, StateFinding, Subject, merge_findings};
-pub(crate) use inventory::{count_rejected_originations, find_accepted_origins, judge_inventory};
+pub(crate) use inventory::{count_rejected_originations, judge_inventory};
 pub use overrides::{Allowance, FindingKind, Overrides};
 pub(crate) use unknown_names::list_new_unknown_names;
 pub use verdict::{Verdict, VerdictState};

@@ -17,7 +17,7 @@ pub(super) fn find_moved_removals(root: &str, versions: &[FileVersions<3>], remo
     }
     let mut occurrences = HashMap::from_iter(removals.iter().map(|code| (code, <[Vec<_>; 3]>::default())));
     let mut term_counts =
-        HashMap::from_iter(removals.iter().flat_map(|code| list_terms(code)).map(|term| (term.to_owned(), [0; 3])));
+        HashMap::from_iter(removals.iter().flat_map(|code| list_terms(code)).map(|term| (term, [0; 3])));
     for FileVersions { name, texts } in versions.iter().filter(|file| !file.texts.iter().all_equal()) {
         let kind = name.map_or(FileKind::Module, classify_file);
         for (side, tree) in (0..3).filter_map(|side| Some((side, parse_file(kind, texts[side]?)?))) {
@@ -27,7 +27,7 @@ pub(super) fn find_moved_removals(root: &str, versions: &[FileVersions<3>], remo
                 }
             }
             for term in list_terms(tree.text) {
-                if let Some(counts) = term_counts.get_mut(term) {
+                if let Some(counts) = term_counts.get_mut(&term) {
                     counts[side] += 1;
                 }
             }
@@ -35,7 +35,8 @@ pub(super) fn find_moved_removals(root: &str, versions: &[FileVersions<3>], remo
     }
     let find_conflict = |code: &String| {
         let files = &occurrences[code];
-        let keeps_terms = |side: usize| list_terms(code).all(|term| term_counts[term][side] >= term_counts[term][BASE]);
+        let keeps_terms =
+            |side: usize| list_terms(code).all(|term| term_counts[&term][side] >= term_counts[&term][BASE]);
         let [local, deployed] = [(LOCAL, DEPLOYED), (DEPLOYED, LOCAL)].map(|(side, other)| {
             (files[side].len() >= files[BASE].len() || (keeps_terms(side) && !keeps_terms(other)))
                 .then(|| Excerpt::from_text(&format!("moved {}", code.trim_end())))
@@ -47,10 +48,10 @@ pub(super) fn find_moved_removals(root: &str, versions: &[FileVersions<3>], remo
 }
 
 /// Yields the names and literals of `code`.
-fn list_terms(code: &str) -> impl Iterator<Item = &str> {
+fn list_terms(code: &str) -> impl Iterator<Item = String> {
     let kinds = [TokenKind::Word, TokenKind::Integer, TokenKind::String, TokenKind::Prefix];
     let terms = list_tokens(code).filter(move |token| kinds.contains(&token.kind));
-    terms.map(|token| &code[token.span.range()]).filter(|term| !is_keyword(term))
+    terms.map(|token| &code[token.span.range()]).filter(|term| !is_keyword(term)).map(str::to_lowercase)
 }
 
 /// Finds each definition whose parameters one side changes while the other writes a call for the old ones.
@@ -97,7 +98,7 @@ impl<'a> CallEdit<'a> {
             for definition in tokens.split(|token| token.eq_ignore_ascii_case("let")).skip(1) {
                 if let [name, "(", ..] = definition {
                     let signature = definition.iter().take_while_inclusive(|token| **token != ")").join(" ");
-                    self.signatures.entry(name.to_string()).or_insert((file, Default::default())).1[version] +=
+                    self.signatures.entry(name.to_lowercase()).or_insert((file, Default::default())).1[version] +=
                         &signature;
                 }
             }
@@ -105,7 +106,7 @@ impl<'a> CallEdit<'a> {
         let old_lines = HashSet::from_iter(old.lines());
         for line in new.lines().filter(|line| line.contains('(') && !old_lines.contains(line)) {
             let names = list_code(line).tuple_windows().filter(|&(_, next)| next == "(");
-            self.new_calls.extend(names.map(|(name, _)| (name.to_owned(), Excerpt::from_text(line.trim()).text)));
+            self.new_calls.extend(names.map(|(name, _)| (name.to_lowercase(), Excerpt::from_text(line.trim()).text)));
         }
     }
 }

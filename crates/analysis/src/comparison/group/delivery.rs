@@ -6,7 +6,7 @@ use crate::assertions::Violation;
 use crate::comparison::paths::PathCounts;
 use crate::diff::{NEW, OLD, RouterPair};
 use crate::forwarding::{Origin, PathForest};
-use crate::gate::{PairSet, find_accepted_origins};
+use crate::gate::PairSet;
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_network::RouterId;
@@ -20,7 +20,7 @@ impl GroupComparison<'_> {
     ) {
         let (pair, [old_forest, forest]) = (self.context.pair, forests);
         let is_removed = self.members[0].destinations[NEW].is_none();
-        let (mut lost, mut dropped, mut diverted) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut lost, mut repaired, mut dropped, mut diverted) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         let (mut origin_changed_count, mut unreachable_count) = (0, 0);
         let (mut diversions, mut last_result) = (HashMap::default(), None);
         for &ids in router_pairs {
@@ -30,8 +30,8 @@ impl GroupComparison<'_> {
             }
             let is_dropped = old_forest.is_delivered(old) && !forest.is_delivered(router);
             let is_repaired = !old_forest.is_delivered(old) && forest.is_delivered(router);
-            if old_forest.has_route(old) && !forest.has_route(router) && !is_repaired {
-                lost.push(Violation::new(router));
+            if old_forest.has_route(old) && !forest.has_route(router) {
+                (if is_repaired { &mut repaired } else { &mut lost }).push(Violation::new(router));
             } else if is_dropped {
                 dropped.push(Violation::new(router));
             }
@@ -51,6 +51,12 @@ impl GroupComparison<'_> {
         self.count_reassigned_packets(router_pairs, forests, counts);
         if !lost.is_empty() {
             self.count_findings(FindingKind::Loss, &self.select_members(|_| true), &lost, false, &mut counts.lost);
+        }
+        if !repaired.is_empty() {
+            // A prefix that only an event announces is a hijack if packets reach their owner without its route.
+            let inventory = pair.networks[OLD].without_events();
+            let prefixes = self.select_members(|member| inventory.find_destination(&member.prefix).is_some());
+            self.count_findings(FindingKind::Loss, &prefixes, &repaired, false, &mut counts.lost);
         }
         if origin_changed_count + unreachable_count > 0 || !diverted.is_empty() {
             let prefixes = self.select_members(|member| self.context.has_packets(member));
@@ -106,31 +112,13 @@ impl GroupComparison<'_> {
             // An owner that itself forwards these packets to the longer destination has delegated the addresses.
             true => {
                 let is_delegated = || old_match.origins.iter().any(|other| old.delivers_from(other.router));
-                !(origin.belongs_to(old.owner) && (is_delegated() || self.is_reconnected(endpoint, old_match.origins)))
+                !(origin.belongs_to(old.owner) && is_delegated())
             }
             // Falling back to a shorter destination is a loss instead.
             false => {
                 !new.tables[index].is_default_route
                     && index + usize::from(old.is_destination) <= old_index + usize::from(new.is_destination)
             }
-        })
-    }
-
-    /// Returns whether `endpoint` is an owner that the base cuts off entirely, and a customer of one of `providers`,
-    /// which are origins of the base. A filter of only some of its prefixes is no outage.
-    fn is_reconnected(&self, endpoint: RouterId, providers: &[Origin]) -> bool {
-        let (pair, network) = (self.context.pair, self.context.pair.networks[NEW]);
-        let find_in = |origins: &[Origin], router| {
-            pair.match_router(NEW, router).filter(|&id| origins.iter().any(|origin| origin.router == id))
-        };
-        let is_customer = network.get_incoming_arcs(endpoint).iter().any(|&arc| {
-            network.get_link_attribute(arc, "relation").is_some_and(|cell| cell.eq_ignore_ascii_case("provider"))
-                && find_in(providers, network.get_sender(arc)).is_some()
-        });
-        find_in(self.forwardings[OLD].owner, endpoint).filter(|_| is_customer).is_some_and(|router| {
-            let accepted =
-                self.context.accepted_origins.get_or_init(|| find_accepted_origins(pair.simulations[OLD].model()));
-            !accepted.contains(router as usize)
         })
     }
 

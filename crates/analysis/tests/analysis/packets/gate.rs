@@ -32,16 +32,6 @@ fn list_packets(walker: &Walker) -> impl Iterator<Item = (IpAddr, &str)> {
     (0..=16).map(|host| IpAddr::from([10, 0, 0, host])).cartesian_product(walker.list_routers())
 }
 
-/// Returns whether no neighbor would learn a prefix from `router`, even if no other router originated it.
-fn is_cut_off(walker: &Walker, policy: &Sources, router: &str) -> bool {
-    let withdrawals = walker.network.prefixes().iter().flat_map(|&prefix| {
-        let others = list_origins(&walker.network, prefix).into_iter().filter(|origin| origin.0 != router);
-        others.map(move |origin| format!("withdraw {prefix} {}", origin.0))
-    });
-    let alone = Walker::new(&apply_events(&walker.network, &withdrawals.collect_vec()), policy);
-    alone.routes.values().all(|path| path.len() <= 1)
-}
-
 /// The rules of the model that have applied in some seed.
 static APPLIED_RULES: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
 
@@ -50,7 +40,7 @@ fn record_rule(name: &'static str, applies: bool) -> bool {
     applies
 }
 
-fn is_diverted([old, new]: [&Walker; 2], old_policy: &Sources, address: IpAddr, router: &str) -> bool {
+fn is_diverted([old, new]: [&Walker; 2], address: IpAddr, router: &str) -> bool {
     let Some(((old_match, _), (new_match, origin))) = old.find_end(address, router).zip(new.find_end(address, router))
     else {
         return false;
@@ -71,12 +61,7 @@ fn is_diverted([old, new]: [&Walker; 2], old_policy: &Sources, address: IpAddr, 
         }
         (false, true) => {
             let is_delegated = old_origins.iter().any(|origin| old.is_delivered(address, &origin.0));
-            let is_reconnected = || {
-                old.find_owner(address).iter().any(|owner| owner.0 == origin.0)
-                    && old_origins.iter().any(|other| new.find_relation(&origin.0, &other.0) == Some("provider"))
-                    && is_cut_off(old, old_policy, &origin.0)
-            };
-            !(has_same_owner && (is_delegated || record_rule("reconnection", is_reconnected())))
+            !(has_same_owner && is_delegated)
         }
         (false, false) => new_match.prefix_len() > 0 && count_skipped(new, new_match) <= count_skipped(old, old_match),
     }
@@ -143,10 +128,7 @@ fn list_expected_findings(networks: &[Network; 2], policies: &[Arc<Sources>; 2],
     record_rule("relabeling", new.routes.iter().any(hides_valley));
     let findings = [
         (FindingKind::Loss, has_loss),
-        (
-            FindingKind::Diversion,
-            list_packets(new).any(|(address, router)| is_diverted(walkers, &policies[0], address, router)),
-        ),
+        (FindingKind::Diversion, list_packets(new).any(|(address, router)| is_diverted(walkers, address, router))),
         (FindingKind::Leak, removes_class || has_regression(VALLEY_FREE_LINE, walkers, policies)),
         (FindingKind::Overload, !list_overloads(walkers, 50.0).is_empty()),
         (FindingKind::Assertion, has_regression(line, walkers, policies)),
@@ -197,5 +179,5 @@ fn gate_refuses_exactly_what_the_model_finds_worse_and_prints_overrides_that_pas
         assert_eq!((allowed.find_refusal_reason(), allowed.findings.len()), (None, report.findings.len()));
     });
     assert_eq!(sole_kinds.into_inner().unwrap().len(), 6, "some change passes, and each kind alone refuses one");
-    itertools::assert_equal(APPLIED_RULES.lock().unwrap().iter().copied(), ["reconnection", "relabeling", "repair"]);
+    itertools::assert_equal(APPLIED_RULES.lock().unwrap().iter().copied(), ["relabeling", "repair"]);
 }

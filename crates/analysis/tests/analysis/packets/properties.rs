@@ -31,9 +31,10 @@ pub(super) fn list_changes([old, new]: [&Walker; 2]) -> Vec<((IpNet, String), Ch
     changes.collect()
 }
 
-/// Returns whether only the change delivers the packets of a route. Longer prefixes are ignored, as they may leave none.
+/// Returns whether only the change delivers the packets of a prefix that an event added. Longer prefixes are ignored.
 pub(super) fn is_repaired(walkers: [&Walker; 2], (prefix, router): &(IpNet, String)) -> bool {
     walkers.map(|walker| walker.is_delivered(*prefix, router)) == [false, true]
+        && walkers[0].network.without_events().find_destination(prefix).is_none()
 }
 
 /// Returns the expected `origin_changed_count` and `unreachable_count`.

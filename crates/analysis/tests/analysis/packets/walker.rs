@@ -36,9 +36,13 @@ pub(super) struct Origin(pub(super) String, Option<String>);
 
 impl Origin {
     pub(super) fn belongs_to(&self, owner: &[Self]) -> bool {
-        owner
-            .iter()
-            .any(|other| if self.1.is_some() && other.1.is_some() { self.1 == other.1 } else { self.0 == other.0 })
+        owner.iter().any(|other| {
+            if self.1.is_some() && other.1.is_some() {
+                self.1 == other.1 && (self.1.as_deref() != Some("unknown") || self.0 == other.0)
+            } else {
+                self.0 == other.0
+            }
+        })
     }
 }
 
@@ -47,7 +51,7 @@ pub(super) fn list_origins(network: &Network, prefix: IpNet) -> Vec<Origin> {
     let describe_origination = |&entry: &metaroute_network::Origination| {
         Origin(
             network.get_router_name(entry.router).into(),
-            network.get_origination_attribute(entry, "origin_as").filter(|&cell| cell != "unknown").map(Into::into),
+            network.get_origination_attribute(entry, "origin_as").map(Into::into),
         )
     };
     originations.iter().map(describe_origination).collect()
