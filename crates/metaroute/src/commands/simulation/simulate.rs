@@ -175,13 +175,16 @@ impl Arguments {
         let _progress = start_progress("Loading", None);
         let load_new_policy =
             || if self.allow_unsafe { load_policy(&self.policy) } else { load_accepted_policy(&self.policy) };
-        let (policies, networks) = std::thread::scope(|scope| {
-            let networks = scope
-                .spawn(|| (Network::load(&self.network), self.base_network.as_deref().map(Network::load).transpose()));
-            let policies = load_new_policy()
-                .and_then(|policy| Ok((policy, self.base.as_deref().map(load_base_policy).transpose()?)));
-            (policies, networks.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        // The calling thread may be the pool's only one, so it must not block on a thread that uses the pool.
+        let mut networks = None;
+        let policies = rayon::in_place_scope(|scope| {
+            scope.spawn(|_| {
+                networks =
+                    Some((Network::load(&self.network), self.base_network.as_deref().map(Network::load).transpose()))
+            });
+            load_new_policy().and_then(|policy| Ok((policy, self.base.as_deref().map(load_base_policy).transpose()?)))
         });
+        let networks = networks.expect("the scope has run its task");
         let ((policy, base), network, base_network) = (policies?, networks.0?, networks.1?);
         let base = (base.is_some() || base_network.is_some()).then(|| BaseVersion {
             policy: base.unwrap_or_else(|| policy.clone()),
