@@ -1,5 +1,7 @@
 //! When a worker may host routes after a restart, a pause or a disk fault.
 
+use std::time::Duration;
+
 use metaroute_protocol::*;
 use metaroute_worker::*;
 
@@ -121,4 +123,38 @@ fn a_side_that_has_a_manifest_but_not_its_blobs_continues_on_the_stored_one() {
     cluster.cuts.clear();
     cluster.run_seconds(3);
     cluster.assert_converged();
+}
+
+#[test]
+fn a_disk_that_was_full_before_a_manifest_arrived_costs_no_routes() {
+    let mut cluster = Cluster::start_converged();
+    cluster.get_disk(1).is_full = true;
+    cluster.leader.propose_version(cluster.leader.get_intent());
+    cluster.send_directive(1);
+    cluster.run_for(Duration::from_millis(100));
+    assert!(cluster.get_status(1).error.is_some());
+    cluster.get_disk(1).is_full = false;
+    cluster.withdraw_prefix(0);
+    cluster.send_directive(1);
+    for _ in 0..200 {
+        cluster.run_for(Duration::from_millis(10));
+        assert!(!cluster.get_status(1).is_recovering);
+    }
+    cluster.assert_converged();
+}
+
+#[test]
+fn a_read_claims_no_quorum_until_the_admitted_worker_has_caught_up() {
+    let mut cluster = Cluster::start_converged();
+    cluster.partition_nodes(&[1, 2, 3, 4], &[LEADER]);
+    (1..=4).for_each(|worker| cluster.start_worker(worker));
+    cluster.run_seconds(5);
+    cluster.withdraw_prefix(0);
+    let directive = Directive { admitted: Some(cluster.get_status(1).incarnation), ..cluster.leader.directive.clone() };
+    cluster.send_input(1, Input::Controller(LEADER, ControllerMessage::Directive(Box::new(directive))));
+    let report = cluster.read_component(1, Query::Audit).unwrap();
+    assert_eq!(
+        (cluster.get_status(1).has_quorum, report.is_version_unconfirmed, report.has_quorum),
+        (true, true, false)
+    );
 }

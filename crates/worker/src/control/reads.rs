@@ -71,11 +71,11 @@ impl Worker {
 
     fn send_read_result(&mut self, read: PendingRead, mut result: Result<Box<LocalReport>, ReadError>) {
         if let Ok(local) = &mut result {
-            // A read that started before the admission may have missed what the quorum had committed.
-            local.report.has_quorum = read.has_quorum && self.has_quorum();
             // A controller checks the version itself.
             local.report.is_version_unconfirmed =
                 read.controller.is_none() && !(read.is_version_confirmed && self.peers.is_version_confirmed);
+            // A read that started before the admission and the catch-up may have missed what the quorum had committed.
+            local.report.has_quorum = read.has_quorum && self.has_quorum() && !local.report.is_version_unconfirmed;
         }
         self.outputs.push_back(match read.controller {
             None => Output::LocalRead(read.id, result),

@@ -80,7 +80,10 @@ impl Replica {
         let is_newer = Some(manifest.position) > self.desired.get_position();
         if is_newer {
             self.desired.manifest = Some(manifest);
-            self.lag_start.get_or_insert(now);
+            if self.lag_start.is_none() {
+                // The disk may have been repaired since the last write, so only a new failure costs the routes.
+                (self.lag_start, self.failure) = (Some(now), None);
+            }
             let proposal = self.desired.proposal.take();
             self.set_proposal(proposal);
         }
