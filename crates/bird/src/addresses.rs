@@ -1,7 +1,7 @@
 //! Session addresses, and the prefixes that BIRD does not route.
 
 use crate::ExportError;
-use crate::links::LinkIdentity;
+use crate::links::{LinkIdentity, create_link_error};
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network};
@@ -55,11 +55,6 @@ fn read_link_addresses(network: &Network, arc: ArcId, link: LinkIdentity) -> Res
         (Some(router), Some(neighbor)) => return Ok([router, neighbor]),
     };
     Err(format!("{} {requirement}", ADDRESS_COLUMNS.join(" and ")))
-}
-
-pub(crate) fn create_link_error(network: &Network, arc: ArcId, message: &str) -> ExportError {
-    let [router, neighbor] = [arc & !1, arc | 1].map(|arc| network.get_router_name(network.get_receiver(arc)));
-    ExportError::UnsupportedNetwork(format!("links.csv: link {router} {neighbor}: {message}"))
 }
 
 pub(crate) fn check_prefixes(network: &Network) -> Result<(), ExportError> {

@@ -2,16 +2,13 @@
 //!
 //! Register `id` has one community `(MARK, 2 * id + 1, rank)`. Each of its members adds `(MARK, 2 * id + 2, member)`.
 
-use crate::limits::{compute_max_ranks, get_members};
-use crate::rank::RankLayout;
-use crate::{ExportError, sanitize_identifier};
+use crate::limits::{ABSENT_RANK, compute_max_ranks, get_members};
+use crate::rank::{KEY_VARIABLES, RankLayout};
+use crate::{ExportError, render_block, sanitize_identifier};
 use itertools::Itertools;
 use metaroute_network::hash_text;
 use metaroute_policy::ir::{Member, Rank, Register};
-use metaroute_policy::{Component, ComponentId, Diagnostic, Program};
-
-/// The number that stands for the rank of an absent weight.
-pub(crate) const ABSENT_RANK: Rank = u32::MAX as u64;
+use metaroute_policy::{AbsentRank, ComponentId, Diagnostic, Program};
 
 pub(crate) struct Encoding {
     /// The start of every global identifier of the generation.
@@ -42,6 +39,36 @@ impl Encoding {
         (0..self.names.len()).map(|id| format!("define {} = {};", self.get_field_constant(id), 2 * id + 1)).join("\n")
     }
 
+    /// Returns the function that computes the three keys from the route's weight. Smaller keys are better.
+    pub(crate) fn render_rank_function(&self) -> String {
+        let mut statements = Vec::from(KEY_VARIABLES.map(|key| format!("{key} = 0;")));
+        for (id, (register, max)) in self.registers.iter().zip(&self.layout.max_ranks).enumerate() {
+            statements.push(self.render_read(id));
+            // Routers with another inventory or version can add members that this export does not know.
+            statements
+                .extend(register.max_rank.is_none().then(|| format!("if rank > {max} && rank != ABSENT then reject;")));
+            statements.extend(register.absent.map(|absent| match absent {
+                AbsentRank::Best => "if rank = ABSENT then rank = 0; else rank = rank + 1;".to_owned(),
+                AbsentRank::Worst => format!("if rank = ABSENT then rank = {max} + 1;"),
+            }));
+            statements.extend(self.layout.render_digits(id));
+        }
+        statements.push(
+            "preference = 65535 - 3 * major_key - own_order;\n\
+             bgp_local_pref = 4294967295 - middle_key;\n\
+             bgp_med = minor_key;"
+                .to_owned(),
+        );
+        format!(
+            "# Stores the rank of the route's weight in the attributes that BIRD compares.\n\
+             # own_order is 1 for the router's own origination, 0 for a route that beats it, and otherwise 2.\n\
+             function {}_store_rank(int own_order)\n\
+             int rank; int major_key; int middle_key; int minor_key;\n{}",
+            self.scope,
+            render_block(statements)
+        )
+    }
+
     /// Returns the variable that holds a register's rank in the neighbor's route.
     pub(crate) fn get_old_variable(&self, id: ComponentId) -> String {
         format!("old{}", self.names[id])
@@ -69,11 +96,6 @@ impl Encoding {
     pub(crate) fn render_write(&self, id: ComponentId, rank: impl std::fmt::Display) -> String {
         format!("write_field({}, {rank});", self.get_field_constant(id))
     }
-}
-
-pub(crate) fn create_refusal(component: &Component, label: String) -> Box<Diagnostic> {
-    let message = format!("BIRD cannot express `{}` exactly", component.name);
-    Box::new(Diagnostic::error(component.span, message).with_label(label))
 }
 
 pub(crate) fn format_scope(generation: u32) -> String {

@@ -1,7 +1,6 @@
 //! The import filter of a session, from the core IR of one direction of a link.
 
 use crate::encoding::{Encoding, encode_rank, render_member};
-use crate::predicate::SharedFunction;
 use crate::prefix_sets::PrefixSets;
 use crate::render_block;
 use indexmap::IndexMap;
@@ -38,6 +37,11 @@ pub(crate) fn list_extensions(
         Extension { denials: specialize(&mut denials), registers: registers.iter_mut().map(specialize).collect() }
     };
     (0..network.arc_count() as ArcId).map(specialize_arc).collect()
+}
+
+pub(crate) struct SharedFunction {
+    pub(crate) definition: String,
+    pub(crate) call: String,
 }
 
 /// Renders the filters of one router.

@@ -1,6 +1,6 @@
 //! `policy.inc`: the definitions that depend on neither the policy nor the router.
 
-use crate::encoding::ABSENT_RANK;
+use crate::limits::ABSENT_RANK;
 use crate::render_block;
 
 /// The file that every router's configuration includes.

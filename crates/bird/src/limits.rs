@@ -2,11 +2,12 @@
 //!
 //! The ranks come from the declarations, not the rules, so that an edit of a rule changes no other router's file.
 
-use crate::encoding::{ABSENT_RANK, create_refusal};
 use metaroute_policy::ir::Rank;
 use metaroute_policy::{Action, Component, ComponentKind, Diagnostic, Domain, MemberDomain, Operation, Program};
 use std::collections::HashSet;
 
+/// The number that stands for the rank of an absent weight.
+pub(crate) const ABSENT_RANK: Rank = u32::MAX as u64;
 /// At 12 bytes each, these leave room for the AS path in an extended message of 65,535 bytes.
 const MAX_COMMUNITY_COUNT: u64 = 4_000;
 
@@ -77,4 +78,9 @@ fn count_tags(component: &Component) -> Option<u64> {
         }
     }
     Some(tags.len() as u64)
+}
+
+pub(crate) fn create_refusal(component: &Component, label: String) -> Box<Diagnostic> {
+    let message = format!("BIRD cannot express `{}` exactly", component.name);
+    Box::new(Diagnostic::error(component.span, message).with_label(label))
 }

@@ -1,7 +1,6 @@
 //! The identity of links between exports. A link's number gives its session name and its default addresses.
 
 use crate::ExportError;
-use crate::addresses::create_link_error;
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network};
 use serde::{Deserialize, Serialize};
@@ -169,4 +168,9 @@ fn match_rows(rows: &[&Row], records: &[LinkRecord], given_numbers: &HashSet<u32
         ));
     }
     Ok(numbers)
+}
+
+pub(crate) fn create_link_error(network: &Network, arc: ArcId, message: &str) -> ExportError {
+    let [router, neighbor] = [arc & !1, arc | 1].map(|arc| network.get_router_name(network.get_receiver(arc)));
+    ExportError::UnsupportedNetwork(format!("links.csv: link {router} {neighbor}: {message}"))
 }

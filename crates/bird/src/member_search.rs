@@ -1,8 +1,7 @@
 //! A disjunction with one clause for each member of a set, such as the origin validation of a tag set.
 
 use crate::encoding::get_member_field;
-use crate::filter::FilterWriter;
-use crate::predicate::SharedFunction;
+use crate::filter::{FilterWriter, SharedFunction};
 use crate::render_block;
 use itertools::Itertools;
 use metaroute_policy::ComponentId;

@@ -1,7 +1,8 @@
 //! Predicates of the core IR as BIRD expressions.
 
-use crate::encoding::{ABSENT_RANK, render_member};
-use crate::filter::FilterWriter;
+use crate::encoding::render_member;
+use crate::filter::{FilterWriter, SharedFunction};
+use crate::limits::ABSENT_RANK;
 use itertools::Itertools;
 use metaroute_policy::ir::{Member, Predicate};
 
@@ -11,11 +12,6 @@ const MAX_INLINE_BYTES: usize = 16 << 10;
 const MAX_CALL_DEPTH: usize = 4;
 /// The arguments of all nested calls must fit the value stack beside the variables of 64 components.
 const MAX_PARAMETER_COUNT: usize = 6;
-
-pub(crate) struct SharedFunction {
-    pub(crate) definition: String,
-    pub(crate) call: String,
-}
 
 impl FilterWriter<'_> {
     pub(crate) fn render_predicate(&mut self, predicate: &Predicate) -> String {

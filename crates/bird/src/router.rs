@@ -73,7 +73,7 @@ impl Export<'_> {
             self.generation.compute_tag(),
             self.encoding.render_field_constants()
         );
-        let functions = [self.encoding.layout.render_function(&self.encoding), self.render_own_comparison(own_routes)];
+        let functions = [self.encoding.render_rank_function(), self.render_own_comparison(own_routes)];
         let originations = [4, 6].map(|version| self.render_originations(own_routes, version));
         let sections = chain!(
             [declarations],

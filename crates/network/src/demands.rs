@@ -1,6 +1,7 @@
 //! The optional traffic matrix, `demands.csv`.
 
 use crate::csv_file::CsvFile;
+use crate::schema::{CAPACITY_COLUMN, DEMANDS_FILE, MAX_MBPS};
 use crate::text::normalize_file;
 use crate::{ArcId, Network, NetworkError, Problem, RouterId, parse_prefix};
 use ipnet::IpNet;
@@ -10,15 +11,11 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::{fmt, net::IpAddr, sync::Arc};
 
-pub const DEMANDS_FILE: &str = "demands.csv";
-pub(crate) const CAPACITY_COLUMN: &str = "bandwidth_mbps";
 const COLUMNS: [&str; 3] = ["router", "destination", "mbps"];
 
 /// Bits per second. Sums of integers are the same in any order, and differences need a sign.
 pub type Rate = i64;
 const RATE_PER_MBPS: f64 = 1e6;
-/// The limit of a capacity, and of the sum of all demands.
-pub(crate) const MAX_MBPS: f64 = 1e12;
 
 pub fn to_mbps(rate: Rate) -> f64 {
     rate as f64 / RATE_PER_MBPS

@@ -1,6 +1,6 @@
 //! Errors in network, events and prefixes files.
 
-use crate::demands::MAX_MBPS;
+use crate::schema::MAX_MBPS;
 use ipnet::IpNet;
 use metaroute_csv::CsvProblem;
 use std::{fmt, io, path::PathBuf};

@@ -6,15 +6,12 @@ use crate::load_destinations::parse_destinations;
 use crate::network::Faults;
 use crate::overlay::Overlay;
 use crate::routers::Routers;
+use crate::schema::{DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
 use crate::text::{normalize_file, read_text};
 use crate::{DEMANDS_FILE, Network, NetworkError};
 use metaroute_policy::SourceText;
 use serde::{Deserialize, Serialize};
 use std::{convert::Infallible, fs, path::Path, sync::Arc};
-
-pub(crate) const ROUTERS_FILE: &str = "routers.csv";
-pub(crate) const LINKS_FILE: &str = "links.csv";
-pub(crate) const DESTINATIONS_FILE: &str = "destinations.csv";
 
 /// The texts of the files of a network directory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,7 +115,7 @@ impl Network {
             rayon::join(|| parse_links(&normalize_file(links), &routers), || load_destinations(&routers));
         let (graph, arcs) = links?;
         let (prefixes, origins) = destinations?;
-        routers.check_total_row(&graph)?;
+        routers.check_total_row(|router| !graph.get_incoming_arcs(router).is_empty())?;
         let link_count = graph.receivers.len() / 2;
         let faults = Faults {
             is_router_crashed: vec![false; routers.names.len()],

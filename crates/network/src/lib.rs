@@ -36,6 +36,7 @@ mod parts;
 mod prefix;
 mod reload;
 mod routers;
+mod schema;
 mod tables;
 mod text;
 
@@ -43,7 +44,7 @@ pub use bindings::Bindings;
 pub use context::{ArcContext, OriginContext};
 pub use csv_file::{TableRow, parse_table};
 pub use declaration::parse_integer;
-pub use demands::{DEMANDS_FILE, Demand, Demands, Rate, format_target, to_mbps};
+pub use demands::{Demand, Demands, Rate, format_target, to_mbps};
 pub use destinations::Origination;
 pub use error::{Location, NetworkError, Problem};
 pub use event::Event;
@@ -55,6 +56,7 @@ pub use links::mirror_relation;
 pub use network::Network;
 pub use parts::NetworkPart;
 pub use prefix::parse_prefix;
+pub use schema::{DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
 pub use tables::{InventoryRow, Table};
 pub use text::{decode_text, list_content_lines, normalize_line_ends, normalize_unicode, read_text};
 

@@ -2,10 +2,10 @@
 
 use crate::attributes::Attributes;
 use crate::csv_file::{Chunk, CsvFile, Row};
-use crate::demands::CAPACITY_COLUMN;
-use crate::files::LINKS_FILE;
 use crate::hash::hash_next_hop;
 use crate::routers::Routers;
+use crate::schema::CAPACITY_COLUMN;
+use crate::schema::LINKS_FILE;
 use crate::{ArcId, NetworkError, Problem, ProfileId, RouterId};
 use itertools::Itertools;
 use rayon::prelude::*;

@@ -6,9 +6,9 @@
 use crate::attributes::Attributes;
 use crate::csv_file::{Chunk, CsvFile};
 use crate::destinations::{OriginTable, Origination, PrefixTable};
-use crate::files::DESTINATIONS_FILE;
 use crate::interner::Interner;
 use crate::routers::Routers;
+use crate::schema::DESTINATIONS_FILE;
 use crate::{NetworkError, OriginSetId, Problem, RouterId, parse_prefix};
 use ipnet::IpNet;
 use itertools::Itertools;

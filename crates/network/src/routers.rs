@@ -2,9 +2,8 @@
 
 use crate::attributes::Attributes;
 use crate::csv_file::CsvFile;
-use crate::files::ROUTERS_FILE;
 use crate::interner::Interner;
-use crate::links::Graph;
+use crate::schema::ROUTERS_FILE;
 use crate::{NetworkError, Problem, ProfileId, RouterId, normalize_unicode};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -61,8 +60,8 @@ impl Routers {
     }
 
     /// Refuses the row of totals that a spreadsheet has below its table.
-    pub(crate) fn check_total_row(&self, graph: &Graph) -> Result<(), NetworkError> {
-        for router in (0..self.names.len() as RouterId).filter(|&router| graph.get_incoming_arcs(router).is_empty()) {
+    pub(crate) fn check_total_row(&self, has_links: impl Fn(RouterId) -> bool) -> Result<(), NetworkError> {
+        for router in (0..self.names.len() as RouterId).filter(|&router| !has_links(router)) {
             let name = self.names.get_text(router);
             if ["total", "totals", "subtotal", "sum", "count"].contains(&name.to_lowercase().trim_end_matches(':')) {
                 let problem = Problem::TotalRow(name.to_owned());

@@ -1,8 +1,8 @@
 //! An inventory as rows of text, for comparing, merging and writing it.
 
 use crate::attributes::Attributes;
-use crate::files::{DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
 use crate::links::mirror_value;
+use crate::schema::{DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
 use crate::{ArcId, DestinationId, Network, NetworkFiles, Origination, ProfileId, RouterId};
 use ipnet::IpNet;
 use itertools::Itertools;

@@ -4,6 +4,7 @@ mod diff;
 mod explain;
 mod input;
 mod plain;
+mod run_types;
 mod simulate;
 mod supervisor;
 mod sweep;

@@ -1,7 +1,7 @@
 //! Runs the phases of `simulate` with ordinary path-vector, which also runs rejected policies.
 
 use super::input::load_policy;
-use super::simulate::{FinalRoutes, Inputs, Outcome};
+use super::run_types::{FinalRoutes, Inputs, Outcome};
 use super::supervisor::describe_timeout;
 use anyhow::{bail, ensure};
 use metaroute_analysis::{DryRun, DryRunReport, PhaseReport, Scenario, compute_link_loads};

@@ -4,18 +4,17 @@ use super::input::{
     Rejection, ThreadArguments, load_accepted_policy, load_assertions, load_base_policy, load_events, load_policy,
 };
 use super::plain;
+use super::run_types::{FinalRoutes, Inputs, Outcome};
 use super::supervisor::supervise_run;
 use crate::commands::overrides::OverrideArguments;
 use crate::output::{ExitStatus, Output, start_progress};
 use crate::output_files::{MarkdownFile, create_report_path_parser, write_output_file};
 use anyhow::ensure;
-use metaroute_analysis::{
-    self as analysis, Assertions, BaseVersion, DryRun, DryRunReport, Format, Overrides, PhaseReport,
-};
+use metaroute_analysis::{self as analysis, BaseVersion, DryRun, DryRunReport, Format, PhaseReport};
 use metaroute_api::Timeout;
-use metaroute_engine::{Model, Progress, Selection};
-use metaroute_network::{DestinationId, EventScript, Network, NetworkFiles, RouterId, read_text};
-use metaroute_plain::{DisputeWheel, Options};
+use metaroute_engine::{Model, Progress};
+use metaroute_network::{Network, NetworkFiles, read_text};
+use metaroute_plain::Options;
 use serde::Serialize;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -82,32 +81,6 @@ enum Protocol {
     Ordered,
     /// Ordinary path-vector, which explores paths after a withdrawal
     Plain,
-}
-
-/// The loaded and compiled inputs of a run.
-pub(super) struct Inputs {
-    pub(super) model: Arc<Model>,
-    pub(super) events: EventScript,
-    pub(super) base: Option<BaseVersion>,
-    pub(super) assertions: Assertions,
-    pub(super) overrides: Overrides,
-    pub(super) needs_loads: bool,
-}
-
-#[derive(Default)]
-pub(super) struct Outcome {
-    pub(super) report: DryRunReport,
-    /// The oscillation of the last phase.
-    pub(super) dispute_wheel: Option<DisputeWheel>,
-    /// `None` if the last phase did not converge, or if the routes were not kept.
-    pub(super) routes: Option<FinalRoutes>,
-    /// `None` if the last phase did not converge, or if the loads were not requested.
-    pub(super) loads: Option<Vec<analysis::LinkLoad>>,
-}
-
-pub(super) struct FinalRoutes {
-    pub(super) network: Network,
-    pub(super) get_selection: Box<dyn Fn(RouterId, DestinationId) -> Selection + Send>,
 }
 
 impl Arguments {

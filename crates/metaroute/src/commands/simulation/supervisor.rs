@@ -1,6 +1,6 @@
 //! Shows the progress of a simulation, and ends it at the timeout.
 
-use super::simulate::Outcome;
+use super::run_types::Outcome;
 use crate::output::start_progress;
 use metaroute_analysis::{DryRunReport, PhaseReport};
 use metaroute_engine::Progress;
