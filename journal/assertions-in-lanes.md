@@ -34,3 +34,21 @@ Wrong guesses:
 - That the lanes would share most subtrees. A router near one origin has every router behind it in one lane, and none in the others.
 
 What remains of `avoid` is the exact count: each of 800 failing assertions lists its violating routers in each block.
+
+## A scalar bound first
+
+The scalar bound was added after all, as a first test for runs without a base. It is exact enough for `max hops 128`, and for
+bounds that select few lanes. The sums went from 0.29 to 0.13 core-seconds, with the bound itself.
+
+Seconds of `simulate` on 8 mostly idle cores, three alternating runs. The last three rows include the kernel's changes of the same time.
+
+| | runs |
+|---|---|
+| the reference solver | 2.06, 2.13, 1.96 |
+| 100 assertions, before | 0.97, 1.02, 0.81 |
+| no assertions, after | 0.54, 0.57, 0.44 |
+| 100 assertions, after | 0.68, 0.70, 0.60 |
+| 1,000 `avoid`, after | 1.32, 1.41, 1.12 |
+
+About 0.15 s of such a run is serial: parsing, compiling, binding the assertions twice and unmapping the tables. Indexing each
+column once for all router selectors came later, and was not timed; they had about 25 ms of those samples.

@@ -85,3 +85,9 @@ Prefetching was then tried again. Each row is CPU seconds of processes that ran 
 
 So the earlier conclusion was wrong where the cores share the third-level cache. Filters that differ only in their prefix list now
 share one step too. Loading those steps had 13% of the protocol's samples; the change was not timed alone.
+
+On 8 idle cores prefetching gained nothing measurable on `carrier`, whose neighbors are near in memory. Narrow rows are therefore
+prefetched by edge only if a third of the routers are in levels, and the shared step of a prefix filter is not inlined. Together
+that took the median of 7 runs from 0.313 to 0.310 s for `rasmark.mr`, and from 0.384 to 0.363 s for the 2,700-rule policy. Before
+this round and the schedule in levels they took 0.278 and 0.439 s. So the simple policy became 11% slower; the time is in the
+protocol's loop, and the cause was not isolated.

@@ -84,14 +84,16 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     /// Loads what an outgoing edge after `index` needs. The rows do not fit the cache, and evict the steps too.
     #[inline(always)]
     pub(super) fn prefetch_edges(self, routes: &[Word], index: usize) {
-        if let Some(edge) =
-            self.graph.outgoing.edges.get(index + PREFETCHED_WORD_COUNT.div_ceil(self.word_count().max(2)))
+        let (is_wide, distance) = (self.word_count() > 2, PREFETCHED_WORD_COUNT.div_ceil(self.word_count().max(2)));
+        if (is_wide || self.has_distant_neighbors)
+            && let Some(edge) = self.graph.outgoing.edges.get(index + distance)
         {
-            let instructions = self.model.extensions.code.instructions.get(edge.extension as usize..);
-            prefetch_slice(instructions.unwrap_or_default(), PREFETCHED_CODE_LENGTH);
-            for word in self.get_row(routes, edge.node) {
-                prefetch_slice(&word.0, usize::MAX);
+            if is_wide
+                && let Some(instructions) = self.model.extensions.code.instructions.get(edge.extension as usize..)
+            {
+                prefetch_slice(instructions, PREFETCHED_CODE_LENGTH);
             }
+            prefetch_slice(self.get_row(routes, edge.node), usize::MAX);
         }
     }
 

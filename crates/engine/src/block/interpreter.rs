@@ -72,9 +72,19 @@ impl<S: Simd> Interpreter<'_, S> {
         let listed = self.prefixes.lanes[fact as usize];
         match lanes & if is_listed { listed } else { !listed } {
             0 => 0,
-            lanes if let Step::Prohibit(test) = self.get_step(step.into()) => self.run_test(test, offer, lanes),
-            _ => unreachable!("the step of a prefix filter prohibits"),
+            lanes => self.run_prohibition(step, offer, lanes),
         }
+    }
+
+    #[inline(never)]
+    fn run_prohibition(&self, step: u16, offer: &[Word], lanes: LaneMask) -> LaneMask {
+        let Step::Prohibit(test) = self.get_step(step.into()) else {
+            unreachable!("the step of a prefix filter prohibits")
+        };
+        self.simd.vectorize(
+            #[inline(always)]
+            || self.run_test(test, offer, lanes),
+        )
     }
 
     #[inline(always)]

@@ -4,6 +4,7 @@ use super::{Inputs, NO_ROUTES};
 use crate::Model;
 use crate::compile::{KeyMasks, PROHIBITED_KEY};
 use crate::graph::Graph;
+use crate::schedule::ASCENT_PHASE;
 use crate::simd::{LaneMask, Simd, Word};
 use std::marker::PhantomData;
 
@@ -33,6 +34,8 @@ pub(super) struct Kernel<'a, S, V> {
     pub(super) graph: &'a Graph,
     pub(super) inputs: &'a Inputs,
     pub(super) slot_mask: u64,
+    /// Whether many routers are in the levels of the schedule, and so are far from their neighbors in memory.
+    pub(super) has_distant_neighbors: bool,
     first_key_masks: KeyMasks,
     last_key_masks: KeyMasks,
     variant: PhantomData<V>,
@@ -83,7 +86,20 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     pub(super) fn new(simd: S, model: &'a Model, graph: &'a Graph, inputs: &'a Inputs) -> Self {
         let (slot_mask, key_masks) = (model.layout.slot_mask, &model.layout.key_masks);
         let (first_key_masks, last_key_masks) = (key_masks[0], key_masks[key_masks.len() - 1]);
-        Self { simd, model, graph, inputs, slot_mask, first_key_masks, last_key_masks, variant: PhantomData }
+        // The levels follow the inner groups.
+        let middle_node = graph.properties.get(graph.properties.len() * 2 / 3);
+        let has_distant_neighbors = middle_node.is_some_and(|node| node.phases.takes_turns_in(ASCENT_PHASE));
+        Self {
+            simd,
+            model,
+            graph,
+            inputs,
+            slot_mask,
+            has_distant_neighbors,
+            first_key_masks,
+            last_key_masks,
+            variant: PhantomData,
+        }
     }
 
     #[inline(always)]
