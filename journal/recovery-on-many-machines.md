@@ -90,3 +90,18 @@ classes, and all wait for the slowest. Placement by measured speed, and one comp
 | a reranking rollout | 12.1; 13.1 | 16.4; 16.6 | 4.7; 4.3 |
 | a link between regions fails, and no next hop changes | 0.79 | | 0.82; 0.71 |
 | a backbone link fails that many routes use | 5.6 | | 2.7 |
+
+## One machine
+
+1,000 workers on 32 cores, with `carrier` and 2,700 rules, started in 20 s. An edit was deployed in 1.6 to 1.7 s, and a reranking policy
+in 4.4 and 3.1 s. In a second run, on 8 cores, the nodes had 23 GiB after the start and 25 GiB after those rollouts, counting shared pages
+once. The goal is 20 GiB. A standby worker's memory was not profiled.
+
+With 8 workers on 8 cores and `transit`, a reranking rollout took 4.4 s, and 9.4 s while a link changed state 50 times a second.
+
+## Found by the fault harness afterwards
+
+| violation | cause | fix |
+|---|---|---|
+| A worker dropped its routes 0.2 s after its full disk was repaired. | A new manifest met the error of a write from 0.7 s before, whose retry was not due yet. | A manifest gets one attempt of its own. |
+| An audit had `has_quorum` and an unconfirmed version. | From reading the code: a worker has its lease before it has stored the leader's manifest. | Such a read claims no quorum. |
