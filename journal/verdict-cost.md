@@ -6,7 +6,7 @@ The slowest of 20 verdicts took 4.4 B with the BGP policy and 5.1 B with a third
 solver. The cluster peaked at 4.2 GiB, and 96 machines were slower than 8.
 
 Times for one slice are CPU time of the `benchmark_reports` example on a saturated 8-core EPYC, where repeats differ by up to
-40%. It prints a hash of each report, and no change below altered one. Times for a cluster are single runs on 8 cores of a shared
+40%. It prints a hash of each report, which was equal wherever two builds are compared with it. Times for a cluster are single runs on 8 cores of a shared
 32-core VM, whose speed varied by a third between runs, so only figures in one row are comparable.
 
 ## Shards
@@ -52,6 +52,20 @@ Wrong guess: that larger budgets would help. A repair that reaches most routers 
 counted in extensions over one link. One took 0.37 µs with the third policy and 1.06 µs with BGP, and with both a block from empty
 tables took about one for each link direction.
 
+## `survives`
+
+Wrong guess: that one slice stands for all. A quarter of the cores were idle in a burst, because each `survives link` cost the slice
+of its prefix 0.3 s for every edit of a link.
+
+Every extension makes a route worse, so a failure cannot change a route that ranks before all those that it hits. The sweep now skips
+the failures behind the worst checked router. A block with few classes also holds copies of them, each with another failure. Both
+were made in one build, which also had a faster kernel.
+
+| `worker: compare` of the last slice in 20 single verdicts | before | after |
+|---|--:|--:|
+| BGP, `from` one router; mean | 111 ms | 39 ms |
+| third policy, `from` a region; median | 177 ms | 90 ms |
+
 ## Comparing wide edits in lanes
 
 The comparison is a quarter of a wide edit. The branch `experiment/comparison-in-lanes` computes outcomes, sums and the histogram
@@ -76,3 +90,37 @@ second-level cache.
 | A new verdict throttles the jobs that it overtakes, after 0.1 s instead of 0.25. | Kept, and not timed alone. A lower priority could not be raised again without privileges. |
 | Cache the originations of each class. | Not built. They are a third of the repair and comparison of an edit of one link. |
 | Explain fewer than 128 samples in each slice. | Not built. They are a quarter of a drain's repair and comparison, but the report would then depend on the number of slices. |
+
+## Results
+
+They include the changes to the compiler, the schedule and the kernel of the same period. B was 1.8 s on `transit` and 2.0 s on
+`carrier`. The BGP run in the first column came seven minutes after the other, and was slower than that commit's run above.
+
+| 8 workers on 8 cores | before | after |
+|---|---|---|
+| BGP: one verdict; summed peak | 0.38 s; 4,398 MiB | 0.23 s; 3,572 MiB |
+| BGP: median and slowest in two bursts | 6.0 and 9.4; 5.4 and 6.6 s | 2.1 and 3.9; 2.6 and 2.9 s |
+| BGP, flat and with another seed: the same | | 2.2 and 3.2; 2.2 and 2.8 s |
+| BGP: slowest with a worker killed; the leader | | 8.6; 5.8 s |
+| third policy: one verdict; a comment; summed peak | 0.31 s; not timed; 3,437 MiB | 0.19 s; 0.09 s; 2,666 MiB |
+| third policy: median and slowest in two bursts | 6.4 and 7.5; 3.6 and 6.5 s | 2.3 and 5.6; 1.5 and 5.4 s |
+| 2,700 rules, three alternating runs: one verdict | 0.13 s | 0.06 s |
+| the slowest of each run's three bursts | 1.30, 2.38, 1.58 s | 1.71, 1.69, 1.47 s |
+| its summed peak | 2,775 to 2,870 MiB | 2,274 to 2,324 MiB |
+
+| one release earlier, d6e5301 | then | now |
+|---|---|---|
+| 2,700 rules: `simulate --base` of four edits | 0.85 to 1.00 s, 262 MiB | 0.63 to 0.73 s, 281 MiB |
+| 2,700 rules: a reranking verdict | 1.39 to 1.45 s | 0.77 to 0.80 s |
+| `delay-first.mr`; `avoid-region.mr` on `carrier` with 1,609 covering prefixes | 1.1; 1.4 to 1.8 s | 0.70 to 0.76; 0.87 s |
+
+## What remains
+
+- **The median in a BGP burst** is 1.3 B. Twenty clients take 4 core-seconds to read their files. Each worker takes 30 to 40 ms to
+  compile and specialize an edit. Behind four long jobs the time slice has doubled four times, so small verdicts wait again. A
+  slower growth was not tried, because each running job takes memory.
+- **More machines.** On 96 one-core machines with `transit` and 2,700 rules, one verdict took 0.18 s and a reranking one 0.66 s. The
+  slowest of 20 took 2.8 and 2.4 s, and of 20 reranking edits 11.6 s. A worker needs 22 ms for an ordinary edit, so the one-core leader
+  is the limit: a verdict queues there for 0.6 to 1 s. In a profile with 96 workers on one machine, a third of the leader's time was
+  its state machine, which visits every worker for each batch of messages. A reranking slice spends 0.13 of its 0.55 s specializing.
+- **Many workers on few cores** are slow without shards, since each compiles every edit: 19 s for a burst with 96 workers on 8 busy cores.

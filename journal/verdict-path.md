@@ -12,7 +12,7 @@ one, built its model and graph, and explained its own sample of changes. More wo
 |---|---|
 | Estimate the size of an edit, and give a small one to few workers. | Not built. On an idle cluster all workers are fastest whatever the size, and in a burst few are, so the length of the queue decides and no estimate is needed. |
 | Cache the whole base on every worker. | Not built. It takes 8 copies, cannot fit on large networks, and a job with one part has no sibling whose duration shows that it is overdue. |
-| Cache a slice and a shard on every worker. | Kept. |
+| Cache a slice and a shard on every worker. | Kept, and [later deleted](verdict-cost.md). |
 | Let workers warm their own caches, as before. | Replaced. They do not know the stored assertions, whose results on the base cost a pass over every route. The leader now sends a dry run of the deployed policy against itself, and its result tells the scheduler who has a shard. |
 | Send a patch instead of the policies. | Kept. A job no longer carries two whole policies to each worker. |
 | Start the dry run before the proof ends. | Not built. The engine need not terminate on a policy that is not strictly monotonic. |
