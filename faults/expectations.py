@@ -1,5 +1,6 @@
 """What a reply may contain, given the operations that precede or overlap it."""
 
+import itertools
 import math
 
 from faults.contents import Content, Variants, apply_change
@@ -118,6 +119,25 @@ def list_worker_sets(operation: Operation, interval: Interval) -> list[list[str]
     # A one-way or partial partition has no sides: what the leader reaches depends on which controller leads.
     alternatives = [all_workers, *interval.components] if interval.is_one_way or interval.is_partial else []
     return [workers for workers in (quorum_side, *alternatives) if workers]
+
+
+def list_stable_intervals(history: History, operation: Operation) -> list[Interval]:
+    """Returns the intervals of which `operation` must describe a stable state, or none if its state is unknown.
+
+    While one worker returns, the leader answers `routes` and `explain` from the state with or without that worker.
+    """
+    if interval := history.find_converged_interval(operation):
+        return [interval]
+    if operation.command not in ("routes", "explain") or operation.request.get("node"):
+        return []
+    for outage, repair in itertools.pairwise(history.intervals):
+        if outage.converged_at is not None and outage.converged_at <= operation.start and operation.end <= repair.end:
+            present = {worker for component in outage.components for worker in component} - {*outage.isolated_workers}
+            returning = {worker for component in repair.components for worker in component} - present
+            is_repaired = not repair.faulty_nodes and repair.placement == outage.placement
+            if is_repaired and len(returning) == 1 and not (outage.is_one_way or outage.is_partial):
+                return [outage, repair]
+    return []
 
 
 def is_expected_state(

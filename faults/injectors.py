@@ -78,7 +78,7 @@ class Injector:
             self._cluster.pause_node(node)
         self._monitor.begin_interval(f"lost-reply: pause {paused_nodes}", expects_convergence=False)
         with ThreadPoolExecutor(1) as pool:
-            creation = pool.submit(client.run_command, "token create", {"token": name}, name)
+            creation = pool.submit(client.run_command, "token create", {"token": name, "is_paused": True}, name)
             self._monitor.sleep(2)
             client.signal_command(name, signal.SIGSTOP)
             try:

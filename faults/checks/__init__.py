@@ -18,7 +18,6 @@ CHECKERS: dict[str, Checker] = {
     "acknowledgments": rollouts.check_acknowledgments,
     "quorum": availability.check_quorum,
     "refusals": rollouts.check_refusals,
-    "rollout deadlines": rollouts.check_rollout_deadlines,
     "atomic rollouts": rollouts.check_atomic_rollouts,
     "durable versions": durability.check_durable_versions,
     "complete history": durability.check_complete_history,

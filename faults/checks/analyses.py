@@ -9,6 +9,7 @@ from faults.expectations import (
     list_deployments,
     list_event_serials,
     list_newest_versions,
+    list_stable_intervals,
     list_worker_sets,
 )
 from faults.history import History, Operation
@@ -51,10 +52,11 @@ def check_explanations(history: History, oracle: Oracle) -> Iterator[str]:
                 oracle.compute_state((read.request["variant"], variants[1]), serial, None, [])
                 for variants, serial in states
             )
-        elif interval := history.find_converged_interval(read):
+        elif intervals := list_stable_intervals(history, read):
             deployed = max(version for reply, version in deployments if reply.end < read.start and version in contents)
             expected = (
                 oracle.compute_state(variants, serial, interval, workers)
+                for interval in intervals
                 for workers in list_worker_sets(read, interval)
                 for variants in [*(variants for variants, _ in states), get_variants(contents[deployed])]
                 for serial in list_event_serials(history, read, workers)

@@ -4,10 +4,11 @@ import math
 from collections.abc import Iterator
 
 from faults.checks.edits import is_conflict
-from faults.checks.rollouts import DEADLINE_MARGIN_SECONDS
 from faults.expectations import DETECTION_SECONDS, is_healthy
 from faults.history import History, Operation
 
+# The time to log a rollout and its refusal, and for one election.
+DEADLINE_MARGIN_SECONDS = 10
 # A leader without a quorum renews leases for up to 2 s. A lease lasts 5 s from its arrival, which may take 1 s.
 LEASE_EXPIRY_SECONDS = 8
 REQUIRED_COMMANDS = ("verify", "rollout", "inject", "audit", "routes", "status", "history", "verdict", "pull")
@@ -36,9 +37,11 @@ def check_availability(history: History, _oracle: object) -> Iterator[str]:
 
 
 def check_timeouts(history: History, _oracle: object) -> Iterator[str]:
-    for read in history.select_operations("verify", "audit", "diff", "explain", "sweep"):
-        if read.start + read.request["timeout"] + DEADLINE_MARGIN_SECONDS < read.end < math.inf:
-            yield f"{read}: no reply within {DEADLINE_MARGIN_SECONDS} s of its timeout"
+    """One timeout covers a whole request, whichever nodes fail, unless the harness has paused the command itself."""
+    for operation in history.operations:
+        deadline = operation.start + operation.request.get("timeout", math.inf)
+        if deadline + DEADLINE_MARGIN_SECONDS < operation.end < math.inf and not operation.request.get("is_paused"):
+            yield f"{operation}: no reply within {DEADLINE_MARGIN_SECONDS} s of its timeout"
 
 
 def check_coverage(history: History, _oracle: object) -> Iterator[str]:

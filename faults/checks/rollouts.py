@@ -4,11 +4,9 @@ import math
 from collections.abc import Iterator
 
 from faults.checks.edits import UNDONE_EDIT_REASON, list_required_refusals
-from faults.cluster import CONTROLLERS
 from faults.contents import apply_change, get_variants, has_undone_variant
 from faults.expectations import (
     compute_contents,
-    is_healthy,
     is_same_state,
     list_commits,
     list_deployments,
@@ -19,9 +17,6 @@ from faults.expectations import (
 )
 from faults.history import CHANGE_COMMANDS, History
 from faults.oracle import Oracle
-
-# The time to log a rollout and its refusal, and for one election that no fault caused.
-DEADLINE_MARGIN_SECONDS = 10
 
 
 def check_acknowledgments(history: History, _oracle: object) -> Iterator[str]:
@@ -60,16 +55,6 @@ def check_refusals(history: History, _oracle: object) -> Iterator[str]:
                 yield f"{refusal}: refused for a reason other than its timeout or a conflict: {refusal.reply['reason']}"
         elif refusal.end < deadline:
             yield f"{refusal}: refused before its deadline at {deadline:.2f} s"
-
-
-def check_rollout_deadlines(history: History, _oracle: object) -> Iterator[str]:
-    """Covers the rollouts with no fault of a controller since a leader last answered. A restart extends a timeout."""
-    statuses = [status for status in history.select_results("status") if not status.request.get("node")]
-    for rollout in history.select_operations(*CHANGE_COMMANDS):
-        if rollout.start + rollout.request["timeout"] + DEADLINE_MARGIN_SECONDS < rollout.end < math.inf:
-            start = max((status.start for status in statuses if status.end < rollout.start), default=0)
-            if all(is_healthy(history, controller, start, rollout.end) for controller in CONTROLLERS):
-                yield f"{rollout}: no verdict within {DEADLINE_MARGIN_SECONDS} s of its deadline"
 
 
 def check_atomic_rollouts(history: History, _oracle: object) -> Iterator[str]:

@@ -10,6 +10,7 @@ from faults.expectations import (
     is_same_state,
     list_deployments,
     list_running_states,
+    list_stable_intervals,
     map_serials_to_first_attempts,
 )
 from faults.history import History
@@ -30,12 +31,12 @@ def check_stable_routes(history: History, oracle: Oracle) -> Iterator[str]:
     contents = compute_contents(history)
     first_attempts = map_serials_to_first_attempts(history)
     for operation in [*history.select_results("audit", "routes", "inject"), *first_attempts.values()]:
-        if (interval := history.find_converged_interval(operation)) is None:
+        if not (intervals := list_stable_intervals(history, operation)):
             continue
-        for state in list_running_states(operation):
-            content = contents.get(state["version"])
-            if content and not is_expected_state(history, oracle, operation, state, get_variants(content), interval):
-                yield f"{operation}: {state} is not the stable state of {interval.components} after {interval}"
+        for state in (state for state in list_running_states(operation) if state["version"] in contents):
+            variants = get_variants(contents[state["version"]])
+            if not any(is_expected_state(history, oracle, operation, state, variants, item) for item in intervals):
+                yield f"{operation}: {state} is not the stable state of {intervals[0].components} after {intervals[0]}"
 
 
 def check_loops_and_stale_paths(history: History, _oracle: object) -> Iterator[str]:

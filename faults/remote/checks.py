@@ -3,7 +3,14 @@
 from collections.abc import Callable, Iterator
 
 from faults.checks import availability, durability, rollouts, routes
-from faults.expectations import is_same_state, list_commits, list_running_states, map_versions_to_serials
+from faults.expectations import (
+    is_same_state,
+    list_commits,
+    list_running_states,
+    list_stable_intervals,
+    list_worker_sets,
+    map_versions_to_serials,
+)
 from faults.history import History, Interval, Operation
 from faults.remote.load import is_refused_for_content
 from faults.remote.samples import get_state_key
@@ -45,6 +52,20 @@ def check_digests(history: History, _oracle: object) -> Iterator[str]:
                 yield f"{operation}: {state} differs from {expected} of {source}"
 
 
+def check_route_tables(history: History, _oracle: object) -> Iterator[str]:
+    """Route tables of one state agree with its simulation, if it was sampled, and otherwise with each other."""
+    hashes = {str(sample.request["key"]): sample.reply["routes_hash"] for sample in history.select_results("simulate")}
+    reads = [(list_stable_intervals(history, read), read) for read in history.select_results("routes")]
+    # The reads that have one possible state come first, so that they define the states of the others.
+    for intervals, read in sorted(reads, key=lambda item: len(item[0])):
+        version, actual = read.reply["route_versions"][0], read.reply["routes_hash"]
+        keys = [str([version, workers]) for interval in intervals for workers in list_worker_sets(read, interval)]
+        if len(keys) == 1:
+            hashes.setdefault(keys[0], actual)
+        if keys and all(hashes.get(key, actual) != actual for key in keys):
+            yield f"{read}: the table of version {version} is not the stable state after {intervals[0]}"
+
+
 def check_contents(history: History, _oracle: object) -> Iterator[str]:
     """A version differs from the oldest one that was pulled by exactly the edits that were committed in between."""
 
@@ -75,6 +96,7 @@ def check_verdicts(history: History, _oracle: object) -> Iterator[str]:
 CHECKERS: dict[str, Callable[[History, None], Iterator[str]]] = {
     "convergence": check_convergence,
     "digests": check_digests,
+    "route tables": check_route_tables,
     "contents": check_contents,
     "verdicts": check_verdicts,
     "convergence time": routes.check_convergence_time,
@@ -83,7 +105,6 @@ CHECKERS: dict[str, Callable[[History, None], Iterator[str]]] = {
     "deployed version": routes.check_deployed_version,
     "rechecks": routes.check_rechecks,
     "acknowledgments": rollouts.check_acknowledgments,
-    "rollout deadlines": rollouts.check_rollout_deadlines,
     "atomic rollouts": rollouts.check_atomic_rollouts,
     "durable versions": durability.check_durable_versions,
     "durable verdicts": durability.check_durable_verdicts,

@@ -63,7 +63,7 @@ def run_load(
     require_deployment(next(rollout for rollout in first_rollouts if not is_refused_for_content(rollout.reply)))
     loops = [
         create_loop(partial(client.run_command, "status", {}, timeout=10), 2),
-        create_loop(partial(read_routes, client, None, 30), 20),
+        create_loop(partial(read_routes, client, None, 30), 8),
         *(create_loop(partial(client.run_command, "audit", {"node": node}), 1) for node in observers),
     ]
     with ThreadPoolExecutor(len(loops) + len(workload.edits)) as pool:

@@ -1,5 +1,6 @@
 """Computes the expected results of as many replies as the time allows, since one simulation can take a minute."""
 
+import itertools
 import json
 import subprocess
 import tempfile
@@ -9,8 +10,10 @@ from pathlib import Path
 from faults.client import Client
 from faults.expectations import STATE_FIELDS, list_commits, list_running_states
 from faults.history import Json, Operation
+from faults.network import read_rows
 from faults.remote.load import Workload
 from faults.remote.sources import compute_edit, merge_edit
+from faults.replies import hash_routes
 
 
 def get_state_key(operation: Operation) -> list[object]:
@@ -51,11 +54,18 @@ class Sampler:
         self._record_result("version content", {"version": version}, {"records": sorted(records)})
 
     def _choose_sample(self) -> Operation | None:
-        """Prefers an audit of a new set of workers, and otherwise takes the newest verdict."""
+        """Prefers an audit of a new set of workers, and otherwise alternates between recoveries and verdicts."""
         sampled_workers = [sample.reply.get("workers") for sample in self._samples]
-        for audit in self._history.select_results("audit"):
-            if list_running_states(audit) and audit.reply["workers"] not in sampled_workers:
+        sampled_keys = list(map(get_state_key, self._samples))
+        audits = [audit for audit in self._history.select_results("audit") if list_running_states(audit)]
+        for audit in audits:
+            if audit.reply["workers"] not in sampled_workers:
                 return audit
+        if self._samples and self._samples[-1].command == "verify":
+            for previous, audit in itertools.pairwise(audits):
+                is_recovery = audit.reply["is_complete"] and not previous.reply["is_complete"]
+                if is_recovery and get_state_key(audit) not in sampled_keys:
+                    return audit
         verdicts = reversed(self._history.select_results("verify"))
         return next((verify for verify in verdicts if verify.reply["phases"] and verify not in self._samples), None)
 
@@ -74,9 +84,13 @@ class Sampler:
                 crashes = (f"router-crash {router}\n" for node in absent_workers for router in self._placement[node])
                 (directory / "events.txt").write_text("".join(crashes))
                 arguments += ["--events", directory / "events.txt"]
+            (directory / ".prefixes").write_text("\n".join(self._client.network.sample_prefixes))
+            arguments += ["--prefixes", directory / ".prefixes", "--routes-out", directory / ".routes.csv"]
             command = ["nice", "-n19", *self._client.cluster.build_command("hub", "simulate", *arguments)]
             phase = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)["phases"][-1]
-        self._record_result("simulate", {"key": get_state_key(operation)}, {key: phase[key] for key in STATE_FIELDS})
+            state = {key: phase[key] for key in STATE_FIELDS}
+            state["routes_hash"] = hash_routes(list(read_rows(directory / ".routes.csv")))
+        self._record_result("simulate", {"key": get_state_key(operation)}, state)
 
     def _record_result(self, command: str, request: Json, reply: Json) -> None:
         operation = self._client.recorder.begin_operation(command, {**request, "node": "client"})

@@ -7,6 +7,8 @@ from pathlib import Path
 
 # A file's path, and one of its lines or of the entries of a bgpq4 list.
 Record = tuple[str, str]
+# The columns that form a record of an RPKI export. The cluster stores only these.
+RPKI_HEADER = "ASN,IP Prefix,Max Length"
 
 
 def list_sources(directory: Path) -> list[Path]:
@@ -19,6 +21,8 @@ def read_records(directory: Path, path: Path) -> set[Record]:
     text = (directory / path).read_text() if (directory / path).exists() else ""
     if text and path.suffix == ".json":
         lines = [json.dumps(entry, sort_keys=True) for entries in json.loads(text).values() for entry in entries]
+    elif text.startswith(RPKI_HEADER):
+        lines = [",".join(line.split(",")[:3]) for line in text.splitlines()]
     else:
         lines = text.splitlines()
     return {(str(path), line.strip(" ,")) for line in lines}

@@ -4,9 +4,19 @@ import unittest
 
 from faults import checks
 from faults.checks import availability, durability, rollouts, routes
+from faults.history import Interval
 from faults.network import parse_event_serial
 from faults.replies import find_path_errors
-from faults.tests.fixtures import WORKERS, FakeOracle, HistoryTest, create_entry, create_phase, create_verdict
+from faults.tests.fixtures import (
+    PLACEMENT,
+    WORKERS,
+    FakeOracle,
+    HistoryTest,
+    create_entry,
+    create_phase,
+    create_state,
+    create_verdict,
+)
 from faults.topology import find_components
 
 
@@ -181,11 +191,17 @@ class CheckerTest(HistoryTest):
         self.refusal.request["timeout"] = 2
         self.assert_violation(rollouts.check_refusals, "before its deadline")
 
-    def test_late_refusal_requires_a_fault_of_a_controller(self) -> None:
-        self.refusal.end = 49
-        self.assert_violation(rollouts.check_rollout_deadlines, "no verdict within")
-        self.partition.faulty_nodes = ["controller-1"]
-        self.assert_no_violation(rollouts.check_rollout_deadlines)
+    def test_late_refusal_during_a_fault_of_a_controller(self) -> None:
+        self.refusal.end, self.partition.faulty_nodes = 49, ["controller-1"]
+        self.assert_violation(availability.check_timeouts, "of its timeout")
+
+    def test_routes_while_a_worker_returns(self) -> None:
+        self.history.intervals.append(Interval("heal", 200, PLACEMENT, [WORKERS], converged_at=210))
+        for workers in (["worker-1"], WORKERS):
+            self.add_operation("routes", 201, {**create_state(1, 1, workers), "route_versions": [2]})
+        self.assert_no_violation(routes.check_stable_routes)
+        self.add_operation("routes", 201, {**create_state(1, 1, ["worker-2"]), "route_versions": [2]})
+        self.assert_violation(routes.check_stable_routes, "not the stable state")
 
     def test_lost_events(self) -> None:
         self.status.reply["event_serial"] = 0

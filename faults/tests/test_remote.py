@@ -18,6 +18,12 @@ class RemoteTest(HistoryTest):
         simulation.reply["forwarding_digest"] = "0"
         self.assertIn("differs from", next(checks.check_digests(self.history, None)))
 
+    def test_route_tables(self) -> None:
+        simulation = self.add_operation("simulate", 50, dict(self.routes.reply), key=[2, WORKERS])
+        self.assertEqual(list(checks.check_route_tables(self.history, None)), [])
+        simulation.reply["routes_hash"] = "0"
+        self.assertIn("not the stable state", next(checks.check_route_tables(self.history, None)))
+
     def test_lost_edit(self) -> None:
         for serial, records in enumerate([[], [["main.mr", "deny true"]]]):
             self.add_operation("edit", 50, {"records": records}, serial=serial)
@@ -42,3 +48,9 @@ class SourcesTest(unittest.TestCase):
             Path(old, "a.json").write_text('{"NN": [{"prefix": "a"}]}')
             Path(new, "a.json").write_text('{"NN": [\n{"prefix":"b"},\n{"prefix":"a"}]}')
             self.assertEqual(compute_edit(Path(old), Path(new)), {("a.json", '{"prefix": "b"}')})
+
+    def test_edit_compares_the_records_of_an_rpki_export(self) -> None:
+        with tempfile.TemporaryDirectory() as old, tempfile.TemporaryDirectory() as new:
+            Path(old, "a.csv").write_text("ASN,IP Prefix,Max Length,Trust Anchor\nAS1,10.0.0.0/8,8,ripe\n")
+            Path(new, "a.csv").write_text("ASN,IP Prefix,Max Length\nAS1,10.0.0.0/8,8\nAS1,10.0.0.0/8,9\n")
+            self.assertEqual(compute_edit(Path(old), Path(new)), {("a.csv", "AS1,10.0.0.0/8,9")})
