@@ -94,8 +94,8 @@ P2. The gap between the columns suggests that the repair is concentrated on some
 
 ## Restarting classes
 
-The [new schedule](schedule.md#levels-and-phases) and [paths in lanes](path-vector.md#paths-in-lanes) about halved a run from empty
-tables. The repair after a lost worker then cost about twice that run.
+The [new schedule](schedule.md#levels-and-phases) and [paths in lanes](path-vector.md#paths-in-lanes) took a third to a half off a run from
+empty tables. The repair after a lost worker then cost about twice that run.
 
 A block has about 80 origins, so almost any worker is near an origin of some lane in every block. That lane changes at a large part
 of the network, and pays for 32. The other lanes change only behind the lost worker, and mostly together. So each worker now charges
@@ -133,6 +133,23 @@ What failed, or was rejected:
   its audit, gained no more. None is kept.
 - Restoring a whole block and auditing all of it costs at least 60% of a run from empty tables, on paper.
 - Keeping the received weights at rest would take about 1 GB on each of 16 workers, on paper.
+
+## All changes together
+
+Core-seconds for a quarter of the classes of `transit` with 2,700 rules, on 8 simulated workers, in three alternating runs on a busy
+machine. The new figures include the placement by regions, and the return to the routes from before an outage.
+
+| | before | after |
+|---|---|---|
+| from empty tables | 11.0, 7.2, 9.0 | 6.5, 6.1, 4.1 |
+| the first audit | 3.3, 2.1, 3.5 | 0.9, 0.7, 0.5 |
+| a worker is lost | 8.0, 7.3, 8.0 | 5.9, 4.7, 3.6 |
+| it returns | 8.8, 10.6, 7.4 | 6.9, 5.4, 5.4 |
+
+At the target size, with 16 workers of one thread on 16 virtual cores of an oversubscribed host, `cluster up` took 81 s and its
+convergence 50 s, while other benchmarks ran on the other cores. That is no better than the earlier table, which is of another machine. `audit` answered 40 s after
+a kill and 34 s after the return, and the largest worker had then peaked at 1.1 GiB. Isolating four regions took 49 s; the run was cut off
+during their heal. In two other runs the host withheld half of the processor time, and `cluster up` missed a timeout of 120 s.
 
 ## Roofline after these changes
 
