@@ -184,8 +184,7 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
 
     #[inline(always)]
     pub(super) fn create_interpreter(self, source: &'a [Word]) -> Interpreter<'a, S> {
-        let (simd, inputs, rule_lists) = (self.simd, self.inputs, &self.model.extensions.rule_lists);
-        Interpreter { simd, model: self.model, rule_lists, inputs, prefixes: &inputs.prefixes, source }
+        Interpreter { simd: self.simd, model: self.model, inputs: self.inputs, prefixes: &self.inputs.prefixes, source }
     }
 
     #[inline(always)]

@@ -1,17 +1,16 @@
 //! Runs the steps of an extension on a row of routes.
 
+mod conditions;
+
 use super::Inputs;
 use crate::Model;
-use crate::compile::{
-    Bits, EntryAction, Instruction, PrefixInputs, RuleListId, RuleLists, Stage, Step, Test, TestKind,
-};
-use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
+use crate::compile::{Bits, EntryAction, Instruction, PrefixInputs, RuleListId, Stage, Step, Test, TestKind};
+use crate::simd::{LaneMask, Simd, Word};
 
 /// What steps read, besides the offer that they build.
 pub(super) struct Interpreter<'a, S> {
     pub(super) simd: S,
     pub(super) model: &'a Model,
-    pub(super) rule_lists: &'a RuleLists,
     pub(super) inputs: &'a Inputs,
     pub(super) prefixes: &'a PrefixInputs,
     pub(super) source: &'a [Word],
@@ -150,7 +149,7 @@ impl<S: Simd> Interpreter<'_, S> {
                     if rule_lanes.pending == 0 {
                         break;
                     }
-                    let indexes = self.rule_lists.get_active_indexes(list, &self.inputs.active_rules);
+                    let indexes = self.model.extensions.rule_lists.get_active_indexes(list, &self.inputs.active_rules);
                     if !indexes.is_empty() {
                         self.run_entries((list, indexes), offer, LaneMask::MAX, &mut rule_lanes);
                     }
@@ -175,7 +174,7 @@ impl<S: Simd> Interpreter<'_, S> {
             #[inline(always)]
             || {
                 while let Some(&index) = indexes.split_off_first() {
-                    let (test, action) = self.rule_lists.get_entry(list, index);
+                    let (test, action) = self.model.extensions.rule_lists.get_entry(list, index);
                     let passed = self.run_test(test, offer, lanes.pending & candidates);
                     match action {
                         EntryAction::SkipTo(end) => {
@@ -239,9 +238,10 @@ impl<S: Simd> Interpreter<'_, S> {
             #[inline(always)]
             || {
                 for &list in lists {
-                    let mut indexes = self.rule_lists.get_active_indexes(list, &self.inputs.active_rules);
+                    let mut indexes =
+                        self.model.extensions.rule_lists.get_active_indexes(list, &self.inputs.active_rules);
                     while let Some(&index) = indexes.split_off_first() {
-                        let (test, action) = self.rule_lists.get_entry(list, index);
+                        let (test, action) = self.model.extensions.rule_lists.get_entry(list, index);
                         match (self.run_test(test, self.source, lanes), action) {
                             (0, EntryAction::SkipTo(end)) => {
                                 indexes = &indexes[indexes.partition_point(|&next| next < end)..]
@@ -284,80 +284,6 @@ impl<S: Simd> Interpreter<'_, S> {
             let word = &mut offer[cleared.word];
             self.simd.copy_lanes(word, lanes, &self.simd.mask_and_add(word, !cleared.mask, addend));
         }
-    }
-
-    /// Returns those of `lanes` that pass `test`.
-    #[inline(always)]
-    pub(super) fn run_test(&self, test: &Test, offer: &[Word], lanes: LaneMask) -> LaneMask {
-        let (simd, source) = (self.simd, self.source);
-        let get_word = |stage, bits: Bits| if stage == Stage::Source { &source[bits.word] } else { &offer[bits.word] };
-        let passed = match test.kind {
-            TestKind::Always => lanes,
-            TestKind::PrefixIn(fact) => self.prefixes.lanes[fact],
-            TestKind::Lookup(lookup) => self.run_lookup_tests(&self.prefixes.lookup_tests[lookup], lanes),
-            TestKind::InRange { stage, bits, min, max } if min == max => {
-                simd.match_bits(get_word(stage, bits), bits.mask, min)
-            }
-            TestKind::InRange { stage, bits, min, max } => {
-                let code = simd.mask_and_add(get_word(stage, bits), bits.mask, 0);
-                let (min, max) = (Word([min; LANE_COUNT]), Word([max; LANE_COUNT]));
-                !(simd.compare_less(&code, &min) | simd.compare_less(&max, &code))
-            }
-            TestKind::HasBit { stage, bits } => !simd.match_bits(get_word(stage, bits), bits.mask, 0),
-            TestKind::HasMember { stage, bits, ref members } => {
-                self.find_member_lanes(if stage == Stage::Source { source } else { offer }, bits, members, lanes)
-            }
-            TestKind::Any(ref tests) => self.run_alternatives(tests, offer, lanes),
-        };
-        lanes & if test.is_negated { !passed } else { passed }
-    }
-
-    /// Returns those of `lanes` that pass any of `tests`.
-    #[inline(never)]
-    fn run_alternatives(&self, tests: &[Test], offer: &[Word], lanes: LaneMask) -> LaneMask {
-        self.simd.vectorize(
-            #[inline(always)]
-            || {
-                let mut undecided = lanes;
-                for test in tests {
-                    undecided &= !self.run_test(test, offer, undecided);
-                    if undecided == 0 {
-                        break;
-                    }
-                }
-                lanes & !undecided
-            },
-        )
-    }
-
-    /// Returns those of `lanes` that pass one of `tests` that applies to them.
-    #[inline(never)]
-    fn run_lookup_tests(&self, tests: &[(Test, LaneMask)], lanes: LaneMask) -> LaneMask {
-        self.simd.vectorize(
-            #[inline(always)]
-            || {
-                let mut passed = 0;
-                for (test, test_lanes) in tests.iter().filter(|(_, test_lanes)| lanes & test_lanes != 0) {
-                    passed |= self.run_test(test, self.source, lanes & test_lanes);
-                }
-                passed
-            },
-        )
-    }
-
-    /// Returns those of `lanes` whose interned set has any of `members`.
-    #[inline(always)]
-    fn find_member_lanes(&self, row: &[Word], bits: Bits, members: &[u32], lanes: LaneMask) -> LaneMask {
-        let filter = self.inputs.borrow_sets().compute_test_filter(members);
-        if filter == 0 { 0 } else { self.search_sets(row, bits, (members, filter), lanes) }
-    }
-
-    #[inline(never)]
-    fn search_sets(&self, row: &[Word], bits: Bits, members: (&[u32], u64), lanes: LaneMask) -> LaneMask {
-        self.simd.vectorize(
-            #[inline(always)]
-            || self.inputs.borrow_sets().find_member_lanes(self.simd, (&row[bits.word], bits), members, lanes),
-        )
     }
 
     /// Inserts a member into the interned sets in `lanes`, or removes it.
