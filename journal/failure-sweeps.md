@@ -105,3 +105,15 @@ sends only the links on which the versions differ. The report of a comparison is
 `sweep --base`. With 1,000,000 demands and 8 workers, the first verdict that moved traffic took 39 s, and the next three 2.3 to 2.8 s.
 
 A comparison also subtracted the two sums of overload. Relief on one link then hid a new overload on another.
+
+## A fully optimized build
+
+On 8 cores of the same shared machine, where the baseline took 1.8 to 1.9 s:
+
+| | time |
+|---|--:|
+| all links, before the rounds | 46.7 s |
+| all links, two runs | 17.9 and 19.1 s |
+| with 1,000,000 demands | 24.3 s |
+| `verify --sweep` of five edits, 8 workers | 0.12 to 0.42 s |
+| with those demands: an edit that moves no traffic; the first that does; three later ones | 0.22 s; 35.6 s; 1.2 to 1.5 s |
