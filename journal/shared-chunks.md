@@ -59,3 +59,25 @@ Wrong guess: that the chain lost time on bases that no worker had, or on repeate
 edits. Two of its edits, a region's cost and a drain, change most routes: alone they took 14 and 10 s, against 0.5 s for a typical
 one. So one job for the whole chain was again not built, since it would save only round trips. Nor was a prepare beside its dry run:
 in a reranking rollout both keep all cores busy, with no gap between them at a resolution of 0.5 s.
+
+With the later changes of the engine, three runs of the `rollouts` suite gave 5.6 to 5.9 B for the burst, against the goal of 4. B was
+1.8 s, on 8 cores of a machine whose other cores were busy. What remains is the two wide dry runs and the one wide prepare.
+
+## The whole target size
+
+`transit-growth` with that policy, 16 workers on 16 cores, and the leader pinned to one of those. One run:
+
+| | wait | leader, core-s | workers, core-s |
+|---|--:|--:|--:|
+| one verdict, of six | 0.28 to 1.18 s | 0.08 | 5 |
+| slowest of 20 verdicts | 6.5 s | 2.0 | 58 |
+| one rollout, of five | 1.0 to 2.1 s | 0.44 | 12 |
+| slowest of 20 rollouts, none of a region's cost | 14.0 s | 5.8 | 159 |
+
+The workers' figures omit background jobs. The leader peaked at 829 MiB.
+
+These changes came after that run, and their gains were not measured: the fingerprint above, one log entry for several
+submissions, snapshots in chunks, inventory merges of only the changed prefixes, and replacing a merge's outline earlier.
+
+`network update` with one added link still takes 4 s on `transit`, against 0.3 s for its verdict. Its prepare uses as much CPU time
+as that of a reranking, because a worker continues from its routes only on the same topology.
