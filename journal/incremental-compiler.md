@@ -65,6 +65,23 @@ The reference evaluator now indexes a list only after 24 scans of it. That gain 
 A cancellation at 16 points of each cold stage, with the 31 MB file and with 800,000 VRPs, stopped the compiler within 41 ms, the
 prover within 5, a new model within 40 and the classes within 25.
 
+## Through the binary
+
+8 cores of a shared 32-core VM, where the table above came out within about a third of the same figures. The new binary also has other
+changes to transfers, merges and the engine. `check` is the median of three alternating runs. A cluster has 8 workers, and ran once.
+
+| ms | before | after |
+|---|--:|--:|
+| `check`: BGP; the 31 MB file; 10,000 files | 231; 735; 1,043 | 198; 507; 345 |
+| A verdict on a refresh of 800,000 VRPs, the median of 4 | 1,223 | 555 |
+| of that, the leader's compile; a worker's model | 291; 112 | 84; 86 |
+| of that, the client's reading | 141 | 165 |
+| A BGP verdict, the median of 20 | | 204 |
+| of that, the client's reading; the leader's compile and proof; a worker's model | | 38; 12; 15 |
+
+The client uses less CPU time for the large export, but waits longer. The likely cause is that its sort and the search for chunk boundaries
+run on one thread. The client still parses data files that have not changed, because it knows no earlier version while it reads.
+
 ## Distance to the roofline
 
 One edit of the 31 MB file, on the same machine: the wall times of the least disturbed runs. The roofline is an estimate for one pass at 10 GB/s over what the stage produces.
