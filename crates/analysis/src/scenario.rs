@@ -2,7 +2,7 @@
 
 use crate::error::{AnalysisError, Result};
 use itertools::Itertools;
-use metaroute_network::{Network, Phase, RouterId, Step, StepKind};
+use metaroute_network::{Network, Phase, RouterId, ScriptLine, ScriptLineKind};
 use metaroute_policy::{Policy, Sources};
 use metaroute_prover::{compute_compatibility_key, find_incompatibility};
 use std::sync::Arc;
@@ -33,19 +33,19 @@ impl Scenario {
     /// Applies the steps of `phase` that fit this network, which may be another inventory than they were written for.
     /// Returns a warning for the first step that does not. A rollout or canary is part of the change.
     pub(crate) fn apply_phase_to_base(&mut self, file_name: &str, phase: &Phase) -> Option<String> {
-        let steps = phase.steps.iter().filter(|step| matches!(step.kind, StepKind::Event(_)));
+        let steps = phase.steps.iter().filter(|step| matches!(step.kind, ScriptLineKind::Event(_)));
         let errors: Vec<_> = steps.filter_map(|step| self.apply_step(file_name, step).err()).collect();
         errors.first().map(|error| format!("the base is compared without an event that does not fit it: {error}"))
     }
 
-    fn apply_step(&mut self, file_name: &str, step: &Step) -> Result<()> {
+    fn apply_step(&mut self, file_name: &str, step: &ScriptLine) -> Result<()> {
         let locate_error = |message: String| AnalysisError::from_line(file_name, step.line, message);
         let (name, sources, refusal) = match &step.kind {
-            StepKind::Event(event) => {
+            ScriptLineKind::Event(event) => {
                 return self.network.apply(event).map_err(|error| locate_error(error.to_string()));
             }
-            StepKind::Rollout(sources) => ("rollout", sources, self.deploy_policy(sources)),
-            StepKind::Canary { sources, attribute, values } => {
+            ScriptLineKind::Rollout(sources) => ("rollout", sources, self.deploy_policy(sources)),
+            ScriptLineKind::Canary { sources, attribute, values } => {
                 let is_selected = self.network.match_routers(attribute, values).map_err(|error| error.to_string());
                 ("canary", sources, is_selected.and_then(|is_selected| self.deploy_canary(sources, &is_selected)))
             }

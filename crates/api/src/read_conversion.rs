@@ -2,7 +2,7 @@
 
 use crate::{ApiError, ApiResult};
 use metaroute_analysis::{Lookup, PhaseReport, write_routes_csv};
-use metaroute_protocol::{AuditReport, Blob, ComponentReport, LocalReport, ReadError, RoutesResponse};
+use metaroute_protocol::{AuditReport, Blob, LocalReport, ReadError, RoutesResponse, ViewReport};
 use metaroute_transport::NodeId;
 
 impl From<ReadError> for ApiError {
@@ -44,7 +44,7 @@ pub fn to_audit_report(result: Result<LocalReport, ReadError>, has_quorum: bool)
 /// Formats the routes CSV for the `lookups` of the query, on a blocking thread.
 pub async fn format_routes(local: LocalReport, lookups: Vec<Lookup>) -> ApiResult<RoutesResponse> {
     local.require_members()?;
-    let ComponentReport { version, epoch, connectivity, .. } = &local.report;
+    let ViewReport { version, epoch, connectivity, .. } = &local.report;
     let state_id = format!("{version}-{epoch}-{:016x}", Blob::encode(connectivity).id().get_hash() as u64);
     let task = tokio::task::spawn_blocking(move || {
         let mut csv = Vec::new();

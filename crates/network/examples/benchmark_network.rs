@@ -1,6 +1,6 @@
 //! Times the operations on a network: `cargo run --release --example benchmark_network -- DIR POLICY`.
 
-use metaroute_network::{EventScript, Network, StepKind};
+use metaroute_network::{EventScript, Network, ScriptLineKind};
 use metaroute_policy::Sources;
 use std::{error::Error, path::PathBuf, time::Instant};
 
@@ -19,7 +19,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let changed = measure_operation("apply all events", || {
         let mut changed = network.clone();
         for step in script.phases.iter().flat_map(|phase| &phase.steps) {
-            if let StepKind::Event(event) = &step.kind {
+            if let ScriptLineKind::Event(event) = &step.kind {
                 changed.apply(event)?;
             }
         }

@@ -22,19 +22,19 @@ pub struct EventScript {
 /// The steps before a `wait`, or before the end of the file. There may be none before a `wait`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Phase {
-    pub steps: Vec<Step>,
+    pub steps: Vec<ScriptLine>,
 }
 
 /// A line of an events file other than `wait`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Step {
+pub struct ScriptLine {
     pub line: u32,
-    pub kind: StepKind,
+    pub kind: ScriptLineKind,
 }
 
 /// A change of the network or of the policy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum StepKind {
+pub enum ScriptLineKind {
     Event(Event),
     Rollout(Sources),
     /// The routers whose `attribute` has one of `values` switch to another version.
@@ -45,7 +45,7 @@ pub enum StepKind {
     },
 }
 
-impl StepKind {
+impl ScriptLineKind {
     /// Returns the policy that the step deploys, to all routers or to some.
     pub fn get_sources(&self) -> Option<&Sources> {
         match self {
@@ -71,7 +71,7 @@ impl EventScript {
                 phases.push(std::mem::take(&mut phase));
             } else {
                 let kind = parse_step(path, &content).map_err(|problem| problem.locate(&file, line))?;
-                phase.steps.push(Step { line, kind });
+                phase.steps.push(ScriptLine { line, kind });
             }
         }
         if !phase.steps.is_empty() {
@@ -114,45 +114,49 @@ fn create_rollout_error(path: &str, error: impl Display) -> Problem {
     Problem::InvalidRollout { path: path.to_owned(), message: error.to_string() }
 }
 
-fn parse_step(script_path: &Path, content: &str) -> Result<StepKind, Problem> {
+fn parse_step(script_path: &Path, content: &str) -> Result<ScriptLineKind, Problem> {
     let load_sources =
         |path| Sources::load(&script_path.with_file_name(path)).map_err(|error| create_rollout_error(path, error));
     match split_word(content) {
         (name, path) if name.eq_ignore_ascii_case("rollout") && !path.is_empty() => {
-            load_sources(path).map(StepKind::Rollout)
+            load_sources(path).map(ScriptLineKind::Rollout)
         }
         (name, arguments) if name.eq_ignore_ascii_case("canary") => {
             let (path, (attribute, values)) = (arguments.split_once(" at "))
                 .and_then(|(path, selector)| Some((path.trim(), selector.split_once('=')?)))
                 .ok_or_else(|| Problem::EventSyntax { text: content.to_owned(), usage: CANARY_USAGE })?;
             let values = values.split(',').map(|value| value.trim().to_owned()).collect();
-            Ok(StepKind::Canary { sources: load_sources(path)?, attribute: attribute.trim().to_lowercase(), values })
+            Ok(ScriptLineKind::Canary {
+                sources: load_sources(path)?,
+                attribute: attribute.trim().to_lowercase(),
+                values,
+            })
         }
-        _ => content.parse().map(StepKind::Event),
+        _ => content.parse().map(ScriptLineKind::Event),
     }
 }
 
-fn get_assignments(step: &StepKind) -> Option<(Scope, &[(String, String)])> {
+fn get_assignments(step: &ScriptLineKind) -> Option<(Scope, &[(String, String)])> {
     match step {
-        StepKind::Event(Event::LinkSet { attributes, .. }) => Some((Scope::Link, attributes)),
-        StepKind::Event(Event::Announce { attributes, .. }) => Some((Scope::Origin, attributes)),
+        ScriptLineKind::Event(Event::LinkSet { attributes, .. }) => Some((Scope::Link, attributes)),
+        ScriptLineKind::Event(Event::Announce { attributes, .. }) => Some((Scope::Origin, attributes)),
         _ => None,
     }
 }
 
 fn validate_step(
-    step: &StepKind,
+    step: &ScriptLineKind,
     network: &mut Network,
     programs: &mut Vec<Cow<Program>>,
     is_accepted: impl Fn(&Policy) -> bool,
 ) -> Result<(), Problem> {
     match step {
-        StepKind::Event(event) => network.apply(event)?,
-        StepKind::Rollout(sources) | StepKind::Canary { sources, .. } => {
+        ScriptLineKind::Event(event) => network.apply(event)?,
+        ScriptLineKind::Rollout(sources) | ScriptLineKind::Canary { sources, .. } => {
             let policy = metaroute_policy::compile_submission(sources)
                 .map_err(|error| create_rollout_error(&sources.root, error))?;
             network.bind(&policy.program).map_err(|error| create_rollout_error(&sources.root, error))?;
-            if let StepKind::Canary { attribute, values, .. } = step {
+            if let ScriptLineKind::Canary { attribute, values, .. } = step {
                 network.match_routers(attribute, values)?;
                 programs.push(Cow::Owned(Program::clone(&policy.program)));
             } else if !network.is_isolated() && is_accepted(&policy) {

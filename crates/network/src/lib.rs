@@ -48,7 +48,7 @@ pub use demands::{Demand, Demands, Rate, format_target, to_mbps};
 pub use destinations::Origination;
 pub use error::{Location, NetworkError, Problem};
 pub use event::Event;
-pub use event_script::{EventScript, Phase, Step, StepKind};
+pub use event_script::{EventScript, Phase, ScriptLine, ScriptLineKind};
 pub use files::{NetworkFiles, write_files};
 pub use generate::{GeneratedNetwork, GeneratorError, GeneratorOptions, generate_network};
 pub use hash::hash_text;

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, BlobId, CHUNK_LENGTH, Chunk, ChunkRequest, ComponentReport, Configuration, EncodedJob, Lane, LogPosition,
-    Manifest, NetworkReference, PatchReference, ReadError, ReadRequest, Relay, TableStatus,
+    Blob, BlobId, CHUNK_LENGTH, Chunk, ChunkRequest, Configuration, EncodedJob, Lane, LogPosition, Manifest,
+    NetworkReference, PatchReference, ReadError, ReadRequest, Relay, TableStatus, ViewReport,
 };
 
 /// A worker sends its status to every controller at this interval, and to the leader whenever it changes.
@@ -47,7 +47,7 @@ pub enum WorkerMessage {
     },
     ReadResult {
         id: ReadId,
-        result: Result<Box<ComponentReport>, ReadError>,
+        result: Result<Box<ViewReport>, ReadError>,
     },
     /// The process has dropped its routes, has written the stopped mark and is exiting.
     Stopped {

@@ -106,7 +106,7 @@ pub struct ReadRequest {
 
 /// A consistent snapshot: the stable state of one view, which the answering worker was in after the read started.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ComponentReport {
+pub struct ViewReport {
     pub version: u64,
     pub epoch: u64,
     pub connectivity: Connectivity,
@@ -121,7 +121,7 @@ pub struct ComponentReport {
     pub selections: BTreeMap<RouterId, Vec<Selection>>,
 }
 
-impl ComponentReport {
+impl ViewReport {
     /// Adds the report of other members at the same version and epoch.
     pub fn merge(&mut self, other: Self) {
         self.connectivity.merge(other.connectivity);
@@ -162,7 +162,7 @@ impl ComponentReport {
 /// A report with the network that its indexes refer to.
 #[derive(Clone, Debug)]
 pub struct LocalReport {
-    pub report: ComponentReport,
+    pub report: ViewReport,
     pub network: Network,
     pub placement: Arc<Placement>,
 }

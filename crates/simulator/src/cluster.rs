@@ -238,7 +238,7 @@ impl<L: ControlModel> Cluster<L> {
     }
 
     /// Reads at worker `id` with a timeout of one second.
-    pub(crate) fn read_component(&mut self, id: WorkerId, query: Query) -> Result<ComponentReport, ReadError> {
+    pub(crate) fn read_component(&mut self, id: WorkerId, query: Query) -> Result<ViewReport, ReadError> {
         let request = ReadRequest { query, min_version: 0, min_epoch: 0, timeout: Duration::from_secs(1) };
         self.send_input(id, Input::LocalRead(0, request));
         for _ in 0..2000 {

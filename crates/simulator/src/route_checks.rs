@@ -28,7 +28,7 @@ impl Intent {
     }
 
     /// Asserts that `report` has the routes of the workers and sessions that it names.
-    pub(crate) fn assert_report(&self, report: &ComponentReport, query: &Query) {
+    pub(crate) fn assert_report(&self, report: &ViewReport, query: &Query) {
         let (connectivity, network) = (&report.connectivity, &self.network);
         let oracle =
             self.solve_component(&connectivity.members, |worker, peer| connectivity.is_connected(worker, peer));

@@ -3,7 +3,7 @@
 use crate::Assertions;
 use crate::error::{AnalysisError, Result};
 use itertools::Itertools;
-use metaroute_network::{Event, EventScript, Network, Phase, Step, StepKind};
+use metaroute_network::{Event, EventScript, Network, Phase, ScriptLine, ScriptLineKind};
 
 /// Refuses assertions that name a router, column or prefix that neither network has, even after `events`.
 ///
@@ -16,7 +16,7 @@ pub fn validate_new_assertions(
 ) -> Result<()> {
     let mut network = network.clone();
     for step in events.phases.iter().flat_map(|phase| &phase.steps) {
-        if let StepKind::Event(event @ Event::Announce { .. }) = &step.kind {
+        if let ScriptLineKind::Event(event @ Event::Announce { .. }) = &step.kind {
             network.apply(event).map_err(|error| AnalysisError::from_line(&events.file, step.line, error))?;
         }
     }
@@ -41,13 +41,15 @@ pub(super) fn list_unjudged_rollouts(events: &EventScript, network: &Network) ->
 
 /// Returns the line of each step whose policy another one replaces at some router, and the line of the first that does.
 fn list_replacements(phase: &Phase, network: &Network) -> Vec<[u32; 2]> {
-    let (mut last_steps, mut replacements) = (Vec::<Option<&Step>>::new(), Vec::new());
+    let (mut last_steps, mut replacements) = (Vec::<Option<&ScriptLine>>::new(), Vec::new());
     for step in &phase.steps {
         let is_selected = match &step.kind {
-            StepKind::Event(_) => continue,
-            StepKind::Rollout(_) => vec![true; network.router_count()],
+            ScriptLineKind::Event(_) => continue,
+            ScriptLineKind::Rollout(_) => vec![true; network.router_count()],
             // The validation of the script reports an invalid selector.
-            StepKind::Canary { attribute, values, .. } => network.match_routers(attribute, values).unwrap_or_default(),
+            ScriptLineKind::Canary { attribute, values, .. } => {
+                network.match_routers(attribute, values).unwrap_or_default()
+            }
         };
         last_steps.resize(network.router_count(), None);
         let routers = is_selected.into_iter().positions(|is_selected| is_selected);

@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use metaroute_analysis::*;
-use metaroute_network::{Phase, Step, StepKind};
+use metaroute_network::{Phase, ScriptLine, ScriptLineKind};
 use metaroute_policy::Sources;
 use std::sync::Arc;
 
@@ -12,8 +12,8 @@ fn run_canaries(policy: &Arc<Sources>, canaries: &[(&Arc<Sources>, &str)]) -> Dr
     let Task::DryRun { events, .. } = &mut job.task else { panic!("expected a dry run") };
     events.phases.extend(canaries.iter().map(|&(sources, regions)| {
         let values = regions.split(',').map(str::to_owned).collect();
-        let kind = StepKind::Canary { sources: Sources::clone(sources), attribute: "region".into(), values };
-        Phase { steps: vec![Step { line: 1, kind }] }
+        let kind = ScriptLineKind::Canary { sources: Sources::clone(sources), attribute: "region".into(), values };
+        Phase { steps: vec![ScriptLine { line: 1, kind }] }
     }));
     run_dry_run(&generate_files(2).files.parse().unwrap(), &job, 2)
 }

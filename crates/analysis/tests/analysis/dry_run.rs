@@ -1,6 +1,6 @@
 use crate::support::*;
 use metaroute_analysis::*;
-use metaroute_network::{EventScript, Network, StepKind};
+use metaroute_network::{EventScript, Network, ScriptLineKind};
 
 #[test]
 fn report_does_not_depend_on_the_slice_count() {
@@ -27,7 +27,7 @@ fn cached_base_follows_events_versions_and_network_updates() {
     for phase in EventScript::parse("events.txt", &generated.events).unwrap().phases {
         let mut network = networks.last().unwrap().clone();
         for step in phase.steps {
-            let StepKind::Event(event) = step.kind else { panic!("expected an event") };
+            let ScriptLineKind::Event(event) = step.kind else { panic!("expected an event") };
             network.apply(&event).unwrap();
         }
         networks.push(network);

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use metaroute_analysis::Scenario;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_engine::Model;
-use metaroute_network::{Event, EventScript, Network, Phase, Step, StepKind};
+use metaroute_network::{Event, EventScript, Network, Phase, ScriptLine, ScriptLineKind};
 use metaroute_policy::{Policy, compile, poll_cancellation};
 use metaroute_prover::is_accepted;
 
@@ -28,8 +28,9 @@ impl Intent {
 
 /// Checks the state after each rollout and each run of events, which are the units that `inject` commits.
 fn check_batches(script: &EventScript, mut scenario: Scenario) -> ApiResult<()> {
-    let is_event = |step: &Step| matches!(step.kind, StepKind::Event(_));
-    let keeps_model_valid = |step: &Step| matches!(&step.kind, StepKind::Event(event) if !has_attributes(event));
+    let is_event = |step: &ScriptLine| matches!(step.kind, ScriptLineKind::Event(_));
+    let keeps_model_valid =
+        |step: &ScriptLine| matches!(&step.kind, ScriptLineKind::Event(event) if !has_attributes(event));
     for steps in
         script.phases.iter().flat_map(|phase| phase.steps.chunk_by(|step, next| is_event(step) && is_event(next)))
     {

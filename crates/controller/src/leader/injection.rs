@@ -10,7 +10,7 @@ use metaroute_transport::NodeId;
 
 use super::acknowledgments::check_health;
 use super::event_validation::{check_model, compile_policies, has_attributes};
-use super::writes::Step;
+use super::writes::WriteAction;
 use super::{Leader, Response};
 use crate::state::{Change, Fingerprint, format_injection_key};
 
@@ -36,21 +36,21 @@ impl Leader {
         (request, fingerprint): (&InjectRequest, &Fingerprint),
         elapsed: Duration,
         batch: &mut InjectionBatch,
-    ) -> ApiResult<Step> {
+    ) -> ApiResult<WriteAction> {
         let timeout = request.timeout.to_duration();
         match self.read_record::<u64>(&format_injection_key(&request.request_id))? {
             None if !self.is_proposing && self.is_repeating_rollout() => match elapsed < timeout / 2 {
-                true => Ok(Step::Wait),
+                true => Ok(WriteAction::Wait),
                 false => Err(ApiError::busy(format!(
                     "the events were not stored: they wait for rollout {}, which earlier events have restarted",
                     self.state.rollouts[0].request_id
                 ))),
             },
-            None if !self.is_proposing => self.extend_batch(batch, request, fingerprint).map(|()| Step::Wait),
+            None if !self.is_proposing => self.extend_batch(batch, request, fingerprint).map(|()| WriteAction::Wait),
             Some(epoch) if epoch <= self.state.epoch => {
                 Ok(self.report_injection(request.wait, epoch, elapsed >= timeout))
             }
-            _ => Ok(Step::Wait),
+            _ => Ok(WriteAction::Wait),
         }
     }
 
@@ -117,10 +117,10 @@ impl Leader {
         self.propose_changes([Change::InsertBlob(blob)].into_iter().chain(changes).collect());
     }
 
-    fn report_injection(&self, waits: bool, epoch: u64, has_expired: bool) -> Step {
+    fn report_injection(&self, waits: bool, epoch: u64, has_expired: bool) -> WriteAction {
         let phase = self.get_converged_phase(epoch);
         if !has_expired && (!self.has_all_worker_statuses() || (waits && phase.is_none())) {
-            return Step::Wait;
+            return WriteAction::Wait;
         }
         let serving = self.registry.list_serving(self.now, &self.state);
         let can_apply =
@@ -129,7 +129,7 @@ impl Leader {
         let running = self.state.workers.iter().filter(|(id, record)| !record.is_stopped || members.contains(id));
         let pending = running.filter(|(id, _)| !can_apply(*id));
         let unconverged = PhaseReport { version: self.state.get_committed_version(), ..PhaseReport::default() };
-        Step::Respond(Response::Injection(InjectReport {
+        WriteAction::Respond(Response::Injection(InjectReport {
             epoch,
             phase: waits.then(|| phase.unwrap_or(unconverged)),
             pending_workers: pending.map(|(&id, _)| NodeId::worker(id)).collect(),

@@ -8,7 +8,7 @@ use metaroute_transport::{NodeId, Role};
 
 use super::Leader;
 use super::intent::compute_placement;
-use super::writes::Step;
+use super::writes::WriteAction;
 use crate::state::Change;
 
 impl Leader {
@@ -24,16 +24,16 @@ impl Leader {
             .collect()
     }
 
-    pub(super) fn plan_worker_change(&self, request: &WorkerRequest, has_expired: bool) -> ApiResult<Step> {
+    pub(super) fn plan_worker_change(&self, request: &WorkerRequest, has_expired: bool) -> ApiResult<WriteAction> {
         let (node, id) = (request.id, request.id.number);
         let is_evicted = self.state.evicted_workers.contains(&id);
         match (&request.action, self.state.workers.get(&id)) {
-            (WorkerAction::Evict, _) if is_evicted => Ok(Step::DONE),
+            (WorkerAction::Evict, _) if is_evicted => Ok(WriteAction::DONE),
             _ if is_evicted => Err(ApiError::bad_input(format!("{node} was evicted: a new worker needs a new ID"))),
             (WorkerAction::Add { address, api_address }, Some(record))
                 if (address, api_address) == (&record.address, &record.api_address) =>
             {
-                Ok(Step::DONE)
+                Ok(WriteAction::DONE)
             }
             (WorkerAction::Add { address, api_address }, _) => {
                 self.plan_addition(node, address, api_address, has_expired)
@@ -49,9 +49,9 @@ impl Leader {
             }
             (WorkerAction::MarkStopped, Some(record)) => {
                 match self.registry.get_node_state(self.now, &self.state, id) {
-                    NodeState::Stopped => Ok(Step::DONE),
-                    NodeState::Unreachable if !self.has_all_worker_statuses() => Ok(Step::Wait),
-                    NodeState::Unreachable => Ok(Step::Propose(vec![Change::SetWorkerProcess {
+                    NodeState::Stopped => Ok(WriteAction::DONE),
+                    NodeState::Unreachable if !self.has_all_worker_statuses() => Ok(WriteAction::Wait),
+                    NodeState::Unreachable => Ok(WriteAction::Propose(vec![Change::SetWorkerProcess {
                         id,
                         boot_id: record.boot_id,
                         is_stopped: true,
@@ -66,7 +66,13 @@ impl Leader {
 
     /// Waits until the worker is up, so that its routers are never down, and has stored the newest version, because
     /// earlier rollouts did not wait for it.
-    fn plan_addition(&self, node: NodeId, address: &str, api_address: &str, has_expired: bool) -> ApiResult<Step> {
+    fn plan_addition(
+        &self,
+        node: NodeId,
+        address: &str,
+        api_address: &str,
+        has_expired: bool,
+    ) -> ApiResult<WriteAction> {
         let id = node.number;
         let stored = self.registry.get_status(id).and_then(|status| status.stored);
         let is_lagging = stored < self.published.state.manifest.as_ref().map(|manifest| manifest.position);
@@ -76,7 +82,7 @@ impl Leader {
             state if has_expired => {
                 return Err(ApiError::timeout(format!("{node} is {state}: start it before adding it")));
             }
-            _ => return Ok(Step::Wait),
+            _ => return Ok(WriteAction::Wait),
         }
         let mut addresses = self.state.list_addresses();
         addresses.insert(id, address.to_owned());
@@ -86,11 +92,11 @@ impl Leader {
     }
 
     /// Proposes `changes` together with the placement for `addresses`.
-    fn move_routers(&self, mut changes: Vec<Change>, addresses: &BTreeMap<WorkerId, String>) -> Step {
+    fn move_routers(&self, mut changes: Vec<Change>, addresses: &BTreeMap<WorkerId, String>) -> WriteAction {
         if let Some(intent) = &self.intent {
             let placement = Blob::encode(&compute_placement(&intent.network, addresses, Some(intent)));
             changes.extend([Change::SetPlacement(placement.id()), Change::InsertBlob(placement)]);
         }
-        Step::Propose(changes)
+        WriteAction::Propose(changes)
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::Event;
 use metaroute_protocol::{
-    Blob, ComponentReport, ControllerMessage, LocalReport, NodeState, Outage, Query, RETURN_TIMEOUT, ReadError, ReadId,
-    ReadRequest, TableStatus, WorkerId,
+    Blob, ControllerMessage, LocalReport, NodeState, Outage, Query, RETURN_TIMEOUT, ReadError, ReadId, ReadRequest,
+    TableStatus, ViewReport, WorkerId,
 };
 
 use super::{Intent, Leader, Output, Response};
@@ -23,7 +23,7 @@ pub struct RunningState {
 }
 
 impl RunningState {
-    fn new(report: ComponentReport, intent: Arc<Intent>) -> Self {
+    fn new(report: ViewReport, intent: Arc<Intent>) -> Self {
         let (network, placement) = (intent.network.clone(), Arc::new(intent.placement.clone()));
         Self { local: LocalReport { report, network, placement }, intent }
     }
@@ -55,7 +55,7 @@ pub(super) struct PendingRead {
     /// The intents from `min_epoch` on that were published while the read waited.
     intents: Vec<Arc<Intent>>,
     /// The components that have answered.
-    report: Option<ComponentReport>,
+    report: Option<ViewReport>,
     /// The outstanding request, and when to repeat it.
     request: Option<(WorkerId, ReadId, Duration)>,
     error: Option<ReadError>,
@@ -77,7 +77,7 @@ impl PendingRead {
 }
 
 impl Leader {
-    pub(super) fn handle_read_result(&mut self, id: ReadId, result: Result<Box<ComponentReport>, ReadError>) {
+    pub(super) fn handle_read_result(&mut self, id: ReadId, result: Result<Box<ViewReport>, ReadError>) {
         let Some(read) = self.reads.values_mut().find(|read| read.request.is_some_and(|(_, sent, _)| sent == id))
         else {
             return;
@@ -86,7 +86,7 @@ impl Leader {
             Ok(component) => {
                 read.request = None;
                 // Components that overlap, or differ in configuration, existed at different times.
-                let is_compatible = |report: &&mut ComponentReport| {
+                let is_compatible = |report: &&mut ViewReport| {
                     (report.version, report.epoch) == (component.version, component.epoch)
                         && report.connectivity.members.is_disjoint(&component.connectivity.members)
                 };
@@ -123,7 +123,7 @@ impl Leader {
         let is_any_recovering = || self.list_workers().iter().any(|worker| worker.state == NodeState::Recovering);
         if serving.is_empty() && self.has_all_worker_statuses() && (self.now >= read.deadline || !is_any_recovering()) {
             let intent = self.get_intent()?;
-            let report = ComponentReport { version, epoch: intent.epoch, ..ComponentReport::default() };
+            let report = ViewReport { version, epoch: intent.epoch, ..ViewReport::default() };
             return Ok(Some(Ok(RunningState::new(report, intent))));
         }
         if read.error.is_some() || self.now >= read.deadline {

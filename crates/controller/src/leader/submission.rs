@@ -8,7 +8,7 @@ use metaroute_network::NetworkFiles;
 use metaroute_policy::{SourceText, Sources};
 use metaroute_protocol::{Blob, BlobId, BlobPatch, MAX_DIRECT_LENGTH, RolloutRequest, Verdict, VerdictState};
 
-use super::writes::Step;
+use super::writes::WriteAction;
 use super::{Leader, Response};
 use crate::history::{StoredVersion, decode_blob};
 use crate::state::{
@@ -108,12 +108,12 @@ impl Leader {
         submission: &Submission,
         has_expired: bool,
         batch: &SubmissionBatch,
-    ) -> ApiResult<Step> {
+    ) -> ApiResult<WriteAction> {
         let request_id = &submission.request.request_id;
         if let Some(rollout) = self.state.find_rollout(request_id) {
-            let Some(record) = rollout.record.as_ref().filter(|_| has_expired) else { return Ok(Step::Wait) };
+            let Some(record) = rollout.record.as_ref().filter(|_| has_expired) else { return Ok(WriteAction::Wait) };
             let reason = self.rollouts.get_wait_reason(rollout).map(|reason| reason.message.clone());
-            return Ok(Step::Respond(Response::Verdict(Verdict {
+            return Ok(WriteAction::Respond(Response::Verdict(Verdict {
                 reason,
                 ..decode_json::<StoredVersion>(record)?.verdict
             })));
@@ -123,18 +123,18 @@ impl Leader {
             if read_record(format_bad_input_key(request_id))?.is_some() {
                 return Err(ApiError::bad_input(verdict.reason.unwrap_or_default()));
             }
-            return Ok(Step::Respond(Response::Verdict(verdict)));
+            return Ok(WriteAction::Respond(Response::Verdict(verdict)));
         }
         if read_record(format_dry_run_key(request_id))?.is_some() {
             return Err(ApiError::bad_input(format!("request_id `{request_id}` belongs to a dry run; use a new one")));
         }
         if self.is_proposing || batch.request_ids.contains(request_id) {
-            return Ok(Step::Wait);
+            return Ok(WriteAction::Wait);
         }
         if self.state.rollouts.len() + batch.request_ids.len() >= MAX_ROLLOUT_COUNT {
             return Err(ApiError::busy(format!("the cluster is busy: {MAX_ROLLOUT_COUNT} rollouts are in progress")));
         }
-        self.create_rollout(submission).map(Step::Propose)
+        self.create_rollout(submission).map(WriteAction::Propose)
     }
 
     fn create_rollout(&self, submission: &Submission) -> ApiResult<Vec<Change>> {

@@ -6,14 +6,17 @@ use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Identity, TokenRequest};
 
 use super::Leader;
-use super::writes::Step;
+use super::writes::WriteAction;
 use crate::state::{Change, RESTORED_TOKENS_KEY, Tokens, encode_json};
 
 impl Leader {
-    pub(super) fn plan_token_creation(&self, TokenRequest { name, right, sha256 }: &TokenRequest) -> ApiResult<Step> {
+    pub(super) fn plan_token_creation(
+        &self,
+        TokenRequest { name, right, sha256 }: &TokenRequest,
+    ) -> ApiResult<WriteAction> {
         let (identity, restored) = (Identity { name: name.clone(), right: *right }, self.read_restored_tokens()?);
         if self.state.tokens.get(sha256) == Some(&identity) {
-            return Ok(Step::DONE);
+            return Ok(WriteAction::DONE);
         }
         if let Some(existing) = self.state.tokens.get(sha256).or(restored.get(sha256)) {
             return Err(ApiError::bad_input(format!("token `{}` has the same secret", existing.name)));
@@ -21,22 +24,22 @@ impl Leader {
         if has_token(&self.state.tokens, name) || has_token(&restored, name) {
             return Err(ApiError::bad_input(format!("token `{name}` exists: revoke it first")));
         }
-        Ok(Step::Propose(vec![Change::CreateToken { sha256: sha256.clone(), identity }]))
+        Ok(WriteAction::Propose(vec![Change::CreateToken { sha256: sha256.clone(), identity }]))
     }
 
-    pub(super) fn plan_token_revocation(&self, name: &str) -> ApiResult<Step> {
-        Ok(Step::Propose(vec![match self.plan_restored_token_removal(name)? {
+    pub(super) fn plan_token_revocation(&self, name: &str) -> ApiResult<WriteAction> {
+        Ok(WriteAction::Propose(vec![match self.plan_restored_token_removal(name)? {
             Some((removal, ..)) => removal,
             None => Change::RevokeToken { name: name.to_owned() },
         }]))
     }
 
-    pub(super) fn plan_token_confirmation(&self, name: &str) -> ApiResult<Step> {
+    pub(super) fn plan_token_confirmation(&self, name: &str) -> ApiResult<WriteAction> {
         match self.plan_restored_token_removal(name)? {
             Some((removal, sha256, identity)) => {
-                Ok(Step::Propose(vec![removal, Change::CreateToken { sha256, identity }]))
+                Ok(WriteAction::Propose(vec![removal, Change::CreateToken { sha256, identity }]))
             }
-            None if has_token(&self.state.tokens, name) => Ok(Step::DONE),
+            None if has_token(&self.state.tokens, name) => Ok(WriteAction::DONE),
             None => Err(ApiError::bad_input(format!("no token is named `{name}`"))),
         }
     }

@@ -13,14 +13,14 @@ use super::{AdminAction, Leader, RequestId, Response, Write};
 use crate::state::{Change, Fingerprint, format_injection_key, format_rollout_key};
 
 /// What a write needs next.
-#[expect(clippy::large_enum_variant, reason = "a step is a return value and is never stored")]
-pub(super) enum Step {
+#[expect(clippy::large_enum_variant, reason = "an action is a return value and is never stored")]
+pub(super) enum WriteAction {
     Propose(Vec<Change>),
     Wait,
     Respond(Response),
 }
 
-impl Step {
+impl WriteAction {
     pub(super) const DONE: Self = Self::Respond(Response::Done);
 }
 
@@ -64,7 +64,7 @@ impl Leader {
         let (mut batch, mut submissions) = (InjectionBatch::default(), SubmissionBatch::default());
         for mut pending in take(&mut self.writes) {
             match self.plan_write(&mut pending, &mut batch, &submissions) {
-                Ok(Step::Propose(mut changes)) => {
+                Ok(WriteAction::Propose(mut changes)) => {
                     changes.push(Change::RecordRequest(pending.fingerprint.clone()));
                     match &pending.write {
                         Write::RollOut(submission) if submission.is_small() => {
@@ -77,8 +77,8 @@ impl Leader {
                     }
                     self.writes.push(pending);
                 }
-                Ok(Step::Wait) => self.writes.push(pending),
-                Ok(Step::Respond(response)) => self.send_response(pending.id, Ok(response)),
+                Ok(WriteAction::Wait) => self.writes.push(pending),
+                Ok(WriteAction::Respond(response)) => self.send_response(pending.id, Ok(response)),
                 Err(error) => self.send_response(pending.id, Err(error)),
             }
         }
@@ -108,23 +108,23 @@ impl Leader {
         pending: &mut PendingWrite,
         batch: &mut InjectionBatch,
         submissions: &SubmissionBatch,
-    ) -> ApiResult<Step> {
+    ) -> ApiResult<WriteAction> {
         let (is_recorded, elapsed) = (self.is_recorded(pending)?, self.now - pending.start_time);
         match &pending.write {
             Write::RollOut(submission) => {
                 self.plan_submission(submission, elapsed >= submission.request.timeout.to_duration(), submissions)
             }
             Write::Inject(request) => self.plan_injection((request, &pending.fingerprint), elapsed, batch),
-            Write::Administer { .. } if is_recorded => Ok(Step::DONE),
+            Write::Administer { .. } if is_recorded => Ok(WriteAction::DONE),
             Write::Administer { action, .. } => match self.plan_action(action, elapsed)? {
                 // An action that changes nothing now is recorded too, because its retry might.
-                Step::Respond(_) => Ok(Step::Propose(Vec::new())),
+                WriteAction::Respond(_) => Ok(WriteAction::Propose(Vec::new())),
                 step => Ok(step),
             },
         }
     }
 
-    fn plan_action(&self, action: &AdminAction, elapsed: Duration) -> ApiResult<Step> {
+    fn plan_action(&self, action: &AdminAction, elapsed: Duration) -> ApiResult<WriteAction> {
         match action {
             AdminAction::ChangeWorker(request) => {
                 self.plan_worker_change(request, elapsed >= request.timeout.to_duration())
@@ -132,7 +132,7 @@ impl Leader {
             AdminAction::CreateToken(request) => self.plan_token_creation(request),
             AdminAction::RevokeToken(name) => self.plan_token_revocation(name),
             AdminAction::ConfirmToken(name) => self.plan_token_confirmation(name),
-            AdminAction::SetAssertions(text) => Ok(Step::Propose(vec![Change::SetAssertions(text.clone())])),
+            AdminAction::SetAssertions(text) => Ok(WriteAction::Propose(vec![Change::SetAssertions(text.clone())])),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Which elements of three versions of a list are the same one. Neither position nor similarity decides that for an item.
 
 use super::merger::{BASE, DEPLOYED, LOCAL};
-use super::tree::{Node, Tokens, Tree};
+use super::tree::{Node, TokenRange, Tree};
 use crate::source_diff::diff_sequences;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
@@ -13,7 +13,7 @@ const MAX_CANDIDATE_COUNT: usize = 32;
 pub(super) struct Element<'a> {
     /// Equal in all the versions that have the element.
     pub(super) id: usize,
-    pub(super) tokens: Tokens,
+    pub(super) tokens: TokenRange,
     /// `None` for a comment.
     pub(super) item: Option<&'a Node>,
     /// The code of the item, or the text of the comment.

@@ -1,6 +1,6 @@
 //! Builds a [`Tree`] from the compiler's syntax tree.
 
-use super::tree::{Kind, ListKind, Node, Tokens, Tree};
+use super::tree::{Kind, ListKind, Node, TokenRange, Tree};
 use itertools::Itertools;
 
 use metaroute_policy::syntax::ast::{Block, Call, Expr, ExprKind, Module, RelativeSpan};
@@ -127,7 +127,7 @@ impl<'a> Tree<'a> {
     }
 
     /// Splits `tokens` at the separators outside `parsed`. Each of those items gains the parentheses around it.
-    fn build_entries(&self, kind: ListKind, tokens: Tokens, parsed: Vec<Node>) -> Node {
+    fn build_entries(&self, kind: ListKind, tokens: TokenRange, parsed: Vec<Node>) -> Node {
         let separator = if kind == ListKind::Alternatives { "or" } else { "," };
         let (mut parsed, mut items, mut index) = (parsed.into_iter().peekable(), Vec::new(), tokens.start);
         while index < tokens.end {
@@ -144,7 +144,7 @@ impl<'a> Tree<'a> {
         Node::new(Kind::List(kind), tokens, items)
     }
 
-    fn build_call(&self, call: &Call, tokens: Tokens) -> Node {
+    fn build_call(&self, call: &Call, tokens: TokenRange) -> Node {
         let build = |child: &Expr| self.build_expression(child, false);
         let arguments = call.positional.iter().chain(call.named.iter().map(|(_, value)| value));
         let arguments = arguments.sorted_by_key(|argument| argument.span.start).map(build).collect_vec();
@@ -181,7 +181,7 @@ impl<'a> Tree<'a> {
         }
     }
 
-    fn locate_span(&self, span: RelativeSpan) -> Tokens {
+    fn locate_span(&self, span: RelativeSpan) -> TokenRange {
         let [start, end] =
             [span.start, span.end].map(|offset| self.tokens.partition_point(|token| token.span.start < offset));
         start..end
@@ -191,7 +191,7 @@ impl<'a> Tree<'a> {
         indexes.find(|&index| self.get_token(index).eq_ignore_ascii_case(text)).expect("the parser requires the token")
     }
 
-    fn trim_comments(&self, tokens: Tokens) -> Tokens {
+    fn trim_comments(&self, tokens: TokenRange) -> TokenRange {
         let mut code = tokens.clone().filter(|&index| !self.is_comment(index));
         code.next().map_or(tokens.start..tokens.start, |first| first..code.next_back().unwrap_or(first) + 1)
     }

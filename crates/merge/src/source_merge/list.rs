@@ -2,7 +2,7 @@
 
 use super::alignment::{Alignment, Element};
 use super::merger::{BASE, DEPLOYED, LOCAL, Merger, select_side};
-use super::tree::{Kind, ListKind, Node, Tokens};
+use super::tree::{Kind, ListKind, Node, TokenRange};
 use foldhash::HashMap;
 use itertools::Itertools;
 use std::array::from_fn;
@@ -17,7 +17,7 @@ pub(super) fn find_list_kind<const N: usize>(nodes: [&Node; N]) -> Option<ListKi
 
 impl Element<'_> {
     /// Returns the separator and the comments after the item.
-    fn get_tail(&self) -> Tokens {
+    fn get_tail(&self) -> TokenRange {
         self.item.map_or(self.tokens.end, |item| item.tokens.end)..self.tokens.end
     }
 }

@@ -1,7 +1,7 @@
 //! Merges three trees node by node, and writes the merged text.
 
 use super::exclusion::Definitions;
-use super::tree::{Kind, Node, Tokens, Tree, unify_kinds};
+use super::tree::{Kind, Node, TokenRange, Tree, unify_kinds};
 use crate::conflict::{MAX_CONFLICT_COUNT, merge_value};
 use crate::{Conflict, Excerpt};
 use itertools::Itertools;
@@ -34,7 +34,7 @@ pub(super) struct Output<'a> {
 }
 
 impl Output<'_> {
-    pub(super) fn write_tokens(&mut self, tree: &Tree, tokens: &Tokens) {
+    pub(super) fn write_tokens(&mut self, tree: &Tree, tokens: &TokenRange) {
         if tokens.is_empty() {
             return;
         }
@@ -120,7 +120,7 @@ impl Merger<'_> {
     }
 
     /// Merges ranges that are indivisible, apart from their white space.
-    fn merge_tokens(&mut self, ranges: [Tokens; 3]) {
+    fn merge_tokens(&mut self, ranges: [TokenRange; 3]) {
         let trees = self.trees;
         let list_texts = |side: usize| ranges[side].clone().map(|index| trees[side].get_token(index)).collect_vec();
         let side = select_side(from_fn(|side| trees[side].get_text(&ranges[side])));
@@ -141,7 +141,7 @@ impl Merger<'_> {
     }
 
     /// Reports the local and the deployed range, each from the first token in which they differ.
-    pub(super) fn report_conflict(&mut self, ranges: [Option<&Tokens>; 2]) {
+    pub(super) fn report_conflict(&mut self, ranges: [Option<&TokenRange>; 2]) {
         if self.conflicts.len() >= MAX_CONFLICT_COUNT {
             return;
         }

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 /// Indexes into [`Tree::tokens`].
-pub(super) type Tokens = Range<usize>;
+pub(super) type TokenRange = Range<usize>;
 
 pub(super) struct Tree<'a> {
     pub(super) text: &'a str,
@@ -20,7 +20,7 @@ pub(super) struct Tree<'a> {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Node {
     pub(super) kind: Kind,
-    pub(super) tokens: Tokens,
+    pub(super) tokens: TokenRange,
     /// For an item of a list, the end of the tokens that identify it: a name, a pattern, a condition, or all of it.
     pub(super) key_end: usize,
     pub(super) children: Vec<Node>,
@@ -59,7 +59,7 @@ impl ListKind {
 }
 
 impl Node {
-    pub(super) fn new(kind: Kind, tokens: Tokens, children: Vec<Self>) -> Self {
+    pub(super) fn new(kind: Kind, tokens: TokenRange, children: Vec<Self>) -> Self {
         Self { kind, key_end: tokens.end, tokens, children }
     }
 
@@ -68,7 +68,7 @@ impl Node {
     }
 
     /// Returns the node's own tokens before the child at `index`, or after the last child.
-    pub(super) fn get_gap(&self, index: usize) -> Tokens {
+    pub(super) fn get_gap(&self, index: usize) -> TokenRange {
         let start = index.checked_sub(1).map_or(self.tokens.start, |previous| self.children[previous].tokens.end);
         start..self.children.get(index).map_or(self.tokens.end, |child| child.tokens.start)
     }
@@ -129,7 +129,7 @@ impl<'a> Tree<'a> {
     }
 
     /// Returns `tokens` as they are written, with the white space before the first.
-    pub(super) fn get_text(&self, tokens: &Tokens) -> &'a str {
+    pub(super) fn get_text(&self, tokens: &TokenRange) -> &'a str {
         &self.text[self.get_boundary(tokens.start)..self.get_boundary(tokens.end)]
     }
 
@@ -137,12 +137,12 @@ impl<'a> Tree<'a> {
         index.checked_sub(1).map_or(0, |previous| self.tokens[previous].span.end as usize)
     }
 
-    pub(super) fn list_comments(&self, tokens: &Tokens) -> Vec<&'a str> {
+    pub(super) fn list_comments(&self, tokens: &TokenRange) -> Vec<&'a str> {
         tokens.clone().filter(|&index| self.is_comment(index)).map(|index| self.get_token(index)).collect()
     }
 
     /// Returns `tokens` without comments and layout.
-    pub(super) fn format_code(&self, tokens: &Tokens) -> String {
+    pub(super) fn format_code(&self, tokens: &TokenRange) -> String {
         let mut code = String::with_capacity(self.get_text(tokens).len() + tokens.len());
         for index in tokens.clone().filter(|&index| !self.is_comment(index)) {
             code.push_str(self.get_token(index));

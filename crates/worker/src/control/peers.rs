@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::session::{Disposition, Heartbeat, Payload, Session, Token};
+use super::session::{Disposition, Heartbeat, Payload, Session, SessionEnd};
 use crate::{Envelope, Output, PeerMessage, PeerState, RoutingInput, TableMessage, WorkerOptions};
 use metaroute_protocol::{BlobId, LogPosition, Manifest, WorkerId};
 
@@ -46,7 +46,7 @@ pub(super) struct Peers {
     next_heartbeat_time: Duration,
     /// When the last wait for silent peers ends: see [`Self::await_silent_peers`].
     heal_deadline: Option<Duration>,
-    last_token: Token,
+    last_token: SessionEnd,
     /// The stored manifest, which is passed to peers that lag.
     manifest: Option<Manifest>,
     peers: BTreeMap<WorkerId, Peer>,
@@ -68,7 +68,7 @@ impl Peers {
             failure_timeout: options.failure_timeout,
             next_heartbeat_time: Duration::ZERO,
             heal_deadline: None,
-            last_token: Token { boot_id: options.boot_id, counter: 0, is_serving: false },
+            last_token: SessionEnd { boot_id: options.boot_id, counter: 0, is_serving: false },
             manifest: None,
             peers: BTreeMap::new(),
             sponsor_depth: None,
@@ -322,7 +322,7 @@ impl Peers {
         }
     }
 
-    fn issue_token(&mut self) -> Token {
+    fn issue_token(&mut self) -> SessionEnd {
         self.last_token.counter += 1;
         self.last_token
     }

@@ -17,7 +17,7 @@ const MAX_LAG_FACTOR: u32 = 8;
 
 /// The incarnation of one end of a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Token {
+pub(super) struct SessionEnd {
     pub(super) boot_id: u64,
     pub(super) counter: u64,
     /// Whether the worker hosts routes. It is part of the token so that both ends see a change at the same message.
@@ -27,8 +27,8 @@ pub(super) struct Token {
 /// A message of a session. The transport may lose, duplicate or reorder envelopes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
-    sender: Token,
-    receiver: Option<Token>,
+    sender: SessionEnd,
+    receiver: Option<SessionEnd>,
     /// Counted from 1 once the sender has established the session; 0 before, and in a keepalive.
     sequence: u64,
     acknowledged: u64,
@@ -86,8 +86,8 @@ pub(super) enum Disposition {
 
 #[derive(Debug)]
 pub(super) struct Session {
-    local: Token,
-    remote: Option<Token>,
+    local: SessionEnd,
+    remote: Option<SessionEnd>,
     is_established: bool,
     sent_count: u64,
     received_count: u64,
@@ -102,7 +102,7 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub(super) fn new(local: Token, now: Duration) -> Self {
+    pub(super) fn new(local: SessionEnd, now: Duration) -> Self {
         Self {
             local,
             remote: None,
@@ -118,7 +118,7 @@ impl Session {
     }
 
     /// Starts a new handshake without extending the failure timeout.
-    pub(super) fn reset(&mut self, local: Token) {
+    pub(super) fn reset(&mut self, local: SessionEnd) {
         *self = Self::new(local, self.progress_time);
     }
 

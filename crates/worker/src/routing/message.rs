@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use metaroute_engine::{BlockBases, CheckpointId, MissingSessions, RepairCosts, RepairStrategy, Workload};
-use metaroute_protocol::{BlobId, ComponentReport, Query, ViewId, WorkerId};
+use metaroute_protocol::{BlobId, Query, ViewId, ViewReport, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// A message about the table of one version. It applies only in the view, and hence the epoch, that it names.
@@ -131,5 +131,5 @@ pub(super) type ReadKey = (WorkerId, u64);
 pub(super) enum ReadMessage {
     Request(Query),
     /// `None` if some member no longer has the stable state of the view.
-    Response(Option<Box<ComponentReport>>),
+    Response(Option<Box<ViewReport>>),
 }

@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use metaroute_engine::ShardAudit;
-use metaroute_protocol::{ComponentReport, LocalReport, Query, ReadError, ReadRequest, WorkerId, find_destinations};
+use metaroute_protocol::{LocalReport, Query, ReadError, ReadRequest, ViewReport, WorkerId, find_destinations};
 
 use super::convergence::StableState;
 use super::message::{Body, Header, ReadKey, ReadMessage};
@@ -27,7 +27,7 @@ const MAX_AUDIT_AGE: Duration = Duration::from_secs(60);
 struct CachedAudit {
     state: Weak<StableState>,
     start_time: Duration,
-    report: ComponentReport,
+    report: ViewReport,
 }
 
 impl CachedAudit {
@@ -36,15 +36,15 @@ impl CachedAudit {
     }
 }
 
-struct ComponentRead {
+struct ViewRead {
     /// `None` on the worker that started the read.
     requester: Option<WorkerId>,
     query: Query,
     /// Set once this worker has converged in the view, and has forwarded the request to `pending_peers`.
     state: Option<Arc<StableState>>,
     pending_peers: Vec<WorkerId>,
-    local_report: Option<ComponentReport>,
-    responses: Vec<ComponentReport>,
+    local_report: Option<ViewReport>,
+    responses: Vec<ViewReport>,
     has_failed: bool,
 }
 
@@ -59,7 +59,7 @@ pub(super) struct ClientRead {
 pub(super) struct Reads {
     /// The reads of this worker's clients by number.
     pub(super) requests: BTreeMap<u64, ClientRead>,
-    in_progress: BTreeMap<(ReadKey, Header), ComponentRead>,
+    in_progress: BTreeMap<(ReadKey, Header), ViewRead>,
     cached_audit: Option<CachedAudit>,
 }
 
@@ -75,7 +75,7 @@ impl Reads {
     fn insert_read(&mut self, key: (ReadKey, Header), requester: Option<WorkerId>, query: Query) {
         let (state, pending_peers, local_report, responses, has_failed) = Default::default();
         self.in_progress
-            .insert(key, ComponentRead { requester, query, state, pending_peers, local_report, responses, has_failed });
+            .insert(key, ViewRead { requester, query, state, pending_peers, local_report, responses, has_failed });
     }
 
     pub(super) fn handle_message(&mut self, peer: WorkerId, key: (ReadKey, Header), message: ReadMessage) {
@@ -156,7 +156,7 @@ impl Reads {
     fn answer_query(&mut self, now: Duration, local: WorkerId) -> bool {
         let mut waiting =
             self.in_progress.iter_mut().filter(|(_, read)| read.state.is_some() && read.local_report.is_none());
-        let Some(((_, header), ComponentRead { query, state: Some(state), local_report, .. })) = waiting.next() else {
+        let Some(((_, header), ViewRead { query, state: Some(state), local_report, .. })) = waiting.next() else {
             return false;
         };
         let report = local_report.insert(match (&*query, &self.cached_audit) {
@@ -176,7 +176,7 @@ impl Reads {
 
     fn finish_reads(&mut self, sessions: &mut PeerSessions) {
         let is_finished =
-            |read: &ComponentRead| read.has_failed || read.local_report.is_some() && read.pending_peers.is_empty();
+            |read: &ViewRead| read.has_failed || read.local_report.is_some() && read.pending_peers.is_empty();
         for ((key, header), read) in self.in_progress.extract_if(.., |_, read| is_finished(read)) {
             let report = read.local_report.filter(|_| !read.has_failed).map(|mut report| {
                 read.responses.into_iter().for_each(|response| report.merge(response));
@@ -203,15 +203,14 @@ fn read_state(
     StableState { view, placement, network, shard, totals, convergence_time, .. }: &StableState,
     query: &Query,
     local: WorkerId,
-) -> ComponentReport {
+) -> ViewReport {
     let Header { version, epoch, .. } = view.header;
     let mut audit = match (query, shard) {
         (Query::Audit, Some(shard)) => shard.run_audit(),
         _ => ShardAudit { totals: totals.clone(), ..ShardAudit::default() },
     };
     audit.totals.route_change_count = totals.route_change_count;
-    let mut report =
-        ComponentReport { version, epoch, audit, convergence_time: *convergence_time, ..ComponentReport::default() };
+    let mut report = ViewReport { version, epoch, audit, convergence_time: *convergence_time, ..ViewReport::default() };
     report.connectivity.add_member(local, &view.missing_peers);
     if let (Query::Routes(lookups), Some(shard)) = (query, shard) {
         let destinations = find_destinations(network, lookups);

@@ -24,7 +24,7 @@ struct Round {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Step {
+enum BackgroundStage {
     WarmUp,
     Recheck,
     Done,
@@ -33,8 +33,8 @@ enum Step {
 #[derive(Clone)]
 struct WorkerProgress {
     round: Arc<Round>,
-    step: Step,
-    /// The job of `step`.
+    stage: BackgroundStage,
+    /// The job of `stage`.
     job: Option<JobId>,
     /// Whether an earlier round has rechecked the same version.
     is_rechecked: bool,
@@ -85,22 +85,26 @@ impl BackgroundJobs {
         let members = round.warm_up.intent.placement.members.keys().take(round.warm_up.slices.len());
         self.recheck.select_state(round.get_key(), round.recheck.slices.len());
         for (index, &worker) in members.enumerate().filter(|(_, worker)| responsive.binary_search(worker).is_ok()) {
-            let start_round =
-                |is_rechecked| WorkerProgress { round: round.clone(), step: Step::WarmUp, job: None, is_rechecked };
+            let start_round = |is_rechecked| WorkerProgress {
+                round: round.clone(),
+                stage: BackgroundStage::WarmUp,
+                job: None,
+                is_rechecked,
+            };
             let progress = self.workers.entry(worker).or_insert_with(|| start_round(false));
-            if progress.step == Step::Done && !Arc::ptr_eq(&progress.round, &round) {
+            if progress.stage == BackgroundStage::Done && !Arc::ptr_eq(&progress.round, &round) {
                 *progress = start_round(progress.round.warm_up.intent.version == round.warm_up.intent.version);
             }
-            if progress.step == Step::Done && self.recheck.needs_slice(now, index) {
-                (progress.step, progress.is_rechecked) = (Step::Recheck, false);
+            if progress.stage == BackgroundStage::Done && self.recheck.needs_slice(now, index) {
+                (progress.stage, progress.is_rechecked) = (BackgroundStage::Recheck, false);
             }
-            while progress.job.is_none() && progress.step != Step::Done {
+            while progress.job.is_none() && progress.stage != BackgroundStage::Done {
                 let Some((plan, slice)) = progress.select_job(worker) else {
                     progress.finish_step();
                     continue;
                 };
                 *last_id += 1;
-                let is_idle = progress.step != Step::WarmUp;
+                let is_idle = progress.stage != BackgroundStage::WarmUp;
                 outputs.push(plan.create_request(worker, *last_id, JobPriority::Background, is_idle, slice));
                 progress.job = Some(*last_id);
             }
@@ -154,7 +158,7 @@ impl BackgroundJobs {
             // The job is repeated as lost.
             return true;
         }
-        if let (Step::Recheck, Some((_, slice))) = (progress.step, progress.select_job(worker)) {
+        if let (BackgroundStage::Recheck, Some((_, slice))) = (progress.stage, progress.select_job(worker)) {
             let key @ (version, _) = progress.round.get_key();
             self.mismatches.remove(&worker);
             if let Err(error) = result {
@@ -185,23 +189,23 @@ impl Round {
 }
 
 impl WorkerProgress {
-    /// Returns the job of the current step, unless `worker` skips it.
+    /// Returns the job of the current stage, unless `worker` skips it.
     fn select_job(&self, worker: WorkerId) -> Option<(&JobPlan, Slice)> {
         let Round { warm_up, recheck } = &*self.round;
         let members = &warm_up.intent.placement.members;
         let slice = *warm_up.slices.get(members.keys().position(|&member| member == worker)?)?;
-        match self.step {
-            Step::WarmUp => Some((warm_up, slice)),
-            Step::Recheck if !self.is_rechecked => Some((recheck, slice)),
-            Step::Recheck | Step::Done => None,
+        match self.stage {
+            BackgroundStage::WarmUp => Some((warm_up, slice)),
+            BackgroundStage::Recheck if !self.is_rechecked => Some((recheck, slice)),
+            BackgroundStage::Recheck | BackgroundStage::Done => None,
         }
     }
 
     fn finish_step(&mut self) {
         self.job = None;
-        self.step = match self.step {
-            Step::WarmUp => Step::Recheck,
-            Step::Recheck | Step::Done => Step::Done,
+        self.stage = match self.stage {
+            BackgroundStage::WarmUp => BackgroundStage::Recheck,
+            BackgroundStage::Recheck | BackgroundStage::Done => BackgroundStage::Done,
         };
     }
 }

@@ -13,7 +13,7 @@ use metaroute_analysis::{Format, PhaseReport, render_phases};
 use metaroute_api::{
     ApiError, ApiResult, Client, ErrorKind, InjectRequest, RolloutRequest, Verdict, generate_request_id,
 };
-use metaroute_network::{EventScript, Phase, StepKind};
+use metaroute_network::{EventScript, Phase, ScriptLineKind};
 use metaroute_transport::NodeId;
 use std::path::PathBuf;
 
@@ -71,7 +71,7 @@ impl Arguments {
             return Ok(report);
         };
         let mut steps = script.phases.iter().flat_map(|phase| &phase.steps);
-        if let Some(step) = steps.find(|step| matches!(step.kind, StepKind::Canary { .. })) {
+        if let Some(step) = steps.find(|step| matches!(step.kind, ScriptLineKind::Canary { .. })) {
             anyhow::bail!(
                 "{}:{}: a cluster runs one version; use `canary` with `simulate` or `verify`",
                 script.file,
@@ -99,9 +99,9 @@ impl Arguments {
         let mut events = Vec::new();
         for step in phase.steps {
             match step.kind {
-                StepKind::Event(event) => events.push(event),
-                StepKind::Canary { .. } => unreachable!("a file with a canary was refused"),
-                StepKind::Rollout(sources) => {
+                ScriptLineKind::Event(event) => events.push(event),
+                ScriptLineKind::Canary { .. } => unreachable!("a file with a canary was refused"),
+                ScriptLineKind::Rollout(sources) => {
                     if !events.is_empty() {
                         let events = std::mem::take(&mut events);
                         report.send_batch(client, &InjectRequest { events, wait: false, ..self.create_batch() })?;

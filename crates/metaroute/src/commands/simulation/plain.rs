@@ -7,7 +7,7 @@ use anyhow::{bail, ensure};
 use metaroute_analysis::{DryRun, DryRunReport, PhaseReport, Scenario, compute_link_loads};
 use metaroute_api::Timeout;
 use metaroute_engine::{self as engine, Model, Progress};
-use metaroute_network::{Network, StepKind};
+use metaroute_network::{Network, ScriptLineKind};
 use metaroute_plain::{Options, Simulation};
 use metaroute_policy::compile;
 use metaroute_prover::is_accepted;
@@ -17,7 +17,7 @@ use std::{path::Path, sync::Arc, time::Instant};
 pub(super) fn has_rejected_policy(inputs: &Inputs) -> bool {
     let mut steps = inputs.events.phases.iter().flat_map(|phase| &phase.steps);
     !is_accepted(inputs.model.policy())
-        || steps.any(|step| matches!(&step.kind, StepKind::Rollout(sources) if compile(sources).is_ok_and(|policy| !is_accepted(&policy))))
+        || steps.any(|step| matches!(&step.kind, ScriptLineKind::Rollout(sources) if compile(sources).is_ok_and(|policy| !is_accepted(&policy))))
 }
 
 /// Returns the stable state that the policy at `path`, which may be rejected, reaches in synchronous rounds.

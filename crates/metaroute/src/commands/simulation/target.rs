@@ -5,7 +5,7 @@ use crate::commands::cluster::ClusterArguments;
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use metaroute_analysis::{Executor, Job, JobOutput, JobReport, NetworkState, Progress, Task};
-use metaroute_network::{Network, StepKind};
+use metaroute_network::{Network, ScriptLineKind};
 use rayon::prelude::*;
 use std::path::{Path, PathBuf};
 
@@ -53,8 +53,8 @@ fn load_network(directory: &Path, events_path: Option<&Path>) -> anyhow::Result<
     for step in events.phases.iter().flat_map(|phase| &phase.steps) {
         let format_location = || format!("{}:{}", events.file, step.line);
         match &step.kind {
-            StepKind::Event(event) => network.apply(event).with_context(format_location)?,
-            StepKind::Rollout(_) | StepKind::Canary { .. } => {
+            ScriptLineKind::Event(event) => network.apply(event).with_context(format_location)?,
+            ScriptLineKind::Rollout(_) | ScriptLineKind::Canary { .. } => {
                 bail!("{}: this command takes its policy as an argument, not from an event", format_location())
             }
         }
