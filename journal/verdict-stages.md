@@ -44,3 +44,4 @@ Changes to the compiler, the engine and the reports arrived in the same builds, 
 | Bound the compiler's cache by bytes alone. | Changed. Every process grew with each verdict, the leader to 341 MiB after 60. Large entries now also expire. Over 40 edits of a 300 KB policy, a process then grew by 4 MiB instead of 72. |
 | `SCHED_IDLE` instead of nice 19 for warm-ups, set with `chrt`. | Not adopted. The median for `bgp` fell from 0.42 to 0.29 s in one run each, and bursts did not change. A recheck would get a fifth as much of a busy machine, which was not tested. |
 | Write a snapshot's state in place, with redb's `insert_reserve`. | Reverted: redb 3 deprecates it. A follower peaks at 230 MiB for `bgp`, and then holds 60. |
+| Fat link-time optimization with one codegen unit. | Not adopted. In three alternating runs, `simulate` took 0.52 to 0.56 B against 0.54 to 0.56 for `production`, and 2.8 to 3.1 against 2.5 to 2.9 for `bgp`. Only the median verdict of `bgp` fell, from 0.23 to 0.17 B. The build took 453 s instead of 103 on 32 cores. |
