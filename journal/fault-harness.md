@@ -136,3 +136,26 @@ runs on different machines, so they show no gain, and do not prove a loss.
 
 The model of undone edits was wrong once more, in a run of 32 faults: it ignored the inventory's variant, which is no serial. An ordinary edit
 can undo that too, so the refusal is permitted and not required. The recorded history passes the corrected check.
+
+## Release 0.5.0
+
+**The question for separate machines** was whether [the changes to recovery](recovery-on-many-machines.md) keep the 90 s under client load and
+after a real power loss, with routes that equal `simulate`. They did for the faults that ran; the goal of 30 s was missed. The run was cut
+short, so it lacks pauses, single machines, a reranking rollout and rollouts during a fault. The earlier runs had rollouts during their
+faults, so the columns differ in load too. The local harness has no result for `carrier` in this release.
+
+| one run each | previous release | 0.5.0 |
+|---|--:|--:|
+| the leader and 16 workers are cut off; that heals | 125 s; 95 s | 37 s; 5.4 s |
+| all machines lose power: 31 MB of rules; BGP | 94 s; 230 s | 38 s; 70 s |
+| first rollout of 31 MB of rules | 129 s | 53 s |
+
+Three checks became stricter. Every command must end within 10 s of its timeout, also a rollout during a fault of a controller.
+`routes` and `explain` during one worker's return must equal the state with it or without it. The remote checker compares route tables.
+
+One expectation was wrong: the remote model compared an RPKI export by lines, but the cluster stores three fields of each entry,
+as `docs/language.md` says. The first deployed refresh therefore looked like a wrong merge.
+
+The first BGP rollout was refused at its timeout of 90 s, and the command took 103 s. The cause of the 13 s was not measured. The refusal
+consumed version 1, so every edit with `--base-version=1` failed, and the BGP timings without load were lost. `record` still assumes version 1;
+that run used a copy with version 2. Give a large first rollout a long timeout before a recording.
