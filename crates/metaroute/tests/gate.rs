@@ -14,6 +14,7 @@ struct Version {
     destinations: String,
     demands: String,
     rules: String,
+    declarations: &'static str,
 }
 
 const AVOID_NORTH: &str = r#"deny neighbor.name == "north""#;
@@ -35,6 +36,7 @@ west,rival,peer,1,10,1000"
         destinations: "prefix,router,class,origin_as\n10.1.0.0/16,shop\n10.2.0.0/16,bank".into(),
         demands: "router,destination,mbps\nwest,10.2.0.0/16,80".into(),
         rules: "deny false".into(),
+        declarations: "",
     }
 }
 
@@ -47,12 +49,16 @@ impl Version {
         Self { destinations: format!("{}\n{rows}", self.destinations), ..self.clone() }
     }
 
+    fn set_demands(&self, rows: &str) -> Self {
+        Self { demands: format!("router,destination,mbps\n{rows}"), ..self.clone() }
+    }
+
     /// Replaces `old` in the CSV files.
     fn replace_text(&self, old: &str, new: &str) -> Self {
         let files = [&self.routers, &self.links, &self.destinations, &self.demands];
         assert!(files.iter().any(|text| text.contains(old)), "no file contains {old:?}");
         let [routers, links, destinations, demands] = files.map(|text| text.replace(old, new));
-        Self { routers, links, destinations, demands, rules: self.rules.clone() }
+        Self { routers, links, destinations, demands, ..self.clone() }
     }
 
     fn write_files(&self) -> TempDir {
@@ -70,7 +76,10 @@ impl Version {
         write_file(
             &directory,
             "policy.mr",
-            format!("attribute link.cost: 1..99\npolicy test = filter({cost}) {{\n{}\n}}", self.rules),
+            format!(
+                "attribute link.cost: 1..99\n{}\npolicy test = filter({cost}) {{\n{}\n}}",
+                self.declarations, self.rules
+            ),
         );
         directory
     }
@@ -215,12 +224,12 @@ fn override_for_an_address_selects_its_longest_match_in_both_versions() {
 }
 
 #[test]
-fn taking_traffic_from_a_default_route_gives_the_first_warning() {
+fn taking_a_small_block_without_traffic_from_a_default_route_gives_the_first_warning() {
     let base = create_version().add_destinations("0.0.0.0/0,east").replace_text(",80", ",80\nwest,8.8.8.8,90");
-    for rows in ["0.0.0.0/0,shop", "0.0.0.0/1,shop\n128.0.0.0/1,shop"] {
+    for rows in ["8.8.9.0/24,shop", "9.0.0.0/9,shop"] {
         let report = assert_findings([&base, &base.add_destinations(rows)], "", &[], &[]);
         let warning = report["warnings"][0].as_str().unwrap();
-        assert!(warning.starts_with("the change moves 90 Mb/s from a default route to another owner"), "{warning}");
+        assert!(warning.starts_with("the change moves packets from a default route to another owner"), "{warning}");
     }
     assert_eq!(assert_findings([&base, &base.add_destinations("8.0.0.0/8,east")], "", &[], &[])["warnings"], json!([]));
 }
@@ -448,4 +457,170 @@ fn skipped_check_is_not_reported_as_holding() {
         [&report["undecided_assertions"][0]["text"], &report["assertions"][0]["text"]],
         ["survives link", "max hops 99"]
     );
+}
+
+/// Returns a version without demands. Each argument has the rows of a file, separated by spaces.
+fn parse_version(routers: &str, links: &str, destinations: &str) -> Version {
+    let [routers, links, destinations] = [routers, links, destinations].map(|text| text.replace(' ', "\n"));
+    Version { routers, links, destinations, ..create_version().set_demands("") }
+}
+
+const BLOCK_SHOP: &str = r#"deny neighbor.name == "shop" and not prefix in [10.1.0.0/16]"#;
+
+#[test]
+fn moving_packets_to_another_origin_as_of_the_same_prefix_is_a_diversion() {
+    let create_anycast = |bank_as: &str, shop_as: &str| {
+        let version = create_version().replace_text("/16,bank", &format!("/16,bank,,{bank_as}"));
+        version.add_destinations(&format!("10.2.0.0/16,shop,,{shop_as}"))
+    };
+    for (bank_as, shop_as, expected) in [("64500", "64666", &["diversion"][..]), ("64500", "64500", &[]), ("", "", &[])]
+    {
+        let changed = create_anycast(bank_as, shop_as);
+        assert_findings([&changed.add_rule(BLOCK_SHOP), &changed], "", &[], expected);
+    }
+    let base = create_anycast("64500", "64666").add_rule(BLOCK_SHOP);
+    assert_findings([&base, &create_anycast("64500", "")], "", &[], &["diversion"]);
+}
+
+#[test]
+fn taking_a_large_block_from_a_default_route_is_a_diversion() {
+    let base = create_version().add_destinations("0.0.0.0/0,east\n::/0,east");
+    for (rows, expected) in [
+        ("0.0.0.0/0,shop", &["diversion"][..]),
+        ("0.0.0.0/1,shop\n128.0.0.0/1,shop", &["diversion"]),
+        ("8.0.0.0/8,shop", &["diversion"]),
+        ("8.0.0.0/9,shop\n8.128.0.0/9,bank", &["diversion"]),
+        ("2001::/16,shop", &["diversion"]),
+        ("8.0.0.0/9,shop\n8.128.0.0/9,east", &[]),
+        ("8.128.0.0/9,shop\n9.0.0.0/9,shop", &[]),
+        ("2001::/17,shop", &[]),
+    ] {
+        assert_findings([&base, &base.add_destinations(rows)], "", &[], expected);
+    }
+    let hijack = base.add_destinations("8.0.0.0/8,shop");
+    assert_findings([&hijack.add_rule(BLOCK_SHOP), &hijack], "", &[], &["diversion"]);
+}
+
+#[test]
+fn taking_the_traffic_of_either_version_from_a_default_route_is_a_diversion() {
+    let idle = create_version().add_destinations("0.0.0.0/0,east");
+    let busy = idle.replace_text(",80", ",80\nwest,8.8.8.8,90");
+    for [base, changed] in [[&busy, &busy], [&busy, &idle], [&idle, &busy]] {
+        let versions = [base, &changed.add_destinations("8.8.8.0/24,shop")];
+        let report = assert_findings(versions, "", &[], &["diversion"]);
+        assert_findings(versions, "", &["--allow", report["findings"][0]["allowance"].as_str().unwrap()], &[]);
+    }
+}
+
+#[test]
+fn new_router_satisfies_origin_only_by_its_name() {
+    let base = parse_version(
+        "name,role a,owner b,core",
+        "router,neighbor,cost a,b,5",
+        "prefix,router,origin_as 10.0.0.0/24,a,1",
+    );
+    let changed = base.replace_text("b,core", "b,core\nd,owner").replace_text("a,b,5", "a,b,5\nb,d,1");
+    assert_findings([&base, &changed], "origin role=owner", &[], &[]);
+    let changed = changed.add_destinations("10.0.0.0/24,d,1");
+    for (selector, expected) in [("role=owner", &["assertion"][..]), ("name!=b", &["assertion"]), ("name=a,d", &[])] {
+        assert_findings([&base, &changed], &format!("origin {selector}"), &[], expected);
+    }
+}
+
+#[test]
+fn selector_compares_cells_as_the_policy_declares_them() {
+    let routers = "name,role,tier,site a,Edge,1.0,AMS b,edge,1,ams c,CORE,2,fra";
+    let undeclared = parse_version(routers, "router,neighbor,cost a,c,1 b,c,1", "prefix,router 10.0.0.0/24,c");
+    let declarations =
+        "attribute router.role: enum(edge, core) attribute router.tier: 1..9 attribute router.site: symbol(9)";
+    let base = Version { declarations, ..undeclared.clone() };
+    for (selector, expected) in [
+        ("role=edge", &["assertion"][..]),
+        ("tier=1", &["assertion"]),
+        ("role!=core", &["assertion"]),
+        ("role!=edge", &[]),
+        ("site=ams", &[]),
+    ] {
+        let assertion = format!("max hops 1 from {selector}");
+        assert_findings([&base, &base.replace_text("a,c,1", "a,b,1")], &assertion, &[], expected);
+    }
+    let changed = undeclared.add_rule(r#"deny router.name == "a""#);
+    assert_findings([&base, &changed], "reachable from role=edge", &["--allow-loss"], &["assertion"]);
+    assert_findings([&undeclared, &Version { declarations, ..changed }], "allow loss from role=edge", &[], &["loss"]);
+}
+
+#[test]
+fn spellings_of_one_enum_value_fail_as_one_region() {
+    let version = parse_version(
+        "name,region a,west b,Center c,center d,east",
+        "router,neighbor,cost a,b,1 a,c,1 b,d,1 c,d,1",
+        "prefix,router 10.0.0.0/24,d",
+    );
+    let version = Version { declarations: "attribute router.region: enum(west, center, east)", ..version };
+    assert_eq!(assert_findings([&version; 2], "survives region", &[], &[])["assertions"][0]["holds"], false);
+}
+
+#[test]
+fn new_assertion_that_checks_nothing_is_an_error() {
+    let version = create_version();
+    for (assertion, expected) in
+        [("survives region", "`region`"), ("reachable from role!=edge,core,client,peer", "no router satisfies")]
+    {
+        let output = simulate_change([&version; 2], assertion, &[]).assert_status(2);
+        assert!(output.stderr.contains(expected), "{output:?}");
+    }
+    let directory = version.write_files();
+    let policy = directory.path().join("policy.mr");
+    run_command(&[&"sweep", &policy, &"--network", &directory.path(), &"--failures=region"]).assert_status(2);
+    run_command(&[&"sweep", &policy, &"--network", &directory.path()]).assert_status(0);
+}
+
+#[test]
+fn any_white_space_separates_shared_risk_groups() {
+    for separator in ["\n", "\r\n", "\t"] {
+        let links = format!("router,neighbor,cost,srlg a,b,1,\"duct{separator}bridge\" a,b,1,duct");
+        let version = parse_version("name a b", &links, "prefix,router 10.0.0.0/24,b");
+        let report = assert_findings([&version; 2], "survives srlg", &[], &[]);
+        assert_eq!(report["assertions"][0]["example"]["failure"], "srlg duct");
+    }
+}
+
+#[test]
+fn avoid_judges_the_new_paths_under_the_cells_of_each_version() {
+    let base = parse_version(
+        "name,region a,east b,east c,west",
+        "router,neighbor,cost a,b,1 b,c,1",
+        "prefix,router 10.0.0.0/24,c",
+    );
+    let transit = base.replace_text("a,east", "a,west");
+    assert_findings([&base, &transit], "avoid region=east", &[], &["assertion"]);
+    assert_findings([&transit, &base], "avoid region=east", &[], &[]);
+    let direct = transit.replace_text("b,c,1", "b,c,1\na,c,1");
+    assert_findings([&direct, &base], "avoid region=east", &[], &["assertion"]);
+}
+
+#[test]
+fn override_may_name_a_removed_and_an_added_router() {
+    let base = create_version();
+    let (versions, assertion) = ([&base, &base.replace_text("rival", "partner")], "only-change 10.1.0.0/16");
+    let report = assert_findings(versions, assertion, &[], &["assertion", "loss"]);
+    let flags = [0, 1].map(|index| ["--allow", report["findings"][index]["allowance"].as_str().unwrap()]);
+    assert!(flags[0][1].contains("name=partner,rival"), "{flags:?}");
+    assert_findings(versions, assertion, flags.as_flattened(), &[]);
+}
+
+#[test]
+fn hops_counts_links_even_if_a_column_has_that_name() {
+    let base =
+        parse_version("name a b c", "router,neighbor,cost,hops a,b,1,0 b,c,1,0 a,c,1,0", "prefix,router 10.0.0.0/24,c");
+    assert_findings([&base, &base.replace_text("a,c,1", "a,c,9")], "max hops 1", &[], &["assertion"]);
+}
+
+#[test]
+fn address_in_only_change_exempts_one_prefix() {
+    let base = create_version();
+    let nested = base.add_destinations("10.2.5.0/24,bank");
+    assert_findings([&base, &nested], "only-change 10.2.5.1", &[], &[]);
+    let rerouted = nested.add_rule(&format!("{AVOID_NORTH} and prefix in [10.2.0.0/16 exact]"));
+    assert_findings([&base, &rerouted], "only-change 10.2.5.1", &[], &["assertion"]);
 }

@@ -3,14 +3,13 @@
 use super::check::{BoundSet, Check, Checks, Test};
 use super::measure::{Measure, SEQUENCE_LIMIT, Triggers, UNKNOWN_SUM, read_costs, read_valley_triggers};
 use super::selection::SelectionIndex;
-use super::transit::AvoidedSet;
+use super::transit::Avoidance;
 use super::{Assertion, Assertions, Rule};
-use crate::FailureKind;
 use crate::forwarding::Owners;
 use crate::prefix_tree::PrefixTree;
-use crate::selector::{PrefixItem, RouterIndex, RouterSelector, VersionRule};
-use crate::sweep::{NO_GROUP_MESSAGE, has_shared_risk_groups};
-use foldhash::HashMap;
+use crate::selector::{PrefixItem, RouterIndex, RouterSelector, RouterTable, VersionRule};
+use crate::sweep::list_missing_groups;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_network::{ArcId, DEMANDS_FILE, Network, RouterId};
 use metaroute_policy::PrefixList;
@@ -29,9 +28,29 @@ static LEAK_ASSERTION: LazyLock<Assertion> = LazyLock::new(|| Assertion {
 
 /// What an assertion names and the network lacks. Its checks apply to the rest.
 pub(super) struct Binding {
-    /// Each describes an unknown value of a router selector, or a link that lacks a column.
-    pub(super) errors: Vec<String>,
+    /// Each describes an unknown value of a router selector, or a missing column or file.
+    errors: Vec<String>,
+    /// Describes one of the links that lack the column that the assertion reads.
+    link_error: Option<String>,
     pub(super) unmatched_items: Vec<PrefixItem>,
+}
+
+impl Binding {
+    /// Returns the first error that `other` lacks, and the first that it has too.
+    pub(super) fn partition_errors(&self, other: &Self) -> [Option<String>; 2] {
+        let other_errors: HashSet<_> = other.errors.iter().collect();
+        [false, true].map(|is_shared| {
+            let link_error = self.link_error.as_ref().filter(|_| other.link_error.is_some() == is_shared);
+            self.errors.iter().find(|error| other_errors.contains(error) == is_shared).or(link_error).cloned()
+        })
+    }
+
+    /// Describes the first error or unmatched item that `other` has too.
+    pub(super) fn find_shared_error(&self, other: &Self) -> Option<String> {
+        let [_, error] = self.partition_errors(other);
+        let item = self.unmatched_items.iter().find(|item| other.unmatched_items.binary_search(item).is_ok());
+        error.or(item.map(|item| item.describe_mismatch()))
+    }
 }
 
 /// Identifies the measures that checks share.
@@ -46,26 +65,27 @@ enum MeasureKey<'a> {
 type Resolved<T> = (T, Vec<String>);
 
 /// Whether each router is in a set, and those that are.
-type RouterSet = (Arc<[bool]>, Arc<[RouterId]>);
+pub(super) type RouterSet = (Arc<[bool]>, Arc<[RouterId]>);
 
 struct Binder<'a> {
     network: &'a Network,
-    base: Option<&'a Network>,
+    base: Option<&'a RouterTable<'a>>,
     checks: Checks,
     routers: RouterIndex<'a>,
-    valley_triggers: Resolved<Arc<[Triggers]>>,
-    avoided_sets: HashMap<&'a RouterSelector, Arc<AvoidedSet>>,
+    valley_triggers: (Arc<[Triggers]>, Option<String>),
+    avoided_sets: HashMap<&'a RouterSelector, Arc<Avoidance>>,
     /// The live routers that each selector matches.
     router_sets: HashMap<(&'a RouterSelector, VersionRule), Resolved<RouterSet>>,
-    measure_indexes: HashMap<MeasureKey<'a>, Resolved<usize>>,
-    /// Those of the current assertion.
+    measure_indexes: HashMap<MeasureKey<'a>, (usize, Option<String>)>,
+    /// Those of the current assertion, like `link_error`.
     errors: Vec<String>,
+    link_error: Option<String>,
 }
 
 impl Checks {
     /// A router selector also matches the routers that it matches in `base`.
-    pub(crate) fn new(assertions: &Assertions, network: &Network, base: Option<&Network>) -> Self {
-        let mut binder = Binder::bind_assertions(assertions, network, base);
+    pub(crate) fn new(assertions: &Assertions, table: &RouterTable, base: Option<&RouterTable>) -> Self {
+        let mut binder = Binder::bind_assertions(assertions, table, base);
         let index = binder.add_sum(DELAY_COLUMN);
         let mut checks = binder.checks;
         let has_delays = matches!(&checks.measures[index].0, Measure::Sum(costs) if costs.iter().any(|cost| (1..UNKNOWN_SUM).contains(cost)));
@@ -77,13 +97,14 @@ impl Checks {
         checks.measures.iter_mut().flat_map(|(_, sets)| sets).for_each(|set| set.sort_unstable());
         checks.selection =
             SelectionIndex::new(&checks.items.iter().map(|check| check.prefixes.as_ref()).collect_vec(), &checks.tree);
-        checks.owners = Arc::new(assertions.find_owners(network, &checks.tree));
+        checks.owners = Arc::new(assertions.find_owners(table.network, &checks.tree));
         checks
     }
 }
 
 impl<'a> Binder<'a> {
-    fn bind_assertions(assertions: &'a Assertions, network: &'a Network, base: Option<&'a Network>) -> Self {
+    fn bind_assertions(assertions: &'a Assertions, table: &'a RouterTable, base: Option<&'a RouterTable>) -> Self {
+        let network = table.network;
         let tree = PrefixTree::new(network.prefixes());
         let (triggers, relation_error) = read_valley_triggers(network);
         let (
@@ -99,10 +120,11 @@ impl<'a> Binder<'a> {
         ) = Default::default();
         let mut binder = Self {
             network,
-            base: base.filter(|base| !base.shares_attributes_with(network)),
+            base,
             checks: Checks {
                 tree,
                 owners,
+                column_types: table.types.clone(),
                 items,
                 selection,
                 measures,
@@ -113,11 +135,12 @@ impl<'a> Binder<'a> {
                 bindings,
             },
             valley_triggers: (triggers.into(), relation_error),
-            routers: RouterIndex::new(network),
+            routers: RouterIndex::new(table),
             avoided_sets: HashMap::default(),
             router_sets: HashMap::default(),
             measure_indexes: HashMap::default(),
             errors: Vec::new(),
+            link_error: None,
         };
         binder.bind_assertion(&LEAK_ASSERTION);
         binder.checks.bindings = assertions.items.iter().map(|assertion| binder.bind_assertion(assertion)).collect();
@@ -126,8 +149,8 @@ impl<'a> Binder<'a> {
 }
 
 impl Assertions {
-    pub(super) fn list_bindings(&self, network: &Network) -> Vec<Binding> {
-        Binder::bind_assertions(self, network, None).checks.bindings
+    pub(super) fn list_bindings(&self, table: &RouterTable) -> Vec<Binding> {
+        Binder::bind_assertions(self, table, None).checks.bindings
     }
 
     /// Only `avoid` asks where else the packets of a destination could end.
@@ -181,6 +204,7 @@ impl<'a> Binder<'a> {
         Binding {
             unmatched_items: assertion.list_unmatched_items(self.network, tree),
             errors: std::mem::take(&mut self.errors),
+            link_error: self.link_error.take(),
         }
     }
 
@@ -189,21 +213,20 @@ impl<'a> Binder<'a> {
         let network = self.network;
         match rule {
             Rule::Survives(kinds) => {
-                let lacks_groups = kinds.contains(&FailureKind::Srlg) && !has_shared_risk_groups(network);
-                self.record_error(((vec![Test::Deferred], None), lacks_groups.then(|| NO_GROUP_MESSAGE.to_owned())))
+                self.record_error(((vec![Test::Deferred], None), list_missing_groups(network, kinds)))
             }
             Rule::Reachable => (vec![Test::Reachable { is_expected: true }], None),
             Rule::Unreachable => (vec![Test::Reachable { is_expected: false }], None),
             Rule::Origin(selector) => (vec![Test::Origin(self.select_routers(selector, VersionRule::Both).0)], None),
             Rule::Prohibited => (vec![Test::Prohibited, Test::UnreachableWithoutRoute], None),
-            Rule::OnlyChange(selector) => (vec![Test::Unchanged(selector.resolve_list(network))], None),
+            Rule::OnlyChange(selector) => {
+                let networks = [network, self.base.map_or(network, |base| base.network)];
+                (vec![Test::Unchanged(selector.resolve_in_versions(&networks))], None)
+            }
             Rule::Avoid(selector) => {
-                let ((is_inside, members), triggers) =
-                    (self.select_routers(selector, VersionRule::Either), self.valley_triggers.0.clone());
-                let set = self
-                    .avoided_sets
-                    .entry(selector)
-                    .or_insert_with(|| Arc::new(AvoidedSet::new(network, is_inside, &members, triggers)));
+                let sets = [VersionRule::Change, VersionRule::Base].map(|rule| self.select_routers(selector, rule));
+                let create_avoidance = || Arc::new(Avoidance::new(network, sets, &self.valley_triggers.0));
+                let set = self.avoided_sets.entry(selector).or_insert_with(create_avoidance);
                 (vec![Test::Avoid(set.clone()), Test::Unavoidable], None)
             }
             Rule::ValleyFree => {
@@ -250,15 +273,15 @@ impl<'a> Binder<'a> {
         &mut self,
         key: MeasureKey<'a>,
         create_measure: fn(T) -> Measure,
-        read_arcs: impl FnOnce() -> Resolved<T>,
+        read_arcs: impl FnOnce() -> (T, Option<String>),
     ) -> usize {
-        let resolved = self.measure_indexes.entry(key).or_insert_with(|| {
+        let (index, error) = self.measure_indexes.entry(key).or_insert_with(|| {
             let (values, error) = read_arcs();
             self.checks.measures.push((create_measure(values), Vec::new()));
             (self.checks.measures.len() - 1, error)
         });
-        let resolved = resolved.clone();
-        self.record_error(resolved)
+        self.link_error.clone_from(error);
+        *index
     }
 
     fn record_error<T>(&mut self, (value, errors): (T, impl IntoIterator<Item = String>)) -> T {

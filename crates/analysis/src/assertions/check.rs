@@ -4,9 +4,10 @@ use super::IncreaseLimit;
 use super::bind::Binding;
 use super::measure::{Measure, SEQUENCE_LIMIT};
 use super::selection::SelectionIndex;
-use super::transit::AvoidedSet;
+use super::transit::Avoidance;
 use crate::forwarding::{Forwarding, Owners, PathForest};
 use crate::prefix_tree::PrefixTree;
+use crate::selector::ColumnTypes;
 use fixedbitset::FixedBitSet;
 use ipnet::IpNet;
 use metaroute_network::{ArcId, DestinationId, RouterId};
@@ -18,6 +19,8 @@ use std::{cmp::Reverse, sync::Arc};
 pub(crate) struct Checks {
     pub(crate) tree: PrefixTree,
     pub(crate) owners: Arc<Owners>,
+    /// The only part of the policy on which the checks depend.
+    pub(crate) column_types: ColumnTypes,
     /// The same assertions have the same indexes on every network.
     pub(crate) items: Vec<Check>,
     pub(super) selection: SelectionIndex,
@@ -62,7 +65,7 @@ pub(super) enum Test {
     /// The check's [`Measure::Sum`] is at most this limit.
     Sum(u64),
     ValleyFree,
-    Avoid(Arc<AvoidedSet>),
+    Avoid(Arc<Avoidance>),
     /// Follows an `Avoid`, and has those of its violations that every alternative path would have too.
     Unavoidable,
     /// Routes equal those of the base, except to these prefixes.
@@ -263,7 +266,7 @@ impl Checks {
             {
                 let origins = forwarding.candidates.iter().map(|origin| ((origin.router, origin.is_upstream), 1));
                 let mut routers = violations.iter().map(|violation| (violation.router, 1)).collect();
-                set.load_alternatives(forwarding.network).remove_avoidable(origins, &mut routers);
+                set.remove_avoidable(forwarding.network, origins, &mut routers);
                 add_result(index + 1, routers.into_iter().map(|(router, _)| Violation::new(router)).collect());
             }
             add_result(index, violations);

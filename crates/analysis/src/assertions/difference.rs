@@ -34,7 +34,9 @@ impl CheckDifference {
             match (&old.test, &new.test) {
                 _ if old.prefixes != new.prefixes => return None,
                 (Test::Origin(old), Test::Origin(new)) => sets.push([old, new]),
-                (Test::Avoid(old), Test::Avoid(new)) => sets.push([&old.is_inside, &new.is_inside]),
+                (Test::Avoid(old), Test::Avoid(new)) => {
+                    sets.extend(old.list_sets().cartesian_product(new.list_sets()).map(<[_; 2]>::from))
+                }
                 _ => {}
             }
         }
@@ -122,13 +124,15 @@ impl Checks {
         forests: &[PathForest; 2],
         ids: [RouterId; 2],
     ) -> bool {
-        let get_state = |side: usize| match &checks[side].items[index].test {
-            Test::Origin(is_allowed) => {
-                forests[side].get_endpoint(ids[side]).map(|id| u8::from(is_allowed[id as usize]))
+        match checks.map(|checks| &checks.items[index].test) {
+            [Test::Origin(old), Test::Origin(new)] => [(OLD, old), (NEW, new)]
+                .iter()
+                .map(|&(side, is_allowed)| forests[side].get_endpoint(ids[side]).map(|id| is_allowed[id as usize]))
+                .all_equal(),
+            [Test::Avoid(old), Test::Avoid(new)] => {
+                old.measure_path(&forests[OLD], ids[OLD]).chain(new.measure_path(&forests[NEW], ids[NEW])).all_equal()
             }
-            Test::Avoid(set) => Some(set.measure_path(&forests[side], ids[side])),
-            _ => None,
-        };
-        get_state(OLD) == get_state(NEW)
+            _ => true,
+        }
     }
 }

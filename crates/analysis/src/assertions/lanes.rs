@@ -174,8 +174,7 @@ impl<'a> LaneChecker<'a> {
                         .collect_vec()
                 });
                 check.retain_lanes(&mut routers, selected_lanes[index + 1]);
-                set.load_alternatives(forwardings[0].network)
-                    .remove_avoidable(candidates.iter().copied(), &mut routers);
+                set.remove_avoidable(forwardings[0].network, candidates.iter().copied(), &mut routers);
                 visit(index + 1, LaneViolations { routers: &routers, sums: None });
             }
         }

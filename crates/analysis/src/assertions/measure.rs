@@ -55,24 +55,25 @@ fn read_arcs<T: Copy>(
     expected: &str,
     unknown: T,
     read_value: impl Fn(ArcId) -> Option<T>,
-) -> (Vec<T>, Vec<String>) {
-    let mut invalid_arc = None;
+) -> (Vec<T>, Option<String>) {
+    let mut invalid_ends = None;
     let values = (0..network.arc_count() as ArcId).map(|arc| {
         read_value(arc).unwrap_or_else(|| {
-            invalid_arc.get_or_insert(arc);
+            let ends = [network.get_receiver(arc), network.get_sender(arc)];
+            invalid_ends = Some(invalid_ends.map_or(ends, |lowest| ends.min(lowest)));
             unknown
         })
     });
     let values = values.collect();
-    let error = invalid_arc.map(|arc| {
-        let [receiver, sender] = [arc, arc ^ 1].map(|arc| network.get_router_name(network.get_receiver(arc)));
+    let error = invalid_ends.map(|ends| {
+        let [receiver, sender] = ends.map(|router| network.get_router_name(router));
         format!("the link between `{receiver}` and `{sender}` has no {expected}")
     });
-    (values, error.into_iter().collect())
+    (values, error)
 }
 
 /// The triggers are learning from a peer or provider, and offering to one.
-pub(super) fn read_valley_triggers(network: &Network) -> (Vec<Triggers>, Vec<String>) {
+pub(super) fn read_valley_triggers(network: &Network) -> (Vec<Triggers>, Option<String>) {
     let relations = [
         ("provider", [true, false]),
         ("peer", [true, true]),
@@ -85,9 +86,9 @@ pub(super) fn read_valley_triggers(network: &Network) -> (Vec<Triggers>, Vec<Str
     })
 }
 
-/// The column `hops` is 1 unless `links.csv` has a value for it.
-pub(super) fn read_costs(network: &Network, column: &str) -> (Vec<u64>, Vec<String>) {
+/// The column `hops` is 1 for every link, even if `links.csv` has a column with that name.
+pub(super) fn read_costs(network: &Network, column: &str) -> (Vec<u64>, Option<String>) {
     read_arcs(network, &format!("integer `{column}`"), UNKNOWN_SUM, |arc| {
-        network.get_link_attribute(arc, column).map_or((column == "hops").then_some(1), parse_integer)
+        if column == "hops" { Some(1) } else { parse_integer(network.get_link_attribute(arc, column)?) }
     })
 }

@@ -18,15 +18,17 @@ mod utilization;
 use crate::Allowance;
 use crate::error::{AnalysisError, Result};
 use crate::prefix_tree::PrefixTree;
-use crate::selector::{PrefixItem, PrefixSelector, RouterSelector};
+use crate::selector::{ColumnTypes, PrefixItem, PrefixSelector, RouterSelector, RouterTable};
 pub(crate) use check::{Check, CheckResults, Checks, Margins, Violation};
 pub(crate) use difference::CheckDifference;
 pub(crate) use lanes::{LaneChecker, LaneViolations};
 pub(crate) use measure::UNKNOWN_SUM;
 use metaroute_network::{Network, hash_text, list_content_lines};
+use metaroute_policy::{Sources, compile};
 pub(crate) use results::{AssertionOutputs, describe_failure};
 pub(crate) use screen::ViolationScreen;
 use serde::{Deserialize, Serialize};
+use std::cell::OnceCell;
 pub(crate) use utilization::UtilizationLimit;
 
 /// Each assertion can cost a pass over all routes.
@@ -154,30 +156,39 @@ impl Assertions {
         self.items.is_empty()
     }
 
-    /// Refuses an assertion that names a router, column or prefix that `network` lacks, since it could never fail.
-    pub fn validate(&self, network: &Network) -> Result<()> {
+    /// Refuses an assertion that names a router, column or prefix that both `version` and `base` lack, since it could never
+    /// fail.
+    pub fn validate(&self, version: (&Network, &Sources), base: Option<(&Network, &Sources)>) -> Result<()> {
+        let versions = || std::iter::once(version).chain(base);
+        // The policies are compiled only if their declarations may matter.
+        self.validate_names(versions().map(|(network, _)| network.into()).collect()).or_else(|_| {
+            let read_types = |sources| compile(sources).map(|policy| ColumnTypes::new(&policy)).unwrap_or_default();
+            self.validate_names(
+                versions().map(|(network, sources)| RouterTable { network, types: read_types(sources) }).collect(),
+            )
+        })
+    }
+
+    /// `tables` has the version, then its base if there is one.
+    fn validate_names(&self, tables: Vec<RouterTable>) -> Result<()> {
+        let locate_error = |line, message| AnalysisError::from_line(&self.file_name, line, message);
         for (line, exception) in &self.exceptions {
-            exception.validate(network).map_err(|message| AnalysisError::from_line(&self.file_name, *line, message))?;
+            exception
+                .validate([&tables[0], &tables[tables.len() - 1]])
+                .map_err(|message| locate_error(*line, message))?;
         }
         if self.is_empty() {
             return Ok(());
         }
-        let errors = self.list_bindings(network).into_iter().map(|binding| {
-            binding.errors.first().cloned().or_else(|| Some(binding.unmatched_items.first()?.describe_mismatch()))
-        });
-        self.report_first_error(errors)
-    }
-
-    /// Refuses an assertion that names a router or column that the network of `checks` lacks.
-    pub(crate) fn validate_names(&self, checks: &Checks) -> Result<()> {
-        self.report_first_error(checks.bindings.iter().map(|binding| binding.errors.first().cloned()))
-    }
-
-    /// `errors` has one entry for each assertion.
-    fn report_first_error(&self, errors: impl Iterator<Item = Option<String>>) -> Result<()> {
-        self.items.iter().zip(errors).try_for_each(|(assertion, error)| {
-            error.map_or(Ok(()), |message| Err(AnalysisError::from_line(&self.file_name, assertion.line, message)))
-        })
+        let (bindings, base_bindings) = (self.list_bindings(&tables[0]), OnceCell::new());
+        for (index, (assertion, binding)) in self.items.iter().zip(&bindings).enumerate() {
+            let error = binding.find_shared_error(binding).and_then(|error| match tables.get(1) {
+                Some(base) => binding.find_shared_error(&base_bindings.get_or_init(|| self.list_bindings(base))[index]),
+                None => Some(error),
+            });
+            error.map_or(Ok(()), |message| Err(locate_error(assertion.line, message)))?;
+        }
+        Ok(())
     }
 
     /// Returns true if an assertion compares with a base.

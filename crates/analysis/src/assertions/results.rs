@@ -34,7 +34,7 @@ struct NameFindings {
     warning: Option<String>,
     /// The violations of `reachable` for what is no destination.
     violations: ViolationCounters,
-    /// Whether both versions lack a router or column that the assertion names.
+    /// Whether every version lacks a router or column that the assertion names.
     is_partial: bool,
 }
 
@@ -156,10 +156,8 @@ fn describe_covered_packets(counter: RouteCounter) -> Option<String> {
 
 impl NameFindings {
     fn new(assertion: &Assertion, network: &Network, check: &Check, binding: &Binding, base: Option<&Binding>) -> Self {
-        let base_errors: BTreeSet<_> = base.iter().flat_map(|base| &base.errors).collect();
-        let [error, warning] = [false, true].map(|is_preexisting| {
-            binding.errors.iter().find(|error| base_errors.contains(error) == is_preexisting).cloned()
-        });
+        // Without a base, only a stored assertion has errors, and it must not prevent the other checks.
+        let [error, warning] = binding.partition_errors(base.unwrap_or(binding));
         let mut findings = Self { is_partial: warning.is_some(), error, warning, ..Self::default() };
         let mismatch = binding.unmatched_items.first().map(|item| item.describe_mismatch());
         findings.warning = findings.warning.or(mismatch);

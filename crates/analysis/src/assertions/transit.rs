@@ -1,9 +1,12 @@
 //! `avoid`: the paths that enter a set of routers and leave it again.
 
 use super::alternatives::AlternativeGraph;
+use super::bind::RouterSet;
 use super::measure::Triggers;
 use crate::forwarding::{LanePaths, PathForest, RouterLanes};
 use fixedbitset::FixedBitSet;
+use itertools::Itertools;
+use metaroute_engine::LaneMask;
 use metaroute_network::{ArcId, Network, RouterId};
 use std::sync::{Arc, OnceLock};
 
@@ -13,8 +16,67 @@ const EXITS_PER_PATH: usize = 4;
 /// A longer list of routers is sorted through a bit set.
 const MAX_COMPARISON_SORT_LENGTH: usize = 32;
 
-pub(super) struct AvoidedSet {
-    pub(super) is_inside: Arc<[bool]>,
+/// The routers that the selector matches in the change, then those that it matches in the base if they differ. A path must
+/// cross neither set. Their union would exempt paths, because a path may start or end inside a set.
+pub(super) struct Avoidance(Vec<AvoidedSet>);
+
+impl Avoidance {
+    pub(super) fn new(network: &Network, sets: [RouterSet; 2], valley_triggers: &Arc<[Triggers]>) -> Self {
+        let create_set =
+            |(is_inside, members): RouterSet| AvoidedSet::new(network, is_inside, &members, valley_triggers.clone());
+        Self(sets.into_iter().dedup().map(create_set).collect())
+    }
+
+    /// Returns, for each set, whether each router is in it.
+    pub(super) fn list_sets(&self) -> impl Iterator<Item = &Arc<[bool]>> + Clone {
+        self.0.iter().map(|set| &set.is_inside)
+    }
+
+    /// Returns the result of [`AvoidedSet::measure_path`] for each set.
+    pub(super) fn measure_path(&self, forest: &PathForest, router: RouterId) -> impl Iterator<Item = u8> {
+        self.0.iter().map(move |set| set.measure_path(forest, router))
+    }
+
+    /// Sets `routers` to those whose path crosses a set.
+    pub(super) fn find_crossing_lanes(&self, paths: &mut LanePaths, routers: &mut Vec<RouterLanes>) {
+        self.merge_lanes(routers, |set, routers| set.find_crossing_lanes(paths, routers));
+    }
+
+    /// Removes from `routers` the lanes in which they have, for each set, a path around it to one of `origins`.
+    pub(super) fn remove_avoidable(
+        &self,
+        network: &Network,
+        origins: impl Iterator<Item = ((RouterId, bool), LaneMask)> + Clone,
+        routers: &mut Vec<RouterLanes>,
+    ) {
+        self.merge_lanes(routers, |set, routers| {
+            set.load_alternatives(network).remove_avoidable(origins.clone(), routers)
+        });
+    }
+
+    /// Sets `routers` to the union of the results of `update_routers` for each set.
+    fn merge_lanes(
+        &self,
+        routers: &mut Vec<RouterLanes>,
+        mut update_routers: impl FnMut(&AvoidedSet, &mut Vec<RouterLanes>),
+    ) {
+        let Some(base_set) = self.0.get(1) else { return update_routers(&self.0[0], routers) };
+        let mut base_routers = routers.clone();
+        update_routers(&self.0[0], routers);
+        update_routers(base_set, &mut base_routers);
+        let lanes = routers.drain(..).chain(base_routers).into_grouping_map().reduce(|lanes, _, other| lanes | other);
+        routers.extend(lanes.into_iter().sorted_unstable());
+    }
+
+    /// Returns the union of the results of [`AvoidedSet::list_crossing_routers`].
+    pub(super) fn list_crossing_routers(&self, forest: &mut PathForest, routers: &[RouterId]) -> Vec<RouterId> {
+        let lists = self.0.iter().map(|set| set.list_crossing_routers(forest, routers));
+        lists.reduce(|left, right| left.into_iter().merge(right).dedup().collect()).unwrap_or_default()
+    }
+}
+
+struct AvoidedSet {
+    is_inside: Arc<[bool]>,
     members: Vec<RouterId>,
     /// The arcs over which a router outside learns from one inside, each with its receiver and sender.
     exits: Vec<(ArcId, RouterId, RouterId)>,
@@ -23,12 +85,7 @@ pub(super) struct AvoidedSet {
 }
 
 impl AvoidedSet {
-    pub(super) fn new(
-        network: &Network,
-        is_inside: Arc<[bool]>,
-        members: &[RouterId],
-        valley_triggers: Arc<[Triggers]>,
-    ) -> Self {
+    fn new(network: &Network, is_inside: Arc<[bool]>, members: &[RouterId], valley_triggers: Arc<[Triggers]>) -> Self {
         let arcs = members.iter().flat_map(|&router| network.get_incoming_arcs(router));
         let exits = arcs
             .map(|&arc| (arc ^ 1, network.get_sender(arc), network.get_receiver(arc)))
@@ -42,13 +99,13 @@ impl AvoidedSet {
         }
     }
 
-    pub(super) fn load_alternatives(&self, network: &Network) -> &AlternativeGraph {
+    fn load_alternatives(&self, network: &Network) -> &AlternativeGraph {
         self.alternatives.get_or_init(|| AlternativeGraph::new(network, &self.is_inside, &self.valley_triggers))
     }
 
     /// Returns 1 if the path of a loaded router enters the set after its origin, and 2 if it also leaves it again.
     #[inline]
-    pub(super) fn measure_path(&self, forest: &PathForest, router: RouterId) -> u8 {
+    fn measure_path(&self, forest: &PathForest, router: RouterId) -> u8 {
         let (mut was_inside, mut has_left, mut has_entered) = (self.is_inside[router as usize], false, false);
         let mut visited_count = usize::from(was_inside);
         for sender in forest.list_senders(router) {
@@ -66,7 +123,7 @@ impl AvoidedSet {
     }
 
     /// Sets `routers` to those whose path crosses the set.
-    pub(super) fn find_crossing_lanes(&self, paths: &mut LanePaths, routers: &mut Vec<RouterLanes>) {
+    fn find_crossing_lanes(&self, paths: &mut LanePaths, routers: &mut Vec<RouterLanes>) {
         // The paths that are entirely inside have not entered the set.
         let origins = self.members.iter().map(|&router| (router, paths.routers[router as usize].originated));
         let mut inner: Vec<_> = origins.filter(|&(_, lanes)| lanes != 0).collect();
@@ -84,7 +141,7 @@ impl AvoidedSet {
     }
 
     /// Returns those of `routers`, which are loaded and sorted, whose path crosses the set. It may add other routers.
-    pub(super) fn list_crossing_routers(&self, forest: &mut PathForest, routers: &[RouterId]) -> Vec<RouterId> {
+    fn list_crossing_routers(&self, forest: &mut PathForest, routers: &[RouterId]) -> Vec<RouterId> {
         if routers.len() * EXITS_PER_PATH < self.exits.len() {
             return routers.iter().copied().filter(|&router| self.measure_path(forest, router) == 2).collect();
         }

@@ -1,8 +1,7 @@
 //! `max utilization N%`, which only the merged loads of all slices can decide.
 
 use super::{Assertions, Rule};
-use crate::selector::{VersionRule, select_in_versions};
-use metaroute_network::Network;
+use crate::selector::{RouterTable, VersionRule, select_in_versions};
 use serde::{Deserialize, Serialize};
 
 /// A `max utilization` assertion.
@@ -14,10 +13,14 @@ pub(crate) struct UtilizationLimit {
 }
 
 impl Assertions {
-    pub(crate) fn list_utilization_limits(&self, network: &Network, base: Option<&Network>) -> Vec<UtilizationLimit> {
+    pub(crate) fn list_utilization_limits(
+        &self,
+        table: &RouterTable,
+        base: Option<&RouterTable>,
+    ) -> Vec<UtilizationLimit> {
         let limits = self.items.iter().filter_map(|assertion| {
             let Rule::Utilization(fraction) = assertion.rule else { return None };
-            let (is_router_checked, _) = select_in_versions(&assertion.routers, network, base, VersionRule::Either);
+            let (is_router_checked, _) = select_in_versions(&assertion.routers, table, base, VersionRule::Either);
             Some(UtilizationLimit { line: assertion.line, fraction, is_router_checked })
         });
         limits.collect()

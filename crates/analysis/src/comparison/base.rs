@@ -4,6 +4,7 @@ use super::side::Side;
 use crate::Assertions;
 use crate::cache::{get_or_compute, lock_computation};
 use crate::error::Result;
+use crate::selector::ColumnTypes;
 use metaroute_engine::{Progress, Simulation};
 use metaroute_network::DestinationId;
 use metaroute_policy::poll_cancellation;
@@ -49,6 +50,7 @@ impl Base {
     pub(super) fn differs_only_in_policy(&self, other: &Simulation) -> bool {
         let network = other.model().network();
         network.shares_state_with(self.simulation.model().network())
+            && ColumnTypes::new(other.model().policy()) == ColumnTypes::new(self.simulation.model().policy())
             && self.simulation.classes().has_same_destinations(other.classes())
     }
 

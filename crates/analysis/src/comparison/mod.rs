@@ -7,6 +7,7 @@ mod moved_demands;
 mod output;
 mod overloads;
 mod paths;
+mod reassignment;
 mod rebalancing;
 mod side;
 mod side_checks;
@@ -18,6 +19,7 @@ use crate::diff::{NEW, OLD, PrefixPair, SimulationPair, count_changes};
 use crate::error::{AnalysisError, Result};
 use crate::gate::{Exemptions, count_rejected_originations, judge_inventory};
 use crate::prefix_tree::find_covering_destinations;
+use crate::selector::RouterTable;
 use crate::sweep::check_survival;
 use crate::{Assertions, LinkLoad, Overrides};
 pub use base::Base;
@@ -43,15 +45,16 @@ pub fn compare_simulations(
     progress: &Progress,
 ) -> Result<ComparisonOutput> {
     poll_cancellation();
-    let (network, base_network) = (changed.model().network(), base.map(|base| base.simulation.model().network()));
-    let exemptions = Exemptions::new(overrides, assertions, [base_network.unwrap_or(network), network])?;
+    let (table, base_table) =
+        (RouterTable::new(changed.model()), base.map(|base| RouterTable::new(base.simulation.model())));
+    let exemptions = Exemptions::new(overrides, assertions, [base_table.as_ref().unwrap_or(&table), &table])?;
     let mut output = match base {
         Some(base) => compare_with_base(base, changed, assertions, &exemptions, progress)?,
         None => check_without_base(changed, assertions, &exemptions, progress)?,
     };
 
     output.exemptions = exemptions.to_sender_exemptions();
-    output.utilization_limits = assertions.list_utilization_limits(network, base_network);
+    output.utilization_limits = assertions.list_utilization_limits(&table, base_table.as_ref());
     Ok(output)
 }
 
@@ -64,7 +67,6 @@ fn check_without_base(
     let side = Side::new(simulation, assertions, None, &[], progress);
     let mut output = ComparisonOutput { traffic: TrafficOutput::from_side(&side), ..Default::default() };
     if !assertions.is_empty() {
-        assertions.validate_names(&side.state.checks)?;
         output.counts.violations = AssertionOutputs::new(assertions, side.classes.network(), &side.state.checks, None);
         output.counts.violations.merge(side.count_violations(exemptions));
         output.counts.violations.merge(check_survival(

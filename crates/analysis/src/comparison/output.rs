@@ -2,14 +2,14 @@
 
 use super::overloads::LinkJudge;
 use super::paths::PathCounts;
+use super::reassignment::Reassignment;
 use super::traffic::{TrafficComparison, TrafficOutput};
 use crate::assertions::{Checks, UtilizationLimit, describe_failure};
 use crate::diff::DiffOutput;
-use crate::gate::{SenderExemptions, StateFinding, Subject, format_count, qualify_state};
-use crate::render::format_rate;
+use crate::gate::{SenderExemptions, StateFinding, Subject, format_count};
 use crate::route_counter::RouteCounter;
 use crate::{AssertionResult, Assertions, Diff, FindingKind, LinkLoad, Overloads, RouteCount, Traffic};
-use metaroute_network::{Network, Rate, to_mbps};
+use metaroute_network::Network;
 use serde::{Deserialize, Serialize};
 
 /// The comparison of some slices.
@@ -51,28 +51,7 @@ pub struct Comparison {
     pub(crate) findings: Vec<StateFinding>,
 }
 
-/// The packets that only a default route covered, and that a change delivers to another owner. That is no finding.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Reassignment {
-    pub(crate) pairs: RouteCount,
-    /// The sum of their demands.
-    pub(crate) rate: Rate,
-}
-
-impl Reassignment {
-    pub(crate) fn format_warning(self, phase: Option<u32>) -> Option<String> {
-        let (pairs, example) = (format_pairs(self.pairs.count), self.pairs.example?);
-        let traffic = if self.rate > 0 { format_rate(to_mbps(self.rate)) } else { "packets".to_owned() };
-        Some(format!(
-            "the change moves {traffic} from a default route to another owner{}: {pairs}, such as {} along {}",
-            qualify_state(phase),
-            example.prefix,
-            example.path.join(" ")
-        ))
-    }
-}
-
-fn format_pairs(count: u64) -> String {
+pub(super) fn format_pairs(count: u64) -> String {
     format_count(count, "(prefix, router) pair")
 }
 
@@ -110,14 +89,14 @@ impl ComparisonOutput {
             mut violations,
             lost,
             dropped,
-            diverted,
+            mut diverted,
             reassigned,
-            reassigned_rate,
             base_leak_count,
             origin_changed_count,
             unreachable_count,
             latency,
         } = self.counts;
+        let reassignment = reassigned.finish(&mut diverted);
         let leaks = violations.take_counters(Checks::LEAK_INDEX).new;
         let mut findings = [
             self.inventory_findings,
@@ -163,7 +142,7 @@ impl ComparisonOutput {
             traffic: traffic.map(TrafficComparison::summarize_traffic),
             overloads: overloads.unwrap_or_default(),
             warnings: describe_rejected_originations(self.rejected_originations.finish()).into_iter().collect(),
-            reassignment: Reassignment { pairs: reassigned.finish(), rate: reassigned_rate },
+            reassignment,
             findings,
             diff: self.diff.map(|diff| Diff {
                 origin_changed_count,

@@ -2,6 +2,7 @@
 
 use super::group::GroupComparison;
 use super::latency::LatencyCounts;
+use super::reassignment::Reassignments;
 use super::side::Side;
 use super::traffic::DemandChanges;
 use crate::assertions::{AssertionOutputs, CheckDifference, Checks};
@@ -10,14 +11,13 @@ use crate::forwarding::{Forwarding, PacketClassId, PathForest, Zones};
 use crate::gate::{Exemptions, FindingCounter};
 use crate::groups::Groups;
 use crate::prefix_tree::{PrefixTree, find_covering_destinations};
-use crate::route_counter::RouteCounter;
 use fixedbitset::FixedBitSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::traffic::DemandIndex;
 
 use itertools::Itertools;
-use metaroute_network::{DestinationId, Rate};
+use metaroute_network::DestinationId;
 use metaroute_policy::poll_cancellation;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -30,10 +30,7 @@ pub(super) struct PathCounts {
     /// The pairs whose packets are no longer delivered, other than those of `lost`.
     pub(super) dropped: FindingCounter,
     pub(super) diverted: FindingCounter,
-    /// The pairs whose packets only a default route covered, and now go to another owner.
-    pub(super) reassigned: RouteCounter,
-    /// The sum of their demands.
-    pub(super) reassigned_rate: Rate,
+    pub(super) reassigned: Reassignments,
     pub(super) base_leak_count: u64,
     pub(super) origin_changed_count: u64,
     pub(super) unreachable_count: u64,
@@ -47,7 +44,6 @@ impl PathCounts {
         self.dropped.merge(other.dropped);
         self.diverted.merge(other.diverted);
         self.reassigned.merge(other.reassigned);
-        self.reassigned_rate += other.reassigned_rate;
         self.base_leak_count += other.base_leak_count;
         self.origin_changed_count += other.origin_changed_count;
         self.unreachable_count += other.unreachable_count;
@@ -83,6 +79,7 @@ pub(super) struct PathComparison<'a> {
     merged_tree: Option<PrefixTree>,
     /// The demands of the changed network, by the prefixes of `merged_tree`.
     merged_demand_index: Option<DemandIndex>,
+    base_demand_index: OnceLock<Option<DemandIndex>>,
     pub(super) has_comparable_flows: bool,
     /// The index of the measure of delay, if both sides have delays.
     pub(super) delay_index: Option<usize>,
@@ -107,6 +104,7 @@ impl<'a> PathComparison<'a> {
             only_change_indexes: new.items.iter().positions(|check| check.get_exempt_prefixes().is_some()).collect(),
             merged_demand_index: merged_tree.as_ref().and_then(|tree| DemandIndex::new(network, network, tree)),
             merged_tree,
+            base_demand_index: OnceLock::new(),
             has_comparable_flows: sides[NEW].has_comparable_flows(sides[OLD]),
             delay_index: old.delay_index.and(new.delay_index),
         }
@@ -216,6 +214,14 @@ impl<'a> PathComparison<'a> {
             Some(tree) => tree.sorted_prefixes.binary_search(&prefix.prefix).ok(),
             None => prefix.destinations[NEW].map(|destination| destination as usize),
         }
+    }
+
+    /// As [`Self::get_demand_index`], for the demands of the base.
+    pub(super) fn load_base_demand_index(&self) -> Option<&DemandIndex> {
+        let tree = self.merged_tree.as_ref().unwrap_or(&self.sides[NEW].state.checks.tree);
+        self.base_demand_index
+            .get_or_init(|| DemandIndex::new(self.pair.networks[OLD], self.pair.networks[NEW], tree))
+            .as_ref()
     }
 
     /// Returns the demands of the changed network by [`Self::find_tree_index`].

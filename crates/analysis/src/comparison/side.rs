@@ -8,11 +8,12 @@ use crate::assertions::{Checks, Margins, Violation};
 use crate::diff::{NEW, OLD, PrefixPair, SimulationPair, match_destination};
 use crate::forwarding::{PacketClassId, PacketClasses, PathForest, Zones};
 use crate::groups::Groups;
+use crate::selector::{ColumnTypes, RouterTable};
 use crate::traffic::{DemandIndex, Flows, Loads, ParallelLinks};
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
-use metaroute_engine::{Progress, Simulation};
-use metaroute_network::{ArcId, DestinationId, Network, Rate, RouterId};
+use metaroute_engine::{Model, Progress, Simulation};
+use metaroute_network::{ArcId, DestinationId, Rate, RouterId};
 use metaroute_policy::poll_cancellation;
 use rayon::prelude::*;
 use std::sync::{Arc, OnceLock};
@@ -49,8 +50,9 @@ pub(super) struct BoundState {
 }
 
 impl BoundState {
-    fn new(assertions: &Assertions, network: &Network, base: Option<&Network>) -> Self {
-        let checks = Arc::new(Checks::new(assertions, network, base));
+    fn new(assertions: &Assertions, model: &Model, base: Option<&Model>) -> Self {
+        let (network, base) = (model.network(), base.map(RouterTable::new));
+        let checks = Arc::new(Checks::new(assertions, &RouterTable::new(model), base.as_ref()));
         let demand_index = DemandIndex::new(network, network, &checks.tree);
         Self { checks, region_ids: list_region_ids(network), demand_index, capacities: OnceLock::new() }
     }
@@ -75,7 +77,8 @@ impl Side {
         extra_destinations: &[DestinationId],
         progress: &Progress,
     ) -> Self {
-        let state = BoundState::new(assertions, simulation.model().network(), base.map(|base| base.classes.network()));
+        let state =
+            BoundState::new(assertions, simulation.model(), base.map(|base| &**base.classes.simulations[0].model()));
         Self::from_state(simulation, Arc::new(state), base, extra_destinations, progress)
     }
 
@@ -94,9 +97,10 @@ impl Side {
         progress: &Progress,
     ) -> Self {
         let network = simulation.model().network();
-        let state = match network.shares_state_with(self.classes.network()) {
+        let has_same_types = self.state.checks.column_types == ColumnTypes::new(simulation.model().policy());
+        let state = match has_same_types && network.shares_state_with(self.classes.network()) {
             true => self.state.clone(),
-            false => Arc::new(BoundState::new(assertions, network, None)),
+            false => Arc::new(BoundState::new(assertions, simulation.model(), None)),
         };
         let side = Self::from_state(simulation, state, Some(self), extra_destinations, progress);
         if network.has_same_topology(self.classes.network()) {

@@ -1,6 +1,6 @@
 //! Judges routes that another protocol has converged.
 
-use super::{DryRun, SliceRun, count_lost_routes, validate_new_assertions};
+use super::{DryRun, SliceRun, count_lost_routes};
 use crate::base_cache::BaseCache;
 use crate::error::{AnalysisError, Result};
 use crate::gate::list_new_unknown_names;
@@ -14,7 +14,7 @@ impl DryRun<'_> {
             return Err(AnalysisError::Input("`survives` requires an accepted policy and the default protocol".into()));
         }
         let network = self.model.network();
-        validate_new_assertions(self.assertions, network, self.base.as_ref().map(|base| &base.network), self.events)?;
+        self.validate_assertions()?;
         let mut run = SliceRun::new(&self, Slice::WHOLE, Vec::new());
         let (bases, mut scenario) = (
             BaseCache::default(),

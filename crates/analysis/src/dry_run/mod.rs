@@ -45,7 +45,7 @@ impl DryRun<'_> {
     /// Runs on all destinations. Returns the report and the final routes.
     pub fn run(self) -> Result<(DryRunReport, Simulation)> {
         let network = self.model.network();
-        validate_new_assertions(self.assertions, network, self.base.as_ref().map(|base| &base.network), self.events)?;
+        self.validate_assertions()?;
         let destinations = network.list_destinations().collect();
         let (output, simulation) = self.run_slice(Slice::WHOLE, destinations, &BaseCache::default())?;
         Ok((output.finish(self.assertions, network), simulation))
@@ -93,6 +93,16 @@ impl DryRun<'_> {
         let simulation = run.run_phases(base, simulation, bases)?;
         run.output.shift_clock(-run.start.elapsed().as_secs_f64());
         Ok((run.output, simulation))
+    }
+
+    fn validate_assertions(&self) -> Result<()> {
+        let base = self.base.as_ref().map(|base| (&base.network, &base.policy.sources));
+        validate_new_assertions(
+            self.assertions,
+            (self.model.network(), &self.model.policy().sources),
+            base,
+            self.events,
+        )
     }
 
     fn needs_paths(&self) -> bool {

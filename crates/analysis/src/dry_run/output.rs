@@ -136,10 +136,8 @@ impl DryRunOutput {
             }));
         }
         // A tie goes to phase 0, then to the earlier state.
-        let largest = reassignments
-            .into_iter()
-            .rev()
-            .max_by_key(|(phase, moved)| (moved.rate, moved.pairs.count, *phase == Some(0)));
+        let largest =
+            reassignments.into_iter().rev().max_by_key(|(phase, moved)| (moved.pairs.count, *phase == Some(0)));
         report.warnings.splice(..0, largest.and_then(|(phase, moved)| moved.format_warning(phase)));
         for (phase, error) in errors {
             comparisons.insert(phase, StateComparison { phase, error: Some(error), ..Default::default() });

@@ -4,14 +4,15 @@ use crate::Assertions;
 use crate::error::{AnalysisError, Result};
 use itertools::Itertools;
 use metaroute_network::{Event, EventScript, Network, Phase, ScriptLine, ScriptLineKind};
+use metaroute_policy::Sources;
 
 /// Refuses assertions that name a router, column or prefix that neither network has, even after `events`.
 ///
 /// Stored assertions skip this check: they were valid once, and a prefix that has disappeared must not block a change.
 pub fn validate_new_assertions(
     assertions: &Assertions,
-    network: &Network,
-    base_network: Option<&Network>,
+    (network, policy): (&Network, &Sources),
+    base: Option<(&Network, &Sources)>,
     events: &EventScript,
 ) -> Result<()> {
     let mut network = network.clone();
@@ -20,10 +21,7 @@ pub fn validate_new_assertions(
             network.apply(event).map_err(|error| AnalysisError::from_line(&events.file, step.line, error))?;
         }
     }
-    assertions.validate(&network).or_else(|error| match base_network {
-        Some(base_network) if assertions.validate(base_network).is_ok() => Ok(()),
-        _ => Err(error),
-    })
+    assertions.validate((&network, policy), base)
 }
 
 /// Returns a refusal for each `rollout` or `canary` whose policy the gate cannot judge, since no phase ends with it.

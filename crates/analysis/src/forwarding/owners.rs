@@ -59,6 +59,13 @@ impl Origin {
             _ => self.router == other.router,
         })
     }
+
+    /// Returns whether packets keep their owner if they move here from `former`, which belongs to `origins`. One prefix may
+    /// have origins in several ASes. Emptying a cell of `origin_as` does not join them.
+    pub(crate) fn has_owner_of(self, former: Self, origins: &[Self]) -> bool {
+        let label = self.label.or_else(|| origins.iter().find(|other| other.router == self.router)?.label);
+        self == former || (self.belongs_to(origins) && label.zip(former.label).is_none_or(|(own, other)| own == other))
+    }
 }
 
 /// An index of a list of origins, which is sorted by router.

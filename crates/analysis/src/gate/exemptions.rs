@@ -5,7 +5,7 @@ use crate::Assertions;
 use crate::assertions::{LaneViolations, Violation};
 use crate::error::{AnalysisError, Result};
 use crate::route_counter::RouteCounter;
-use crate::selector::{VersionRule, select_in_versions, select_routers};
+use crate::selector::{RouterTable, VersionRule, select_in_versions, select_routers};
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{Network, RouterId};
@@ -43,30 +43,32 @@ pub(crate) struct Exemptions<'a> {
 }
 
 impl<'a> Exemptions<'a> {
-    /// Without a base, `base` is `network`.
-    pub(crate) fn new(
-        overrides: &Overrides,
-        assertions: &Assertions,
-        [base, network]: [&'a Network; 2],
-    ) -> Result<Self> {
+    /// `tables` has the base, then the change. Without a base, it has the change twice.
+    pub(crate) fn new(overrides: &Overrides, assertions: &Assertions, tables: [&RouterTable<'a>; 2]) -> Result<Self> {
+        let [base, network] = tables.map(|table| table.network);
         let mut exemptions = Self { network, base, items: Vec::new() };
         for allowance in overrides.list_allowances() {
-            let result = allowance.validate(base).or_else(|_| allowance.validate(network));
+            let result = allowance.validate(tables);
             result.map_err(|message| AnalysisError::Input(format!("--allow {}: {message}", allowance.kind)))?;
-            exemptions.add_allowance(&allowance, VersionRule::Either, &[base, network]);
+            exemptions.add_allowance(&allowance, tables, VersionRule::Either, &[base, network]);
         }
         // A change must not move a router or an address into a standing exception.
         for (_, allowance) in &assertions.exceptions {
-            exemptions.add_allowance(allowance, VersionRule::Base, &[base]);
+            exemptions.add_allowance(allowance, tables, VersionRule::Base, &[base]);
         }
         Ok(exemptions)
     }
 
     /// The addresses of `allowance` are looked up in `networks`.
-    fn add_allowance(&mut self, allowance: &Allowance, rule: VersionRule, networks: &[&Network]) {
+    fn add_allowance(
+        &mut self,
+        allowance: &Allowance,
+        [base, table]: [&RouterTable; 2],
+        rule: VersionRule,
+        networks: &[&Network],
+    ) {
         let is_router_selected = allowance.routers.as_ref().map(|selector| {
-            [select_in_versions(selector, self.network, Some(self.base), rule).0, select_routers(selector, self.base).0]
-                .concat()
+            [select_in_versions(selector, table, Some(base), rule).0, select_routers(selector, base).0].concat()
         });
         let prefixes = allowance.prefixes.as_ref().map(|selector| selector.resolve_in_versions(networks));
         self.items.push(Exemption { kind: allowance.kind, is_router_selected, prefixes });

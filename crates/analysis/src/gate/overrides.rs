@@ -1,8 +1,7 @@
 //! What a request or the stored assertions tell the gate to accept.
 
-use crate::selector::{PrefixItem, PrefixSelector, RouterSelector, parse_clauses, select_routers};
+use crate::selector::{PrefixItem, PrefixSelector, RouterSelector, RouterTable, parse_clauses, select_routers};
 use itertools::Itertools;
-use metaroute_network::Network;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, fmt, str::FromStr};
 use strum::VariantNames;
@@ -53,12 +52,12 @@ pub struct Allowance {
 }
 
 impl Allowance {
-    /// Refuses a value that no router has: after `!=`, it would select all routers.
-    pub(crate) fn validate(&self, network: &Network) -> Result<(), String> {
-        self.routers
-            .as_ref()
-            .and_then(|selector| select_routers(selector, network).1.into_iter().next())
-            .map_or(Ok(()), Err)
+    /// Refuses a value that no router of either of `tables` has: after `!=`, it would select all routers.
+    pub(crate) fn validate(&self, tables: [&RouterTable; 2]) -> Result<(), String> {
+        let Some(selector) = &self.routers else { return Ok(()) };
+        let [errors, other_errors] = tables.map(|table| select_routers(selector, table).1);
+        let other_errors = BTreeSet::from_iter(other_errors);
+        errors.into_iter().find(|error| other_errors.contains(error)).map_or(Ok(()), Err)
     }
 }
 

@@ -1,10 +1,12 @@
 //! Selectors of routers and of prefixes, as assertions and filters write them.
 
 mod prefixes;
+mod router_table;
 mod routers;
 
 pub(crate) use prefixes::PrefixSelector;
 pub use prefixes::{PrefixItem, list_destinations_within};
+pub(crate) use router_table::{ColumnTypes, NAME_COLUMN, RouterTable};
 pub(crate) use routers::{RouterIndex, RouterSelector, VersionRule, select_in_versions, select_routers};
 
 /// A line that may end in `from ROUTERS` and `to PREFIXES`.

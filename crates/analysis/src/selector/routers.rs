@@ -1,8 +1,9 @@
 //! Selectors of routers.
 
+use super::{NAME_COLUMN, RouterTable};
 use foldhash::HashMap;
 use itertools::Itertools;
-use metaroute_network::{Network, RouterId, normalize_unicode};
+use metaroute_network::RouterId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::{borrow::Cow, str::FromStr};
@@ -58,24 +59,24 @@ fn parse_condition(text: &str) -> Result<Condition, String> {
 }
 
 /// Returns whether each router matches, and an error message for each value of `selector` that no router has.
-pub(crate) fn select_routers(selector: &RouterSelector, network: &Network) -> (Vec<bool>, Vec<String>) {
-    RouterIndex::new(network).select_routers(selector)
+pub(crate) fn select_routers(selector: &RouterSelector, table: &RouterTable) -> (Vec<bool>, Vec<String>) {
+    RouterIndex::new(table).select_routers(selector)
 }
 
 /// Evaluates many selectors, and reads each column once.
 pub(crate) struct RouterIndex<'a> {
-    network: &'a Network,
+    table: &'a RouterTable<'a>,
     /// By column and normalized value: the routers that have it.
     columns: HashMap<&'a str, HashMap<Cow<'a, str>, SmallVec<[RouterId; 2]>>>,
 }
 
 impl<'a> RouterIndex<'a> {
-    pub(crate) fn new(network: &'a Network) -> Self {
-        Self { network, columns: HashMap::default() }
+    pub(crate) fn new(table: &'a RouterTable) -> Self {
+        Self { table, columns: HashMap::default() }
     }
 
     fn select_routers(&mut self, selector: &'a RouterSelector) -> (Vec<bool>, Vec<String>) {
-        let (mut is_selected, mut errors) = (vec![true; self.network.router_count()], Vec::new());
+        let (mut is_selected, mut errors) = (vec![true; self.table.network.router_count()], Vec::new());
         for Condition { column, is_negated, values } in &selector.0 {
             let (has_value, unknown_values) = self.match_column(column, values);
             is_selected
@@ -84,7 +85,7 @@ impl<'a> RouterIndex<'a> {
                 .for_each(|(is_selected, has_value)| *is_selected &= has_value != *is_negated);
             errors.extend(unknown_values.iter().map(|value| format!("no router has {column} `{value}`")));
         }
-        if selector.0.len() > 1 && !is_selected.contains(&true) {
+        if !selector.0.is_empty() && !is_selected.contains(&true) {
             let columns = selector.0.iter().map(|condition| &condition.column).join(", ");
             errors.push(format!("no router satisfies all conditions on {columns}"));
         }
@@ -93,18 +94,19 @@ impl<'a> RouterIndex<'a> {
 
     /// Returns whether each router has one of `values` in `column`, and the values that none has.
     fn match_column(&mut self, column: &'a str, values: &'a [String]) -> (Vec<bool>, Vec<&'a String>) {
+        let RouterTable { network, types } = self.table;
         let routers = self.columns.entry(column).or_insert_with(|| {
             let mut routers = HashMap::<_, SmallVec<_>>::default();
-            for router in 0..self.network.router_count() as RouterId {
-                if let Some(cell) = self.network.get_router_attribute(router, column) {
-                    routers.entry(normalize_unicode(cell)).or_default().push(router);
+            for router in 0..network.router_count() as RouterId {
+                if let Some(cell) = network.get_router_attribute(router, column) {
+                    routers.entry(types.normalize_value(column, cell)).or_default().push(router);
                 }
             }
             routers
         });
-        let (mut has_value, mut unknown_values) = (vec![false; self.network.router_count()], Vec::new());
+        let (mut has_value, mut unknown_values) = (vec![false; network.router_count()], Vec::new());
         for value in values.iter().unique() {
-            match routers.get(&*normalize_unicode(value)) {
+            match routers.get(&*types.normalize_value(column, value)) {
                 Some(routers) => routers.iter().for_each(|&router| has_value[router as usize] = true),
                 None => unknown_values.push(value),
             }
@@ -116,18 +118,21 @@ impl<'a> RouterIndex<'a> {
     pub(crate) fn select_in_versions(
         &mut self,
         selector: &'a RouterSelector,
-        base: Option<&Network>,
+        base: Option<&RouterTable>,
         rule: VersionRule,
     ) -> (Vec<bool>, Vec<String>) {
-        let ((mut is_selected, errors), network) = (self.select_routers(selector), self.network);
-        if let Some(base) = base.filter(|base| !selector.0.is_empty() && !base.shares_attributes_with(network)) {
-            for (old_router, was_selected) in (0..).zip(select_routers(selector, base).0) {
-                let Some(router) = network.find_router(base.get_router_name(old_router)) else { continue };
-                let is_selected = &mut is_selected[router as usize];
-                match rule {
-                    VersionRule::Either => *is_selected |= was_selected,
-                    VersionRule::Both => *is_selected &= was_selected,
-                    VersionRule::Base => *is_selected = was_selected,
+        let (mut is_selected, errors) = self.select_routers(selector);
+        if let Some(base) = base.filter(|base| !selector.0.is_empty() && !base.shares_cells_with(self.table)) {
+            let was_selected = select_routers(selector, base).0;
+            let lists_names =
+                selector.0.iter().any(|condition| condition.column == NAME_COLUMN && !condition.is_negated);
+            for (router, is_selected) in (0..).zip(&mut is_selected) {
+                let old_router = base.network.find_router(self.table.network.get_router_name(router));
+                match (rule, old_router.map(|id| was_selected[id as usize])) {
+                    (VersionRule::Either, Some(was_selected)) => *is_selected |= was_selected,
+                    (VersionRule::Both, was_selected) => *is_selected &= was_selected.unwrap_or(lists_names),
+                    (VersionRule::Base, Some(was_selected)) => *is_selected = was_selected,
+                    _ => {}
                 }
             }
         }
@@ -135,27 +140,31 @@ impl<'a> RouterIndex<'a> {
     }
 }
 
-/// Which versions must match a router that both have. The rule keeps a change from exempting itself.
+/// The versions in which a router must match. The rule keeps a change from exempting itself.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum VersionRule {
     Either,
+    /// A new router matches only if the selector lists its name.
     Both,
+    /// A new router is matched in the change.
     Base,
+    Change,
 }
 
 /// Like [`select_routers`], for the routers of `network` in a change from `base`.
 pub(crate) fn select_in_versions(
     selector: &RouterSelector,
-    network: &Network,
-    base: Option<&Network>,
+    table: &RouterTable,
+    base: Option<&RouterTable>,
     rule: VersionRule,
 ) -> (Vec<bool>, Vec<String>) {
-    RouterIndex::new(network).select_in_versions(selector, base, rule)
+    RouterIndex::new(table).select_in_versions(selector, base, rule)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use metaroute_network::Network;
 
     #[test]
     fn and_joins_conditions_and_may_be_part_of_a_value() {
@@ -166,7 +175,11 @@ mod tests {
             ("country=Trinidad and Tobago AND role = edge", [true, false, false]),
             ("role=edge,core and name!=a and country!=Peru", [false, true, false]),
         ] {
-            assert_eq!(select_routers(&text.parse().unwrap(), &network), (expected.to_vec(), Vec::new()), "{text}");
+            assert_eq!(
+                select_routers(&text.parse().unwrap(), &(&network).into()),
+                (expected.to_vec(), Vec::new()),
+                "{text}"
+            );
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The failures of a sweep, and its division into slices.
 
 use crate::error::{AnalysisError, Result};
-use crate::selector::REGION_COLUMN;
+use crate::selector::{NAME_COLUMN, REGION_COLUMN, RouterTable};
 use crate::{FailureKind, Slice, SweepQuery};
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -29,8 +29,8 @@ pub(super) struct Case {
 /// Returns the number of slices, each of which is some failures of some classes.
 pub(crate) fn count_sweep_slices(network: &Network, query: &SweepQuery) -> usize {
     // The slices report an invalid query.
-    let paired_count = select_paired_links(network, query).map_or(0, |links| links.len());
-    let kind_count = list_kinds(query).filter(|&kind| !list_kind(network, kind).is_empty()).count();
+    let paired_count = select_paired_links(&network.into(), query).map_or(0, |links| links.len());
+    let kind_count = list_kinds(query).filter(|&kind| !list_kind(&network.into(), kind).is_empty()).count();
     let failed_link_count = network.link_count() * kind_count + paired_count.pow(2);
     count_destination_slices(network) * failed_link_count.div_ceil(SLICE_FAILED_LINK_COUNT)
 }
@@ -51,24 +51,37 @@ fn list_kinds(query: &SweepQuery) -> impl Iterator<Item = FailureKind> {
     FailureKind::ALL.into_iter().filter(move |kind| selects_all || query.kinds.contains(kind))
 }
 
-pub(super) fn list_cases(network: &Network, query: &SweepQuery) -> Result<Vec<Case>> {
-    if query.kinds.contains(&FailureKind::Srlg) && !has_shared_risk_groups(network) {
-        return Err(AnalysisError::Input(NO_GROUP_MESSAGE.into()));
+pub(super) fn list_cases(table: &RouterTable, query: &SweepQuery) -> Result<Vec<Case>> {
+    if let Some(message) = list_missing_groups(table.network, &query.kinds).next() {
+        return Err(AnalysisError::Input(message));
     }
-    let pairs = select_paired_links(network, query)?.into_iter().tuple_combinations();
+    let pairs = select_paired_links(table, query)?.into_iter().tuple_combinations();
     let pairs = pairs.map(|(first, second)| Case::from_links(FailureKind::Pair, None, vec![first, second]));
-    Ok(list_kinds(query).flat_map(|kind| list_kind(network, kind)).chain(pairs).collect())
+    Ok(list_kinds(query).flat_map(|kind| list_kind(table, kind)).chain(pairs).collect())
 }
 
-pub(crate) const NO_GROUP_MESSAGE: &str = "no link or router names a shared-risk group in the column `srlg`";
+/// Returns an error message for each of `kinds` of which `network` has no group that could fail.
+pub(crate) fn list_missing_groups(network: &Network, kinds: &[FailureKind]) -> impl Iterator<Item = String> {
+    let has_region = |router| network.get_router_attribute(router, REGION_COLUMN).is_some();
+    kinds.iter().filter_map(move |kind| match kind {
+        FailureKind::Region if !(0..network.router_count() as RouterId).any(has_region) => {
+            Some("no router has a value in the column `region`".into())
+        }
+        FailureKind::Srlg if !has_shared_risk_groups(network) => {
+            Some("no link or router names a shared-risk group in the column `srlg`".into())
+        }
+        _ => None,
+    })
+}
 
-pub(crate) fn has_shared_risk_groups(network: &Network) -> bool {
+fn has_shared_risk_groups(network: &Network) -> bool {
     (0..network.link_count() as LinkId).any(|link| list_groups(network, link).next().is_some())
         || (0..network.router_count() as RouterId).any(|router| list_router_groups(network, router).next().is_some())
 }
 
 fn split_groups<'a>(cells: impl IntoIterator<Item = &'a str>) -> impl Iterator<Item = &'a str> {
-    cells.into_iter().flat_map(|cell| cell.split([' ', ',', ';', '|'])).filter(|name| !name.is_empty()).unique()
+    let is_separator = |character: char| character.is_whitespace() || ",;|".contains(character);
+    cells.into_iter().flat_map(move |cell| cell.split(is_separator)).filter(|name| !name.is_empty()).unique()
 }
 
 fn list_router_groups(network: &Network, router: RouterId) -> impl Iterator<Item = &str> {
@@ -84,17 +97,20 @@ fn list_live_links(network: &Network) -> impl Iterator<Item = LinkId> {
 }
 
 /// Returns the single failures of `kind` among the links that are up and the live routers.
-pub(super) fn list_kind(network: &Network, kind: FailureKind) -> Vec<Case> {
+pub(super) fn list_kind(&RouterTable { network, ref types }: &RouterTable, kind: FailureKind) -> Vec<Case> {
     let routers = (0..network.router_count() as RouterId).filter(|&router| network.is_router_live(router));
     let group_routers = |column| {
-        let members =
-            routers.clone().filter_map(|router| Some((network.get_router_attribute(router, column)?, router)));
-        let create_case = |(name, routers)| Case { kind, failure: Failure { links: Vec::new(), routers }, name };
-        group_members(members).map(create_case).collect()
+        let mut groups = BTreeMap::new();
+        for router in routers.clone() {
+            let Some(cell) = network.get_router_attribute(router, column) else { continue };
+            let create_case = || Case::from_links(kind, Some(cell.to_owned()), Vec::new());
+            groups.entry(types.normalize_value(column, cell)).or_insert_with(create_case).failure.routers.push(router);
+        }
+        groups.into_values().collect()
     };
     match kind {
         FailureKind::Link => list_live_links(network).map(|link| Case::from_links(kind, None, vec![link])).collect(),
-        FailureKind::Router => group_routers("name"),
+        FailureKind::Router => group_routers(NAME_COLUMN),
         FailureKind::Region => group_routers(REGION_COLUMN),
         FailureKind::Srlg => {
             let mut groups = BTreeMap::<_, Failure>::new();
@@ -111,15 +127,7 @@ pub(super) fn list_kind(network: &Network, kind: FailureKind) -> Vec<Case> {
     }
 }
 
-fn group_members<'a>(
-    members: impl Iterator<Item = (&'a str, u32)>,
-) -> impl Iterator<Item = (Option<String>, Vec<u32>)> {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    members.for_each(|(name, member)| groups.entry(name).or_default().push(member));
-    groups.into_iter().map(|(name, members)| (Some(name.to_owned()), members))
-}
-
-fn select_paired_links(network: &Network, query: &SweepQuery) -> Result<Vec<LinkId>> {
+fn select_paired_links(&RouterTable { network, ref types }: &RouterTable, query: &SweepQuery) -> Result<Vec<LinkId>> {
     let default_selector = query.kinds.contains(&FailureKind::Pair).then_some(REGION_COLUMN);
     let Some(selector) = query.pairs.as_deref().or(default_selector) else { return Ok(Vec::new()) };
     let is_selected = |link: &LinkId| match selector.split_once('=') {
@@ -135,6 +143,7 @@ fn select_paired_links(network: &Network, query: &SweepQuery) -> Result<Vec<Link
         None => ![2 * link, 2 * link + 1]
             .iter()
             .map(|&arc| network.get_router_attribute(network.get_receiver(arc), selector))
+            .map(|cell| cell.map(|cell| types.normalize_value(&selector.to_lowercase(), cell)))
             .all_equal(),
     };
     let links = list_live_links(network).filter(is_selected).collect_vec();
@@ -147,16 +156,24 @@ fn select_paired_links(network: &Network, query: &SweepQuery) -> Result<Vec<Link
 }
 
 /// Returns the failure in `base` that corresponds to each of `cases`. What `base` lacks does not fail there.
-pub(super) fn match_failures(cases: &[Case], network: &Network, base: &Network) -> Vec<Failure> {
+pub(super) fn match_failures(
+    cases: &[Case],
+    &RouterTable { network, ref types }: &RouterTable,
+    base: &Network,
+) -> Vec<Failure> {
     if network.shares_state_with(base) {
         return cases.iter().map(|case| case.failure.clone()).collect();
     }
-    let base_cases = cases.iter().map(|case| case.kind).dedup().flat_map(|kind| list_kind(base, kind));
-    let mut named: HashMap<_, _> =
-        base_cases.filter_map(|case| Some(((case.kind, case.name?), case.failure))).collect();
+    let base_table = RouterTable { network: base, types: types.clone() };
+    let base_cases = cases.iter().map(|case| case.kind).dedup().flat_map(|kind| list_kind(&base_table, kind));
+    let identify_group = |case: &Case| {
+        let column = if case.kind == FailureKind::Region { REGION_COLUMN } else { NAME_COLUMN };
+        Some((case.kind, types.normalize_value(column, case.name.as_ref()?).into_owned()))
+    };
+    let mut named: HashMap<_, _> = base_cases.filter_map(|case| Some((identify_group(&case)?, case.failure))).collect();
     let match_link = |&link: &LinkId| Some(match_arc(network, 2 * link, base)? / 2);
-    let match_case = |case: &Case| match &case.name {
-        Some(name) => named.remove(&(case.kind, name.clone())).unwrap_or_default(),
+    let match_case = |case: &Case| match identify_group(case) {
+        Some(key) => named.remove(&key).unwrap_or_default(),
         None => Failure { links: case.failure.links.iter().filter_map(match_link).collect(), routers: Vec::new() },
     };
     cases.iter().map(match_case).collect()
@@ -164,12 +181,13 @@ pub(super) fn match_failures(cases: &[Case], network: &Network, base: &Network) 
 
 /// Returns each region or shared-risk group of `base` whose members differ in `network`, as a failure of its former
 /// members in `network` and as the failure of `base`.
-pub(super) fn list_former_groups(kinds: &[FailureKind], network: &Network, base: &Network) -> Vec<(Case, Failure)> {
+pub(super) fn list_former_groups(kinds: &[FailureKind], table: &RouterTable, base: &Network) -> Vec<(Case, Failure)> {
+    let (network, base_table) = (table.network, RouterTable { network: base, types: table.types.clone() });
     let kinds = kinds.iter().filter(|kind| {
         matches!(kind, FailureKind::Region | FailureKind::Srlg) && !network.shares_attributes_with(base)
     });
-    let cases = kinds.flat_map(|&kind| list_kind(base, kind)).collect_vec();
-    let current = match_failures(&cases, base, network);
+    let cases = kinds.flat_map(|&kind| list_kind(&base_table, kind)).collect_vec();
+    let current = match_failures(&cases, &base_table, network);
     let groups = cases.into_iter().zip(current).filter_map(|(Case { kind, failure: old, name }, current)| {
         let links = old.links.iter().filter_map(|link| Some(match_arc(base, 2 * link, network)? / 2)).sorted();
         let routers = old.routers.iter().filter_map(|&router| network.find_router(base.get_router_name(router)));

@@ -21,10 +21,11 @@ mod traffic;
 
 use crate::assertions::Checks;
 use crate::error::Result;
+use crate::selector::RouterTable;
 use crate::traffic::DemandIndex;
 use crate::{Assertions, Progress, Slice, SweepQuery};
 use batch::Sweep;
-pub(crate) use failures::{NO_GROUP_MESSAGE, count_sweep_slices, has_shared_risk_groups, split_sweep_slice};
+pub(crate) use failures::{count_sweep_slices, list_missing_groups, split_sweep_slice};
 use failures::{list_cases, match_failures};
 use groups::{list_destinations, retain_affected_destinations};
 use itertools::Itertools;
@@ -53,13 +54,14 @@ pub(crate) fn sweep_slice(
     progress: &Progress,
 ) -> Result<SweepOutput> {
     let (network, base_network) = (simulation.model().network(), base.map(|base| base.model().network()));
-    let checks = Arc::new(Checks::new(assertions, network, base_network));
+    let (table, base_table) = (RouterTable::new(simulation.model()), base.map(|base| RouterTable::new(base.model())));
+    let checks = Arc::new(Checks::new(assertions, &table, base_table.as_ref()));
     let other_network = base_network.filter(|base| !base.shares_state_with(network));
-    let base_checks =
-        other_network.map_or_else(|| checks.clone(), |base| Arc::new(Checks::new(assertions, base, None)));
+    let other_table = base_table.as_ref().filter(|base| other_network.is_some() || base.types != table.types);
+    let base_checks = other_table.map_or_else(|| checks.clone(), |base| Arc::new(Checks::new(assertions, base, None)));
     let versions = std::iter::once((simulation, &checks)).chain(base.map(|base| (base, &base_checks))).collect_vec();
     let (cases, networks) =
-        (list_cases(network, query)?, versions.iter().map(|(simulation, _)| simulation.model().network()));
+        (list_cases(&table, query)?, versions.iter().map(|(simulation, _)| simulation.model().network()));
     let index_demands = |&(simulation, checks): &Version| {
         DemandIndex::new(network, simulation.model().network(), &checks.tree).map(Arc::new)
     };
@@ -69,7 +71,7 @@ pub(crate) fn sweep_slice(
     let plan = Plan {
         assertions,
         is_comparison: query.compare && base.is_some(),
-        failures: networks.map(|own| match_failures(&cases, network, own)).collect(),
+        failures: networks.map(|own| match_failures(&cases, &table, own)).collect(),
         demands: demands.into_iter().chain(base_demands).collect(),
         counts_intact_loads: index == 0,
         progress,
@@ -84,6 +86,10 @@ pub(crate) fn sweep_slice(
     if plan.is_comparison && !plan.demands.is_empty() && other_network.is_none() {
         let sweep = LoadSweep { plan: &plan, versions: &versions, indexes: &indexes };
         sweep.add_shared_loads(&mut output, &destinations, (query, scope))?;
+    }
+    output.column_types = table.types.clone();
+    if index == 0 {
+        output.utilization_limits = assertions.list_utilization_limits(&table, base_table.as_ref());
     }
     Ok(output)
 }

@@ -7,6 +7,7 @@ use crate::assertions::{AssertionOutputs, UtilizationLimit};
 use crate::error::Result;
 use crate::gate::format_count;
 use crate::route_counter::RouteCounter;
+use crate::selector::{ColumnTypes, RouterTable};
 use crate::{
     AssertionResult, Assertions, ComparisonOutput, FailureImpact, FailureTraffic, LinkLoad, SweepQuery, SweepReport,
 };
@@ -22,6 +23,10 @@ pub(crate) struct SweepOutput {
     /// For each side that has demands.
     pub(super) loads: [Option<IntactLoads>; 2],
     pub(super) is_comparison: bool,
+    /// Those of the change.
+    pub(super) column_types: ColumnTypes,
+    /// Empty unless the output includes the first slice of the failures.
+    pub(super) utilization_limits: Vec<UtilizationLimit>,
     /// The assertions with no failure.
     pub(crate) intact: Option<ComparisonOutput>,
 }
@@ -68,6 +73,9 @@ impl SweepOutput {
             merge_option(loads, other, |loads, other| loads.loads.merge(other.loads));
         }
         merge_option(&mut self.intact, other.intact, ComparisonOutput::merge);
+        if self.utilization_limits.is_empty() {
+            self.utilization_limits = other.utilization_limits;
+        }
     }
 
     pub(crate) fn finish(
@@ -76,7 +84,8 @@ impl SweepOutput {
         assertions: &Assertions,
         network: &Network,
     ) -> Result<SweepReport> {
-        let (cases, limits) = (list_cases(network, query)?, assertions.list_utilization_limits(network, None));
+        let (cases, limits) =
+            (list_cases(&RouterTable { network, types: self.column_types }, query)?, self.utilization_limits);
         for failure in self.failures.values_mut() {
             let shared_loads = std::mem::take(&mut failure.shared_loads);
             failure.loads[BASE].merge(shared_loads.clone());

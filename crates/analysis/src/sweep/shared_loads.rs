@@ -11,6 +11,7 @@ use super::{FailureScope, Plan, SweepOutput};
 use crate::cache::lock_computation;
 use crate::derivation::derive_simulation;
 use crate::error::Result;
+use crate::selector::ColumnTypes;
 use crate::{Slice, SweepQuery};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
@@ -30,6 +31,8 @@ pub(crate) struct LoadCache(Cache<Slice, CachedLoads>);
 #[derive(Clone)]
 struct CachedLoads {
     query: SweepQuery,
+    /// They decide which routers fail as one region.
+    column_types: ColumnTypes,
     simulation: Simulation,
     loads: Arc<SweptLoads>,
 }
@@ -103,11 +106,13 @@ impl LoadSweep<'_> {
         let difference = self.find_difference()?;
         let indexes = difference.as_ref().filter(|difference| difference.intact_arcs.is_empty());
         let indexes = indexes.map(|difference| difference.failures.keys().copied().sorted_unstable().collect_vec());
-        let base = self.versions[BASE].0;
+        let (base, column_types) = (self.versions[BASE].0, &self.versions[CHANGE].1.column_types);
         let find_cached = || {
             let has_same_network =
                 |cached: &CachedLoads| cached.simulation.model().network().shares_state_with(base.model().network());
-            cache.0.get(&slice).filter(|cached| cached.query == *query && has_same_network(cached))
+            cache.0.get(&slice).filter(|cached| {
+                cached.query == *query && cached.column_types == *column_types && has_same_network(cached)
+            })
         };
         let total = match indexes.filter(|indexes| indexes.is_empty() || find_cached().is_none()) {
             Some(indexes) => compute_total(&indexes)?,
@@ -117,7 +122,12 @@ impl LoadSweep<'_> {
                     find_cached().map_or_else(|| compute_total(self.indexes), |cached| self.correct_loads(cached))?;
                 cache.0.insert(
                     slice,
-                    CachedLoads { query: query.clone(), simulation: base.clone(), loads: loads.clone() },
+                    CachedLoads {
+                        query: query.clone(),
+                        column_types: column_types.clone(),
+                        simulation: base.clone(),
+                        loads: loads.clone(),
+                    },
                 );
                 loads
             }

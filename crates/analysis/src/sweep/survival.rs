@@ -11,6 +11,7 @@ use crate::assertions::{AssertionOutputs, Violation};
 use crate::derivation::is_model_of;
 use crate::error::Result;
 use crate::gate::{Exemptions, FindingCounter, PairSet};
+use crate::selector::RouterTable;
 use crate::{Assertions, FailureKind, FindingKind, Progress};
 use itertools::Itertools;
 use metaroute_engine::Failure;
@@ -92,12 +93,12 @@ struct SurvivalChecker<'a> {
 
 impl<'a> SurvivalChecker<'a> {
     fn new(sides: &'a [Side], kinds: &[FailureKind], check_indexes: &'a [usize], exemptions: &'a Exemptions) -> Self {
-        let network = sides[CHANGE].network();
-        let cases = kinds.iter().flat_map(|&kind| list_kind(network, kind)).collect_vec();
+        let table = &RouterTable::new(sides[CHANGE].classes.simulations[0].model());
+        let cases = kinds.iter().flat_map(|&kind| list_kind(table, kind)).collect_vec();
         let (current_case_count, mut pairs) = (cases.len(), (cases, Vec::new()));
         if let Some(base) = sides.get(BASE) {
-            pairs.1 = match_failures(&pairs.0, network, base.network());
-            pairs.extend(list_former_groups(kinds, network, base.network()));
+            pairs.1 = match_failures(&pairs.0, table, base.network());
+            pairs.extend(list_former_groups(kinds, table, base.network()));
         }
         Self { sides, cases: pairs.0, current_case_count, base_failures: pairs.1, check_indexes, exemptions }
     }

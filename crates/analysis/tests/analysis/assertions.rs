@@ -110,8 +110,10 @@ fn invalid_or_vacuous_assertion_is_refused_with_its_line() {
         ("valley-free", "has no `relation`"),
     ] {
         let assertions = Assertions::parse("intent.txt", &format!("reachable\n{text}"));
-        let message =
-            assertions.and_then(|assertions| assertions.validate(&create_triangle())).unwrap_err().to_string();
+        let message = assertions
+            .and_then(|assertions| assertions.validate((&create_triangle(), &Default::default()), None))
+            .unwrap_err()
+            .to_string();
         assert!(message.starts_with("intent.txt:2: ") && message.contains(expected), "{text}: {message}");
     }
     for (line_count, expected) in [(1001, "more than 1000"), (1 << 20, "exceeds 8 MiB")] {

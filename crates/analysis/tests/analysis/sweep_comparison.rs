@@ -260,7 +260,10 @@ fn max_utilization_is_partial_if_a_failure_loads_a_link_without_a_capacity() {
     let report = run_sweep(&create_two_backups(""), &policy, None, select_kind(FailureKind::Link), assertion);
     assert!(report.assertions[0].is_partial);
     let network = create_network("a,b,1,", "10.0.0.0/8,b", "a,10.0.0.0/8,60");
-    let error = Assertions::parse("intent.txt", assertion).unwrap().validate(&network).unwrap_err();
+    let error = Assertions::parse("intent.txt", assertion)
+        .unwrap()
+        .validate((&network, &Default::default()), None)
+        .unwrap_err();
     assert_eq!(error.to_string(), "intent.txt:1: no link has a `bandwidth_mbps`");
 }
 

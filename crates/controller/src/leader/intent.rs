@@ -116,7 +116,8 @@ impl Intent {
     /// Parses the assertions of a request. They must fit the network, and may name the prefixes that `events` announce.
     pub fn parse_new_assertions(&self, text: &str, events: &EventScript) -> ApiResult<Assertions> {
         let assertions = Assertions::parse("assertions", text)?;
-        validate_new_assertions(&assertions, &self.network, self.base_network.as_ref(), events)?;
+        let base = self.base_network.as_ref().map(|network| (network, &*self.policy));
+        validate_new_assertions(&assertions, (&self.network, &self.policy), base, events)?;
         Ok(assertions)
     }
 

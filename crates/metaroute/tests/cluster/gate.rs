@@ -273,3 +273,14 @@ fn first_leak_needs_an_override() {
     cluster.run_json(0, &[&"rollout", &policy, &"--allow-loss", &"--allow=leak"]);
     cluster.run_json(0, &[&"verify", &cluster.write_rule("deny prefix in [198.18.0.0/16]")]);
 }
+
+#[test]
+fn outdated_stored_assertion_does_not_disable_audit_or_sweep() {
+    let (cluster, inventory) = (start_cluster(), write_inventory(&LINKS[1..]));
+    cluster.set_assertions(0, "max hops 9 from name=a,b\nmax hops 8");
+    cluster.run_json(0, &[&"network", &"update", &inventory.path(), &"--allow-loss", &"--allow=assertion"]);
+    let audit = cluster.run_json(0, &[&"audit"]);
+    assert_eq!(audit["undecided_assertions"][0]["reason"], "no router has name `a`");
+    assert_eq!(audit["assertions"][0]["text"], "max hops 8");
+    assert_eq!(cluster.run_json(0, &[&"sweep"])["assertions"][0]["warning"], "no router has name `a`");
+}

@@ -6,10 +6,15 @@ use crate::assertions::Violation;
 use crate::comparison::paths::PathCounts;
 use crate::diff::{NEW, OLD, RouterPair};
 use crate::forwarding::{Origin, PathForest};
-use crate::gate::PairSet;
-use foldhash::HashMap;
-use itertools::Itertools;
+use foldhash::{HashMap, HashSet};
 use metaroute_network::RouterId;
+
+/// From where a change takes the packets that it sends to another owner.
+#[derive(Clone, Copy)]
+pub(super) enum OwnerChange {
+    FromDefaultRoute,
+    FromOtherPrefix,
+}
 
 impl GroupComparison<'_> {
     pub(super) fn compare_delivery(
@@ -22,7 +27,7 @@ impl GroupComparison<'_> {
         let is_removed = self.members[0].destinations[NEW].is_none();
         let (mut lost, mut repaired, mut dropped, mut diverted) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         let (mut origin_changed_count, mut unreachable_count) = (0, 0);
-        let (mut diversions, mut last_result) = (HashMap::default(), None);
+        let (mut reassigned, mut owner_changes, mut last_result) = (Vec::new(), HashMap::default(), None);
         for &ids in router_pairs {
             let [Some(old), Some(router)] = ids else { continue };
             if !pair.networks[NEW].is_router_live(router) {
@@ -38,17 +43,24 @@ impl GroupComparison<'_> {
             unreachable_count += u64::from(is_dropped);
             let Some(endpoints) = old_forest.get_endpoint(old).zip(forest.get_endpoint(router)) else { continue };
             origin_changed_count += u64::from(pair.match_router(NEW, endpoints.1) != Some(endpoints.0));
-            let is_diverted = match last_result {
-                Some((last_endpoints, is_diverted)) if last_endpoints == endpoints => is_diverted,
-                _ => *diversions.entry(endpoints).or_insert_with(|| self.is_diversion(endpoints) == Some(true)),
+            let owner_change = match last_result {
+                Some((last_endpoints, owner_change)) if last_endpoints == endpoints => owner_change,
+                _ => *owner_changes.entry(endpoints).or_insert_with(|| self.find_owner_change(endpoints)),
             };
-            last_result = Some((endpoints, is_diverted));
-            if is_diverted {
-                diverted.push(Violation::new(router));
-                unreachable_count += u64::from(is_removed && old_forest.is_delivered(old));
+            last_result = Some((endpoints, owner_change));
+            match owner_change {
+                Some(OwnerChange::FromDefaultRoute) => reassigned.push(Violation::new(router)),
+                Some(OwnerChange::FromOtherPrefix) => {
+                    diverted.push(Violation::new(router));
+                    unreachable_count +=
+                        u64::from(is_removed && old_forest.is_delivered(old) && !self.had_owner_at(endpoints.1));
+                }
+                None => {}
             }
         }
-        self.count_reassigned_packets(router_pairs, forests, counts);
+        if !reassigned.is_empty() {
+            self.count_reassigned_packets(&reassigned, counts);
+        }
         if !lost.is_empty() {
             self.count_findings(FindingKind::Loss, &self.select_members(|_| true), &lost, false, &mut counts.lost);
         }
@@ -67,59 +79,72 @@ impl GroupComparison<'_> {
         }
     }
 
-    /// Counts the packets that are no diversion only because nothing but a default route covered them.
-    fn count_reassigned_packets(
-        &self,
-        router_pairs: &[RouterPair],
-        forests: &[PathForest; 2],
-        counts: &mut PathCounts,
-    ) {
-        let [old, new] = &self.forwardings;
-        if old.is_assigned || std::ptr::eq(old.owner, new.owner) {
-            return;
-        }
-        let find_violation = |&[old_router, router]: &RouterPair| {
-            let (old_router, router) = (old_router?, router?);
-            let is_delivered = forests[OLD].is_delivered(old_router) && forests[NEW].is_delivered(router);
-            let (_, origin) = new.find_origination(forests[NEW].get_endpoint(router).filter(|_| is_delivered)?)?;
-            (!self.translate_origin(NEW, origin).belongs_to(old.owner)).then_some(Violation::new(router))
+    /// Counts the packets of `violations`, which the change takes from a default route. Those that carry traffic in either
+    /// version are diverted.
+    fn count_reassigned_packets(&self, violations: &[Violation], counts: &mut PathCounts) {
+        let indexes = [self.context.get_demand_index(), self.context.load_base_demand_index()];
+        let mut count_idle = |prefixes: &[_], violations: &[_]| {
+            counts.reassigned.add_prefixes(prefixes, |prefixes, counter| {
+                self.count_findings(FindingKind::Diversion, prefixes, violations, true, counter)
+            });
         };
-        let violations = &router_pairs.iter().filter_map(find_violation).collect_vec();
-        let (prefixes, list_paths) =
-            (&self.select_members(|member| self.context.has_packets(member)), &|router| self.list_paths(router, true));
-        self.context.exemptions.count_pairs(PairSet { prefixes, violations, list_paths }, &mut counts.reassigned);
-        for (_, _, demand) in self.list_demands() {
-            if violations.binary_search(&Violation::new(demand.router)).is_ok() {
-                counts.reassigned_rate += demand.rate;
+        let mut idle_prefixes = Vec::new();
+        for member in self.members.iter().filter(|member| self.context.has_packets(member)) {
+            let Some(tree_index) = self.context.find_tree_index(member) else { continue };
+            let demands = indexes.iter().flatten().flat_map(|index| index.list_demands(tree_index));
+            let senders: HashSet<_> =
+                demands.filter(|(_, demand)| demand.rate > 0).map(|(_, demand)| demand.router).collect();
+            if senders.is_empty() {
+                idle_prefixes.push(member.prefix);
+                continue;
             }
+            let (loaded, idle): (Vec<_>, Vec<_>) =
+                violations.iter().partition(|violation| senders.contains(&violation.router));
+            self.count_findings(FindingKind::Diversion, &[member.prefix], &loaded, true, &mut counts.diverted);
+            count_idle(&[member.prefix], &idle);
         }
+        count_idle(&idle_prefixes, violations);
     }
 
-    /// Returns whether packets that ended at the first of `endpoints` go to another owner at the second.
-    fn is_diversion(&self, (old_endpoint, endpoint): (RouterId, RouterId)) -> Option<bool> {
+    /// Returns whether the origination at `endpoint` of the change belongs to an owner in the base.
+    fn had_owner_at(&self, endpoint: RouterId) -> bool {
         let [old, new] = &self.forwardings;
-        let ((old_index, _), (index, origin)) = (old.find_origination(old_endpoint)?, new.find_origination(endpoint)?);
+        new.find_origination(endpoint)
+            .is_some_and(|(_, origin)| self.translate_origin(NEW, origin).belongs_to(old.owner))
+    }
+
+    /// Returns `None` unless packets that ended at `old_endpoint` go to another owner at `endpoint`.
+    pub(super) fn find_owner_change(&self, (old_endpoint, endpoint): (RouterId, RouterId)) -> Option<OwnerChange> {
+        let [old, new] = &self.forwardings;
+        let ((old_index, old_origin), (index, origin)) =
+            (old.find_origination(old_endpoint)?, new.find_origination(endpoint)?);
         let (origin, old_match) = (self.translate_origin(NEW, origin), &old.tables[old_index]);
+        let classify_change = |is_default_route| {
+            if is_default_route { OwnerChange::FromDefaultRoute } else { OwnerChange::FromOtherPrefix }
+        };
         if old.delivers_at(old_endpoint) {
-            return Some(new.delivers_at(endpoint) && old.is_assigned && !origin.belongs_to(old.owner));
+            let is_diverted = new.delivers_at(endpoint) && !origin.has_owner_of(old_origin, old.owner);
+            return is_diverted.then(|| classify_change(!old.is_assigned));
         }
         // The base filters a longer destination, and the packets end at the owner of a covering one. Under events, that
         // is an outage, which a change may repair.
-        if self.context.has_events || old_match.is_default_route || origin.belongs_to(old_match.origins) {
-            return Some(false);
+        if self.context.has_events || origin.has_owner_of(old_origin, old_match.origins) {
+            return None;
         }
-        Some(match new.delivers_at(endpoint) {
+        let is_diverted = match new.delivers_at(endpoint) {
             // An owner that itself forwards these packets to the longer destination has delegated the addresses.
-            true => {
-                let is_delegated = || old_match.origins.iter().any(|other| old.delivers_from(other.router));
-                !(origin.belongs_to(old.owner) && is_delegated())
-            }
+            true => !old_match.origins.iter().any(|other| {
+                let path = old.trace_path(other.router, true).filter(|_| old.delivers_from(other.router));
+                let delegate = path.and_then(|path| old.find_origination(path.list_routers(old.network).next_back()?));
+                delegate.is_some_and(|(_, delegate)| origin.has_owner_of(delegate, old.owner))
+            }),
             // Falling back to a shorter destination is a loss instead.
             false => {
                 !new.tables[index].is_default_route
                     && index + usize::from(old.is_destination) <= old_index + usize::from(new.is_destination)
             }
-        })
+        };
+        is_diverted.then(|| classify_change(old_match.is_default_route))
     }
 
     /// Returns `origin` of `side` in the ids of the other side. A router that is missing there equals no router.

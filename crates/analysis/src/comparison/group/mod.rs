@@ -175,7 +175,7 @@ impl<'a> GroupComparison<'a> {
         let (pair, checks) = (self.context.pair, self.context.sides.map(|side| &side.state.checks.items[check_index]));
         let prefixes = self.select_members(|&PrefixPair { prefix, .. }| {
             checks.iter().any(|check| check.contains_prefix(prefix))
-                && !checks.iter().filter_map(|check| check.get_exempt_prefixes()).any(|list| list.contains(&prefix))
+                && !checks[NEW].get_exempt_prefixes().is_some_and(|list| list.contains(&prefix))
         });
         if prefixes.is_empty() {
             return;

@@ -138,7 +138,6 @@ impl GroupComparison<'_> {
             self.context.base_triggers.is_some()
                 && forests[NEW].list_arcs(head).any(|arc| difference.arcs.contains(arc as usize))
         };
-        // The owner is the same, so packets that are delivered on both sides are not diverted.
         let find_shift = |&head: &RouterId| {
             let ids = [pair.match_router(NEW, head).filter(|_| !difference.routers.contains(head as usize))?, head];
             let has_same_outcome = forests[OLD].is_delivered(ids[OLD])
@@ -147,9 +146,13 @@ impl GroupComparison<'_> {
                 && !may_have_edited_relation(head)
                 && router_checks.len() <= MAX_ROUTER_CHECK_COUNT
                 && router_checks.iter().all(|&index| Checks::has_same_state(checks, index, forests, ids));
-            let has_other_endpoint =
-                pair.match_router(NEW, forests[NEW].get_endpoint(head)?) != forests[OLD].get_endpoint(ids[OLD]);
-            has_same_outcome.then_some(Shift { ids, delays: [0; 2], has_other_endpoint })
+            let endpoints = forests[OLD].get_endpoint(ids[OLD]).zip(forests[NEW].get_endpoint(head))?;
+            let has_other_endpoint = pair.match_router(NEW, endpoints.1) != Some(endpoints.0);
+            (has_same_outcome && self.find_owner_change(endpoints).is_none()).then_some(Shift {
+                ids,
+                delays: [0; 2],
+                has_other_endpoint,
+            })
         };
         let mut shifts = heads.iter().map(find_shift).collect_vec();
         for (index, &margin) in margins.iter().enumerate() {

@@ -103,7 +103,9 @@ fn rule_is_the_cause_of_its_loss_when_the_inventory_changes_too() {
 
 #[test]
 fn only_a_negative_assertion_may_select_no_destination() {
-    let validate = |text| Assertions::parse("intent.txt", text)?.validate(&create_network(DEFLECTION));
+    let validate = |text| {
+        Assertions::parse("intent.txt", text)?.validate((&create_network(DEFLECTION), &Default::default()), None)
+    };
     assert_eq!(validate("prohibited to 10.0.0.0/8, 0.0.0.0/0 ge 26\nunreachable to 10.0.0.1"), Ok(()));
     for (text, expected) in [
         ("reachable to 10.0.0.1", "no destination contains 10.0.0.1"),

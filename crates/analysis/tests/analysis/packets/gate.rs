@@ -41,12 +41,17 @@ fn record_rule(name: &'static str, applies: bool) -> bool {
 }
 
 fn is_diverted([old, new]: [&Walker; 2], address: IpAddr, router: &str) -> bool {
-    let Some(((old_match, _), (new_match, origin))) = old.find_end(address, router).zip(new.find_end(address, router))
+    let Some(((old_match, old_origin), (new_match, origin))) =
+        old.find_end(address, router).zip(new.find_end(address, router))
     else {
         return false;
     };
-    let (has_same_owner, old_origins) =
-        (origin.belongs_to(&old.find_owner(address)), list_origins(&old.network, old_match));
+    let (old_owner, old_origins) = (old.find_owner(address), list_origins(&old.network, old_match));
+    let keeps_owner = |former: &Origin, origins: &[Origin]| {
+        let cell =
+            [&origin].into_iter().chain(origins).filter(|other| other.0 == origin.0).find_map(|other| other.1.as_ref());
+        origin == *former || (origin.belongs_to(origins) && cell.into_iter().chain(&former.1).all_equal())
+    };
     let longest = new.list_prefixes().into_iter().filter(|prefix| prefix.contains(&address)).max();
     let count_skipped = |walker: &Walker, found| {
         list_matches(&walker.network, address)
@@ -54,15 +59,21 @@ fn is_diverted([old, new]: [&Walker; 2], address: IpAddr, router: &str) -> bool 
             .filter(|&prefix| prefix >= found && Some(prefix) != longest)
             .count()
     };
+    let mut demands = old.network.list_demands().chain(new.network.list_demands());
+    // The default route is the only random prefix that fills a block.
+    let counts_under_default_route = longest == Some(Default::default())
+        || demands.any(|(target, sender, _)| (target.addr(), sender) == (address, router));
     match (old.is_delivered(address, router), new.is_delivered(address, router)) {
-        (true, is_delivered) => is_delivered && !has_same_owner && old.find_assignment(address).is_some(),
-        _ if old.network.has_events_in_force() || old_match.prefix_len() == 0 || origin.belongs_to(&old_origins) => {
-            false
+        (true, is_delivered) => {
+            is_delivered
+                && !keeps_owner(&old_origin, &old_owner)
+                && (counts_under_default_route || old.find_assignment(address).is_some())
         }
-        (false, true) => {
-            let is_delegated = old_origins.iter().any(|origin| old.is_delivered(address, &origin.0));
-            !(has_same_owner && is_delegated)
-        }
+        _ if old.network.has_events_in_force() || keeps_owner(&old_origin, &old_origins) => false,
+        _ if old_match.prefix_len() == 0 && !counts_under_default_route => false,
+        (false, true) => !old_origins.iter().any(|Origin(router, _)| {
+            old.is_delivered(address, router) && keeps_owner(&old.find_end(address, router).unwrap().1, &old_owner)
+        }),
         (false, false) => new_match.prefix_len() > 0 && count_skipped(new, new_match) <= count_skipped(old, old_match),
     }
 }

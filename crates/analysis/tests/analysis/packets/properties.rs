@@ -92,7 +92,11 @@ fn comparison_equals_walking_every_packet() {
             if result.line == AVOID_LINE {
                 let expected = violations
                     .keys()
-                    .filter(|(prefix, router)| !new.has_alternative(std::slice::from_ref(router), *prefix))
+                    .filter(|(prefix, router)| {
+                        ![false, true]
+                            .into_iter()
+                            .all(|uses_base| new.has_alternative(std::slice::from_ref(router), *prefix, uses_base))
+                    })
                     .count();
                 assert_eq!(result.no_alternative_count as usize, expected);
             } else if result.line == VALLEY_FREE_LINE {

@@ -32,7 +32,7 @@ pub(super) fn remove_preexisting(new: &Violations, old: &Violations) -> Violatio
 
 /// The router and the origin AS of an origination.
 #[derive(Clone, PartialEq)]
-pub(super) struct Origin(pub(super) String, Option<String>);
+pub(super) struct Origin(pub(super) String, pub(super) Option<String>);
 
 impl Origin {
     pub(super) fn belongs_to(&self, owner: &[Self]) -> bool {
@@ -211,14 +211,16 @@ impl Walker {
         })
     }
 
-    fn crosses_avoided_region(&self, path: &[String]) -> bool {
-        let regions = path.iter().map(|name| if self.list_regions(name).contains(&"y") { 'y' } else { '-' }).join("");
+    /// Reads the region of a router in the base if `uses_base` and the base has that router.
+    fn crosses_avoided_region(&self, path: &[String], uses_base: bool) -> bool {
+        let get_region = |name| self.list_regions(name).take(1 + usize::from(uses_base)).last();
+        let regions = path.iter().map(|name| if get_region(name) == Some("y") { 'y' } else { '-' }).join("");
         regions.trim_matches('y').contains('y')
     }
 
     /// Returns whether `path` extends to an origin of a match of `prefix` with no valley and no avoided transit.
-    pub(super) fn has_alternative(&self, path: &[String], prefix: IpNet) -> bool {
-        if self.has_valley(path, None) || self.crosses_avoided_region(path) {
+    pub(super) fn has_alternative(&self, path: &[String], prefix: IpNet, uses_base: bool) -> bool {
+        if self.has_valley(path, None) || self.crosses_avoided_region(path, uses_base) {
             return false;
         }
         let last = path.last().unwrap();
@@ -229,7 +231,7 @@ impl Walker {
             list_matches(&self.network, prefix).into_iter().filter_map(|block| self.find_class(block, last));
         classes.any(|class| !self.has_valley(path, Some(class)))
             || (neighbors.filter(|neighbor| !path.contains(neighbor)))
-                .any(|neighbor| self.has_alternative(&[path, &[neighbor]].concat(), prefix))
+                .any(|neighbor| self.has_alternative(&[path, &[neighbor]].concat(), prefix, uses_base))
     }
 
     /// Returns whether the `to` of `line` selects the packets of `prefix`, which is a destination.
@@ -293,8 +295,10 @@ impl Walker {
             let is_violation = match line {
                 1 => is_outside_z && router != "n00" && !self.is_delivered(address, router),
                 2 => self.is_delivered(address, router),
-                3 => path.last().is_some_and(|endpoint| self.list_regions(endpoint).any(|region| region != "x")),
-                AVOID_LINE => self.crosses_avoided_region(&path),
+                3 => path.last().is_some_and(|endpoint| {
+                    self.list_regions(endpoint).filter(|&region| region == "x").count() < self.list_versions().count()
+                }),
+                AVOID_LINE => self.crosses_avoided_region(&path, false) || self.crosses_avoided_region(&path, true),
                 5 => is_outside_z && value > Some(9),
                 6 => value > Some(14),
                 _ => value > Some(2),

@@ -65,7 +65,7 @@ impl Arguments {
                 if let Some(directory) = &self.base_network {
                     runner.base_network = self.target.load_network(directory)?;
                 }
-                assertions.validate(runner.network())?;
+                assertions.validate((runner.network(), &policy), None)?;
                 ensure!(
                     compare || !assertions.needs_base(),
                     "an `only-change` or `max-increase` assertion requires --base"

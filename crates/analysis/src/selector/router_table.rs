@@ -1,0 +1,67 @@
+//! The cells of `routers.csv`, as a policy reads them.
+
+use metaroute_engine::Model;
+use metaroute_network::{Network, normalize_unicode, parse_integer};
+use metaroute_policy::{Domain, Policy, Scope};
+use serde::{Deserialize, Serialize};
+use std::{borrow::Cow, collections::BTreeMap};
+
+pub(crate) const NAME_COLUMN: &str = "name";
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum ColumnType {
+    Enum,
+    Integer,
+}
+
+/// The declared columns of `routers.csv` in which a value has several spellings.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ColumnTypes(BTreeMap<String, ColumnType>);
+
+impl ColumnTypes {
+    pub(crate) fn new(policy: &Policy) -> Self {
+        let types = policy.program.attributes.iter().filter_map(|attribute| {
+            let column_type = match (attribute.scope, &attribute.domain) {
+                (Scope::Router, Domain::Enum(_)) => ColumnType::Enum,
+                (Scope::Router, Domain::Integer { .. }) => ColumnType::Integer,
+                _ => return None,
+            };
+            Some((attribute.name.to_lowercase(), column_type))
+        });
+        Self(types.filter(|(column, _)| column != NAME_COLUMN).collect())
+    }
+
+    /// Returns one text for all spellings of `value` in `column`, which must be in lower case.
+    pub(crate) fn normalize_value<'a>(&self, column: &str, value: &'a str) -> Cow<'a, str> {
+        let value = normalize_unicode(value);
+        match self.0.get(column) {
+            Some(ColumnType::Enum) => value.to_lowercase().into(),
+            Some(ColumnType::Integer) => parse_integer(&value).map_or(value, |number| number.to_string().into()),
+            None => value,
+        }
+    }
+}
+
+/// The routers of one version.
+pub(crate) struct RouterTable<'a> {
+    pub(crate) network: &'a Network,
+    pub(crate) types: ColumnTypes,
+}
+
+impl<'a> RouterTable<'a> {
+    pub(crate) fn new(model: &'a Model) -> Self {
+        Self { network: model.network(), types: ColumnTypes::new(model.policy()) }
+    }
+
+    /// Returns true only if every selector matches the same routers in `other`.
+    pub(crate) fn shares_cells_with(&self, other: &Self) -> bool {
+        self.network.shares_attributes_with(other.network) && self.types == other.types
+    }
+}
+
+/// Compares every column as text.
+impl<'a> From<&'a Network> for RouterTable<'a> {
+    fn from(network: &'a Network) -> Self {
+        Self { network, types: ColumnTypes::default() }
+    }
+}
