@@ -189,9 +189,14 @@ impl Classes {
         &self.signatures[self.classes[class as usize].signature as usize]
     }
 
+    /// Returns a hash of the prefixes of `class`.
+    pub(crate) fn get_prefix_hash(&self, class: ClassId) -> u64 {
+        self.classes[class as usize].prefix_hash
+    }
+
     /// Returns the totals of `class`, without its route changes.
     pub(crate) fn compute_totals(&self, class: ClassId, findings: &Findings, live_count: u64) -> Totals {
-        findings.compute_totals(self.get_destinations(class), self.classes[class as usize].prefix_hash, live_count)
+        findings.compute_totals(self.get_destinations(class), self.get_prefix_hash(class), live_count)
     }
 }
 

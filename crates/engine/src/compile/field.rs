@@ -9,7 +9,7 @@ use metaroute_policy::AbsentRank;
 use metaroute_policy::ir::{Member, OriginRange, Rank, Register};
 
 /// Where one register is stored, and its codes, of which a smaller one is better.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub(super) struct Field {
     pub(super) word: usize,
     pub(super) shift: u32,
@@ -32,7 +32,7 @@ pub(super) struct Field {
 }
 
 /// Where a route stores the members of a register.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub(super) enum SetEncoding {
     /// One bit for each member, from this index among all bits of the route.
     Bitset(usize),

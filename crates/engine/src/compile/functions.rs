@@ -7,7 +7,7 @@ use crate::model::{BoundPolicy, Change};
 use crate::translation::Translation;
 use itertools::{Itertools, izip};
 use metaroute_network::ArcId;
-use metaroute_policy::ir::{ConditionSpecializer, OriginRange, Part, Shared, Specializer, Statement};
+use metaroute_policy::ir::{OriginRange, Part, Shared, Specializer, Statement};
 use rayon::prelude::*;
 use std::sync::Arc;
 
@@ -30,7 +30,8 @@ pub(crate) struct Functions {
 }
 
 impl Functions {
-    /// With a `change`, specializes the policy only for the arcs whose inputs differ or whose guard can hold.
+    /// `change` only saves time: an arc keeps its statement of a part if the rules of that part and its inputs are the same.
+    /// An equivalent statement would not do, because the layout depends on the members that the statements name.
     pub(crate) fn new(policy: &BoundPolicy, change: Option<&Change>) -> Self {
         let register_count = policy.policy.program.components.len();
         let build_part = |index| {
@@ -39,8 +40,9 @@ impl Functions {
         };
         let build_range = |register| {
             let has_same_range = |Change { old, .. }: &&Change| {
-                policy.has_same_origin_values(&old.bound)
-                    && policy.translator.has_same_origin_range(&old.bound.translator, register)
+                let get_columns = |id| [policy, &old.bound].map(|policy| policy.bindings.get_column(id));
+                Arc::ptr_eq(&policy.translator, &old.bound.translator)
+                    || policy.translator.has_same_origin_range(&old.bound.translator, register, get_columns)
             };
             match change.filter(has_same_range) {
                 Some(change) => change.old.functions.origin_ranges[register].clone(),
@@ -83,23 +85,14 @@ impl PartTable {
 
     fn build(policy: &BoundPolicy, mut specializer: Specializer, change: Option<(&Change, usize)>) -> Arc<Self> {
         let old = change.map(|(change, index)| &change.old.functions.parts[index]);
-        let has_same_arcs = change.is_some_and(|(change, _)| change.has_same_arc_values);
-        if let Some((old, (change, index))) = old.zip(change)
-            && has_same_arcs
-            && change.programs.parts[index].is_false()
-        {
+        let reusable = old.zip(change).filter(|(_, (change, index))| change.programs.has_same_rules[*index]);
+        if let Some((old, _)) = reusable.filter(|(_, (change, _))| change.has_same_arc_values) {
             return old.clone();
         }
-        let mut guards = ConditionSpecializer::default();
-        let mut find_kept_id = |arc| {
-            let (old, (change, index)) = old.zip(change)?;
-            let old_arc = change
-                .translation
-                .find_old_arc(arc)
-                .filter(|&old_arc| change.has_same_inputs(index, [old_arc, arc]))?;
-            let guard =
-                guards.specialize_guard(&change.programs.parts[index], &policy.translator, &policy.read_arc(arc));
-            guard.is_none().then(|| old.ids[old_arc as usize])
+        let find_kept_id = |arc| {
+            let (old, (change, index)) = reusable?;
+            let old_arc = change.translation.find_old_arc(arc)?;
+            change.has_same_inputs(index, [old_arc, arc]).then(|| old.ids[old_arc as usize])
         };
         // The ids of the specializer follow those of the old table.
         let old_count = old.map_or(0, |old| old.statements.len() as u32);

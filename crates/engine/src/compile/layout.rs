@@ -25,7 +25,7 @@ pub(crate) const PROHIBITED_KEY: u64 = 1 << KEY_BITS;
 /// of an interned set takes a hash lookup for each lane.
 const MAX_BITSET_SIZES: [usize; 3] = [8, 64, 256];
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub(crate) struct Layout {
     pub(crate) registers: Vec<Register>,
     pub(crate) key_word_count: usize,
@@ -43,7 +43,7 @@ pub(crate) struct Layout {
 }
 
 /// What an arc's operand does to one key word.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct KeyMasks {
     /// At most one field, for which the operand is a lower bound. It is added to the others.
     pub(crate) raised: u64,

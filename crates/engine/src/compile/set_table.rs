@@ -2,6 +2,7 @@
 
 use foldhash::HashMap;
 use itertools::Itertools;
+use std::hash::{Hash, Hasher};
 
 /// Identifies a set within one [`SetTable`]. The empty set is 0.
 pub(crate) type SetId = u32;
@@ -18,7 +19,7 @@ pub(crate) struct SetTable {
     member_filters: Vec<u64>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Set {
     parent: SetId,
     last_member: MemberIndex,
@@ -34,6 +35,13 @@ fn get_filter_bit(member: MemberIndex) -> u64 {
 impl Default for SetTable {
     fn default() -> Self {
         Self { sets: vec![Set::default()], ids: Vec::new(), member_filters: Vec::new() }
+    }
+}
+
+/// The other fields follow from `sets`.
+impl Hash for SetTable {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.sets.hash(state);
     }
 }
 

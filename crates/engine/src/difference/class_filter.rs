@@ -74,6 +74,10 @@ impl Filter {
 }
 
 impl Properties {
+    pub(super) fn reads_originations(&self) -> bool {
+        self.0.iter().any(|property| matches!(property, Property::Originates(..)))
+    }
+
     /// Returns the filter of the classes in which `predicate` can evaluate to `result` for a route of `model`.
     pub(super) fn build_filter(&mut self, model: &Model, predicate: &Predicate, result: bool) -> Filter {
         let (property, expected) = match *predicate {

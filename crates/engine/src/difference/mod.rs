@@ -46,7 +46,7 @@ pub(crate) struct Difference<'a> {
     layout: &'a Layout,
     guards: Vec<Guard>,
     prefix_tests: PrefixTests,
-    /// Those of the classes, for the prefix lists that the guards read.
+    /// Those of the classes, for the prefix lists that the guards read, and those of `originate` if a filter evaluates it.
     signatures: Signatures,
     /// Those that have a change.
     open_guards: OpenGuards,
@@ -80,7 +80,8 @@ impl<'a> Difference<'a> {
         let prefixes = destinations.iter().map(|&destination| new.network().get_prefix(destination)).collect_vec();
         let programs = &change.programs;
         let lists = programs.parts.iter().chain([&programs.originations]).flat_map(|guard| guard.list_prefix_lists());
-        let signatures = Signatures::new(lists.unique(), &prefixes);
+        let origination_lists = properties.reads_originations().then(|| new.bound.translator.list_origination_lists());
+        let signatures = Signatures::new(lists.chain(origination_lists.into_iter().flatten()).unique(), &prefixes);
         let filters = guards
             .iter()
             .zip(0..)

@@ -8,6 +8,7 @@ use crate::translation::Translation;
 use crate::{Classes, Model};
 use itertools::Itertools;
 use metaroute_network::{DestinationId, Network};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 /// Everything that determines the stable state of a shard, besides the sessions between the shards.
@@ -46,6 +47,19 @@ impl ShardSetup {
 
     pub fn model(&self) -> &Arc<Model> {
         &self.model
+    }
+
+    /// Hashes what gives an update its meaning: the layout of a weight, and the prefixes in each lane of each block. Shards
+    /// may exchange updates only if this is equal. It depends on the policy, the network and the owners alone.
+    pub fn compute_encoding_hash(&self) -> u64 {
+        let mut state = DefaultHasher::new();
+        self.model.layout.hash(&mut state);
+        for block in 0..self.order.block_count() {
+            for &class in self.order.get_classes(block) {
+                (block, self.classes.get_prefix_hash(class)).hash(&mut state);
+            }
+        }
+        state.finish()
     }
 
     pub(super) fn has_border(&self, network: &Network, owners: &[WorkerIndex], local: WorkerIndex) -> bool {

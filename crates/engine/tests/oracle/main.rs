@@ -4,6 +4,7 @@
 
 mod edit_cost;
 mod edits;
+mod history;
 mod regressions;
 mod route_changes;
 mod shard_driver;

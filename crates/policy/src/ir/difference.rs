@@ -1,10 +1,10 @@
 //! The conditions under which two versions of a policy can compute different results.
 //!
 //! Such a *guard* reads attributes, the prefix and the route, like any other condition. The links for which it is false keep
-//! their statements, and what remains of it for another link selects the routes to repair.
+//! their results, and what remains of it for another link selects the routes to repair.
 
 use foldhash::{HashMap, HashSet};
-use itertools::{EitherOrBoth, Itertools};
+use itertools::{EitherOrBoth, Itertools, izip};
 
 use super::alignment::align_items;
 use super::list::{List, Piece, list_middle_items};
@@ -12,7 +12,7 @@ use super::shared::{Fingerprint, compute_fingerprint};
 use super::site::Site;
 use super::term::{
     ActionKind, ActionTerm, ConditionKind, ConditionTerm, InputMask, RuleOrder, UNKNOWN_ATTRIBUTE, UNKNOWN_INPUT,
-    get_input_bit,
+    get_input_bit, list_prefix_lists,
 };
 use super::term_builder::Terms;
 use super::{Shared, Translator};
@@ -25,6 +25,9 @@ const MAX_NEGATED_RULE_COUNT: usize = 4;
 pub struct ProgramDifference {
     /// For the `extend` action of each component, then for the `deny` rules.
     pub parts: Vec<Guard>,
+    /// By part: whether a link with the same inputs has the same statement in both versions. A false guard shows only that
+    /// the statements are equivalent: they may test different members.
+    pub has_same_rules: Vec<bool>,
     pub originations: Guard,
 }
 
@@ -68,13 +71,16 @@ impl ProgramDifference {
             let inputs = old.terms.parts[part].inputs | old.known_members[part].map_or(0, get_input_bit);
             create_guard(condition, &old.link_operands, inputs)
         };
-        let parts = (0..new.terms.parts.len()).map(compare_part).collect();
+        let parts = (0..new.terms.parts.len()).map(compare_part).collect_vec();
+        let has_same_rules = izip!(&parts, &old.terms.parts, &new.terms.parts)
+            .map(|(guard, old, new)| guard.is_false() && renumbered.is_none() && old == new)
+            .collect();
         let pairs = old_terms.originations.iter().zip(&new.terms.originations);
         let condition = (0..new.components.len())
             .all(has_same_kind)
             .then(|| disjoin(pairs.map(|(old, new)| differ.compare_actions(old, new))));
         let inputs = old.terms.originations.iter().fold(0, |inputs, action| inputs | action.inputs);
-        Some(Self { parts, originations: create_guard(condition, &old.origin_operands, inputs) })
+        Some(Self { parts, has_same_rules, originations: create_guard(condition, &old.origin_operands, inputs) })
     }
 }
 
@@ -103,14 +109,7 @@ impl Guard {
 
     /// Returns the prefix lists that it reads.
     pub fn list_prefix_lists(&self) -> Vec<&PrefixList> {
-        let (mut lists, mut visited, mut pending) = (Vec::new(), HashSet::default(), vec![&self.condition]);
-        while let Some(term) = pending.pop() {
-            match &term.kind {
-                ConditionKind::PrefixIn(list) | ConditionKind::Authorizes(list, _) => lists.push(list),
-                kind => pending.extend(kind.list_children().filter(|child| visited.insert(child.fingerprint()))),
-            }
-        }
-        lists
+        list_prefix_lists(vec![&self.condition])
     }
 }
 

@@ -4,9 +4,9 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
 use super::site::Site;
-use super::term::ActionKind;
+use super::term::{ActionKind, ActionTerm, list_prefix_lists};
 use super::{Member, Rank, Translator};
-use crate::{ABSENT, ComponentId, Fact, Operand, Operation, Value, poll_cancellation};
+use crate::{ABSENT, ComponentId, Fact, Operand, Operation, PrefixList, Value, poll_cancellation};
 
 /// A superset of what the originations of a network assign to one register.
 #[derive(Debug, Default)]
@@ -17,6 +17,19 @@ pub struct OriginRange {
     pub ranks: HashSet<Rank>,
     /// The most members of one assignment.
     pub max_set_size: usize,
+}
+
+/// Returns `root` and the actions within it.
+fn list_actions(root: &ActionTerm) -> HashSet<&ActionTerm> {
+    let (mut actions, mut pending) = (HashSet::default(), vec![root]);
+    while let Some(action) = pending.pop() {
+        if actions.insert(action)
+            && let ActionKind::Rules { rules, otherwise, .. } = &action.kind
+        {
+            pending.extend(rules.iter().map(|rule| &rule.1).dedup().chain([otherwise]));
+        }
+    }
+    actions
 }
 
 impl Translator {
@@ -36,29 +49,45 @@ impl Translator {
         self.translate_assignment(&self.components[register], operation, &|operand| site.read_value(operand), members)
     }
 
-    /// Returns the distinct operations of the `originate` action of `register`. Equal results of two translators with the
-    /// same declarations give the same [`OriginRange`].
-    fn list_assignments(&self, register: ComponentId) -> HashSet<&Operation> {
-        let (mut operations, mut visited, mut pending) =
-            (HashSet::default(), HashSet::default(), vec![&self.terms.originations[register]]);
-        while let Some(action) = pending.pop() {
-            match &action.kind {
-                ActionKind::Apply(operation) => _ = operations.insert(operation),
-                ActionKind::Rules { rules, otherwise, .. } if visited.insert(action) => {
-                    pending.extend(rules.iter().map(|rule| &rule.1).dedup().chain([otherwise]))
-                }
-                _ => {}
+    /// Returns the prefix lists that the signature given to [`Self::originate`] must cover.
+    pub fn list_origination_lists(&self) -> Vec<&PrefixList> {
+        let mut conditions = Vec::new();
+        for action in self.terms.originations.iter().flat_map(list_actions) {
+            if let ActionKind::Rules { rules, .. } = &action.kind {
+                conditions.extend(rules.iter().map(|rule| &rule.0));
             }
         }
-        operations
+        list_prefix_lists(conditions)
     }
 
-    /// Whether `register` has the same [`OriginRange`] in both programs, on any one network.
-    pub fn has_same_origin_range(&self, other: &Self, register: ComponentId) -> bool {
+    /// Returns the distinct operations of the `originate` action of `register`.
+    fn list_assignments(&self, register: ComponentId) -> HashSet<&Operation> {
+        let actions = list_actions(&self.terms.originations[register]).into_iter();
+        actions
+            .filter_map(|action| if let ActionKind::Apply(operation) = &action.kind { Some(operation) } else { None })
+            .collect()
+    }
+
+    /// Whether [`Self::compute_origin_range`] has the same inputs in both programs. `get_columns` returns the values that an
+    /// attribute has in the network of each.
+    pub fn has_same_origin_range<'a>(
+        &self,
+        other: &Self,
+        register: ComponentId,
+        get_columns: impl Fn(usize) -> [&'a [Value]; 2],
+    ) -> bool {
+        let has_same_column = |operand: Operand| {
+            let [own_column, other_column] = operand.get_attribute().map(&get_columns).unwrap_or_default();
+            let convert_value = |translator, value| Site::new(translator, &|_| value, None).read_value(operand);
+            let own_values = own_column.iter().map(|&value| convert_value(self, value));
+            own_values.eq(other_column.iter().map(|&value| convert_value(other, value)))
+        };
+        let (assignments, mut operands) = (self.list_assignments(register), Vec::new());
+        assignments.iter().for_each(|operation| operation.collect_operands(&mut operands));
         self.attributes == other.attributes
             && self.components[register].kind == other.components[register].kind
-            && (self.terms.originations[register] == other.terms.originations[register]
-                || self.list_assignments(register) == other.list_assignments(register))
+            && assignments == other.list_assignments(register)
+            && operands.into_iter().unique().all(has_same_column)
     }
 
     /// `get_column` returns the values that an attribute has in the network.

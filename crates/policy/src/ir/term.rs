@@ -5,6 +5,7 @@
 
 use std::hash::{Hash, Hasher};
 
+use foldhash::HashSet;
 use smallvec::SmallVec;
 
 use super::list::List;
@@ -142,6 +143,18 @@ impl ConditionKind {
         };
         operands.iter().chain(list.into_iter().flat_map(List::iter))
     }
+}
+
+/// Returns the prefix lists and VRP tables that the conditions in `pending` read.
+pub(super) fn list_prefix_lists(mut pending: Vec<&ConditionTerm>) -> Vec<&PrefixList> {
+    let (mut lists, mut visited) = (Vec::new(), HashSet::default());
+    while let Some(term) = pending.pop() {
+        match &term.kind {
+            ConditionKind::PrefixIn(list) | ConditionKind::Authorizes(list, _) => lists.push(list),
+            kind => pending.extend(kind.list_children().filter(|child| visited.insert(child.fingerprint()))),
+        }
+    }
+    lists
 }
 
 impl ActionKind {

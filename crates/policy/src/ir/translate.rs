@@ -162,12 +162,19 @@ impl Translator {
                 Predicate::Authorizes(table.clone(), origin)
             }
             ConditionKind::RouteCompare(id, comparison, operand) => self.compare_measure(id, comparison, read(operand)),
-            ConditionKind::RouteHas(_, operand) if read(operand) == ABSENT => Predicate::Constant(false),
+            ConditionKind::RouteHas(id, operand) if !self.can_be_member(id, read(operand)) => {
+                Predicate::Constant(false)
+            }
             ConditionKind::RouteHas(register, operand) => {
                 Predicate::Has { register, member: self.resolve_member(&self.components[register], read(operand)) }
             }
             _ => unreachable!("{atom:?} is compound or reads only attributes"),
         }
+    }
+
+    /// A guard has conditions of an earlier version, which may name a symbol that this program and its network lack.
+    fn can_be_member(&self, register: ComponentId, value: Value) -> bool {
+        value != ABSENT && (!self.components[register].kind.has_symbols() || self.symbols.contains_key(&value))
     }
 
     fn compare_measure(&self, register: ComponentId, comparison: Comparison, value: Value) -> Predicate {

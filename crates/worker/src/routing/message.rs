@@ -71,6 +71,16 @@ pub(super) struct Join {
     /// The sender's parent in the spanning tree, and its distance from the root.
     pub(super) parent: Option<WorkerId>,
     pub(super) depth: u32,
+    /// `None` if the sender has no routers.
+    pub(super) encoding: Option<Encoding>,
+}
+
+/// How a table encodes its updates. Tables of one configuration differ in `hash` only after a fault.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Encoding {
+    pub(super) hash: u64,
+    /// Whether the table has been compiled again with empty caches, because a peer had another `hash`.
+    pub(super) is_recompiled: bool,
 }
 
 /// What some workers start a convergence from.

@@ -192,7 +192,10 @@ impl Routing {
     fn update_status(&mut self) {
         let [active, prepared] =
             [&self.active, &self.prepared].map(|table| table.as_ref().map(|table| table.get_status(&self.sessions)));
-        let status = RoutingStatus { change_count: self.change_count, active, prepared, error: self.error.clone() };
+        let mut tables = self.active.iter().chain(&self.prepared);
+        let error =
+            self.error.clone().or_else(|| tables.find_map(|table| table.describe_encoding_mismatch(&self.sessions)));
+        let status = RoutingStatus { change_count: self.change_count, active, prepared, error };
         if status != self.status && self.pending_tables.is_none() {
             self.status = status.clone();
             self.sessions.outputs.push_back(RoutingOutput::Status(Box::new(status)));

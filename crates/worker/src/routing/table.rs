@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::anyhow;
 use metaroute_engine::{Checkpoint, Model, ShardSetup};
 use metaroute_network::Network;
-use metaroute_policy::compile;
+use metaroute_policy::{compile, memo};
 use metaroute_protocol::{Blob, BlobStore, Configuration, Convergence, NetworkCache, Placement, TableStatus, WorkerId};
 
 use super::convergence::{Inputs, Progress, StableState, ViewConvergence, is_subset};
-use super::message::Header;
+use super::message::{Encoding, Header};
 use super::peer_sessions::PeerSessions;
 use super::view::{TableIdentity, View};
 use crate::{PeerState, TableMessage};
@@ -75,6 +75,9 @@ impl VersionTable {
             epoch: configuration.epoch,
             configuration_hash: Blob::encode(&configuration).id(),
             neighbors: placement.members.get(&local).into_iter().flat_map(|member| member.neighbors.clone()).collect(),
+            encoding: setup
+                .as_ref()
+                .map(|setup| Encoding { hash: setup.compute_encoding_hash(), is_recompiled: false }),
         };
         Ok(Self {
             setup,
@@ -155,6 +158,9 @@ impl VersionTable {
             return true;
         }
         let Some(view) = &mut self.view else { return false };
+        if view.find_incompatible_peer(&self.identity, sessions).is_some() {
+            return self.recompile_setup(sessions.local);
+        }
         let (states, &TableIdentity { version, epoch, configuration_hash, .. }) =
             (self.stable.as_deref().into_iter().chain(fallback), &self.identity);
         let previous = states.clone().next();
@@ -194,11 +200,45 @@ impl VersionTable {
             }
             Err(error) => {
                 tracing::error!(%error, version, "refused an update: recomputing the table");
-                self.leave_view();
-                (self.checkpoints, self.checkpoint_before_outage, self.starts_empty) = (Vec::new(), None, true);
+                self.discard_checkpoints();
             }
         }
         true
+    }
+
+    /// Makes the next view start from empty tables.
+    fn discard_checkpoints(&mut self) {
+        self.leave_view();
+        (self.checkpoints, self.checkpoint_before_outage, self.starts_empty) = (Vec::new(), None, true);
+    }
+
+    /// Replaces the setup by one that reuses nothing. Returns false if that has been done before.
+    fn recompile_setup(&mut self, local: WorkerId) -> bool {
+        let (Some(setup), Some(Encoding { is_recompiled: false, .. })) = (&mut self.setup, self.identity.encoding)
+        else {
+            return false;
+        };
+        tracing::error!(version = self.identity.version, "a peer encodes routes differently: recompiling the policy");
+        memo::clear_cache();
+        let policy = compile(&setup.model().policy().sources).map_err(|error| anyhow!("{error}"));
+        match policy.and_then(|policy| Ok(Model::new(policy.into(), self.network.clone())?)) {
+            Ok(model) => *setup = Arc::new(ShardSetup::new(model.into(), &self.placement.owners, local, None)),
+            Err(error) => tracing::error!("cannot recompile the policy: {error:#}"),
+        }
+        self.identity.encoding = Some(Encoding { hash: setup.compute_encoding_hash(), is_recompiled: true });
+        self.discard_checkpoints();
+        true
+    }
+
+    /// Describes a difference between the encodings of this table and a peer that remains after both have recompiled.
+    pub(super) fn describe_encoding_mismatch(&self, sessions: &PeerSessions) -> Option<String> {
+        let (peer, encoding) = self.view.as_ref()?.find_incompatible_peer(&self.identity, sessions)?;
+        (encoding.is_recompiled && self.identity.encoding?.is_recompiled).then(|| {
+            format!(
+                "worker-{peer} encodes the routes of version {} differently; run the same build on both",
+                self.version()
+            )
+        })
     }
 
     pub(super) fn get_status(&self, sessions: &PeerSessions) -> TableStatus {

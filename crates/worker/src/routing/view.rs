@@ -4,7 +4,7 @@
 //! greatest view that a peer has joined, makes that peer its parent, and tells all its peers. A worker's peers are
 //! fixed while it is in a view, so a message that has climbed the whole tree proves that the component agrees.
 
-use super::message::{Body, Header, Join};
+use super::message::{Body, Encoding, Header, Join};
 use super::peer_sessions::PeerSessions;
 use crate::PeerState;
 use metaroute_protocol::{BlobId, ViewId, WorkerId};
@@ -16,6 +16,7 @@ pub(super) struct TableIdentity {
     pub(super) epoch: u64,
     pub(super) configuration_hash: BlobId,
     pub(super) neighbors: Vec<WorkerId>,
+    pub(super) encoding: Option<Encoding>,
 }
 
 /// One worker's position in a view.
@@ -68,7 +69,12 @@ impl View {
 
     pub(super) fn send_joins(&self, table: &TableIdentity, sessions: &mut PeerSessions) {
         for &peer in &self.peers {
-            let join = Join { configuration_hash: table.configuration_hash, parent: self.parent, depth: self.depth };
+            let join = Join {
+                configuration_hash: table.configuration_hash,
+                parent: self.parent,
+                depth: self.depth,
+                encoding: table.encoding,
+            };
             sessions.send_message(peer, self.header, Body::Join(join));
         }
     }
@@ -76,6 +82,19 @@ impl View {
     /// Returns the join of each peer, if all of them are in this view.
     pub(super) fn collect_joins(&self, sessions: &PeerSessions) -> Option<Vec<(WorkerId, Join)>> {
         self.peers.iter().map(|&peer| Some((peer, self.get_join(peer, sessions)?))).collect()
+    }
+
+    /// Returns a peer in this view whose encoding differs from that of `table`, with that encoding.
+    pub(super) fn find_incompatible_peer(
+        &self,
+        table: &TableIdentity,
+        sessions: &PeerSessions,
+    ) -> Option<(WorkerId, Encoding)> {
+        // Once the tree is fixed, every join has been compared.
+        let own = table.encoding.filter(|_| self.children.is_none())?;
+        let mut encodings =
+            self.peers.iter().filter_map(|&peer| Some((peer, self.get_join(peer, sessions)?.encoding?)));
+        encodings.find(|(_, encoding)| encoding.hash != own.hash)
     }
 
     /// Fixes the spanning tree and returns true, if every peer has joined.
