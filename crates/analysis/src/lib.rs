@@ -7,6 +7,7 @@ mod assertions;
 mod base_cache;
 mod cache;
 mod comparison;
+mod correspondence;
 mod derivation;
 mod diff;
 mod dry_run;

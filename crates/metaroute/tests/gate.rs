@@ -624,3 +624,190 @@ fn address_in_only_change_exempts_one_prefix() {
     let rerouted = nested.add_rule(&format!("{AVOID_NORTH} and prefix in [10.2.0.0/16 exact]"));
     assert_findings([&base, &rerouted], "only-change 10.2.5.1", &[], &["assertion"]);
 }
+
+/// Returns a version in which `a` sends `mbps` to `b`. Each of `links` has `cost,delay_us,bandwidth_mbps`.
+fn create_bundle(links: &[&str], mbps: u32) -> Version {
+    let links = format!("router,neighbor,cost,delay_us,bandwidth_mbps a,b,{}", links.join(" a,b,"));
+    parse_version("name a b", &links, "prefix,router 10.0.0.0/24,b").set_demands(&format!("a,10.0.0.1,{mbps}"))
+}
+
+/// As [`assert_findings`], also with the rows of either `links.csv` reversed.
+#[track_caller]
+fn assert_findings_in_any_order(versions: [&Version; 2], assertions: &str, expected: &[&str]) -> [Value; 4] {
+    let [old, new] = versions.map(|version| {
+        let mut rows: Vec<_> = version.links.lines().collect();
+        rows[1..].reverse();
+        [version.clone(), Version { links: rows.join("\n"), ..version.clone() }]
+    });
+    [0, 1, 2, 3].map(|index| assert_findings([&old[index / 2], &new[index % 2]], assertions, &[], expected))
+}
+
+#[test]
+fn load_of_a_parallel_link_is_compared_with_the_same_link() {
+    let (primary, backup) = ("1,10,100", "2,10,100");
+    let [base, without_primary, without_backup] =
+        [&[primary, backup][..], &[backup], &[primary]].map(|links| create_bundle(links, 150));
+    assert_findings_in_any_order([&base, &without_primary], "max utilization 80%", &["assertion", "overload"]);
+    assert_findings_in_any_order([&base, &without_backup], "max utilization 80%", &[]);
+    assert_findings_in_any_order([&base, &base], "max utilization 80%", &[]);
+    let [base, exchanged] =
+        [["1,10,100", "2,20,100"], ["2,10,100", "1,20,100"]].map(|links| create_bundle(&links, 150));
+    assert_findings_in_any_order([&base, &exchanged], "", &["overload"]);
+}
+
+#[test]
+fn failure_of_a_parallel_link_is_compared_with_the_same_link() {
+    let base = create_bundle(&["1,10,100", "2,10,100"], 1).add_rule("deny link.cost == 2");
+    assert_findings_in_any_order([&base, &base], "survives link", &[]);
+    assert_findings_in_any_order([&base, &base.replace_text("\na,b,2,10,100", "")], "survives link", &[]);
+}
+
+#[test]
+fn sum_of_a_path_has_the_highest_value_of_the_parallel_links_that_rank_equal() {
+    let [single, active, standby] = [&["1,10,100"][..], &["1,10,100", "1,900,100"], &["1,10,100", "2,900,100"]]
+        .map(|links| create_bundle(links, 50));
+    for assertion in ["max delay_us 50", "max-increase delay_us 10%"] {
+        for report in assert_findings_in_any_order([&single, &active], assertion, &["assertion"]) {
+            assert_eq!(report["diff"]["latency"]["mean_change_us"], 890.0);
+        }
+        assert_findings_in_any_order([&standby, &active], assertion, &["assertion"]);
+        assert_findings_in_any_order([&single, &standby], assertion, &[]);
+        assert_findings_in_any_order([&active, &active], assertion, &[]);
+    }
+}
+
+#[test]
+fn policy_that_activates_a_slow_parallel_link_changes_the_sum_and_no_route() {
+    let active =
+        Version { declarations: "attribute link.delay_us: 1..999", ..create_bundle(&["1,10,100", "1,900,100"], 50) };
+    let active = active.add_destinations("10.0.1.0/24,b");
+    let drained = active.add_rule("deny link.delay_us == 900");
+    let partly_drained = active.add_rule("deny link.delay_us == 900 and prefix in [10.0.0.0/24]");
+    assert_findings_in_any_order([&drained, &active], "max delay_us 50", &["assertion"]);
+    assert_findings_in_any_order([&drained, &partly_drained], "max delay_us 50 to 10.0.0.0/24", &[]);
+    assert_findings_in_any_order([&drained, &partly_drained], "max delay_us 50 to 10.0.1.0/24", &["assertion"]);
+}
+
+#[test]
+fn leak_over_any_parallel_link_that_ranks_equal_is_refused() {
+    let links = "router,neighbor,relation,cost a,b,customer,1 b,c,customer,1";
+    let base = parse_version("name a b c", links, "prefix,router 10.0.0.0/24,c");
+    for (cost, expected) in [(1, &["leak"][..]), (2, &[])] {
+        let changed = base.replace_text("b,c,customer,1", &format!("b,c,customer,1\nb,c,provider,{cost}"));
+        assert_findings_in_any_order([&base, &changed], "", expected);
+        assert_findings_in_any_order([&changed, &changed], "", &[]);
+    }
+}
+
+fn sweep_change(versions: [&Version; 2], assertions: &str) -> CommandOutput {
+    let [old, new] = versions.map(Version::write_files);
+    let (policy, assertions) = (new.path().join("policy.mr"), write_file(&new, "intent.txt", assertions));
+    run_command(&[
+        &"sweep",
+        &policy,
+        &"--network",
+        &new.path(),
+        &"--base-network",
+        &old.path(),
+        &"--assertions",
+        &assertions,
+    ])
+}
+
+#[test]
+fn sweep_measures_a_bundle_without_its_failed_link() {
+    for links in [["1,10,100", "1,900,100", "1,900,200"], ["1,900,100", "1,10,100", "1,900,200"]] {
+        let versions = [&create_bundle(&links[..2], 1), &create_bundle(&links, 1)];
+        assert_findings(versions, "max-increase delay_us 5", &[], &[]);
+        sweep_change(versions, "max-increase delay_us 5").assert_status(1);
+    }
+}
+
+/// Returns a version in which `source` has one link to each origin. That to `far` is slow.
+fn create_star(destinations: &str) -> Version {
+    parse_version(
+        "name,region source,south near,east other,east far,west",
+        "router,neighbor,cost,delay_us source,near,1,10 source,other,1,10 source,far,1,900",
+        &format!("prefix,router,origin_as {destinations}"),
+    )
+}
+
+#[test]
+fn moving_redundant_origins_into_one_failure_violates_survives() {
+    let create_anycast =
+        |routers: &str| create_star(&format!("10.0.0.0/24,{},1", routers.replace(' ', ",1 10.0.0.0/24,")));
+    for (kind, old, new, expected) in [
+        ("region", "near far", "near other", &["assertion"][..]),
+        ("router", "near far", "other", &["assertion"]),
+        ("region", "near far", "other far", &[]),
+        ("region", "near other", "far", &[]),
+        ("router", "near", "other", &[]),
+    ] {
+        let assertion = format!("survives {kind} from name=source");
+        assert_findings([&create_anycast(old), &create_anycast(new)], &assertion, &[], expected);
+    }
+}
+
+#[test]
+fn survives_covers_a_new_longer_prefix() {
+    let base = create_star("10.0.0.0/24,near 10.0.0.0/24,far");
+    for kind in ["link", "router"] {
+        let assertion = format!("survives {kind} from name=source to 10.0.0.0/24 exact");
+        assert_findings([&base, &base.add_destinations("10.0.0.0/25,near")], &assertion, &[], &["assertion"]);
+        assert_findings([&base, &base.add_destinations("10.0.0.0/25,near\n10.0.0.0/25,far")], &assertion, &[], &[]);
+    }
+}
+
+#[test]
+fn assertion_without_to_follows_a_removed_prefix_to_the_covering_one() {
+    let changed = create_star("10.0.0.0/16,far,1");
+    let filtered = changed.add_rule("deny prefix in [10.0.0.0/16 exact]");
+    for (rule, changed) in [("max delay_us 50", &changed), ("origin name=near", &changed), ("reachable", &filtered)] {
+        let assertion = format!("{rule} from name=source");
+        for (row, expected) in [("10.0.0.0/24,near,1", &["assertion"][..]), ("11.0.0.0/24,near,1", &[])] {
+            assert_findings([&changed.add_destinations(row), changed], &assertion, &["--allow-loss"], expected);
+        }
+    }
+}
+
+#[test]
+fn address_that_gets_a_shorter_match_keeps_its_violations() {
+    let changed = create_star("10.0.0.0/16,far,1");
+    let [redundant, nearer] = ["10.0.1.0/24,far,1", "10.0.1.0/24,near,1"].map(|row| changed.add_destinations(row));
+    let filtered = redundant.add_rule("deny prefix in [10.0.1.0/24]");
+    for (rule, base, expected) in [
+        ("max delay_us 50", &redundant, &[][..]),
+        ("unreachable", &redundant, &[]),
+        ("prohibited", &redundant, &[]),
+        ("survives link", &redundant, &[]),
+        ("max delay_us 50", &nearer, &["assertion"]),
+        ("prohibited", &filtered, &["assertion"]),
+    ] {
+        assert_findings([base, &changed], &format!("{rule} from name=source to 10.0.1.1"), &["--allow-loss"], expected);
+    }
+}
+
+#[test]
+fn new_longer_prefix_keeps_the_violations_of_the_packets_that_it_takes() {
+    for rule in ["max delay_us 50", "survives link"] {
+        for (covering, selector, expected) in [
+            ("10.0.0.0/16", "", &[][..]),
+            ("10.0.0.0/16", "to 10.0.1.0/24", &["assertion"]),
+            ("0.0.0.0/0", "", &["assertion"]),
+        ] {
+            let (base, assertion) =
+                (create_star(&format!("{covering},far")), format!("{rule} from name=source {selector}"));
+            assert_findings([&base, &base.add_destinations("10.0.1.0/24,far")], &assertion, &[], expected);
+        }
+    }
+}
+
+#[test]
+fn sweep_counts_the_demands_of_a_removed_prefix_in_both_versions() {
+    let links = "router,neighbor,cost,bandwidth_mbps a,b,1,1000 a,c,1,100 c,b,1,100 a,d,1,1000";
+    let changed = parse_version("name a b c d", links, "prefix,router 10.0.0.0/16,b").set_demands("a,10.0.0.1,150");
+    for (origin, expected_status) in [("b", 0), ("d", 1)] {
+        let base = changed.add_destinations(&format!("10.0.0.0/24,{origin}"));
+        sweep_change([&base, &changed], "max utilization 80%").assert_status(expected_status);
+    }
+}

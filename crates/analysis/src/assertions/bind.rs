@@ -1,7 +1,9 @@
 //! Resolves the names in assertions on one state of the network.
 
 use super::check::{BoundSet, Check, Checks, Test};
-use super::measure::{Measure, SEQUENCE_LIMIT, Triggers, UNKNOWN_SUM, read_costs, read_valley_triggers};
+use super::measure::{
+    Measure, SEQUENCE_LIMIT, Triggers, UNKNOWN_SUM, find_mixed_arcs, read_costs, read_valley_triggers,
+};
 use super::selection::SelectionIndex;
 use super::transit::Avoidance;
 use super::{Assertion, Assertions, Rule};
@@ -92,6 +94,7 @@ impl Checks {
         let has_unknown_value =
             |(measure, _): &(_, _)| matches!(measure, Measure::Sum(costs) if costs.contains(&UNKNOWN_SUM));
         checks.has_unknown_values = checks.measures.iter().map(has_unknown_value).collect();
+        checks.mixed_arcs = find_mixed_arcs(table.network, checks.measures.iter().map(|(measure, _)| measure));
         checks.delay_index = has_delays.then_some(index);
         checks.increase_limits.sort_by_key(|&(measure_index, ..)| measure_index);
         checks.measures.iter_mut().flat_map(|(_, sets)| sets).for_each(|set| set.sort_unstable());
@@ -124,6 +127,7 @@ impl<'a> Binder<'a> {
             checks: Checks {
                 tree,
                 owners,
+                mixed_arcs: Default::default(),
                 column_types: table.types.clone(),
                 items,
                 selection,

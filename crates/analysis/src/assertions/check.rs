@@ -2,7 +2,7 @@
 
 use super::IncreaseLimit;
 use super::bind::Binding;
-use super::measure::{Measure, SEQUENCE_LIMIT};
+use super::measure::{Measure, SEQUENCE_LIMIT, merge_costs};
 use super::selection::SelectionIndex;
 use super::transit::Avoidance;
 use crate::forwarding::{Forwarding, Owners, PathForest};
@@ -26,6 +26,8 @@ pub(crate) struct Checks {
     pub(super) selection: SelectionIndex,
     /// Each measure with its bounds. The same assertions give the same indexes on every network.
     pub(super) measures: Vec<(Measure, Vec<BoundSet>)>,
+    /// The arcs for which a measure must read the parallel links too.
+    pub(crate) mixed_arcs: FixedBitSet,
     /// By measure: whether it is a sum, and a link has no value.
     pub(crate) has_unknown_values: Vec<bool>,
     /// The index of the measure of `delay_us`, if a link has a delay.
@@ -119,7 +121,8 @@ impl CheckResults {
 }
 
 impl Check {
-    /// Returns whether the check still judges the packets of a selected destination in the change that removes it.
+    /// Returns whether the check still judges the packets of a selected destination in the change that removes it, even
+    /// if it selects no covering destination.
     pub(crate) fn follows_removed_prefixes(&self) -> bool {
         self.prefixes.is_some()
             && !matches!(self.test, Test::Reachable { is_expected: false } | Test::UnreachableWithoutRoute)
@@ -202,12 +205,13 @@ impl Checks {
 
     /// Sets the value of each path of `forest` to that of the measure at `index`.
     pub(crate) fn measure_paths(&self, index: usize, forwarding: &Forwarding, forest: &mut PathForest) {
-        self.measures[index].0.measure_paths(forwarding, forest);
+        self.measures[index].0.measure_paths(&self.mixed_arcs, forwarding, forest);
     }
 
     /// Returns the value on `arcs` of the measure at `index`, which must be a sum.
-    pub(crate) fn sum_arcs(&self, index: usize, arcs: &[ArcId]) -> u64 {
-        arcs.iter().fold(0, |sum, &arc| sum.saturating_add(self.measures[index].0.encode_arc(arc)))
+    pub(crate) fn sum_arcs(&self, index: usize, forwarding: &Forwarding, arcs: &[ArcId]) -> u64 {
+        let Measure::Sum(costs) = &self.measures[index].0 else { unreachable!("the measure at {index} is no sum") };
+        arcs.iter().fold(0, |sum, &arc| sum.saturating_add(merge_costs(costs, &forwarding.list_members(arc))))
     }
 
     /// Returns whether the check at `index` applies to `destination`.
@@ -276,8 +280,10 @@ impl Checks {
             for set in sets {
                 let mut bounds = set.iter().filter(|&&(_, index)| is_selected(index)).peekable();
                 let Some(&&(limit, index)) = bounds.peek() else { continue };
-                let (check, mut highest) =
-                    (&self.items[index], *maximum.get_or_insert_with(|| measure.measure_paths(forwarding, forest)));
+                let (check, mut highest) = (
+                    &self.items[index],
+                    *maximum.get_or_insert_with(|| measure.measure_paths(&self.mixed_arcs, forwarding, forest)),
+                );
                 if limit < highest {
                     let checked = check
                         .list_candidates(routers)

@@ -1,9 +1,9 @@
 //! Where the checks of two versions differ, and when two paths look alike to them.
 
 use super::check::{Checks, Test};
-use super::measure::{Measure, SEQUENCE_LIMIT, Triggers, advance_sequence};
+use super::measure::{Measure, SEQUENCE_LIMIT, Triggers, fold_triggers};
 use crate::diff::{NEW, OLD, SimulationPair};
-use crate::forwarding::PathForest;
+use crate::forwarding::{Forwarding, PacketClasses, PathForest};
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use metaroute_network::{ArcId, RouterId};
@@ -14,7 +14,8 @@ use std::sync::Arc;
 pub(crate) struct CheckDifference {
     /// The routers of the changed network that are new, or that a selector matches in only one version.
     pub(crate) routers: FixedBitSet,
-    /// The arcs of the changed network that are new, or that a measure reads differently.
+    /// The arcs of the changed network that are new, or that a measure reads differently. That depends on the
+    /// parallel links that share their packets.
     pub(crate) arcs: FixedBitSet,
     /// `routers` and the receivers of `arcs`.
     pub(crate) candidates: Vec<RouterId>,
@@ -24,10 +25,32 @@ pub(crate) struct CheckDifference {
 
 impl CheckDifference {
     /// Returns `None` if a check selects other prefixes.
-    pub(crate) fn new(pair: &SimulationPair, [old, new]: [&Checks; 2]) -> Option<Self> {
-        if std::ptr::eq(old, new) {
-            return Some(Self::default());
-        }
+    pub(crate) fn new(pair: &SimulationPair, [old, new]: [&Checks; 2], classes: [&PacketClasses; 2]) -> Option<Self> {
+        let mut difference =
+            if std::ptr::eq(old, new) { Self::default() } else { Self::compare_checks(pair, [old, new])? };
+        let list_members =
+            |side: usize, arc| classes[side].load_parallel_links().list_fixed_members(pair.networks[side], arc);
+        let has_same_members = |arc| {
+            let (old, new) = (list_members(OLD, pair.match_link(NEW, arc)?)?, list_members(NEW, arc)?);
+            let is_unchanged = |&arc: &ArcId| {
+                !difference.arcs.contains(arc as usize) && pair.match_link(NEW, arc).is_some_and(|id| old.contains(&id))
+            };
+            Some(old.len() == new.len() && new.iter().all(is_unchanged))
+        };
+        let old_arcs = old.mixed_arcs.ones().filter_map(|arc| pair.match_link(OLD, arc as ArcId));
+        let mixed_arcs = new.mixed_arcs.ones().map(|arc| arc as ArcId).chain(old_arcs);
+        let arcs = mixed_arcs
+            .filter(|&arc| pair.networks[NEW].is_arc_up(arc) && has_same_members(arc) != Some(true))
+            .collect_vec();
+        difference.arcs.extend(arcs.into_iter().map(|arc| arc as usize));
+        let receivers = difference.arcs.ones().map(|arc| pair.networks[NEW].get_receiver(arc as ArcId));
+        difference.candidates =
+            difference.routers.ones().map(|router| router as RouterId).chain(receivers).unique().collect();
+        Some(difference)
+    }
+
+    /// Leaves out `candidates`, and ignores parallel links.
+    fn compare_checks(pair: &SimulationPair, [old, new]: [&Checks; 2]) -> Option<Self> {
         let (checks, mut sets) = (old.items.iter().zip(&new.items), Vec::new());
         for (old, new) in checks {
             sets.push([&old.is_router_checked, &new.is_router_checked]);
@@ -61,9 +84,8 @@ impl CheckDifference {
             })
             .map(|arc| arc as usize)
             .collect();
-        let receivers = arcs.ones().map(|arc| network.get_receiver(arc as ArcId));
-        let candidates = routers.ones().map(|router| router as RouterId).chain(receivers).unique().collect_vec();
-        Some(Self { has_other_topology: !pair.has_same_ids || !candidates.is_empty(), routers, arcs, candidates })
+        let has_other_topology = !(pair.has_same_ids && routers.is_clear() && arcs.is_clear());
+        Some(Self { has_other_topology, routers, arcs, candidates: Vec::new() })
     }
 }
 
@@ -75,10 +97,12 @@ impl Checks {
             return None;
         }
         let get_base_triggers = |(arc, &triggers): (ArcId, &Triggers)| {
-            // Parallel links match in row order, but reordering them edits no relation.
+            // A new link is no edit if a parallel link of the base has its relation.
             let is_edited = |&id: &ArcId| {
                 let parallel_arcs = || base.find_arcs(base.get_receiver(id), base.get_sender(id));
-                old[id as usize] != triggers && parallel_arcs().iter().all(|&id| old[id as usize] != triggers)
+                old[id as usize] != triggers
+                    && (pair.match_link(NEW, arc).is_some()
+                        || parallel_arcs().iter().all(|&id| old[id as usize] != triggers))
             };
             pair.match_arc(NEW, arc).filter(is_edited).map_or(triggers, |id| old[id as usize])
         };
@@ -95,13 +119,16 @@ impl Checks {
         &self,
         triggers: Option<&[Triggers]>,
         is_upstream: impl Fn(RouterId) -> bool,
+        forwarding: &Forwarding,
         forest: &mut PathForest,
         routers: &[RouterId],
     ) -> Vec<RouterId> {
-        forest.fold_paths(
+        fold_triggers(
             triggers.unwrap_or(self.get_valley_triggers()),
-            |id| is_upstream(id).into(),
-            advance_sequence,
+            is_upstream,
+            &self.mixed_arcs,
+            forwarding,
+            forest,
         );
         routers.iter().copied().filter(|&id| forest.get_value(id) > SEQUENCE_LIMIT && forest.has_route(id)).collect()
     }

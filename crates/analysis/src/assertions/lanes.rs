@@ -2,7 +2,7 @@
 
 use super::check::{Check, Checks, Margins, Test, Violation};
 use super::measure::Measure;
-use super::outcomes::{LaneOutcomes, LaneValues, bound_sums, describe_origin};
+use super::outcomes::{LaneOutcomes, LaneValues, bound_sums};
 use crate::forwarding::{ArcIndex, Forwarding, LanePaths, RouterLanes};
 use itertools::Itertools;
 use metaroute_engine::{LANE_COUNT, LaneMask, iterate_lanes, vectorize};
@@ -101,14 +101,12 @@ impl<'a> LaneChecker<'a> {
         {
             let bounds = sets.iter().flatten().filter(|&&(_, index)| selected_lanes[index] != 0);
             if let (Measure::Sum(costs), Some(&(limit, _))) = (measure, bounds.min())
-                && bound_sums(&self.paths, costs, *lanes) <= limit
+                && bound_sums(&self.paths, forwardings[0].network, &self.checks.mixed_arcs, costs, *lanes) <= limit
             {
                 *lanes = 0;
             }
         }
-        self.outcomes.fold_paths(self.checks, &self.paths, &measured_lanes, |lane, router| {
-            describe_origin(&forwardings[lane], router)
-        });
+        self.outcomes.fold_paths(self.checks, &self.paths, &measured_lanes, |lane| &forwardings[lane]);
         let mut visit = |index, violations: LaneViolations| {
             if !violations.routers.is_empty() {
                 visit(index, violations);

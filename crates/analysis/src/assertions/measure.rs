@@ -1,7 +1,11 @@
-//! Functions of a path that read its arcs from the origin outward.
+//! Functions of a path that read its arcs from the origin outward. A hop has the worst value of the parallel links that carry
+//! its packets.
 
+use crate::correspondence::list_bundles;
 use crate::forwarding::{Forwarding, PathForest};
-use metaroute_network::{ArcId, Network, parse_integer};
+use fixedbitset::FixedBitSet;
+use itertools::Itertools;
+use metaroute_network::{ArcId, Network, RouterId, parse_integer};
 
 /// Whether an arc is the first, and whether it is the second, of two that must not follow each other on a path.
 pub(super) type Triggers = [bool; 2];
@@ -31,17 +35,66 @@ impl Measure {
         }
     }
 
-    /// Sets the value of each path of `forest`, and returns the highest.
-    pub(super) fn measure_paths(&self, forwarding: &Forwarding, forest: &mut PathForest) -> u64 {
+    /// Sets the value of each path of `forest`, and returns the highest. `mixed_arcs` is from [`find_mixed_arcs`].
+    pub(super) fn measure_paths(
+        &self,
+        mixed_arcs: &FixedBitSet,
+        forwarding: &Forwarding,
+        forest: &mut PathForest,
+    ) -> u64 {
         let is_upstream = |router| forwarding.tables[0].find_origin(router).is_some_and(|origin| origin.is_upstream);
         match self {
-            Self::Sum(costs) => forest.fold_paths(costs, |_| 0, u64::saturating_add),
+            Self::Sum(costs) => forest.fold_paths(
+                costs,
+                |_| 0,
+                |sum, arc, cost| match mixed_arcs.contains(arc as usize) {
+                    true => sum.saturating_add(merge_costs(costs, &forwarding.list_members(arc))),
+                    false => sum.saturating_add(cost),
+                },
+            ),
+            Self::Valley(triggers) => fold_triggers(triggers, is_upstream, mixed_arcs, forwarding, forest),
+        }
+    }
+}
 
-            Self::Valley(triggers) => {
-                forest.fold_paths(triggers, |router| is_upstream(router).into(), advance_sequence)
+/// Returns the arcs whose hop has a value that depends on which parallel links carry the packets.
+pub(super) fn find_mixed_arcs<'a>(network: &Network, measures: impl Iterator<Item = &'a Measure>) -> FixedBitSet {
+    let (bundles, mut arcs) =
+        (list_bundles(network).filter(|bundle| bundle.len() > 1).collect_vec(), FixedBitSet::new());
+    for measure in measures {
+        // Two empty cells may stand for different values.
+        let has_column = matches!(measure, Measure::Sum(costs) if costs.iter().any(|&cost| cost != UNKNOWN_SUM));
+        for bundle in &bundles {
+            let value = bundle.iter().map(|&arc| measure.encode_arc(arc)).all_equal_value().ok();
+            if value.is_none_or(|value| has_column && value == UNKNOWN_SUM) {
+                arcs.extend(bundle.iter().map(|&arc| arc as usize));
             }
         }
     }
+    arcs
+}
+
+pub(super) fn merge_costs(costs: &[u64], members: &[ArcId]) -> u64 {
+    members.iter().map(|&arc| costs[arc as usize]).max().unwrap_or(0)
+}
+
+pub(super) fn merge_triggers(triggers: &[Triggers], members: &[ArcId]) -> Triggers {
+    [0, 1].map(|index| members.iter().any(|&arc| triggers[arc as usize][index]))
+}
+
+/// As [`Measure::measure_paths`], for a [`Measure::Valley`] with `triggers`.
+pub(super) fn fold_triggers(
+    triggers: &[Triggers],
+    is_upstream: impl Fn(RouterId) -> bool,
+    mixed_arcs: &FixedBitSet,
+    forwarding: &Forwarding,
+    forest: &mut PathForest,
+) -> u64 {
+    let extend_value = |value, arc: ArcId, own| match mixed_arcs.contains(arc as usize) {
+        true => advance_sequence(value, merge_triggers(triggers, &forwarding.list_members(arc))),
+        false => advance_sequence(value, own),
+    };
+    forest.fold_paths(triggers, |router| is_upstream(router).into(), extend_value)
 }
 
 #[inline]

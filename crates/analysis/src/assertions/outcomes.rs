@@ -1,10 +1,12 @@
 //! The outcome and the measures of each path, in lanes.
 
 use super::Checks;
-use super::measure::{Measure, SEQUENCE_LIMIT};
-use crate::forwarding::{Forwarding, LanePaths};
+use super::measure::{Measure, SEQUENCE_LIMIT, merge_costs, merge_triggers};
+use crate::forwarding::{Forwarding, LanePaths, LaneStep};
+use fixedbitset::FixedBitSet;
 use metaroute_engine::{LANE_COUNT, LaneMask, iterate_lanes, vectorize};
-use metaroute_network::RouterId;
+use metaroute_network::{ArcId, Network, RouterId};
+use std::borrow::Borrow;
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
@@ -50,13 +52,23 @@ pub(crate) struct LaneOutcomes {
 
 impl LaneOutcomes {
     /// Computes the outcomes of the sorted `paths`. The values of each measure are valid in its `measured_lanes`.
-    pub(crate) fn fold_paths(
+    pub(crate) fn fold_paths<'a, F: Borrow<Forwarding<'a>>>(
         &mut self,
         checks: &Checks,
         paths: &LanePaths,
         measured_lanes: &[LaneMask],
-        describe_origin: impl Fn(usize, RouterId) -> [bool; 2],
+        get_forwarding: impl Fn(usize) -> F,
     ) {
+        let visit_members = |step: &LaneStep, visit: &mut dyn FnMut(LaneMask, &[ArcId])| {
+            for lane in iterate_lanes(step.lanes) {
+                let forwarding = get_forwarding(lane);
+                let members = forwarding.borrow().list_members(step.arc);
+                if !forwarding.borrow().classes.load_parallel_links().depends_on_route(step.arc) {
+                    return visit(step.lanes, &members);
+                }
+                visit(1 << lane, &members);
+            }
+        };
         self.masks.resize(paths.routers.len(), PathMasks::default());
         let masks = &mut self.masks[..];
         let set_masks = |masks: &mut PathMasks, lanes: LaneMask, values: [LaneMask; 3]| {
@@ -66,7 +78,7 @@ impl LaneOutcomes {
         for &(router, lanes) in &paths.roots {
             set_masks(&mut masks[router as usize], lanes, [0; 3]);
             for lane in iterate_lanes(lanes & paths.routers[router as usize].originated) {
-                let [delivered, upstream] = describe_origin(lane, router).map(to_mask);
+                let [delivered, upstream] = describe_origin(get_forwarding(lane).borrow(), router).map(to_mask);
                 set_masks(&mut masks[router as usize], 1 << lane, [delivered, upstream, 0]);
             }
         }
@@ -80,7 +92,13 @@ impl LaneOutcomes {
                     let mut valley_lanes = 0;
                     for step in paths.steps() {
                         let PathMasks { delivered, upstream, valley } = masks[step.sender as usize];
-                        let [first, second] = triggers[step.arc as usize].map(to_mask);
+                        let [mut first, mut second] = triggers[step.arc as usize].map(to_mask);
+                        if checks.mixed_arcs.contains(step.arc as usize) {
+                            visit_members(step, &mut |lanes, members| {
+                                let merged = merge_triggers(triggers, members).map(|is_set| to_mask(is_set) & lanes);
+                                (first, second) = (first | merged[0], second | merged[1]);
+                            });
+                        }
                         let valley = valley | upstream & second;
                         set_masks(
                             &mut masks[step.receiver as usize],
@@ -91,7 +109,17 @@ impl LaneOutcomes {
                     }
                     maxima = measure_valleys(valley_lanes);
                 }
-                Measure::Sum(costs) if lanes != 0 => maxima = sum_costs(paths, costs, lanes, sums),
+                Measure::Sum(costs) if lanes != 0 => {
+                    let compute_mixed_costs = |step: &LaneStep| {
+                        let mut values = LaneValues::default();
+                        visit_members(&LaneStep { lanes: step.lanes & lanes, ..*step }, &mut |lanes, members| {
+                            let cost = merge_costs(costs, members);
+                            values.update_lanes(lanes, |_, _| cost);
+                        });
+                        values
+                    };
+                    maxima = sum_costs(paths, costs, (&checks.mixed_arcs, &compute_mixed_costs), lanes, sums);
+                }
                 Measure::Sum(_) => {}
             }
             self.maxima.push(maxima);
@@ -119,7 +147,7 @@ impl LaneOutcomes {
 }
 
 /// Returns whether the packets that end at `router` are delivered, and whether its route counts as one from upstream.
-pub(crate) fn describe_origin(forwarding: &Forwarding, router: RouterId) -> [bool; 2] {
+fn describe_origin(forwarding: &Forwarding, router: RouterId) -> [bool; 2] {
     [forwarding.delivers_at(router), forwarding.tables[0].find_origin(router).is_some_and(|origin| origin.is_upstream)]
 }
 
@@ -136,10 +164,20 @@ fn measure_valleys(lanes: LaneMask) -> LaneValues {
 }
 
 /// Returns at least the highest sum in any of `lanes`. It keeps one number for each router, which stays in the cache.
-pub(super) fn bound_sums(paths: &LanePaths, costs: &[u64], lanes: LaneMask) -> u64 {
+pub(super) fn bound_sums(
+    paths: &LanePaths,
+    network: &Network,
+    mixed_arcs: &FixedBitSet,
+    costs: &[u64],
+    lanes: LaneMask,
+) -> u64 {
     let mut bounds = vec![0u64; paths.routers.len()];
     for step in paths.steps() {
-        let sum = bounds[step.sender as usize].saturating_add(costs[step.arc as usize]);
+        let cost = match mixed_arcs.contains(step.arc as usize) {
+            true => merge_costs(costs, network.find_arcs(step.receiver, step.sender)),
+            false => costs[step.arc as usize],
+        };
+        let sum = bounds[step.sender as usize].saturating_add(cost);
         let bound = &mut bounds[step.receiver as usize];
         *bound = std::hint::select_unpredictable(step.lanes & lanes != 0, sum, 0).max(*bound);
     }
@@ -147,7 +185,13 @@ pub(super) fn bound_sums(paths: &LanePaths, costs: &[u64], lanes: LaneMask) -> u
 }
 
 /// Returns the highest sum in each of `lanes`.
-fn sum_costs(paths: &LanePaths, costs: &[u64], lanes: LaneMask, sums: &mut Vec<LaneValues>) -> LaneValues {
+fn sum_costs(
+    paths: &LanePaths,
+    costs: &[u64],
+    (mixed_arcs, compute_mixed_costs): (&FixedBitSet, &dyn Fn(&LaneStep) -> LaneValues),
+    lanes: LaneMask,
+    sums: &mut Vec<LaneValues>,
+) -> LaneValues {
     sums.resize(paths.routers.len(), LaneValues::default());
     vectorize(
         #[inline(always)]
@@ -159,7 +203,12 @@ fn sum_costs(paths: &LanePaths, costs: &[u64], lanes: LaneMask, sums: &mut Vec<L
             for step in paths.steps() {
                 if step.lanes & lanes != 0 {
                     let (mut values, cost) = (sums[step.sender as usize], costs[step.arc as usize]);
-                    values.update_lanes(LaneMask::MAX, |_, value| value.saturating_add(cost));
+                    if mixed_arcs.contains(step.arc as usize) {
+                        let costs = compute_mixed_costs(step);
+                        values.update_lanes(LaneMask::MAX, |lane, value| value.saturating_add(costs.0[lane]));
+                    } else {
+                        values.update_lanes(LaneMask::MAX, |_, value| value.saturating_add(cost));
+                    }
                     sums[step.receiver as usize].update_lanes(step.lanes, |lane, _| values.0[lane]);
                     maxima.update_lanes(step.lanes, |lane, maximum| maximum.max(values.0[lane]));
                 }

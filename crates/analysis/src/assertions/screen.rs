@@ -2,7 +2,7 @@
 
 use super::Checks;
 use super::check::Test;
-use super::outcomes::{LaneOutcomes, describe_origin};
+use super::outcomes::LaneOutcomes;
 use crate::forwarding::{Forwarding, LanePaths, RouterLanes};
 use itertools::Itertools;
 use metaroute_engine::{LaneMask, iterate_lanes, vectorize};
@@ -29,7 +29,7 @@ impl<'a> ViolationScreen<'a> {
         selected_lanes: &[LaneMask],
     ) -> Self {
         let (measured_lanes, mut intact) = (checks.list_measured_lanes(selected_lanes), LaneOutcomes::default());
-        intact.fold_paths(checks, paths, &measured_lanes, |lane, router| describe_origin(&forwardings[lane], router));
+        intact.fold_paths(checks, paths, &measured_lanes, |lane| &forwardings[lane]);
         let mut watched_lanes = vec![[0; 2]; paths.routers.len()];
         for &index in checks.unmeasured_indexes.iter().filter(|&&index| selected_lanes[index] != 0) {
             let (check, lanes) = (&checks.items[index], selected_lanes[index]);
@@ -67,9 +67,7 @@ impl<'a> ViolationScreen<'a> {
     ) -> Vec<RouterLanes> {
         paths.sort_paths(changed_routers);
         let outcomes = &mut self.outcomes;
-        outcomes.fold_paths(self.checks, paths, &self.measured_lanes, |lane, router| {
-            describe_origin(&get_forwarding(lane), router)
-        });
+        outcomes.fold_paths(self.checks, paths, &self.measured_lanes, get_forwarding);
         let mut suspects = Vec::new();
         vectorize(
             #[inline(always)]

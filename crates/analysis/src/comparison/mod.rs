@@ -134,7 +134,7 @@ fn load_sides(
     if base.differs_only_in_policy(changed) {
         let old = base.load_side(assertions, &[], progress)?;
         let new = old.apply_policy(changed, progress);
-        let prefixes = new.list_relevant_prefixes(&old);
+        let prefixes = new.list_relevant_prefixes(&old, pair);
         return Ok((old, new, prefixes));
     }
     let prefixes = pair.list_prefixes();

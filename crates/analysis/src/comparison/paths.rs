@@ -6,18 +6,16 @@ use super::reassignment::Reassignments;
 use super::side::Side;
 use super::traffic::DemandChanges;
 use crate::assertions::{AssertionOutputs, CheckDifference, Checks};
+use crate::correspondence::PrefixCorrespondence;
 use crate::diff::{NEW, OLD, PrefixPair, SimulationPair};
 use crate::forwarding::{Forwarding, PacketClassId, PathForest, Zones};
 use crate::gate::{Exemptions, FindingCounter};
 use crate::groups::Groups;
-use crate::prefix_tree::{PrefixTree, find_covering_destinations};
-use fixedbitset::FixedBitSet;
 use std::sync::{Arc, OnceLock};
 
 use crate::traffic::DemandIndex;
 
 use itertools::Itertools;
-use metaroute_network::DestinationId;
 use metaroute_policy::poll_cancellation;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -75,9 +73,8 @@ pub(super) struct PathComparison<'a> {
     pub(super) base_triggers: Option<Vec<[bool; 2]>>,
     /// The indexes of the checks of `only-change`.
     pub(super) only_change_indexes: Vec<usize>,
-    /// The prefixes of both sides, if they differ.
-    merged_tree: Option<PrefixTree>,
-    /// The demands of the changed network, by the prefixes of `merged_tree`.
+    pub(super) prefixes: PrefixCorrespondence<'a>,
+    /// The demands of the changed network by the prefixes of both sides, if those differ.
     merged_demand_index: Option<DemandIndex>,
     base_demand_index: OnceLock<Option<DemandIndex>>,
     pub(super) has_comparable_flows: bool,
@@ -88,9 +85,7 @@ pub(super) struct PathComparison<'a> {
 impl<'a> PathComparison<'a> {
     pub(super) fn new(pair: &'a SimulationPair<'a>, sides: [&'a Side; 2], exemptions: &'a Exemptions<'a>) -> Self {
         let [old, new] = sides.map(|side| &*side.state.checks);
-        let [old_prefixes, new_prefixes] = [old, new].map(|checks| &checks.tree.sorted_prefixes);
-        let merge_trees = || PrefixTree::new(&old_prefixes.iter().merge(new_prefixes).dedup().copied().collect_vec());
-        let merged_tree = (!std::ptr::eq(old, new) && old_prefixes != new_prefixes).then(merge_trees);
+        let prefixes = PrefixCorrespondence::new(pair.networks, [old, new]);
         let network = pair.networks[NEW];
         Self {
             pair,
@@ -99,11 +94,14 @@ impl<'a> PathComparison<'a> {
             removed_routers: pair.list_removed_routers().collect(),
             has_unknown_values: &new.has_unknown_values,
             has_events: pair.networks[OLD].has_events_in_force(),
-            check_difference: CheckDifference::new(pair, [old, new]),
+            check_difference: CheckDifference::new(pair, [old, new], sides.map(|side| &side.classes)),
             base_triggers: Checks::list_base_triggers(pair, [old, new]),
             only_change_indexes: new.items.iter().positions(|check| check.get_exempt_prefixes().is_some()).collect(),
-            merged_demand_index: merged_tree.as_ref().and_then(|tree| DemandIndex::new(network, network, tree)),
-            merged_tree,
+            merged_demand_index: prefixes
+                .merged_tree
+                .as_ref()
+                .and_then(|tree| DemandIndex::new(network, network, tree)),
+            prefixes,
             base_demand_index: OnceLock::new(),
             has_comparable_flows: sides[NEW].has_comparable_flows(sides[OLD]),
             delay_index: old.delay_index.and(new.delay_index),
@@ -137,58 +135,16 @@ impl<'a> PathComparison<'a> {
 
     /// Returns the packet class of the longest match of `prefix` on `side`, and whether that is `prefix` itself.
     pub(super) fn classify_prefix(&self, side: usize, prefix: &PrefixPair) -> (Option<PacketClassId>, bool) {
-        let class =
-            self.find_match(side, prefix).and_then(|destination| self.sides[side].classes.get_class(destination));
+        let class = self
+            .prefixes
+            .find_match(side, prefix)
+            .and_then(|destination| self.sides[side].classes.get_class(destination));
         (class, prefix.destinations[side].is_some())
-    }
-
-    /// Returns the longest destination of `side` that is equal to `prefix` or covers it.
-    pub(super) fn find_match(&self, side: usize, prefix: &PrefixPair) -> Option<DestinationId> {
-        prefix.destinations[side].or_else(|| find_covering_destinations(self.pair.networks[side], prefix.prefix).next())
     }
 
     pub(super) fn get_forwarding(&self, side: usize, prefix: &PrefixPair) -> Forwarding<'a> {
         let (class, is_destination) = self.classify_prefix(side, prefix);
         self.sides[side].classes.get_forwarding(class, is_destination)
-    }
-
-    /// Returns at least the checks that apply to one of `prefixes`.
-    pub(super) fn select_checks(&self, prefixes: &[PrefixPair]) -> FixedBitSet {
-        let select_side = |side: usize| {
-            self.sides[side]
-                .state
-                .checks
-                .select_checks(prefixes.iter().filter_map(|prefix| self.find_match(side, prefix)))
-        };
-        if self.merged_tree.is_some() { &select_side(OLD) | &select_side(NEW) } else { select_side(NEW) }
-    }
-
-    /// Returns whether the check at `index` applies to `prefix` after the change.
-    pub(super) fn is_checked(&self, index: usize, prefix: &PrefixPair) -> bool {
-        let checks = &self.sides[NEW].state.checks;
-        match (prefix.destinations[NEW], checks.items[index].judges_packets && self.merged_tree.is_some()) {
-            (destination, false) => destination.is_some_and(|id| self.sides[NEW].is_checked(index, id)),
-            (Some(destination), true) => {
-                checks.tree.has_packets[destination as usize] && self.selects_packets(index, prefix)
-            }
-            (None, true) => {
-                checks.items[index].follows_removed_prefixes()
-                    && self.has_packets(prefix)
-                    && prefix.destinations[OLD].is_some_and(|id| self.sides[OLD].is_checked(index, id))
-            }
-        }
-    }
-
-    /// Returns whether the check at `index` selects the packets of `prefix` in either version. Selecting a default route
-    /// does not select the destinations that a change adds or removes.
-    pub(super) fn selects_packets(&self, index: usize, prefix: &PrefixPair) -> bool {
-        [NEW, OLD].into_iter().any(|side| {
-            let network = self.pair.networks[side];
-            let found = self
-                .find_match(side, prefix)
-                .filter(|&id| prefix.destinations[side].is_some() || network.get_prefix(id).prefix_len() > 0);
-            found.is_some_and(|destination| self.sides[side].state.checks.selects_packets(index, destination))
-        })
     }
 
     /// Returns whether equal prefix lists select `prefix` on both sides or on neither.
@@ -202,29 +158,13 @@ impl<'a> PathComparison<'a> {
         Arc::ptr_eq(&self.sides[OLD].state, &self.sides[NEW].state) || list_selectors(OLD) == list_selectors(NEW)
     }
 
-    /// Returns whether `prefix` has an address that no longer destination of either side contains.
-    pub(super) fn has_packets(&self, prefix: &PrefixPair) -> bool {
-        let tree = self.merged_tree.as_ref().unwrap_or(&self.sides[NEW].state.checks.tree);
-        self.find_tree_index(prefix).is_some_and(|index| tree.has_packets[index])
-    }
-
-    /// Returns the index of `prefix` among the prefixes of both sides.
-    pub(super) fn find_tree_index(&self, prefix: &PrefixPair) -> Option<usize> {
-        match &self.merged_tree {
-            Some(tree) => tree.sorted_prefixes.binary_search(&prefix.prefix).ok(),
-            None => prefix.destinations[NEW].map(|destination| destination as usize),
-        }
-    }
-
     /// As [`Self::get_demand_index`], for the demands of the base.
     pub(super) fn load_base_demand_index(&self) -> Option<&DemandIndex> {
-        let tree = self.merged_tree.as_ref().unwrap_or(&self.sides[NEW].state.checks.tree);
-        self.base_demand_index
-            .get_or_init(|| DemandIndex::new(self.pair.networks[OLD], self.pair.networks[NEW], tree))
-            .as_ref()
+        let [base, network] = self.pair.networks;
+        self.base_demand_index.get_or_init(|| DemandIndex::new(base, network, self.prefixes.get_tree())).as_ref()
     }
 
-    /// Returns the demands of the changed network by [`Self::find_tree_index`].
+    /// Returns the demands of the changed network by [`PrefixCorrespondence::find_tree_index`].
     pub(super) fn get_demand_index(&self) -> Option<&DemandIndex> {
         self.merged_demand_index.as_ref().or(self.sides[NEW].state.demand_index.as_ref())
     }

@@ -9,7 +9,7 @@ use crate::diff::{NEW, OLD, PrefixPair, SimulationPair, match_destination};
 use crate::forwarding::{PacketClassId, PacketClasses, PathForest, Zones};
 use crate::groups::Groups;
 use crate::selector::{ColumnTypes, RouterTable};
-use crate::traffic::{DemandIndex, Flows, Loads, ParallelLinks};
+use crate::traffic::{DemandIndex, Flows, Loads};
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Simulation};
@@ -64,7 +64,6 @@ pub(super) struct Side {
     pub(super) all_routers: Vec<RouterId>,
     /// By packet class, computed on first use.
     summaries: Vec<OnceLock<ClassSummary>>,
-    pub(super) parallel_links: OnceLock<ParallelLinks>,
     pub(super) traffic: OnceLock<(Flows, Loads)>,
 }
 
@@ -127,7 +126,7 @@ impl Side {
             table.routed_count() < live_count
         });
         let summaries = std::iter::repeat_with(OnceLock::new).take(classes.len()).collect();
-        Self { state, classes, all_routers, summaries, parallel_links: OnceLock::new(), traffic: OnceLock::new() }
+        Self { state, classes, all_routers, summaries, traffic: OnceLock::new() }
     }
 
     /// Returns the capacity of each arc.
@@ -180,11 +179,25 @@ impl Side {
         ClassSummary { violations: summaries.collect(), margins: results.margins }
     }
 
-    /// Returns the destinations, except those that have the same tables in `old` and are known to violate nothing.
+    /// Returns the destinations, except those that have the same paths in `old` and are known to violate nothing.
     /// This side must be a result of the [`Self::apply_policy`] of `old`.
-    pub(super) fn list_relevant_prefixes(&self, old: &Self) -> Vec<PrefixPair> {
+    pub(super) fn list_relevant_prefixes(&self, old: &Self, pair: &SimulationPair) -> Vec<PrefixPair> {
         let (network, mut prefixes) = (self.classes.network(), Vec::new());
         let get_classes = |&destination: &DestinationId| (old.get_class(destination), self.get_class(destination));
+        // A policy can move packets between parallel links and change no table.
+        let (checks, mut edited) = (&*self.state.checks, Vec::new());
+        if CheckDifference::new(pair, [checks; 2], [&old.classes, &self.classes])
+            .is_some_and(|difference| !difference.arcs.is_clear())
+        {
+            let destinations =
+                self.classes.simulations.iter().flat_map(|simulation| simulation.classes().iter().flatten());
+            let [old_model, model] = pair.simulations.map(Simulation::model);
+            edited =
+                old_model.list_affected_destinations(model, &destinations.copied().sorted_unstable().collect_vec());
+        }
+        let is_edited = |&destination: &DestinationId| {
+            checks.tree.list_matches(destination).any(|id| edited.binary_search(&id).is_ok())
+        };
         let route_classes = self.classes.simulations[0].classes().iter();
         for group in
             route_classes.flat_map(|members| members.chunk_by(|left, right| get_classes(left) == get_classes(right)))
@@ -192,7 +205,9 @@ impl Side {
             let (old_class, class) = get_classes(&group[0]);
             let has_no_violation =
                 old.summaries[old_class as usize].get().is_some_and(|summary| summary.violations.is_empty());
-            if !(has_no_violation && self.classes.has_same_tables(class, &old.classes, old_class)) {
+            if !(has_no_violation && self.classes.has_same_tables(class, &old.classes, old_class))
+                || (!edited.is_empty() && group.iter().any(is_edited))
+            {
                 prefixes.extend(
                     group.iter().map(|&id| PrefixPair { prefix: network.get_prefix(id), destinations: [Some(id); 2] }),
                 );
@@ -205,7 +220,11 @@ impl Side {
     fn inherit_summaries(&self, old: &Self) {
         let (network, pair) =
             (self.classes.network(), SimulationPair::new(&old.classes.simulations[0], &self.classes.simulations[0]));
-        let Some(difference) = CheckDifference::new(&pair, [&old.state.checks, &self.state.checks]) else { return };
+        let Some(difference) =
+            CheckDifference::new(&pair, [&old.state.checks, &self.state.checks], [&old.classes, &self.classes])
+        else {
+            return;
+        };
         let create_buffers = || (PathForest::new(network), Zones::new(network));
         self.group_destinations().par_iter().for_each_init(create_buffers, |buffers, group| {
             poll_cancellation();

@@ -1,8 +1,8 @@
 //! The traffic of one side, computed from all of its demands.
 
 use super::side::Side;
-use crate::forwarding::PathForest;
-use crate::traffic::{DemandIndex, Flows, LoadBalancer, Loads, ParallelLinks};
+use crate::forwarding::{ParallelLinks, PathForest};
+use crate::traffic::{DemandIndex, Flows, Loads};
 use itertools::Itertools;
 use metaroute_network::Network;
 use metaroute_policy::poll_cancellation;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 impl Side {
     pub(super) fn load_parallel_links(&self) -> &ParallelLinks {
-        self.parallel_links.get_or_init(|| ParallelLinks::new(self.classes.simulations[0].model()))
+        self.classes.load_parallel_links()
     }
 
     /// Returns whether the flows of this side are those of `base`, corrected on the paths that differ.
@@ -26,11 +26,7 @@ impl Side {
     }
 
     pub(super) fn compute_loads(&self, flows: &Flows) -> Loads {
-        flows.to_loads(&self.create_balancer())
-    }
-
-    pub(super) fn create_balancer(&self) -> LoadBalancer<'_> {
-        LoadBalancer::new(self.load_parallel_links(), &self.classes, &self.state.checks.tree)
+        flows.to_loads(&self.classes)
     }
 
     /// Returns the loads of this side's routes under the demands of `source`, if that has any.

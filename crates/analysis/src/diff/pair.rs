@@ -3,6 +3,7 @@
 use super::translation::Translation;
 use super::{TablePair, classify_next_hops};
 use crate::ChangeKind;
+use crate::correspondence::has_same_links;
 use crate::groups::get_table;
 use crate::path::{Path, get_next_hop};
 use ipnet::IpNet;
@@ -25,6 +26,15 @@ pub(crate) struct PrefixPair {
     pub(crate) destinations: [Option<DestinationId>; 2],
 }
 
+impl PrefixPair {
+    /// Returns the prefix of `destination` of `side`.
+    pub(crate) fn new(networks: [&Network; 2], side: usize, destination: DestinationId) -> Self {
+        let mut destinations = [Some(destination); 2];
+        destinations[1 - side] = match_destination(networks[side], destination, networks[1 - side]);
+        Self { prefix: networks[side].get_prefix(destination), destinations }
+    }
+}
+
 pub(crate) struct SimulationPair<'a> {
     pub(crate) simulations: [&'a Simulation; 2],
     pub(crate) networks: [&'a Network; 2],
@@ -42,7 +52,7 @@ impl<'a> SimulationPair<'a> {
     pub(crate) fn new(base: &'a Simulation, changed: &'a Simulation) -> Self {
         let networks @ [old, new] = [base, changed].map(|simulation| simulation.model().network());
         let [old_routers, new_routers] = networks.map(|network| 0..network.router_count() as RouterId);
-        let has_same_ids = old.has_same_topology(new)
+        let has_same_ids = has_same_links(networks)
             && new_routers.clone().all(|router| old.is_router_live(router) == new.is_router_live(router));
         let routers = old_routers
             .merge_join_by(new_routers, |&left, &right| match has_same_ids {
@@ -69,11 +79,11 @@ impl<'a> SimulationPair<'a> {
     /// Returns the destinations that the changed simulation holds, and the removed ones that the base holds.
     pub(crate) fn list_prefixes(&self) -> Vec<PrefixPair> {
         let list_side = |side: usize| {
-            self.simulations[side].classes().iter().flatten().map(move |&destination| {
-                let mut destinations = [Some(destination); 2];
-                destinations[1 - side] = match_destination(self.networks[side], destination, self.networks[1 - side]);
-                PrefixPair { prefix: self.networks[side].get_prefix(destination), destinations }
-            })
+            self.simulations[side]
+                .classes()
+                .iter()
+                .flatten()
+                .map(move |&destination| PrefixPair::new(self.networks, side, destination))
         };
         list_side(NEW).chain(list_side(OLD).filter(|pair| pair.destinations[NEW].is_none())).collect()
     }
@@ -95,13 +105,13 @@ impl<'a> SimulationPair<'a> {
         self.counterparts[side][router as usize]
     }
 
-    /// Returns the id on the other side of `arc` of `side`, or of a parallel arc if that side has fewer of them.
+    /// Returns the id on the other side of `arc` of `side`, or of a parallel arc if that side lacks its link.
     #[inline]
     pub(crate) fn match_arc(&self, side: usize, arc: ArcId) -> Option<ArcId> {
         self.translation.as_ref().map_or(Some(arc), |translation| translation.arcs[side][arc as usize])
     }
 
-    /// Returns the id on the other side of `arc` of `side`. Parallel links match in row order.
+    /// Returns the id on the other side of `arc` of `side`.
     #[inline]
     pub(crate) fn match_link(&self, side: usize, arc: ArcId) -> Option<ArcId> {
         self.match_arc(side, arc).filter(|&other| self.match_arc(1 - side, other) == Some(arc))

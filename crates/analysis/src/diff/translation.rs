@@ -1,6 +1,7 @@
 //! Matches the arcs of two topologies, and finds where their tables can differ without decoding them.
 
 use super::{NEW, OLD};
+use crate::correspondence::{list_bundles, match_bundles};
 use itertools::Itertools;
 use metaroute_engine::{FIRST_ARC_SLOT, Table};
 use metaroute_network::{ArcId, Network, RouterId};
@@ -14,7 +15,7 @@ struct Run {
 }
 
 pub(super) struct Translation {
-    /// For each side and each of its arcs: the id on the other side, or that of a parallel arc if that has fewer.
+    /// For each side and each of its arcs: the id on the other side, or that of a parallel arc if that lacks its link.
     pub(super) arcs: [Vec<Option<ArcId>>; 2],
     runs: Vec<Run>,
     /// The routers of the changed network that are in no run.
@@ -24,7 +25,7 @@ pub(super) struct Translation {
 impl Translation {
     /// `counterparts` has, for each side and each of its routers, the id on the other side.
     pub(super) fn new(networks: [&Network; 2], counterparts: &[Vec<Option<RouterId>>; 2]) -> Self {
-        let arcs = [OLD, NEW].map(|side| match_arcs(networks[side], networks[1 - side], &counterparts[side]));
+        let arcs = match_arcs(networks, &counterparts[NEW]);
         let (mut runs, mut irregular_routers) = (Vec::<Run>::new(), Vec::new());
         for (router, old_router) in (0..).zip(&counterparts[NEW]) {
             let incoming = networks[NEW].get_incoming_arcs(router);
@@ -64,19 +65,17 @@ impl Translation {
     }
 }
 
-fn match_arcs(network: &Network, other: &Network, counterparts: &[Option<RouterId>]) -> Vec<Option<ArcId>> {
-    let mut matches = vec![None; network.arc_count()];
-    for (router, counterpart) in (0..).zip(counterparts) {
-        for bundle in network
-            .get_incoming_arcs(router)
-            .chunk_by(|&left, &right| network.get_sender(left) == network.get_sender(right))
-        {
-            let ends = counterpart.zip(counterparts[network.get_sender(bundle[0]) as usize]);
-            let others = ends.map_or(&[][..], |(receiver, sender)| other.find_arcs(receiver, sender));
-            bundle
-                .iter()
-                .enumerate()
-                .for_each(|(index, &arc)| matches[arc as usize] = others.get(index).or(others.last()).copied());
+/// `old_routers` has the id in the base of each router of the changed network.
+fn match_arcs(networks @ [old, new]: [&Network; 2], old_routers: &[Option<RouterId>]) -> [Vec<Option<ArcId>>; 2] {
+    let mut matches = networks.map(|network| vec![None; network.arc_count()]);
+    for bundle in list_bundles(new) {
+        let ends = [new.get_receiver(bundle[0]), new.get_sender(bundle[0])];
+        let [Some(receiver), Some(sender)] = ends.map(|router| old_routers[router as usize]) else { continue };
+        let bundles = [old.find_arcs(receiver, sender), bundle];
+        let pairs = match_bundles(networks, bundles);
+        for (side, matches) in matches.iter_mut().enumerate() {
+            bundles[side].iter().for_each(|&arc| matches[arc as usize] = pairs.first().map(|arcs| arcs[1 - side]));
+            pairs.iter().for_each(|arcs| matches[arcs[side] as usize] = Some(arcs[1 - side]));
         }
     }
     matches

@@ -1,7 +1,7 @@
 //! Packet classes: destinations whose packets have the same path and the same outcome from every router.
 
 use super::owners::Ownership;
-use super::{Forwarding, Owners, TableView};
+use super::{Forwarding, Owners, ParallelLinks, TableView};
 use crate::derivation::derive_simulation;
 use crate::prefix_tree::PrefixTree;
 use crate::replay::{PathEvaluator, SharedGuards};
@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_engine::{ClassId, Progress, Simulation, Table};
 use metaroute_network::{DestinationId, Network};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// An index into [`PacketClasses`].
 pub(crate) type PacketClassId = u32;
@@ -31,6 +31,7 @@ pub(crate) struct PacketClasses {
     classes: Vec<PacketClass>,
     owners: Arc<Owners>,
     guards: SharedGuards,
+    parallel_links: OnceLock<ParallelLinks>,
 }
 
 /// Returns the index of `destination` among the destinations of the first of `simulations` followed by those of the second.
@@ -93,7 +94,14 @@ impl PacketClasses {
                 classes.len() as PacketClassId - 1
             });
         }
-        Self { simulations, ids, classes, owners: owners.clone(), guards: Arc::default() }
+        Self {
+            simulations,
+            ids,
+            classes,
+            owners: owners.clone(),
+            guards: Arc::default(),
+            parallel_links: OnceLock::new(),
+        }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -107,6 +115,16 @@ impl PacketClasses {
     #[inline]
     pub(crate) fn get_class(&self, destination: DestinationId) -> Option<PacketClassId> {
         find_position(&self.simulations, destination).map(|position| self.ids[position])
+    }
+
+    pub(crate) fn load_parallel_links(&self) -> &ParallelLinks {
+        self.parallel_links.get_or_init(|| ParallelLinks::new(self.simulations[0].model()))
+    }
+
+    /// Returns one of the destinations of a table. They all have equal weights.
+    pub(super) fn get_representative(&self, table_index: u32) -> DestinationId {
+        let (simulation, class) = self.locate_table(table_index);
+        simulation.classes().get_destinations(class)[0]
     }
 
     pub(crate) fn create_evaluator(&self) -> PathEvaluator<'_> {
@@ -149,11 +167,13 @@ impl PacketClasses {
         let tables = self.list_chain(class).map(|&PacketClass { table_index, ownership, .. }| {
             let (simulation, class) = self.locate_table(table_index);
             let (origins, is_default_route) = (self.owners.get_origins(ownership.origins), ownership.is_default_route);
-            TableView { table: simulation.get_table(class), origins, is_default_route, overrides: &[] }
+            TableView { table: simulation.get_table(class), table_index, origins, is_default_route, overrides: &[] }
         });
         let ownership = class.map(|id| self.classes[id as usize].ownership);
         Forwarding {
             network: self.network(),
+            classes: self,
+            failed_links: &[],
             tables: tables.collect(),
             is_destination,
             owner: ownership.map_or(&[], |ownership| self.owners.get_origins(ownership.owner)),

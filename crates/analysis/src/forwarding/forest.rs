@@ -254,13 +254,13 @@ impl PathForest {
         &mut self,
         inputs: &[T],
         get_initial_value: impl Fn(RouterId) -> u64,
-        extend_value: impl Fn(u64, T) -> u64,
+        extend_value: impl Fn(u64, ArcId, T) -> u64,
     ) -> u64 {
         let (edges, values) = (&self.edges[..], &mut self.values[..self.edges.len()]);
         self.order.iter().fold(0, |maximum, &router| {
             let Edge { arc, sender } = edges[router as usize];
             let value = match inputs.get(arc as usize) {
-                Some(&input) => extend_value(values[sender as usize], input),
+                Some(&input) => extend_value(values[sender as usize], arc, input),
                 None if arc == ORIGINATED => get_initial_value(router),
                 None => 0,
             };

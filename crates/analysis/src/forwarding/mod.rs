@@ -8,16 +8,18 @@ mod classes;
 mod forest;
 mod lanes;
 mod owners;
+mod parallel_links;
 mod zones;
 
 use crate::path::Path;
 pub(crate) use classes::{PacketClassId, PacketClasses};
 pub(crate) use forest::PathForest;
-pub(crate) use lanes::{ArcIndex, LanePaths, RouterLanes};
+pub(crate) use lanes::{ArcIndex, LanePaths, LaneStep, RouterLanes};
+pub(crate) use parallel_links::{Members, ParallelLinks};
 pub(crate) use zones::Zones;
 
 use metaroute_engine::{Selection, Table};
-use metaroute_network::{Network, RouterId};
+use metaroute_network::{LinkId, Network, RouterId};
 pub(crate) use owners::{CLASS_COLUMN, Origin, Owners};
 use smallvec::SmallVec;
 
@@ -25,6 +27,7 @@ use smallvec::SmallVec;
 #[derive(Clone, Copy)]
 pub(crate) struct TableView<'a> {
     pub(crate) table: &'a Table,
+    table_index: u32,
     pub(crate) origins: &'a [Origin],
     pub(crate) is_default_route: bool,
     /// Selections that replace those of `table`, sorted by router.
@@ -50,6 +53,9 @@ impl TableView<'_> {
 #[derive(Clone)]
 pub(crate) struct Forwarding<'a> {
     pub(crate) network: &'a Network,
+    pub(crate) classes: &'a PacketClasses,
+    /// The links that a sweep has failed.
+    pub(crate) failed_links: &'a [LinkId],
     /// The tables that match, longest first.
     pub(crate) tables: SmallVec<[TableView<'a>; 2]>,
     /// Whether the prefix is a destination, so that the first table is its own.

@@ -82,7 +82,7 @@ impl<'a> PathChecker<'a> {
                 let prefixes = group.checked_prefixes[index].expect("the check is selected");
                 remove_shared(&mut violations, (checks, index), &old, &mut self.forests[side_index], Some);
                 if let Some(other) = sides.get(1 - side_index) {
-                    let other_class = group.get_class(1 - side_index);
+                    let other_class = group.get_class(1 - side_index).filter(|_| !group.new_checks.contains(index));
                     let find_counterpart = |router| other_class.and(side.intact.find_counterpart(router));
                     // A violation does not count as prevented if the change removes its router.
                     violations.retain(|violation| side_index == CHANGE || find_counterpart(violation.router).is_some());

@@ -3,14 +3,15 @@
 use super::Plan;
 use super::assertions::PathChecker;
 use super::failed_side::FailedSide;
-use super::failures::match_arc;
 use super::groups::{Group, build_batches};
 use super::loads::{IntactLoads, LoadChange};
-use super::members::list_members;
+use super::members::{list_members, match_prefixes};
 use super::output::{FailureOutput, SweepOutput};
 use super::side::{CHANGE, Side, Version};
 use super::traffic::{BatchTraffic, TrafficInputs};
 use super::{increases, routes};
+use crate::correspondence::match_arc;
+use crate::diff::NEW;
 use crate::error::Result;
 use itertools::Itertools;
 use metaroute_network::{ArcId, DestinationId};
@@ -39,7 +40,8 @@ impl<'a> Sweep<'a> {
     ) -> Self {
         let path_checks = plan.assertions.list_path_checks();
         let follows_packets = !plan.demands.is_empty() || !path_checks.is_empty();
-        let members = list_members(versions, destinations);
+        let prefixes = match_prefixes(versions);
+        let members = list_members(&prefixes, NEW, destinations);
         let sides = Side::create_sides(versions, if follows_packets { &members } else { &[] }, plan.progress);
         let check_indexes = plan.assertions.list_check_indexes().filter(|_| !has_only_loads).collect_vec();
         let judged_side_count = if plan.is_comparison { sides.len() } else { 1 };
@@ -48,7 +50,7 @@ impl<'a> Sweep<'a> {
             .zip(&plan.demands)
             .map(|(side, index)| TrafficInputs::new(index.clone(), side.network()))
             .collect();
-        let batches = build_batches(&sides, members, &check_indexes);
+        let batches = build_batches(&sides, &prefixes, members, &check_indexes);
         Self { plan, sides, batches, judged_side_count, traffic, path_checks, has_only_loads }
     }
 

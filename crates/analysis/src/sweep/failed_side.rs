@@ -20,6 +20,8 @@ pub(super) struct FailedSide<'a> {
     changes: Vec<Vec<(RouterId, Selection)>>,
     /// The indexes at which `changes` is not empty.
     changed_tables: Vec<usize>,
+    /// The failed arcs that may change the result of `max-increase` while a parallel arc stays selected.
+    pub(super) failed_members: Vec<ArcId>,
 }
 
 impl<'a> FailedSide<'a> {
@@ -54,10 +56,11 @@ impl<'a> FailedSide<'a> {
             failure: &NO_FAILURE,
             changes: vec![Vec::new(); table_count],
             changed_tables: Vec::new(),
+            failed_members: Vec::new(),
         }
     }
 
-    /// Selects one of the failures that `new` was given. Returns whether it changes a selection.
+    /// Selects one of the failures that `new` was given. Returns whether it may change a path.
     pub(super) fn set_failure(&mut self, failure_index: usize) -> bool {
         let Self { changes, changed_tables, .. } = self;
         changed_tables.drain(..).for_each(|index| changes[index].clear());
@@ -70,7 +73,11 @@ impl<'a> FailedSide<'a> {
                 changes[index].push((router, selection));
             });
         }
-        !changed_tables.is_empty()
+        let (checks, arcs) = (&self.intact.checks, self.failure.links.iter().flat_map(|link| [2 * link, 2 * link + 1]));
+        self.failed_members = arcs
+            .filter(|&arc| !checks.increase_limits.is_empty() && checks.mixed_arcs.contains(arc as usize))
+            .collect();
+        !changed_tables.is_empty() || !self.failed_members.is_empty()
     }
 
     #[inline]
@@ -78,10 +85,11 @@ impl<'a> FailedSide<'a> {
         self.intact.network().is_router_live(router) && self.failure.routers.binary_search(&router).is_err()
     }
 
-    /// Returns whether the failure changes a table that matches the packets of `class`.
+    /// Returns whether the failure may change a path of the packets of `class`.
     #[inline]
     pub(super) fn affects_class(&self, class: Option<PacketClassId>) -> bool {
-        self.intact.classes.list_table_indexes(class).any(|index| !self.changes[index as usize].is_empty())
+        !self.failed_members.is_empty()
+            || self.intact.classes.list_table_indexes(class).any(|index| !self.changes[index as usize].is_empty())
     }
 
     /// Returns the routers, failed ones included, that may forward the packets of `class` otherwise. One may repeat.
@@ -102,7 +110,7 @@ impl<'a> FailedSide<'a> {
     }
 
     pub(super) fn get_forwarding(&self, class: PacketClassId) -> Forwarding<'_> {
-        let mut forwarding = self.intact.get_forwarding(class);
+        let mut forwarding = Forwarding { failed_links: &self.failure.links, ..self.intact.get_forwarding(class) };
         for (view, index) in forwarding.tables.iter_mut().zip(self.intact.classes.list_table_indexes(Some(class))) {
             view.overrides = &self.changes[index as usize];
         }

@@ -1,5 +1,6 @@
 //! The failures of a sweep, and its division into slices.
 
+use crate::correspondence::match_arc;
 use crate::error::{AnalysisError, Result};
 use crate::selector::{NAME_COLUMN, REGION_COLUMN, RouterTable};
 use crate::{FailureKind, Slice, SweepQuery};
@@ -195,15 +196,6 @@ pub(super) fn list_former_groups(kinds: &[FailureKind], table: &RouterTable, bas
         (failure != current).then_some((Case { kind, failure, name }, old))
     });
     groups.collect()
-}
-
-/// Returns the arc of `other` that has the same ends as `arc`, and the same index among parallel links.
-pub(super) fn match_arc(network: &Network, arc: ArcId, other: &Network) -> Option<ArcId> {
-    if network.shares_state_with(other) {
-        return Some(arc);
-    }
-    let (names, index, _) = identify_arc(network, arc);
-    other.find_arcs(other.find_router(names[0])?, other.find_router(names[1])?).get(index).copied()
 }
 
 /// Returns the names of the ends of `arc`, its index among the arcs between them, and their number.

@@ -2,7 +2,9 @@
 
 use super::members::Member;
 use super::side::{BASE, CHANGE, Side, Version};
+use crate::correspondence::PrefixCorrespondence;
 use crate::forwarding::PacketClassId;
+use fixedbitset::FixedBitSet;
 use foldhash::HashSet;
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -21,21 +23,30 @@ pub(super) struct Prefixes {
 
 impl Prefixes {
     fn new<'a>(members: impl Iterator<Item = &'a Member> + Clone) -> Option<Self> {
-        Some(Self { lowest: members.clone().map(|member| member.prefix).min()?, count: members.count() })
+        Some(Self { lowest: members.clone().map(|member| member.pair.prefix).min()?, count: members.count() })
     }
 }
 
 /// Prefixes that have one packet class on each side.
 pub(super) struct Group {
     pub(super) class: PacketClassId,
+    /// That of the longest match, if `is_added`.
     pub(super) base_class: Option<PacketClassId>,
+    is_added: bool,
     pub(super) members: Vec<Member>,
     pub(super) prefixes: Prefixes,
     /// By check index: the prefixes that it applies to.
     pub(super) checked_prefixes: Vec<Option<Prefixes>>,
+    /// The checks for which no violation of the base counts as preexisting.
+    pub(super) new_checks: FixedBitSet,
 }
 
 impl Group {
+    /// Returns `base_class` if the prefixes have their own routes in the base.
+    pub(super) fn get_base_route_class(&self) -> Option<PacketClassId> {
+        self.base_class.filter(|_| !self.is_added)
+    }
+
     pub(super) fn get_class(&self, side: usize) -> Option<PacketClassId> {
         if side == CHANGE { Some(self.class) } else { self.base_class }
     }
@@ -58,25 +69,33 @@ pub(super) fn list_destinations(versions: &[Version]) -> Vec<DestinationId> {
 }
 
 /// Groups `members`. The change's own tables of a batch fill at most one block.
-pub(super) fn build_batches(sides: &[Side], members: Vec<Member>, check_indexes: &[usize]) -> Vec<Vec<Group>> {
+pub(super) fn build_batches(
+    sides: &[Side],
+    correspondence: &PrefixCorrespondence,
+    members: Vec<Member>,
+    check_indexes: &[usize],
+) -> Vec<Vec<Group>> {
     let side = &sides[CHANGE];
     let classify_member = |member: &Member| {
         let class = side.classes.get_class(member.destination).expect("the simulation holds the destination");
         let base_class = sides.get(BASE).and_then(|base| base.classes.get_class(member.base_destination?));
-        (side.get_table_index(class), class, base_class)
+        (side.get_table_index(class), class, base_class, member.pair.destinations.map(|id| id.is_none()))
     };
     let (mut batches, mut tables, mut own_tables) = (Vec::<Vec<_>>::new(), HashSet::default(), HashSet::default());
     let groups = members.into_iter().into_group_map_by(classify_member).into_iter().sorted_by_key(|&(key, _)| key);
-    for ((table_index, class, base_class), members) in groups {
-        let mut checked_prefixes = vec![None; side.checks.items.len()];
+    for ((table_index, class, base_class, [is_added, _]), members) in groups {
+        let (mut checked_prefixes, mut new_checks) = (vec![None; side.checks.items.len()], FixedBitSet::new());
         for &index in check_indexes {
-            let checked = members.iter().filter(|member| member.is_checked(index, |side| &sides[side].checks));
+            let checked = members.iter().filter(|member| correspondence.is_checked(index, &member.pair));
+            new_checks.extend(
+                checked.clone().any(|member| !correspondence.was_checked(index, &member.pair)).then_some(index),
+            );
             let exempt = side.checks.items[index].get_exempt_prefixes();
             checked_prefixes[index] =
-                Prefixes::new(checked.filter(|member| exempt.is_none_or(|list| !list.contains(&member.prefix))));
+                Prefixes::new(checked.filter(|member| exempt.is_none_or(|list| !list.contains(&member.pair.prefix))));
         }
         let prefixes = Prefixes::new(members.iter()).expect("a group is not empty");
-        let group = Group { class, base_class, members, prefixes, checked_prefixes };
+        let group = Group { class, base_class, is_added, members, prefixes, checked_prefixes, new_checks };
         own_tables.insert(table_index);
         if batches.is_empty() || own_tables.len() > LANE_COUNT || tables.len() >= MAX_BATCH_TABLE_COUNT {
             (tables, own_tables) = (HashSet::default(), HashSet::from_iter([table_index]));

@@ -2,13 +2,13 @@
 
 use super::failed_paths::PathTracker;
 use super::failed_side::FailedSide;
-use super::failures::match_arc;
 use super::groups::Group;
 use super::output::FailureOutput;
 use super::side::{BASE, CHANGE};
 use crate::assertions::{UNKNOWN_SUM, Violation};
+use crate::correspondence::match_arc;
 use crate::forwarding::Forwarding;
-use crate::path::{Path, list_names};
+use crate::path::list_names;
 use itertools::Itertools;
 use metaroute_network::RouterId;
 use std::cmp::Reverse;
@@ -39,19 +39,24 @@ pub(super) fn check_increases(
     };
     let [network, base_network] = sides.map(|side| side.intact.network());
     for ((measure_index, check_index, limit), prefixes) in limits {
-        let measure_violation = |paths: [Path; 2]| {
-            let [new, old] =
-                [CHANGE, BASE].map(|index| sides[index].intact.checks.sum_arcs(measure_index, &paths[index].arcs));
+        let measure_violation = |forwardings: &[Forwarding; 2], router| {
+            let paths = trace_paths(forwardings, router)?;
+            let [new, old] = [CHANGE, BASE].map(|index| {
+                sides[index].intact.checks.sum_arcs(measure_index, &forwardings[index], &paths[index].arcs)
+            });
             if new.max(old) < UNKNOWN_SUM {
                 return limit.is_exceeded([old, new]).then(|| new - old);
             }
-            let arcs = paths[CHANGE].arcs.iter().map(|&arc| match_arc(network, arc, base_network));
-            (old < UNKNOWN_SUM || arcs.ne(paths[BASE].arcs.iter().copied().map(Some))).then_some(UNKNOWN_SUM)
+            let [arcs, base_arcs] = [CHANGE, BASE].map(|index| {
+                paths[index].arcs.iter().flat_map(|&arc| forwardings[index].list_members(arc)).collect_vec()
+            });
+            let is_new = |&arc: &_| match_arc(network, arc, base_network).is_none_or(|arc| !base_arcs.contains(&arc));
+            (old < UNKNOWN_SUM || arcs.iter().any(is_new)).then_some(UNKNOWN_SUM)
         };
         let is_router_checked = &side.intact.checks.items[check_index].is_router_checked;
         let violations = routers.iter().filter(|&&router| is_router_checked[router as usize]).filter_map(|&router| {
-            let increase = measure_violation(trace_paths(&failed, router)?)?;
-            let is_worse = Some(increase) > trace_paths(&intact, router).and_then(measure_violation);
+            let increase = measure_violation(&failed, router)?;
+            let is_worse = Some(increase) > measure_violation(&intact, router);
             is_worse.then_some(Violation { value: Reverse(increase), router })
         });
         let violations = violations.collect_vec();

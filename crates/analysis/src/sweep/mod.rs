@@ -83,9 +83,12 @@ pub(crate) fn sweep_slice(
         retain_affected_destinations(&versions, &mut destinations);
     }
     let mut output = Sweep::new(&plan, &versions, &destinations, false).run(&indexes)?;
-    if plan.is_comparison && !plan.demands.is_empty() && other_network.is_none() {
+    if plan.is_comparison && !plan.demands.is_empty() {
         let sweep = LoadSweep { plan: &plan, versions: &versions, indexes: &indexes };
-        sweep.add_shared_loads(&mut output, &destinations, (query, scope))?;
+        match other_network {
+            Some(_) => sweep.add_removed_loads(&mut output)?,
+            None => sweep.add_shared_loads(&mut output, &destinations, (query, scope))?,
+        }
     }
     output.column_types = table.types.clone();
     if index == 0 {

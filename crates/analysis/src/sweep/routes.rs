@@ -22,7 +22,10 @@ pub(super) fn count_losses(sides: &[FailedSide], group: &Group, output: &mut Fai
     let has_route = |index: usize, router| {
         let side = sides.get(index)?;
         let router = sides[1 - index].intact.find_counterpart(router).filter(|&router| side.is_router_live(router))?;
-        Some(side.get_route(group.get_class(index)?, router) != Selection::Prohibited)
+        Some(
+            side.get_route(if index == CHANGE { group.class } else { group.get_base_route_class()? }, router)
+                != Selection::Prohibited,
+        )
     };
     let (side, network) = (&sides[CHANGE], sides[CHANGE].intact.network());
     let mut routers = side.list_losing_routers(group.class).filter(|&router| has_route(BASE, router) != Some(false));
@@ -39,7 +42,7 @@ pub(super) fn count_losses(sides: &[FailedSide], group: &Group, output: &mut Fai
             output.lost_with_origin_count += count as u64;
         }
     }
-    if let Some((base, class)) = sides.get(BASE).zip(group.base_class) {
+    if let Some((base, class)) = sides.get(BASE).zip(group.get_base_route_class()) {
         let routers = base.list_losing_routers(class).filter(|&router| has_route(CHANGE, router) == Some(true));
         output.kept_count += (routers.count() * group.prefixes.count) as u64;
     }
@@ -59,7 +62,7 @@ pub(super) fn count_changes(side: &FailedSide, group: &Group, output: &mut Failu
 /// Checks `only-change` on the routes that differ from the base's under the failure and not without it. Returns their
 /// number.
 pub(super) fn count_differences([side, base]: [&FailedSide; 2], group: &Group, output: &mut FailureOutput) -> u64 {
-    let Some(base_class) = group.base_class else { return 0 };
+    let Some(base_class) = group.get_base_route_class() else { return 0 };
     let intact = [base.intact.get_forwarding(base_class), side.intact.get_forwarding(group.class)];
     let failed = [base.get_forwarding(base_class), side.get_forwarding(group.class)];
     let pair_router = |router| Some([side.intact.find_counterpart(router)?, router]);

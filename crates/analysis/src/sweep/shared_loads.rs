@@ -1,4 +1,5 @@
-//! The loads of the destinations that a change of the policy cannot affect.
+//! The loads of the destinations that a comparison does not judge: removed ones, and those that a change of the policy
+//! cannot affect.
 //!
 //! Whether a link is overloaded depends on them too, and finding them takes a sweep of all destinations. Verdicts therefore
 //! keep the loads of their base under each failure, and correct them for a later base.
@@ -6,6 +7,7 @@
 use super::batch::Sweep;
 use super::groups::{list_destinations, retain_affected_destinations};
 use super::loads::LoadChange;
+use super::members::list_removed_destinations;
 use super::side::{BASE, CHANGE, Version};
 use super::{FailureScope, Plan, SweepOutput};
 use crate::cache::lock_computation;
@@ -74,7 +76,7 @@ struct Difference {
     failures: HashMap<usize, Vec<ArcId>>,
 }
 
-/// The failures at `indexes` in a comparison of two policies on one network.
+/// The failures at `indexes` in a comparison .
 #[derive(Clone, Copy)]
 pub(super) struct LoadSweep<'a> {
     pub(super) plan: &'a Plan<'a>,
@@ -83,7 +85,24 @@ pub(super) struct LoadSweep<'a> {
 }
 
 impl LoadSweep<'_> {
+    /// Adds to the base's side of `output` the loads of the destinations that the change removes.
+    pub(super) fn add_removed_loads(self, output: &mut SweepOutput) -> Result<()> {
+        let (demands, mut destinations) = (self.plan.demands[BASE].clone(), list_removed_destinations(self.versions));
+        destinations.retain(|&id| demands.list_demands(id as usize).next().is_some());
+        if destinations.is_empty() {
+            return Ok(());
+        }
+        // The base is the only side of this sweep.
+        let plan = Plan { failures: vec![self.plan.failures[BASE].clone()], demands: vec![demands], ..*self.plan };
+        let mut removed = Sweep::new(&plan, &self.versions[BASE..], &destinations, true).run(self.indexes)?;
+        removed.loads.swap(CHANGE, BASE);
+        removed.failures.values_mut().for_each(|failure| failure.loads.swap(CHANGE, BASE));
+        output.merge(removed);
+        Ok(())
+    }
+
     /// Adds the loads of the other destinations to both sides of `output`, which has those of the `affected` ones.
+    /// Both sides must have the same network.
     pub(super) fn add_shared_loads(
         self,
         output: &mut SweepOutput,

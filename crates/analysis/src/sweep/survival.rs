@@ -4,12 +4,15 @@ use super::failed_paths::PathTracker;
 use super::failed_side::FailedSide;
 use super::failures::{Case, list_former_groups, list_kind, match_failures};
 use super::groups::{Group, build_batches, list_destinations, retain_affected_destinations};
-use super::members::{add_removed_prefixes, list_members};
+use super::members::{list_members, list_removed_destinations, match_prefixes};
 use super::routes::list_paths;
 use super::side::{BASE, CHANGE, Side, Version};
 use crate::assertions::{AssertionOutputs, Violation};
+use crate::correspondence::PrefixCorrespondence;
 use crate::derivation::is_model_of;
+use crate::diff::{NEW, OLD};
 use crate::error::Result;
+use crate::forwarding::Origin;
 use crate::gate::{Exemptions, FindingCounter, PairSet};
 use crate::selector::RouterTable;
 use crate::{Assertions, FailureKind, FindingKind, Progress};
@@ -50,29 +53,27 @@ pub(crate) fn check_survival(
         return Ok(outputs);
     }
     // A version is compared with itself to learn what it violates, so no prefix may be skipped.
-    let (model, checks) = (versions[CHANGE].0.model(), versions[CHANGE].1);
+    let (model, prefixes) = (versions[CHANGE].0.model(), match_prefixes(versions));
     let is_unchanged =
         versions.get(BASE).is_some_and(|(base, _)| is_model_of(base.model(), model.policy(), model.network()));
     for (kinds, check_indexes) in checks_by_kinds {
-        let mut checked = list_destinations(versions);
-        checked.retain(|&id| check_indexes.iter().any(|&index| checks.applies_to(index, id)));
-        let mut destinations = checked.clone();
+        let mut members = list_members(&prefixes, NEW, &list_destinations(versions));
+        members.extend(list_members(&prefixes, OLD, &list_removed_destinations(versions)));
+        members.retain(|member| check_indexes.iter().any(|&index| prefixes.is_checked(index, &member.pair)));
         if !is_unchanged {
-            retain_affected_destinations(versions, &mut destinations);
+            let mut affected = members.iter().map(|member| member.destination).sorted_unstable().collect();
+            retain_affected_destinations(versions, &mut affected);
+            let skipped =
+                members.extract_if(.., |member| affected.binary_search(&member.destination).is_err()).collect_vec();
+            let is_partial = |&&index: &&usize| skipped.iter().any(|member| prefixes.is_checked(index, &member.pair));
+            outputs.partial_checks.extend(check_indexes.iter().filter(is_partial));
         }
-        for &index in &check_indexes {
-            let count_checked =
-                |destinations: &[_]| destinations.iter().filter(|&&id| checks.applies_to(index, id)).count();
-            outputs.partial_checks.extend((count_checked(&destinations) < count_checked(&checked)).then_some(index));
-        }
-        let mut members = list_members(versions, &destinations);
-        add_removed_prefixes(versions, &mut members);
         if members.is_empty() {
             continue;
         }
         let sides = Side::create_sides(versions, &members, progress);
-        let checker = SurvivalChecker::new(&sides, kinds, &check_indexes, exemptions);
-        let batches = build_batches(&sides, members, &check_indexes);
+        let checker = SurvivalChecker::new(&sides, &prefixes, kinds, &check_indexes, exemptions);
+        let batches = build_batches(&sides, &prefixes, members, &check_indexes);
         let results: Vec<_> =
             batches.par_iter().with_max_len(1).map(|batch| checker.check_batch(batch)).collect::<Result<_>>()?;
         results.into_iter().for_each(|result| outputs.merge(result));
@@ -82,25 +83,50 @@ pub(crate) fn check_survival(
 
 struct SurvivalChecker<'a> {
     sides: &'a [Side],
+    prefixes: &'a PrefixCorrespondence<'a>,
     /// The failures of the change, then the groups as the base defines them, so that regrouping hides no regression.
     cases: Vec<Case>,
     current_case_count: usize,
     /// The base's version of each of `cases`.
     base_failures: Vec<Failure>,
+    /// The failures of the base that have several routers.
+    base_groups: Vec<Case>,
     check_indexes: &'a [usize],
     exemptions: &'a Exemptions<'a>,
 }
 
 impl<'a> SurvivalChecker<'a> {
-    fn new(sides: &'a [Side], kinds: &[FailureKind], check_indexes: &'a [usize], exemptions: &'a Exemptions) -> Self {
+    fn new(
+        sides: &'a [Side],
+        prefixes: &'a PrefixCorrespondence,
+        kinds: &[FailureKind],
+        check_indexes: &'a [usize],
+        exemptions: &'a Exemptions,
+    ) -> Self {
         let table = &RouterTable::new(sides[CHANGE].classes.simulations[0].model());
         let cases = kinds.iter().flat_map(|&kind| list_kind(table, kind)).collect_vec();
-        let (current_case_count, mut pairs) = (cases.len(), (cases, Vec::new()));
+        let (current_case_count, mut pairs, mut base_groups) = (cases.len(), (cases, Vec::new()), Vec::new());
         if let Some(base) = sides.get(BASE) {
             pairs.1 = match_failures(&pairs.0, table, base.network());
             pairs.extend(list_former_groups(kinds, table, base.network()));
+            let base_table = RouterTable::new(base.classes.simulations[0].model());
+            base_groups.extend(
+                kinds
+                    .iter()
+                    .flat_map(|&kind| list_kind(&base_table, kind))
+                    .filter(|case| case.failure.routers.len() > 1),
+            );
         }
-        Self { sides, cases: pairs.0, current_case_count, base_failures: pairs.1, check_indexes, exemptions }
+        Self {
+            sides,
+            prefixes,
+            base_groups,
+            cases: pairs.0,
+            current_case_count,
+            base_failures: pairs.1,
+            check_indexes,
+            exemptions,
+        }
     }
 
     fn check_batch(&self, batch: &[Group]) -> Result<AssertionOutputs> {
@@ -141,7 +167,7 @@ impl<'a> SurvivalChecker<'a> {
                 }
                 let owner = side.intact.get_forwarding(group.class).owner;
                 let has_live_owner = owner.iter().any(|origin| side.is_router_live(origin.router));
-                if has_live_owner || self.removes_origins(group) {
+                if has_live_owner || self.removes_redundant_origin(group, case_index) {
                     let counts_if_preexisting = has_live_owner && case_index < self.current_case_count;
                     stops.push(Stop { case_index, group_index, routers, counts_if_preexisting });
                 }
@@ -206,14 +232,31 @@ impl<'a> SurvivalChecker<'a> {
         routers
     }
 
-    /// Returns whether the change only removes routers from the owner of `group`. A failure of the whole owner is exempt
-    /// otherwise.
-    fn removes_origins(&self, group: &Group) -> bool {
-        let (side, Some(base_class)) = (&self.sides[CHANGE], group.base_class) else { return false };
-        let (owner, base_owner) =
-            (side.get_forwarding(group.class).owner, self.sides[BASE].get_forwarding(base_class).owner);
-        let was_origin = |router| base_owner.iter().any(|origin| Some(origin.router) == side.find_counterpart(router));
-        owner.len() < base_owner.len() && owner.iter().all(|origin| was_origin(origin.router))
+    /// Returns whether the change removes a router from the owner of `group`, and that owner was redundant under the failure
+    /// at `case_index` or under every failure of its kind. A failure of the whole owner is exempt otherwise.
+    fn removes_redundant_origin(&self, group: &Group, case_index: usize) -> bool {
+        let ([side, base], Some(base_class)) = (self.sides, group.base_class) else { return false };
+        let (owner, old) = (side.get_forwarding(group.class).owner, base.get_forwarding(base_class));
+        let owner = owner
+            .iter()
+            .map(|&origin| Origin { router: side.find_counterpart(origin.router).unwrap_or(RouterId::MAX), ..origin });
+        // A prefix that is added or removed may transfer its addresses to another owner.
+        let has_same_owner = group.members[0].pair.destinations.iter().all(Option::is_some)
+            || (old.is_assigned && owner.clone().any(|origin| origin.belongs_to(old.owner)));
+        let routers = old
+            .owner
+            .iter()
+            .map(|origin| origin.router)
+            .filter(|&router| base.network().is_router_live(router))
+            .collect_vec();
+        let count_failed =
+            |failure: &Failure| routers.iter().filter(|router| failure.routers.binary_search(router).is_ok()).count();
+        let fails_owner =
+            |case: &Case| case.kind == self.cases[case_index].kind && count_failed(&case.failure) == routers.len();
+        has_same_owner
+            && routers.len() > 1
+            && routers.iter().any(|&router| owner.clone().all(|origin| origin.router != router))
+            && (count_failed(&self.base_failures[case_index]) > 0 || !self.base_groups.iter().any(fails_owner))
     }
 
     /// Returns whether the packets of `group` are delivered exactly where their destination has a route.
@@ -235,22 +278,27 @@ impl<'a> SurvivalChecker<'a> {
         let list_paths = &|router| {
             list_paths([&side.intact.get_forwarding(group.class), &side.get_forwarding(group.class)], router, true)
         };
-        for &index in self.check_indexes {
-            let members =
-                group.members.iter().filter(|member| member.is_checked(index, |side| &self.sides[side].checks));
+        for (&index, is_preexisting) in self.check_indexes.iter().cartesian_product([false, true]) {
+            let members = group.members.iter().map(|member| &member.pair).filter(|pair| {
+                self.prefixes.is_checked(index, pair)
+                    && (outage.is_preexisting && self.prefixes.was_checked(index, pair)) == is_preexisting
+            });
             let prefixes = members.map(|member| member.prefix).sorted().collect_vec();
+            if prefixes.is_empty() {
+                continue;
+            }
             let routers =
                 routers.iter().copied().filter(|&router| checks.items[index].is_router_checked[router as usize]);
             let (violations, mut counter) = (routers.map(Violation::new).collect_vec(), FindingCounter::default());
             let pairs = PairSet { prefixes: &prefixes, violations: &violations, list_paths };
-            match outage.is_preexisting {
+            match is_preexisting {
                 true => self.exemptions.count_pairs(pairs, &mut counter.allowed),
                 false => self.exemptions.count_findings(FindingKind::Assertion, pairs, &mut counter),
             }
             for counter in [&mut counter.refused, &mut counter.allowed] {
                 counter.set_failure(format!("{} {}", case.kind.as_str(), case.format_name(network)));
             }
-            match outage.is_preexisting {
+            match is_preexisting {
                 true => outputs.get_counters(index).preexisting.merge(counter.allowed),
                 false => outputs.get_counters(index).new.merge(counter),
             }

@@ -58,7 +58,7 @@ impl<'a> BatchTraffic<'a> {
         let (own_network, mut hops) = (side.intact.network(), Vec::new());
         let list_flows = |group: &Group| {
             let class = group.get_class(side_index)?;
-            let destinations = group.members.iter().filter_map(|member| member.get_destination(side_index));
+            let destinations = group.members.iter().filter_map(|member| member.get_own_destination(side_index));
             let demands = destinations.flat_map(|destination| inputs.index.list_demands(destination as usize));
             let rates = demands.map(|(_, demand)| (demand.router, demand.rate)).into_grouping_map().sum();
             let forwarding = side.get_forwarding(class);

@@ -1,5 +1,6 @@
 //! The load and the utilization of each link.
 
+use crate::forwarding::Members;
 use crate::routes::escape_formula;
 use crate::sparse_vector::SparseVector;
 use crate::{LinkLoad, Traffic};
@@ -20,7 +21,7 @@ impl Loads {
     /// `own_rates` are the undivided rates by arc. Each of `shares` divides its rate equally among its arcs.
     pub(super) fn new(
         mut own_rates: Vec<Rate>,
-        shares: impl Iterator<Item = (Vec<ArcId>, Rate)>,
+        shares: impl Iterator<Item = (Members, Rate)>,
         delivered_rate: Rate,
     ) -> Self {
         let mut shared_rates = BTreeMap::<u32, BTreeMap<ArcId, Rate>>::new();

@@ -8,6 +8,6 @@ mod flows;
 mod loads;
 
 pub(crate) use demand_index::{DemandIndex, has_same_demands};
-pub(crate) use flows::{Flows, LoadBalancer, ParallelLinks};
+pub(crate) use flows::Flows;
 pub use loads::write_loads_csv;
 pub(crate) use loads::{LinkStates, Loads};

@@ -71,7 +71,7 @@ impl GroupComparison<'_> {
             self.count_findings(FindingKind::Loss, &prefixes, &repaired, false, &mut counts.lost);
         }
         if origin_changed_count + unreachable_count > 0 || !diverted.is_empty() {
-            let prefixes = self.select_members(|member| self.context.has_packets(member));
+            let prefixes = self.select_members(|member| self.context.prefixes.has_packets(member));
             counts.origin_changed_count += origin_changed_count * prefixes.len() as u64;
             counts.unreachable_count += unreachable_count * prefixes.len() as u64;
             self.count_findings(FindingKind::Loss, &prefixes, &dropped, true, &mut counts.dropped);
@@ -89,8 +89,8 @@ impl GroupComparison<'_> {
             });
         };
         let mut idle_prefixes = Vec::new();
-        for member in self.members.iter().filter(|member| self.context.has_packets(member)) {
-            let Some(tree_index) = self.context.find_tree_index(member) else { continue };
+        for member in self.members.iter().filter(|member| self.context.prefixes.has_packets(member)) {
+            let Some(tree_index) = self.context.prefixes.find_tree_index(member) else { continue };
             let demands = indexes.iter().flatten().flat_map(|index| index.list_demands(tree_index));
             let senders: HashSet<_> =
                 demands.filter(|(_, demand)| demand.rate > 0).map(|(_, demand)| demand.router).collect();

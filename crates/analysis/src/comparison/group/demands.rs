@@ -11,7 +11,7 @@ impl GroupComparison<'_> {
     /// Returns each demand of the changed network for a member's packets, with the index of its target.
     pub(super) fn list_demands(&self) -> impl Iterator<Item = (&PrefixPair, u32, Demand)> {
         let members = self.members.iter().filter_map(|member| {
-            Some((member, self.context.get_demand_index()?, self.context.find_tree_index(member)?))
+            Some((member, self.context.get_demand_index()?, self.context.prefixes.find_tree_index(member)?))
         });
         members.flat_map(|(member, index, id)| {
             index.list_demands(id).map(move |(target_index, demand)| (member, target_index, demand))

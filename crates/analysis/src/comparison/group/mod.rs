@@ -45,7 +45,7 @@ impl<'a> GroupComparison<'a> {
         Self {
             context,
             members,
-            selected: context.select_checks(members),
+            selected: context.prefixes.select_checks(members),
             forwardings: [OLD, NEW].map(|side| context.get_forwarding(side, &members[0])),
         }
     }
@@ -61,9 +61,24 @@ impl<'a> GroupComparison<'a> {
             for side in [OLD, NEW] {
                 accumulator.forests[side].load_paths(&self.forwardings[side], &sides[side].all_routers);
             }
-            let old_results = self.check_old_paths(summary, &sides[OLD].all_routers, &mut accumulator.forests[OLD]);
+            let (checks, routers, forest) =
+                (&sides[OLD].state.checks, &sides[OLD].all_routers, &mut accumulator.forests[OLD]);
+            let old_results = match self.has_same_checks() {
+                true => self.check_old_paths(summary, routers, forest),
+                // `summary` lacks the checks that only the change selects.
+                false => checks.find_violations(&self.forwardings[OLD], forest, routers, |index| {
+                    self.selected.contains(index)
+                        && (self.forwardings[OLD].is_destination || checks.items[index].judges_packets)
+                }),
+            };
             self.compare_routers(&sides[NEW].all_routers, &pair.routers, &old_results, accumulator);
         }
+    }
+
+    /// Returns whether each check selects each member on both sides or on neither.
+    fn has_same_checks(&self) -> bool {
+        self.context.check_difference.is_some()
+            && self.members.iter().all(|member| self.context.has_same_checks(member))
     }
 
     /// Returns the violations of `routers` in the base, whose paths are loaded.
@@ -105,11 +120,21 @@ impl<'a> GroupComparison<'a> {
         if forwarding.is_destination {
             return checks.find_violations(forwarding, forest, routers, is_selected);
         }
-        // An assertion about a removed destination still means the owner that it had.
+        // An assertion that names a removed destination still means the owner that it had.
         let owner = self.forwardings[OLD].owner.iter().map(|&origin| self.translate_origin(OLD, origin)).collect_vec();
-        let former = Forwarding { owner: &owner, tables: forwarding.tables.iter().copied().collect(), ..*forwarding };
-        forest.load_paths(&former, routers);
-        let results = checks.find_violations(&former, forest, routers, is_selected);
+        let (mut results, is_destination) = (CheckResults::default(), !forwarding.tables.is_empty());
+        for (owner, is_named) in [(&owner[..], true), (forwarding.owner, false)] {
+            let covering = Forwarding {
+                owner,
+                is_destination,
+                tables: forwarding.tables.iter().copied().collect(),
+                ..*forwarding
+            };
+            forest.load_paths(&covering, routers);
+            let is_selected = |index| is_selected(index) && checks.items[index].follows_removed_prefixes() == is_named;
+            results.violations.extend(checks.find_violations(&covering, forest, routers, is_selected).violations);
+        }
+        results.violations.sort_by_key(|&(index, _)| index);
         forest.load_paths(forwarding, routers);
         results
     }
@@ -121,9 +146,8 @@ impl<'a> GroupComparison<'a> {
             .partition(|violation| violation.is_matched_in(old, self.context.pair.match_router(NEW, violation.router)));
         let [added_prefixes, prefixes] = [false, true].map(|expected| {
             self.select_members(|member| {
-                let was_checked =
-                    member.destinations[OLD].is_some_and(|id| self.context.sides[OLD].is_checked(check_index, id));
-                was_checked == expected && self.context.is_checked(check_index, member)
+                self.context.prefixes.is_checked(check_index, member)
+                    && self.context.prefixes.was_checked(check_index, member) == expected
             })
         });
         self.count_new_violations(check_index, &added_prefixes, new, counts);

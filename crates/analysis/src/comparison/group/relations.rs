@@ -29,7 +29,7 @@ impl GroupComparison<'_> {
         }
         let is_upstream = |router| new.tables[0].find_origin(router).is_some_and(was_upstream);
         let [old_leaks, leaks] = results.map(|results| results.get_violations(Checks::LEAK_INDEX));
-        let mut valleys = checks.list_valleys(triggers, is_upstream, forest, routers);
+        let mut valleys = checks.list_valleys(triggers, is_upstream, new, forest, routers);
         valleys.retain(|&router| {
             let valley = Violation::new(router);
             !valley.is_matched_in(old_leaks, pair.match_router(NEW, router))

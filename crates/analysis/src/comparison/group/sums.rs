@@ -23,10 +23,14 @@ impl GroupComparison<'_> {
             let (old, new) = (old?, new?);
             let sums = [forests[OLD].get_value(old), forests[NEW].get_value(new)];
             let has_other_path = || {
-                forests[OLD]
-                    .list_arcs(old)
-                    .map(|arc| self.context.pair.match_arc(OLD, arc))
-                    .ne(forests[NEW].list_arcs(new).map(Some))
+                let [old_arcs, arcs] = [(OLD, old), (NEW, new)].map(|(side, router)| {
+                    forests[side]
+                        .list_arcs(router)
+                        .flat_map(|arc| self.forwardings[side].list_members(arc))
+                        .collect_vec()
+                });
+                arcs.into_iter()
+                    .any(|arc| self.context.pair.match_link(NEW, arc).is_none_or(|arc| !old_arcs.contains(&arc)))
             };
             let may_differ = sums[OLD] != sums[NEW] || (sums[NEW] == UNKNOWN_SUM && has_other_path());
             // Filling in the cells of a path does not change its sum.
@@ -56,9 +60,7 @@ impl GroupComparison<'_> {
         for &(measure_index, check_index, limit) in
             checks[NEW].increase_limits.iter().filter(|&&(_, index, _)| self.selected.contains(index))
         {
-            let prefixes = self.select_members(|member| {
-                self.context.has_packets(member) && self.context.selects_packets(check_index, member)
-            });
+            let prefixes = self.select_members(|member| self.context.prefixes.is_checked(check_index, member));
             if prefixes.is_empty() {
                 continue;
             }
@@ -81,7 +83,7 @@ impl GroupComparison<'_> {
     }
 
     fn count_delay_changes(&self, router_pairs: &[RouterPair], forests: &[PathForest; 2], counts: &mut PathCounts) {
-        let prefixes = self.select_members(|member| self.context.has_packets(member));
+        let prefixes = self.select_members(|member| self.context.prefixes.has_packets(member));
         let Some(&prefix) = prefixes.first() else { return };
         let (network, region_ids) = (self.context.pair.networks[NEW], &self.context.sides[NEW].state.region_ids);
         let mut threshold = counts.latency.get_threshold();

@@ -55,7 +55,7 @@ pub(in crate::comparison) fn list_heads(
     routers.sort_unstable();
     routers.dedup();
     // With one table and the same ids, each router that is listed has another selection.
-    let is_exact = pair.has_same_ids && new.tables.len() == 1 && !difference.has_other_topology;
+    let is_exact = pair.has_same_ids && new.tables.len() == 1 && difference.candidates.is_empty();
     routers.retain(|&router| {
         if is_exact {
             return true;
@@ -101,7 +101,7 @@ impl GroupComparison<'_> {
         }
         for (&ViolationSummary { check_index, mut worst, .. }, count) in unvisited {
             worst.router = pair.match_router(OLD, worst.router).expect("a removed router is visited");
-            let prefixes = self.select_members(|member| self.context.is_checked(check_index, member));
+            let prefixes = self.select_members(|member| self.context.prefixes.is_checked(check_index, member));
             self.count_preexisting(check_index, &prefixes, (count, worst), &mut accumulator.counts);
         }
         if !routers.is_empty() || !old_routers.is_empty() {
@@ -231,7 +231,8 @@ impl GroupComparison<'_> {
     }
 
     fn count_shifts(&self, shifts: &[Option<Shift>], sizes: &[u32], counts: &mut PathCounts) {
-        let prefix_count = self.members.iter().filter(|member| self.context.has_packets(member)).count() as u64;
+        let prefix_count =
+            self.members.iter().filter(|member| self.context.prefixes.has_packets(member)).count() as u64;
         for (shift, size) in
             shifts.iter().zip(sizes).filter(|&(_, &size)| size > 0).filter_map(|(&shift, &size)| Some((shift?, size)))
         {

@@ -94,20 +94,27 @@ fn is_more_fragile([old, new]: [&Walker; 2], policies: &[Arc<Sources>; 2]) -> bo
                 .map(|walker| walker.network.prefixes().iter().filter(|prefix| prefix.contains(&address)).max());
             let (is_added, owner, base_owner) =
                 (new_match > old_match, new.find_owner(address), old.find_owner(address));
-            let removes_origins =
-                !is_added && owner.iter().all(|origin| base_owner.iter().any(|other| other.0 == origin.0));
-            (removes_origins || owner.iter().any(|origin| failed.list_routers().contains(&&*origin.0)))
+            let is_assigned = old.find_assignment(address).is_some();
+            let live_origins =
+                base_owner.iter().filter(|origin| old.list_routers().contains(&&*origin.0)).collect_vec();
+            let removes_origins = live_origins.len() > 1
+                && live_origins.iter().any(|origin| owner.iter().all(|other| other.0 != origin.0))
+                && (new_match == old_match
+                    || (is_assigned && owner.iter().any(|origin| origin.belongs_to(&base_owner))));
+            let has_live_owner = owner.iter().any(|origin| failed.list_routers().contains(&&*origin.0));
+            let is_new = is_added && old_match.is_none_or(|prefix| prefix.prefix_len() == 0);
+            (removes_origins || has_live_owner)
                 && new.is_delivered(address, "n02")
                 && !failed.is_delivered(address, "n02")
-                && (is_added || old_failed.is_delivered(address, "n02"))
+                && ((is_new && has_live_owner) || old_failed.is_delivered(address, "n02"))
         })
     })
 }
 
-fn has_regression(line: u32, walkers @ [old, new]: [&Walker; 2], policies: &[Arc<Sources>; 2]) -> bool {
+fn has_regression(line: u32, walkers @ [_, new]: [&Walker; 2], policies: &[Arc<Sources>; 2]) -> bool {
     let is_selected = |router: &str| new.list_regions(router).contains(&"x");
     match line.checked_sub(ONLY_CHANGE_LINE) {
-        None => !remove_preexisting(&new.list_violations(line), &old.list_violations(line)).is_empty(),
+        None => !remove_preexisting(&new.list_violations(line), &new.list_base_violations(line)).is_empty(),
         Some(0) => list_changes(walkers)
             .iter()
             .any(|((prefix, _), ..)| !"10.0.0.0/29".parse::<ipnet::IpNet>().unwrap().contains(prefix)),

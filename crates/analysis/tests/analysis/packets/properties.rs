@@ -87,7 +87,8 @@ fn comparison_equals_walking_every_packet() {
                 assert_result(result, &violations, &Violations::new());
                 continue;
             }
-            let [old_violations, violations] = [old, new].map(|side| side.list_violations(result.line));
+            let [old_violations, violations] =
+                [new.list_base_violations(result.line), new.list_violations(result.line)];
             assert_result(result, &violations, &old_violations);
             if result.line == AVOID_LINE {
                 let expected = violations

@@ -234,9 +234,8 @@ impl Walker {
                 .any(|neighbor| self.has_alternative(&[path, &[neighbor]].concat(), prefix, uses_base))
     }
 
-    /// Returns whether the `to` of `line` selects the packets of `prefix`, which is a destination.
-    fn selects_packets(&self, line: u32, prefix: IpNet) -> bool {
-        let is_named = match line {
+    fn names_prefix(&self, line: u32, prefix: IpNet) -> bool {
+        match line {
             2 => (30..=31).contains(&prefix.prefix_len()) && prefix.addr() < IpAddr::from([10, 0, 0, 16]),
             3 => prefix.prefix_len() > 0,
             7 => {
@@ -244,8 +243,12 @@ impl Walker {
                     || prefix.to_string() == "10.0.0.8/29"
             }
             _ => true,
-        };
-        is_named
+        }
+    }
+
+    /// Returns whether the `to` of `line` selects the packets of `prefix`, which is a destination.
+    fn selects_packets(&self, line: u32, prefix: IpNet) -> bool {
+        self.names_prefix(line, prefix)
             || list_matches(&self.network, prefix).get(1).is_some_and(|&parent| {
                 let is_announced = self.find_assignment(prefix).is_some_and(|assignment| assignment != prefix);
                 (is_announced || find_address(parent, self.network.prefixes()).is_none())
@@ -255,17 +258,34 @@ impl Walker {
 
     /// Returns an address of the packets of `prefix`, if `line` judges them.
     fn find_checked_address(&self, line: u32, prefix: IpNet) -> Option<IpAddr> {
-        if !self.network.prefixes().contains(&prefix) {
-            let is_checked = [3, 7].contains(&line) && self.base.as_ref()?.selects_packets(line, prefix);
-            return find_address(prefix, &self.list_prefixes()).filter(|_| is_checked);
+        let covering = list_matches(&self.network, prefix).first().copied();
+        let is_followed = [3, 7].contains(&line)
+            || covering.is_some_and(|found| found == prefix || self.selects_packets(line, found));
+        let is_checked = is_followed && self.list_versions().any(|version| version.selects_match(line, prefix));
+        find_address(prefix, &self.list_prefixes()).filter(|_| is_checked)
+    }
+
+    /// Returns whether `line` selects the longest match of `prefix`, unless that is a covering default route.
+    fn selects_match(&self, line: u32, prefix: IpNet) -> bool {
+        let found = list_matches(&self.network, prefix).first().copied();
+        found.is_some_and(|found| (found == prefix || found.prefix_len() > 0) && self.selects_packets(line, found))
+    }
+
+    /// Returns the violations of the base with which those of [`Self::list_violations`] are compared.
+    pub(super) fn list_base_violations(&self, line: u32) -> Violations {
+        let (base, prefixes) = (self.base.as_ref().unwrap(), self.list_prefixes());
+        if line > LAST_PACKET_LINE {
+            return base.list_violations(line);
         }
-        let is_checked = self.list_versions().any(|version| {
-            let found = list_matches(&version.network, prefix).first().copied();
-            found.is_some_and(|found| {
-                (found == prefix || found.prefix_len() > 0) && version.selects_packets(line, found)
-            })
-        });
-        find_address(prefix, self.network.prefixes()).filter(|_| is_checked)
+        base.judge_packets(line, &prefixes, |prefix| {
+            let covering = list_matches(&self.network, prefix)
+                .first()
+                .copied()
+                .filter(|_| base.network.prefixes().contains(&prefix));
+            let was_checked = base.selects_match(line, prefix)
+                || covering.is_some_and(|found| found == prefix || base.names_prefix(line, found));
+            find_address(prefix, &prefixes).filter(|_| was_checked)
+        })
     }
 
     /// Returns the violations of line `line` of [`ASSERTIONS`], which must not be `only-change`.
@@ -280,10 +300,16 @@ impl Walker {
             });
             return routes.map(|(key, path)| (key.clone(), (None, path.clone()))).collect();
         }
-        let addresses = self
-            .list_prefixes()
-            .into_iter()
-            .filter_map(|prefix| Some((prefix, self.find_checked_address(line, prefix)?)));
+        self.judge_packets(line, &self.list_prefixes(), |prefix| self.find_checked_address(line, prefix))
+    }
+
+    fn judge_packets(
+        &self,
+        line: u32,
+        prefixes: &[IpNet],
+        select_address: impl Fn(IpNet) -> Option<IpAddr>,
+    ) -> Violations {
+        let addresses = prefixes.iter().filter_map(|&prefix| Some((prefix, select_address(prefix)?)));
         let violations = addresses.cartesian_product(self.list_routers()).filter_map(|((prefix, address), router)| {
             let (path, is_outside_z) =
                 (self.walk_packet(address, router), self.list_regions(router).any(|region| region != "z"));

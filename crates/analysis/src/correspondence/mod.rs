@@ -1,0 +1,9 @@
+//! Which parts of a change are which parts of its base. Every check of the gate and of a sweep uses these answers.
+//!
+//! Routers correspond by name.
+
+mod links;
+mod prefixes;
+
+pub(crate) use links::{has_same_links, list_bundles, match_arc, match_bundles};
+pub(crate) use prefixes::PrefixCorrespondence;
