@@ -12,6 +12,7 @@ use crate::exploration::explore_routes;
 use crate::invariant::{Failure, Verifier, infer_invariant};
 use crate::search::Search;
 use crate::summary::Effect;
+use crate::violation::Property;
 use crate::{Finding, Invariant, Violation};
 
 /// An estimate of the memory of an invariant or a witness.
@@ -102,6 +103,21 @@ fn decide_with_data(layout: &Layout, algebra: &Algebra) -> Decision {
                 Err(None) => violation,
             }
         }
+    };
+    // The exploration is bounded, so a tie replaces the improvement only if an invariant excludes every improvement.
+    let is_improvement =
+        |found: &Violation| found.is_confirmed(layout.program, layout.program, Property::Monotonic, None);
+    let violation = match &monotonic {
+        Finding::Fails(improvement) if !is_improvement(&violation) => {
+            let mut verifier = Verifier::new(layout, algebra, DataMode::Exact);
+            verifier.goal = Property::Monotonic;
+            match infer_invariant(layout, &mut verifier, &exploration.weights) {
+                Ok(_) => violation,
+                Err(Some(remaining)) => explore(&remaining).violation.filter(is_improvement).unwrap_or(remaining),
+                Err(None) => improvement.clone(),
+            }
+        }
+        _ => violation,
     };
     Decision::from_findings([monotonic, Finding::Fails(violation)])
 }

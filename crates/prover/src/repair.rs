@@ -97,9 +97,14 @@ fn replace_with_keep(program: &Program, Culprit { span, .. }: Culprit) -> Option
 /// Removes the pairs that improve from a `map`, or from the `map` that equals a `set` of the best ranked value.
 fn prohibit_improvements(program: &Program, Culprit { component: id, span }: Culprit) -> Option<Edit> {
     let (component, operation) = (&program.components[id], find_operation(program, id, span)?);
+    // `set` gives an absent weight a value, but `map` leaves it absent.
+    let can_be_absent = (program.components.iter().enumerate())
+        .any(|(owner, component)| component.absent.is_some() && find_operation(program, owner, span).is_some());
     let pairs = match (operation, &component.kind) {
         (Operation::Map(pairs), _) => pairs.clone(),
-        (&Operation::Set(Operand::Constant(best)), ComponentKind::Ranked(values)) if best == values[0] => {
+        (&Operation::Set(Operand::Constant(best)), ComponentKind::Ranked(values))
+            if best == values[0] && !can_be_absent =>
+        {
             vec![(best, best)]
         }
         _ => return None,

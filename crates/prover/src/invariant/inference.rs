@@ -1,5 +1,6 @@
 //! Learns an invariant from counterexamples. Each clause excludes a harmful weight, and no weight that must be included.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
@@ -10,13 +11,14 @@ use super::verifier::Failure;
 use super::{Atom, Invariant, Verifier, is_satisfied};
 use crate::Violation;
 use crate::encode::Layout;
+use crate::violation::Property;
 
 const MAX_ITERATION_COUNT: usize = 128;
 const MAX_CLAUSE_LENGTH: usize = 3;
 /// The number of atoms that are tried for one literal.
 const MAX_BRANCH_COUNT: usize = 32;
 
-/// Finds an invariant on which the policy is strictly monotonic. `reachable` are weights that routes can have.
+/// Finds an invariant on which the goal of `verifier` holds. `reachable` are weights that routes can have.
 /// The error is a violation that no clause excludes, if the search ended with one.
 pub(crate) fn infer_invariant(
     layout: &Layout,
@@ -46,7 +48,8 @@ pub(crate) fn infer_invariant(
             Err(Failure::Violation(violation)) => {
                 let is_harmful = |weight: &Weight| {
                     let after = program.extend(weight, &violation.to_context(program));
-                    after.is_ok_and(|after| program.compare(&after, weight).is_le())
+                    let ordering = after.map_or(Ordering::Greater, |after| program.compare(&after, weight));
+                    ordering.is_lt() || (ordering.is_eq() && verifier.goal == Property::StrictlyMonotonic)
                 };
                 if !learner.exclude_weight(&violation.weights[0], &is_harmful) {
                     return Err(Some(violation));

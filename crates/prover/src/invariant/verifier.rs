@@ -23,7 +23,7 @@ pub(crate) enum Failure {
         violation: Box<Violation>,
         after: Weight,
     },
-    /// A weight inside the invariant has an extension that does not rank worse.
+    /// A weight inside the invariant has an extension that violates the goal.
     Violation(Violation),
     Undecided,
 }
@@ -35,17 +35,19 @@ pub(crate) struct Verifier<'a> {
     pub abstraction: Abstraction<'a>,
     mode: DataMode,
     budget: Budget,
+    /// What must hold on the invariant. Initially strict monotonicity.
+    pub goal: Property,
 }
 
 impl<'a> Verifier<'a> {
     pub(crate) fn new(layout: &'a Layout<'a>, algebra: &'a Algebra, mode: DataMode) -> Self {
         let abstraction = Abstraction::new(layout, layout.program, algebra.components.clone(), Budget(WORK_LIMIT));
-        Self { layout, algebra, abstraction, mode, budget: Budget(WORK_LIMIT) }
+        Self { layout, algebra, abstraction, mode, budget: Budget(WORK_LIMIT), goal: Property::StrictlyMonotonic }
     }
 
     pub(crate) fn verify_invariant(&mut self, invariant: &Invariant) -> Result<(), Failure> {
         let program = self.layout.program;
-        for property in [Property::EstablishesInvariant, Property::PreservesInvariant, Property::StrictlyMonotonic] {
+        for property in [Property::EstablishesInvariant, Property::PreservesInvariant, self.goal] {
             let finding = match self.abstraction.decide_property(property, invariant, self.mode) {
                 Finding::Unknown if self.mode == DataMode::Exact => self.solve_circuits(property, invariant),
                 finding => finding,
@@ -73,7 +75,7 @@ impl<'a> Verifier<'a> {
     }
 
     fn solve_circuits(&mut self, property: Property, invariant: &Invariant) -> Finding {
-        let reduced = (property != Property::StrictlyMonotonic).then(|| self.reduce_program(property, invariant));
+        let reduced = (property != self.goal).then(|| self.reduce_program(property, invariant));
         let (program, condition) = (reduced.as_ref().unwrap_or(self.layout.program), invariant.to_condition());
         let search = Search::with_invariant(self.layout, self.algebra, program, &condition);
         search.solve_property(property, &mut self.budget).unwrap_or(Finding::Unknown)

@@ -68,3 +68,14 @@ fn origin_validation_does_not_hide_the_invariant() {
     sources.files.insert("vrps.csv".to_owned(), format!("ASN,IP Prefix,Max Length\n{rows}").into());
     assert!(is_accepted(&compile(&sources).unwrap()));
 }
+
+#[test]
+fn tie_is_shown_only_if_an_invariant_excludes_every_improvement() {
+    let find_improved_component = |source: &str| check(&compile_policy(source)).witness.unwrap().improved_component;
+    let improving = "attribute router.asn: 1..65535
+        let preference = local_preference(max = 1000) { originate 100
+            extend if neighbor.asn == 700 then set 50 else if neighbor.asn == 800 then set 100 else keep }
+        policy p = lex(preference, distance(max = 9) { originate 0 extend keep })";
+    assert_eq!(find_improved_component(improving).as_deref(), Some("preference"));
+    assert_eq!(find_improved_component(&build_gao_rexford(TAG_FILTER).replace("add 1", "add 0")), None);
+}

@@ -46,3 +46,10 @@ fn repair_does_not_change_a_weight_that_a_filter_reads() {
     assert_eq!(find_replacement(tags, "").unwrap(), "keep");
     assert_eq!(find_replacement(tags, "deny route.first has 1"), None);
 }
+
+#[test]
+fn repair_does_not_replace_a_set_of_an_absent_weight_with_a_map() {
+    let class = "optional(ranked(gold, silver) { originate if prefix in [::/0] then absent else silver
+        extend if link.relation == customer then set gold else keep }, absent = best)";
+    assert_eq!(find_replacement(class, "deny link.relation == provider and route.first == gold"), None);
+}
