@@ -7,6 +7,7 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::Checker;
+use super::narrowing::ends_with_guard;
 use crate::renumbering::Renumbering;
 use crate::{Action, ComponentId, Diagnostic, Operation, Span};
 
@@ -90,7 +91,11 @@ impl AllowLists {
 }
 
 fn can_prohibit(action: &Action) -> bool {
-    matches!(action, Action::Apply(Operation::Prohibit, _)) || action.list_children().any(can_prohibit)
+    match action {
+        Action::Apply(operation, _) => *operation == Operation::Prohibit,
+        Action::If { branches, .. } if ends_with_guard(action) => branches.iter().any(|branch| can_prohibit(&branch.1)),
+        _ => action.list_children().any(can_prohibit),
+    }
 }
 
 impl Checker<'_> {

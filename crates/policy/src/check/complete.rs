@@ -2,7 +2,13 @@
 
 use super::outline::{Body, Outline, Rules};
 use super::{Checker, Phase};
-use crate::{Algebra, AlgebraKind, Component, ComponentId, Denial};
+use crate::limits::MAX_EXPANDED_SIZE;
+use crate::{Action, Algebra, AlgebraKind, Component, ComponentId, Condition, Denial, Diagnostic};
+
+/// The size that checking charges for one value of an `in` list.
+const CHECKED_VALUE_SIZE: usize = 2;
+/// The number of values of an `in` list that take the memory of one expression.
+const VALUES_PER_EXPRESSION: usize = 8;
 
 impl<'a> Checker<'a> {
     pub(super) fn complete_algebra(&mut self, outline: Outline<'a>) -> Option<Algebra> {
@@ -13,10 +19,27 @@ impl<'a> Checker<'a> {
         let span = outline.term.span();
         let algebra = Algebra { kind: kind?, name: outline.name, span, components: outline.components, children };
         if matches!(algebra.kind, AlgebraKind::Scoped { .. } | AlgebraKind::Union { .. }) {
-            // Flattening copies the operator's condition into each component and denial below it.
-            self.charge_size(body_size * (algebra.components.len() + count_denials(&algebra)), span)?;
+            self.charge_copies(&algebra, body_size)?;
         }
         Some(algebra)
+    }
+
+    /// Flattening copies the condition of `scoped` or `union` into each component and denial below it.
+    fn charge_copies(&mut self, algebra: &Algebra, body_size: usize) -> Option<()> {
+        let value_count = count_operator_values(&algebra.kind).min(body_size / CHECKED_VALUE_SIZE);
+        let copy_size = body_size - value_count * CHECKED_VALUE_SIZE + value_count.div_ceil(VALUES_PER_EXPRESSION);
+        let copy_count = algebra.components.len() + count_denials(algebra);
+        if self.expanded_size + copy_size * copy_count > MAX_EXPANDED_SIZE && !self.is_aborted {
+            self.is_aborted = true;
+            let message = format!(
+                "the policy expands to more than {MAX_EXPANDED_SIZE} expressions, because `{}` repeats its condition \
+                 of {copy_size} expressions for each of {copy_count} components and `deny` rules",
+                algebra.get_constructor()
+            );
+            let help = "test an inventory attribute instead, or move the `filter` outside this operator";
+            self.diagnostics.push(Diagnostic::error(algebra.span, message).with_help(help));
+        }
+        self.charge_size(copy_size * copy_count, algebra.span)
     }
 
     fn check_body(&mut self, outline: &Outline<'a>) -> Option<AlgebraKind> {
@@ -36,7 +59,11 @@ impl<'a> Checker<'a> {
                 self.allow_lists.finish_scope();
                 AlgebraKind::Scoped { condition: condition? }
             }
-            Body::Union(rules) => AlgebraKind::Union { selector: self.check_component(first, rules)? },
+            Body::Union(rules) => {
+                // The selector decides which arm's filters apply.
+                self.allow_lists.tested_components |= 1 << first;
+                AlgebraKind::Union { selector: self.check_component(first, rules)? }
+            }
             Body::Filter(rules) => {
                 let denials = self.check_items(outline.term, rules, "deny", |checker, term, (condition, span)| {
                     let condition = checker.check_condition(term.with_expression(condition));
@@ -64,6 +91,33 @@ impl<'a> Checker<'a> {
             originate: originate?,
             extend: extend?,
         })
+    }
+}
+
+/// Counts the values of the `in` lists in the condition of a `scoped`, or in the selector of a `union`.
+fn count_operator_values(kind: &AlgebraKind) -> usize {
+    let count_branch_values = |action: &Action| match action {
+        Action::If { branches, .. } => branches.iter().map(|(condition, _)| count_listed_values(condition)).sum(),
+        _ => 0,
+    };
+    match kind {
+        AlgebraKind::Scoped { condition } => count_listed_values(condition),
+        AlgebraKind::Union { selector } => selector
+            .originate
+            .list_descendants()
+            .chain(selector.extend.list_descendants())
+            .map(count_branch_values)
+            .sum(),
+        _ => 0,
+    }
+}
+
+fn count_listed_values(condition: &Condition) -> usize {
+    match condition {
+        Condition::In(_, values) => values.len(),
+        Condition::Not(operand) => count_listed_values(operand),
+        Condition::All(parts) | Condition::Any(parts) => parts.iter().map(count_listed_values).sum(),
+        _ => 0,
     }
 }
 

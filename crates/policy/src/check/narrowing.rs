@@ -25,6 +25,16 @@ fn collect_present(condition: &Condition, is_true: bool, operands: &mut Vec<Oper
     }
 }
 
+/// Whether the last `else` of `action` is the unreachable one of [`Checker::guard_operation`], which has the span of
+/// the operation before it.
+pub(super) fn ends_with_guard(action: &Action) -> bool {
+    let Action::If { branches, otherwise } = action else { return false };
+    matches!(
+        (branches.last(), &**otherwise),
+        (Some((_, Action::Apply(_, span))), Action::Apply(Operation::Prohibit, guard_span)) if span == guard_span
+    )
+}
+
 impl Checker<'_> {
     /// Appends to [`Self::present_operands`] the attributes that have a value if `condition` is `is_true`.
     pub(super) fn narrow_operands(&mut self, condition: &Condition, is_true: bool) {

@@ -62,3 +62,28 @@ fn bare_literal_that_admits_routes_is_a_warning() {
         assert_eq!(compile_text(&build_filter("", rule)).warnings.len(), expected_count, "{rule}");
     }
 }
+
+#[test]
+fn optional_operand_is_no_filter() {
+    let build = |absent_action: &str| {
+        let text = format!(
+            "attribute link.metric: optional 1..9
+            policy cost = distance(max = 999) {{ originate 0 extend if prefix in prefixes(\"list.txt\") then add 50
+                else if link.metric == absent then {absent_action} else add link.metric }}"
+        );
+        Sources::new("test.mr", [("test.mr".into(), text), ("list.txt".into(), "10.0.0.0/8".into())].into())
+    };
+    compile_submission(&build("add 10")).unwrap();
+    assert!(compile_submission(&build("prohibit")).unwrap_err().to_string().contains("needs `exact` or `orlonger`"));
+}
+
+#[test]
+fn file_in_the_selector_of_a_union_needs_a_match_type() {
+    let text = "policy test = union(listed = distance(max = 9) { originate 0 extend add 1 },
+            other = distance(max = 9) { originate 0 extend prohibit }) {
+        originate if prefix in prefixes(\"list.txt\") then listed else other  extend keep }";
+    let sources =
+        Sources::new("test.mr", [("test.mr".into(), text.into()), ("list.txt".into(), "10.0.0.0/8".into())].into());
+    compile(&sources).unwrap();
+    assert!(compile_submission(&sources).unwrap_err().to_string().contains("needs `exact` or `orlonger`"));
+}

@@ -143,3 +143,14 @@ fn policy_at_the_limits_on_files_and_prefixes_compiles() {
     sources.files.get_mut("0.txt").unwrap().push_str("::/0");
     assert_error(&sources, "more than 2000000 prefixes");
 }
+
+#[test]
+fn scope_of_a_long_name_list_holds_thousands_of_rules() {
+    let names = (0..2000).map(|index| format!("\"r{index}\"")).join(", ");
+    let build_scope = |rule_count| {
+        let rules = "deny prefix in [::/0] ".repeat(rule_count);
+        format!("policy test = scoped(router.name in [{names}], filter({HOPS}) {{ {rules} }}, {HOPS})")
+    };
+    assert_eq!(compile_text(&build_scope(6000)).program.denials.len(), 6000);
+    assert_refused(&build_scope(50_000), "`scoped` repeats its condition");
+}
