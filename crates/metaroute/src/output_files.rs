@@ -5,9 +5,18 @@ use clap::builder::{PathBufValueParser, TypedValueParser};
 use metaroute_network::{DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+
+/// How each kind of report begins: routes, link loads, a diff, a verdict and a sweep.
+const REPORT_PREFIXES: [&str; 5] = [
+    "prefix,router,status,next_hop,",
+    "router,neighbor,load_mbps,utilization",
+    "prefix,router,change,old_next_hop,",
+    "### Policy ",
+    "Of ",
+];
 
 /// Writes `path`. A regular file is replaced only once `write` has succeeded.
 pub(crate) fn write_output_file(
@@ -26,7 +35,7 @@ pub(crate) fn write_output_file(
     file.persist(path).map(drop).with_context(describe_error)
 }
 
-/// Parses the path of a report. It must not be a policy, a file of an inventory, or a file that another argument names.
+/// Parses the path of a report. Imports, events and the environment name inputs too, so an existing file must be a report.
 pub(crate) fn create_report_path_parser() -> impl TypedValueParser<Value = PathBuf> {
     PathBufValueParser::new().try_map(check_report_path)
 }
@@ -46,7 +55,21 @@ fn check_report_path(path: PathBuf) -> Result<PathBuf, &'static str> {
     {
         return Err("the report would replace an input file");
     }
+    // A path such as /dev/stdout may resolve to the file that the shell redirects to.
+    if !["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|stream| path.starts_with(stream))
+        && !is_report_file(&file)
+    {
+        return Err("the file is not a report and may be an input; remove it, or choose another path");
+    }
     Ok(path)
+}
+
+fn is_report_file(path: &Path) -> bool {
+    let mut head = Vec::new();
+    let is_readable = File::open(path).and_then(|file| file.take(64).read_to_end(&mut head)).is_ok();
+    path.extension().is_some_and(|extension| extension == "md")
+        || (is_readable && head.is_empty())
+        || REPORT_PREFIXES.iter().any(|prefix| head.starts_with(prefix.as_bytes()))
 }
 
 /// The `--markdown` option.

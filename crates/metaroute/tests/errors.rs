@@ -41,3 +41,25 @@ fn a_report_never_replaces_an_input_file() {
         assert_eq!(std::fs::read(path).unwrap(), content);
     }
 }
+
+#[test]
+fn a_report_replaces_only_an_earlier_report() {
+    let network = generate_small_network();
+    let text = "policy p = filter(distance(max = 255) { originate 0  extend add 1 }) { deny prefix in prefixes(\"list.txt\") }";
+    let policy = write_file(&network, "p.mr", text);
+    let list = write_file(&network, "list.txt", "203.0.113.0/24");
+    let prefixes = write_file(&network, "prefixes.txt", "10.0.1.0/24");
+    for flag in ["--markdown", "--routes-out"] {
+        let simulate = |path: &std::path::Path| {
+            let mut command =
+                common::create_command(&[&"simulate", &policy, &"--network", &network.path(), &flag, &path]);
+            if flag == "--routes-out" {
+                command.arg("--prefixes").arg(&prefixes);
+            }
+            command.output().unwrap().status.code().unwrap()
+        };
+        assert_eq!((simulate(&list), &*std::fs::read_to_string(&list).unwrap()), (2, "203.0.113.0/24"), "{flag}");
+        let report = network.path().join(format!("report{flag}"));
+        assert_eq!([simulate(&report), simulate(&report)], [0, 0], "{flag}");
+    }
+}
