@@ -1,12 +1,12 @@
 //! CSV files as spreadsheets save them: any common delimiter, a title above the header, padding, empty rows.
 
-use crate::quotes::check_quotes;
+use crate::quotes::{check_quotes, move_padding_into_quotes};
 use crate::split_numbers::{NumberLayout, may_have_thousands_point};
 use crate::{CsvProblem, RowProblem};
 use csv::{ByteRecord, ReaderBuilder, Terminator};
 use itertools::Itertools;
 use rayon::prelude::*;
-use std::marker::PhantomData;
+use std::{borrow::Cow, io::Cursor, marker::PhantomData};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The number of non-empty lines that are searched for the header.
@@ -85,19 +85,32 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
     /// Finds the first record that, with one of the delimiters, has all `required` columns. A column that has several
     /// names is written `NAME or NAME`. `text` is the result of [`crate::normalize_file`].
     pub fn open(name: &'a str, text: &'a str, required: &[&str]) -> Result<Self, P::Error> {
-        let mut file = Self::find_header(name, text, required, true)?;
+        let mut file = Self::open_export(name, text, required)?;
+        if file.delimiter == b',' {
+            // `mbps` is the only required column that holds a number.
+            let key_indexes = file.required_indexes.iter().copied().filter(|&index| file.columns[index] != "mbps");
+            file.number_layout =
+                Some(NumberLayout::new(&file.columns, &key_indexes.collect_vec(), file.list_records()));
+        }
+        Ok(file)
+    }
+
+    /// As [`Self::open`], for a file that a program wrote, in which no number has an unquoted comma.
+    pub fn open_export(name: &'a str, text: &'a str, required: &[&str]) -> Result<Self, P::Error> {
+        let file = Self::find_header(name, text, required, true)?;
         if let Some(column) = file.columns.iter().filter(|column| !column.is_empty()).duplicates().next() {
             return Err(P::from(CsvProblem::DuplicateColumn(column.clone())).into_error(name, file.header_line));
         }
-        if file.delimiter == b',' {
-            let records = create_reader(file.body.text, b',').into_byte_records().flatten();
-            let rows =
-                records.filter(|record| file.is_ignored(&Row::new(0, record, &file.required_indexes)) == Ok(false));
-            // `mbps` is the only required column that holds a number.
-            let key_indexes = file.required_indexes.iter().copied().filter(|&index| file.columns[index] != "mbps");
-            file.number_layout = Some(NumberLayout::new(&file.columns, &key_indexes.collect_vec(), rows));
-        }
         Ok(file)
+    }
+
+    fn list_records(&self) -> impl Iterator<Item = ByteRecord> {
+        let bytes: Cow<[u8]> = match prepare_text(self.body.text, self.delimiter, self.checks_quotes) {
+            Cow::Borrowed(text) => text.as_bytes().into(),
+            Cow::Owned(text) => text.into_bytes().into(),
+        };
+        let records = create_reader(Cursor::new(bytes), self.delimiter).into_byte_records().flatten();
+        records.filter(|record| self.is_ignored(&Row::new(0, record, &self.required_indexes)) == Ok(false))
     }
 
     /// As [`Self::open`], but accepts stray quotes, duplicate columns and split numbers. Only for stored texts, which
@@ -126,8 +139,8 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
         required: &[&str],
         checks_quotes: bool,
     ) -> Option<Result<Self, P::Error>> {
-        let head = &tail.text[..tail.text.ceil_char_boundary(MAX_HEADER_BYTES)];
-        let mut reader = create_reader(head, delimiter);
+        let head = prepare_text(&tail.text[..tail.text.ceil_char_boundary(MAX_HEADER_BYTES)], delimiter, checks_quotes);
+        let mut reader = create_reader(head.as_bytes(), delimiter);
         let record = reader.records().next()?.ok()?;
         let columns: Vec<_> = record.iter().map(normalize_header).collect();
         let indexes = required.iter().map(|names| {
@@ -135,7 +148,7 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
         });
         let required_indexes = indexes.collect::<Option<_>>()?;
         let length = Some(reader.position().byte() as usize).filter(|&length| length < MAX_HEADER_BYTES)?;
-        let ((source, text), header_line) = (tail.text.split_at(length), tail.first_line);
+        let (source, text, header_line) = (&head[..length], &tail.text[length..], tail.first_line);
         let body = Chunk { text, first_line: header_line + source.matches('\n').count() as u32 };
         if checks_quotes && let Err(problem) = check_quotes(source, record.as_byte_record(), delimiter, columns.len()) {
             return Some(Err(P::from(problem).into_error(name, header_line)));
@@ -201,12 +214,13 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
     }
 
     pub fn for_each_row_in(&self, chunk: Chunk, mut visit: impl FnMut(&Row) -> Result<(), P>) -> Result<(), P::Error> {
-        let mut reader = create_reader(chunk.text, self.delimiter);
+        let text = prepare_text(chunk.text, self.delimiter, self.checks_quotes);
+        let mut reader = create_reader(text.as_bytes(), self.delimiter);
         let mut record = ByteRecord::new();
         let mut start = reader.position().clone();
         while reader.read_byte_record(&mut record).expect("a flexible reader accepts any bytes") {
             let end = reader.position().clone();
-            let source = &chunk.text[start.byte() as usize..end.byte() as usize];
+            let source = &text[start.byte() as usize..end.byte() as usize];
             // The position of a record precedes the empty lines that the reader skipped.
             let first_line = start.line() + source.bytes().take_while(|&byte| byte == b'\n').count() as u64;
             let row = Row::new(chunk.first_line + first_line as u32 - 1, &record, &self.required_indexes);
@@ -220,7 +234,9 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
                 if let Some(cell) = row.find_nonempty_cell(self.columns.len()) {
                     return Err(CsvProblem::ExtraCell(cell.to_owned()).into());
                 }
-                self.number_layout.iter().try_for_each(|layout| layout.check_row(&record))?;
+                if let Some(layout) = &self.number_layout {
+                    layout.check_row(&self.columns, &record, source, || self.list_records())?;
+                }
                 visit(&row)
             };
             process_row().map_err(|problem: P| problem.into_error(self.name, row.line))?;
@@ -254,13 +270,17 @@ fn normalize_header(cell: &str) -> String {
     trim_cell(cell).to_lowercase().split_whitespace().join("_")
 }
 
-fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
-    let mut builder = ReaderBuilder::new();
-    builder.has_headers(false).flexible(true).delimiter(delimiter).terminator(Terminator::Any(b'\n'));
-    builder.from_reader(text.as_bytes())
+fn prepare_text(text: &str, delimiter: u8, checks_quotes: bool) -> Cow<'_, str> {
+    if checks_quotes { move_padding_into_quotes(text, delimiter) } else { text.into() }
 }
 
-/// Removes padding, and the quotes that the CSV parser kept because padding preceded them.
+fn create_reader<R: std::io::Read>(source: R, delimiter: u8) -> csv::Reader<R> {
+    let mut builder = ReaderBuilder::new();
+    builder.has_headers(false).flexible(true).delimiter(delimiter).terminator(Terminator::Any(b'\n'));
+    builder.from_reader(source)
+}
+
+/// Removes padding, and the quotes that the CSV parser kept because padding preceded them in an unchecked file.
 #[inline]
 fn trim_cell(cell: &str) -> &str {
     match cell.as_bytes() {

@@ -23,7 +23,7 @@ pub enum CsvProblem {
         "a pair of quotes joins this row and the next into one cell; replace ditto marks with the value, or remove the stray quotes or the line break"
     )]
     QuotedRows,
-    #[error("{0} may be one number or two cells; write one number without the comma, or two with a space after it")]
+    #[error("{0} may be one number or two cells; write one number without the comma, or two in quotes")]
     SplitNumber(String),
     #[error(
         "{column} is {text:?}, whose point may separate thousands in a file that is not comma-separated; write {} or {text}0",

@@ -1,70 +1,83 @@
 //! Detection of an unquoted number such as `1,500`, which the CSV parser reads as two cells, and of `1.500`.
 
 use crate::CsvProblem;
+use crate::quotes::list_raw_cells;
 use csv::ByteRecord;
-use itertools::Itertools;
+use std::sync::OnceLock;
 
 const SAMPLE_ROW_COUNT: usize = 100;
 const FREE_TEXT_COLUMNS: [&str; 5] = ["note", "comment", "description", "remark", "spare"];
 
-/// What the first rows of a comma-separated file show about the columns that hold numbers.
+/// What the rows of a comma-separated file show about the columns that hold numbers.
 pub(super) struct NumberLayout {
-    /// The indexes of the attribute columns that follow another attribute column.
-    candidate_indexes: Vec<usize>,
-    /// The candidates in which no other number occurs.
-    nonnumeric_columns: Vec<(usize, ColumnContent)>,
-    /// A longer row has more delimiters than the header and the other rows.
+    /// The attribute columns that follow another attribute column. Each is classified at its first pair such as `1,500`.
+    candidates: Vec<(usize, OnceLock<ColumnContent>)>,
+    /// A longer row has more delimiters than the header and the first rows.
     cell_count: usize,
 }
 
+/// The content of a column, apart from the cells that may be the end of a split number.
 #[derive(Clone, Copy)]
 enum ColumnContent {
-    Unnamed,
+    Numbers,
     Text,
     Empty,
 }
 
 impl NumberLayout {
     pub(super) fn new(columns: &[String], required_indexes: &[usize], rows: impl Iterator<Item = ByteRecord>) -> Self {
-        let candidate_indexes = (1..columns.len())
+        let indexes = (1..columns.len())
             .filter(|&index| !columns[index - 1].is_empty())
-            .filter(|&index| !required_indexes.contains(&index) && !required_indexes.contains(&(index - 1)))
-            .collect_vec();
-        let sample = rows.take(SAMPLE_ROW_COUNT).collect_vec();
-        let is_grouped = |row: &ByteRecord, index| find_digit_pair(row, index).is_some_and(is_thousands_group);
-        let classify_column = |&index: &usize| {
-            let cells = sample.iter().filter(|row| !is_grouped(row, index)).filter_map(|row| row.get(index));
-            let cells = cells.map(<[u8]>::trim_ascii).filter(|cell| !cell.is_empty()).collect_vec();
-            let name = columns[index].trim_end_matches('s');
-            let content = match cells[..] {
-                _ if columns[index].is_empty() => ColumnContent::Unnamed,
-                _ if cells.iter().any(|cell| is_digits(cell)) => return None,
-                [] if !FREE_TEXT_COLUMNS.contains(&name) => ColumnContent::Empty,
-                _ => ColumnContent::Text,
-            };
-            Some((index, content))
-        };
-        let nonnumeric_columns = candidate_indexes.iter().filter_map(classify_column).collect();
-        let plain_rows = sample.iter().filter(|row| !candidate_indexes.iter().any(|&index| is_grouped(row, index)));
-        let cell_count = plain_rows.map(ByteRecord::len).min().unwrap_or(0).max(columns.len());
-        Self { candidate_indexes, nonnumeric_columns, cell_count }
+            .filter(|&index| !required_indexes.contains(&index) && !required_indexes.contains(&(index - 1)));
+        let plain_rows = rows.take(SAMPLE_ROW_COUNT).filter(|row| !indexes.clone().any(|index| is_grouped(row, index)));
+        let cell_count = plain_rows.map(|row| row.len()).min().unwrap_or(0).max(columns.len());
+        Self { candidates: indexes.map(|index| (index, OnceLock::new())).collect(), cell_count }
     }
 
+    /// `source` is the text of `row`, and `list_rows` yields every row of the file.
     #[inline]
-    pub(super) fn check_row(&self, row: &ByteRecord) -> Result<(), CsvProblem> {
-        let mut pair = self.nonnumeric_columns.iter().find_map(|&(index, content)| {
-            find_digit_pair(row, index).filter(|&pair| match content {
-                ColumnContent::Unnamed => true,
-                ColumnContent::Text => is_thousands_group(pair),
-                ColumnContent::Empty => is_thousands_group(pair) && pair[1] == b"000",
-            })
-        });
-        if pair.is_none() && row.len() > self.cell_count {
-            let pairs = self.candidate_indexes.iter().filter_map(|&index| find_digit_pair(row, index));
-            pair = pairs.filter(|pair| pair[1].len() <= 3).min_by_key(|&pair| !is_thousands_group(pair));
-        }
+    pub(super) fn check_row<I: Iterator<Item = ByteRecord>>(
+        &self,
+        columns: &[String],
+        row: &ByteRecord,
+        source: &str,
+        list_rows: impl Fn() -> I,
+    ) -> Result<(), CsvProblem> {
+        let is_unquoted = |index: usize| {
+            let source = source.trim_start_matches('\n').as_bytes();
+            list_raw_cells(source, b',').skip(index - 1).take(2).all(|cell| cell.quote_offset.is_none())
+        };
+        let find_split_number = |(index, content): &(usize, OnceLock<ColumnContent>)| {
+            let pair = find_digit_pair(row, *index)?;
+            let is_misplaced = || match content.get_or_init(|| classify_column(&columns[*index], *index, list_rows())) {
+                ColumnContent::Numbers => false,
+                ColumnContent::Text => true,
+                ColumnContent::Empty => pair[1] == b"000",
+            };
+            let is_ambiguous = columns[*index].is_empty()
+                || (row.len() > self.cell_count && pair[1].len() <= 3)
+                || (is_thousands_group(pair) && is_misplaced());
+            (is_ambiguous && is_unquoted(*index)).then_some(pair)
+        };
+        let pair = self.candidates.iter().filter_map(find_split_number).min_by_key(|&pair| !is_thousands_group(pair));
         pair.map_or(Ok(()), |pair| Err(CsvProblem::SplitNumber(pair.map(String::from_utf8_lossy).join(","))))
     }
+}
+
+fn classify_column(name: &str, index: usize, rows: impl Iterator<Item = ByteRecord>) -> ColumnContent {
+    let mut has_text = FREE_TEXT_COLUMNS.contains(&name.trim_end_matches('s'));
+    for row in rows.filter(|row| !is_grouped(row, index)) {
+        let cell = row.get(index).unwrap_or_default().trim_ascii();
+        if cell.splitn(2, |&byte| byte == b'.').all(is_digits) {
+            return ColumnContent::Numbers;
+        }
+        has_text |= !cell.is_empty();
+    }
+    if has_text { ColumnContent::Text } else { ColumnContent::Empty }
+}
+
+fn is_grouped(row: &ByteRecord, index: usize) -> bool {
+    find_digit_pair(row, index).is_some_and(is_thousands_group)
 }
 
 /// Returns the cells `index - 1` and `index`, if both are digits with no padding between them.

@@ -11,11 +11,16 @@ pub(crate) type CellId = u32;
 /// cells, so that an undeclared column stays ignored and a stored network binds as it did when it was accepted.
 pub(crate) const ERROR_MARKER: char = ' ';
 
-/// Returns true for `#N/A` and its translations, `#REF!`, `#NAME?` and the like, and the `###` of a narrow column.
+/// Returns true for `#N/A` and its translations, `#REF!`, `#NAME?`, `Err:502` and the like, and the `###` of a narrow column.
 #[inline]
 fn is_spreadsheet_error(text: &str) -> bool {
-    text.strip_prefix('#')
-        .is_some_and(|code| code.ends_with(['!', '?', '#']) || ["N/A", "NV", "N/D", "N/B"].contains(&code))
+    let is_not_available = |code: &str| {
+        let is_letter = |part: &str| part.chars().count() == 1 && part.chars().all(char::is_uppercase);
+        ["NV", "SAKNAS", "PUUTTUU", "YOK"].contains(&code)
+            || code.split_once('/').is_some_and(|(first, second)| is_letter(first) && is_letter(second))
+    };
+    text.strip_prefix('#').is_some_and(|code| code.ends_with(['!', '?', '#']) || is_not_available(code))
+        || text.strip_prefix("Err:").is_some_and(|code| code.parse::<u16>().is_ok())
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,7 +12,9 @@ pub(crate) fn parse_value(
     text: &str,
     intern_symbol: impl FnOnce() -> Option<Value>,
 ) -> Result<Value, Problem> {
-    if let Some(error) = text.strip_prefix(ERROR_MARKER).filter(|error| error.starts_with('#')) {
+    if let Some(error) =
+        text.strip_prefix(ERROR_MARKER).filter(|error| error.starts_with('#') || error.starts_with("Err:"))
+    {
         return Err(Problem::SpreadsheetError { attribute: attribute.to_string(), value: error.to_owned() });
     }
     let value = match &attribute.domain {

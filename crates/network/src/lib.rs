@@ -42,7 +42,7 @@ mod text;
 
 pub use bindings::Bindings;
 pub use context::{ArcContext, OriginContext};
-pub use csv_file::{TableRow, parse_table};
+pub use csv_file::{TableRow, parse_table, quote_ambiguous_file};
 pub use declaration::parse_integer;
 pub use demands::{Demand, Demands, Rate, format_target, to_mbps};
 pub use destinations::Origination;

@@ -3,7 +3,7 @@
 use crate::attributes::Attributes;
 use crate::links::mirror_value;
 use crate::schema::{DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
-use crate::{ArcId, DestinationId, Network, NetworkFiles, Origination, ProfileId, RouterId};
+use crate::{ArcId, DestinationId, Network, NetworkFiles, Origination, ProfileId, RouterId, quote_ambiguous_file};
 use ipnet::IpNet;
 use itertools::Itertools;
 use std::borrow::{Borrow, Cow};
@@ -55,7 +55,8 @@ impl Table<'_> {
 
     /// Writes `rows` under the header of this table.
     fn format_rows<'a>(&self, rows: impl Iterator<Item = impl Borrow<InventoryRow<'a>>>) -> String {
-        String::from_utf8(self.write_csv(rows).expect("a write to memory succeeds")).expect("cells are text")
+        let bytes = self.write_csv(rows).expect("a write to memory succeeds");
+        quote_ambiguous_file(String::from_utf8(bytes).expect("cells are text"), self.key_columns)
     }
 
     fn write_csv<'a>(&self, rows: impl Iterator<Item = impl Borrow<InventoryRow<'a>>>) -> csv::Result<Vec<u8>> {

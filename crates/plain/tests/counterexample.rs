@@ -12,7 +12,9 @@ fn reproduce_finding(source: &str) -> Option<Finding> {
     let policy = Arc::new(compile_policy(source));
     let Witness { attributes, prefix, .. } = metaroute_prover::check(&policy).witness?;
     let example = find_counterexample(&policy, &WitnessValues { attributes, prefix }).unwrap();
-    let model = Arc::new(Model::new(policy, example.files.parse().unwrap()).unwrap());
+    let network = example.files.parse().unwrap();
+    assert!(network.arc_count() > 0);
+    let model = Arc::new(Model::new(policy, network).unwrap());
     let simulate = |seed| Simulation::converge(model.clone(), Options { seed, timeout: None }, &Progress::default());
     match &example.finding {
         Finding::Oscillation { seed, dispute_wheel } => {
@@ -62,5 +64,12 @@ fn witness_link_is_shown_if_the_offending_weight_is_unreachable() {
     // Every reachable weight is even, which no invariant expresses.
     let source = "let even = distance(max = 9) { originate 0 extend if route.even == 7 then keep else add 2 }
         policy stuck = even";
+    assert!(matches!(reproduce_finding(source), Some(Finding::WitnessLink { .. })));
+}
+
+#[test]
+fn witness_link_has_the_attributes_of_the_witness() {
+    let source = "attribute link.metric: 1..10
+        policy cost = distance(max = 1_000_000, overflow = saturate) { originate 0 extend add link.metric }";
     assert!(matches!(reproduce_finding(source), Some(Finding::WitnessLink { .. })));
 }

@@ -38,6 +38,7 @@ fn ambiguous_rows_are_refused() {
         ("note;name;region\n\";a\n\";b\n", ":2: a pair of quotes"),
         ("name,note\na,\"large\nb,19\"\n", ":2: a pair of quotes"),
         ("name,note\na,\"\nb,\"quoted\"\n", ":2: a quoted cell has no closing quote"),
+        ("name,note,site\na,\"large\nb,x\nc,19\"\n", ":2: a pair of quotes"),
         ("name,note\na,x\nb,\"", ":3: a quoted cell has no closing quote"),
         ("name,\"note\na,x\n", ":1: a quoted cell has no closing quote"),
         ("name,\"site\ncode\"\na,1\na,2", ":4: duplicate router"),
@@ -72,7 +73,7 @@ fn a_number_with_an_unquoted_comma_is_refused() {
 #[test]
 fn a_spreadsheet_error_is_refused_only_in_a_declared_column() {
     let program = compile_declarations("attribute router.region: optional symbol(4)");
-    for value in ["#N/A", "#REF!", "#NAME?", "#####"] {
+    for value in ["#N/A", "#REF!", "#NAME?", "#####", "Err:502", "#I/T", "#Н/Д"] {
         let error = parse_routers(&format!("name,region\na,x\nb,{value}")).unwrap().bind(&program).unwrap_err();
         let expected = format!("routers.csv:3: router.region is the spreadsheet error {value:?}");
         assert!(error.to_string().starts_with(&expected), "{error}");
@@ -103,4 +104,44 @@ fn spellings_that_look_the_same_are_one_name() {
         network.apply(&event.parse().unwrap()).unwrap();
     }
     assert!(!network.is_arc_up(0));
+}
+
+#[test]
+fn adjacent_numbers_are_two_cells_if_quoted_or_in_a_column_of_numbers() {
+    let late_number = format!("delay_us,circuit\na,b,1,500\n{}a,b,1,7", "a,b,1,PS-1\n".repeat(200));
+    for links in [
+        "delay_us,bandwidth_mbps\na,b,1,100\na,b,300,2.5",
+        "delay_us,circuit\na,b,1,\"417\"\na,b,1,PS-1",
+        "delay_us,circuit,note\na,b,\"1\",417,\"1,417\"\na,b,1,PS-1,",
+        &late_number,
+    ] {
+        assert_eq!(parse_links(links).unwrap().get_link_attribute(0, "delay_us"), Some("1"), "{links}");
+    }
+}
+
+#[test]
+fn written_files_parse_to_the_same_network() {
+    for rows in ["circuit\na;b;10;417\na;b;10;PS-1", "note\na;b;10;417", "code\na;b;10;000"] {
+        let network = Network::from_csv("name\na\nb", &format!("router;neighbor;metric;{rows}"), "prefix,router");
+        let files = network.unwrap().to_files();
+        let parsed = files.parse().unwrap();
+        assert_eq!((parsed.get_link_attribute(0, "metric"), parsed.to_files()), (Some("10"), files));
+    }
+}
+
+#[test]
+fn exported_table_may_have_a_numeric_label_after_its_id() {
+    let rows = metaroute_network::parse_table("cables.csv", "ID,Label,Side\n1,uplink,a\n2,101,b", &["side"]).unwrap();
+    assert_eq!(rows[1].1["label"], "101");
+}
+
+#[test]
+fn padding_may_precede_a_quoted_cell() {
+    for (cell, expected) in
+        [("\"leased, wave\"", "leased, wave"), ("\t\"a, \"\"b\"\"\" ", "a, \"b\""), ("\"a\nb\"", "a\nb")]
+    {
+        let network = parse_links(&format!(" note, drain\na, b, {cell}, no\na, b, \"x, \", yes")).unwrap();
+        let cells = [(0, "note"), (0, "drain"), (2, "drain")].map(|(arc, name)| network.get_link_attribute(arc, name));
+        assert_eq!(cells, [expected, "no", "yes"].map(Some));
+    }
 }

@@ -1,7 +1,7 @@
 //! Wheel-shaped networks: a stem from the origin to a hub, a spoke from the hub to each pivot, and a rim.
 
 use itertools::{Itertools, iproduct};
-use metaroute_network::NetworkFiles;
+use metaroute_network::{NetworkFiles, quote_ambiguous_file};
 use metaroute_policy::{ComponentKind, Preference, Program, Scope};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -168,5 +168,6 @@ fn format_csv(required_columns: &[&str], columns: Vec<String>, rows: impl IntoIt
     for row in std::iter::once(header).chain(rows) {
         writer.write_record(row).expect("each row has one cell for each column");
     }
-    String::from_utf8(writer.into_inner().expect("a Vec accepts every write")).expect("the cells are UTF-8")
+    let bytes = writer.into_inner().expect("a Vec accepts every write");
+    quote_ambiguous_file(String::from_utf8(bytes).expect("the cells are UTF-8"), required_columns)
 }

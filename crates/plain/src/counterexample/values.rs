@@ -46,8 +46,9 @@ impl Candidates {
         Self {
             columns: attributes.into_iter().map(|attribute| Column::new(program, attribute, witness)).collect(),
             prefix: witness.prefix.unwrap_or(DEFAULT_PREFIX),
+            // A row with the names `router` and `neighbor` would read as a repeated header.
             witness_names: ["router", "neighbor"]
-                .map(|end| find_witness_cell(witness, end, "name").unwrap_or(end.to_owned())),
+                .map(|end| find_witness_cell(witness, end, "name").unwrap_or(format!("witness-{end}"))),
             quoted_router_names: names
                 .into_iter()
                 .flat_map(|attribute| list_quoted_symbols(program, attribute))
