@@ -12,8 +12,9 @@ const ADDRESS_COLUMNS: [&str; 2] = ["router_address", "neighbor_address"];
 /// Without those columns, link number N gets the Nth /31 of the shared address space (RFC 6598).
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 0);
 /// BIRD ignores a route whose address is in one of these blocks, unless the address is all zeros.
-const UNROUTABLE_BLOCKS: [&str; 7] =
-    ["0.0.0.0/8", "127.0.0.0/8", "224.0.0.0/4", "255.255.255.255/32", "::/64", "fe80::/10", "ff00::/8"];
+const UNROUTABLE_BLOCKS: [&str; 6] = ["0.0.0.0/8", "127.0.0.0/8", "224.0.0.0/4", "::/64", "fe80::/10", "ff00::/8"];
+/// The IPv4 link-local (RFC 3927) and reserved (RFC 1112) blocks. A prefix that only covers one is routable.
+const RESERVED_BLOCKS: [&str; 2] = ["169.254.0.0/16", "240.0.0.0/4"];
 
 /// Returns the address of the receiver of each arc.
 pub(crate) fn assign_addresses(network: &Network, links: &[LinkIdentity]) -> Result<Vec<IpAddr>, ExportError> {
@@ -58,9 +59,12 @@ fn read_link_addresses(network: &Network, arc: ArcId, link: LinkIdentity) -> Res
 }
 
 pub(crate) fn check_prefixes(network: &Network) -> Result<(), ExportError> {
-    let blocks = UNROUTABLE_BLOCKS.map(|block| block.parse::<IpNet>().expect("the constant is a prefix"));
-    let is_unroutable =
-        |prefix: &&IpNet| !prefix.addr().is_unspecified() && blocks.iter().any(|block| block.contains(&prefix.addr()));
+    let parse_block = |block: &str| block.parse::<IpNet>().expect("the constant is a prefix");
+    let (blocks, reserved_blocks) = (UNROUTABLE_BLOCKS.map(parse_block), RESERVED_BLOCKS.map(parse_block));
+    let is_unroutable = |prefix: &&IpNet| {
+        !prefix.addr().is_unspecified() && blocks.iter().any(|block| block.contains(&prefix.addr()))
+            || reserved_blocks.iter().any(|block| block.contains(*prefix))
+    };
     match network.prefixes().iter().find(is_unroutable) {
         Some(prefix) => Err(ExportError::UnsupportedNetwork(format!(
             "destinations.csv: prefix {prefix} starts in a reserved, loopback, link-local or multicast block"

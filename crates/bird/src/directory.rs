@@ -2,6 +2,7 @@
 
 use crate::library::{LIBRARY_FILE, render_library};
 use crate::manifest::{MANIFEST_FILE, Manifest, format_hash};
+use crate::old_generation::hash_section;
 use crate::router::find_generation;
 use crate::{Export, ExportError};
 use itertools::Itertools;
@@ -32,8 +33,10 @@ pub struct ExportReport {
     pub port: u16,
     /// The generation that runs beside `generation` until an export with `finish`.
     pub old_generation: Option<u32>,
-    /// The routers whose files are new or differ from the last export.
+    /// The routers whose files were written or differ from the last export.
     pub changed_routers: Vec<String>,
+    /// The file name of each of `changed_routers`.
+    pub changed_files: BTreeMap<String, String>,
     pub removed_routers: Vec<String>,
 }
 
@@ -55,13 +58,21 @@ impl ExportDirectory<'_> {
         let library = render_library();
         let is_library_outdated = self.check_replacement(LIBRARY_FILE, &library, None)?;
         let (mut file_hashes, mut outdated_files) = (BTreeMap::new(), Vec::new());
+        let (mut section_hashes, mut changed_files) = (BTreeMap::new(), BTreeMap::new());
         for router in 0..network.router_count() as RouterId {
             let name = network.get_router_name(router);
             let (file_name, text) = (format_file_name(name)?, render_router(router)?);
-            if self.check_replacement(&file_name, &text, manifest.file_hashes.get(name))? {
+            let (hash, exported_hash) = (format_hash(&text), manifest.file_hashes.get(name));
+            let is_outdated = self.check_replacement(&file_name, &text, exported_hash)?;
+            if is_outdated || exported_hash != Some(&hash) {
+                changed_files.insert(name.to_owned(), file_name.clone());
+            }
+            if is_outdated {
                 outdated_files.push((router, file_name));
             }
-            file_hashes.insert(name.to_owned(), format_hash(&text));
+            file_hashes.insert(name.to_owned(), hash);
+            let section = find_generation(&text, manifest.generation.number);
+            section_hashes.extend(section.map(|section| (name.to_owned(), hash_section(section))));
         }
         let removed_routers =
             manifest.file_hashes.keys().filter(|&name| !file_hashes.contains_key(name)).cloned().collect_vec();
@@ -79,18 +90,19 @@ impl ExportDirectory<'_> {
         for name in &removed_routers {
             self.access_file(&format_file_name(name)?, |path| fs::remove_file(path))?;
         }
-        let changed_files = file_hashes.iter().filter(|&(name, hash)| manifest.file_hashes.get(name) != Some(hash));
         let report = ExportReport {
             directory: self.path.display().to_string(),
             router_count: network.router_count(),
             generation: manifest.generation.number,
             port: manifest.generation.get_port(),
             old_generation: manifest.old_generation.as_ref().map(|old| old.number),
-            changed_routers: changed_files.map(|(name, _)| name.clone()).collect(),
+            changed_routers: changed_files.keys().cloned().collect(),
+            changed_files,
             removed_routers,
         };
         // The manifest goes last, so that the repeat of an interrupted export lists every changed router.
         manifest.file_hashes = file_hashes;
+        manifest.generation.section_hashes = section_hashes;
         self.write_file(MANIFEST_FILE, &(serde_json::to_string_pretty(&manifest).expect("keys are strings") + "\n"))?;
         Ok(report)
     }
@@ -104,11 +116,18 @@ impl ExportDirectory<'_> {
             return Ok(export.render_router(router, &text, None));
         };
         let section = find_generation(&text, old.number);
-        if section.is_none() && format_hash(&text) != *hash {
-            let message = format!("generation {} is missing; restore the file from the router", old.number);
+        let is_intact = section.is_some_and(|section| old.section_hashes.get(name) == Some(&hash_section(section)));
+        if !is_intact && format_hash(&text) != *hash {
+            let message = format!(
+                "generation {} {}, and only its policy can rebuild it; restore the file of the last export, \
+                 or export that policy with --force first",
+                old.number,
+                if section.is_some() { "is in an edited file" } else { "is missing" }
+            );
             return Err(self.create_error(&file_name, message));
         }
-        Ok(export.render_router(router, &text, section.map(|section| (old.number, section))))
+        let section = section.map(|section| export.update_addresses(router, old.number, section));
+        Ok(export.render_router(router, &text, section.as_deref().map(|section| (old.number, section))))
     }
 
     /// Returns whether the file differs from `text`. Fails if it holds other text than the last export wrote.

@@ -2,7 +2,7 @@
 
 use crate::ExportError;
 use crate::library::MARK_ASN;
-use metaroute_network::Network;
+use metaroute_network::{Network, parse_integer};
 use std::{collections::HashMap, fmt::Display, hash::Hash, net::Ipv4Addr, str::FromStr};
 
 /// Reserved by RFC 7607, RFC 6793 and RFC 7300.
@@ -30,7 +30,8 @@ fn read_unique_column<T: Copy + Display + Eq + FromStr + Hash>(
     let read_value = |(router, default)| {
         let name = network.get_router_name(router);
         let value = network.get_router_attribute(router, column).map_or(Ok(default), |text| {
-            let value = text.parse().ok().filter(|value| !reserved.contains(value));
+            let value = text.parse().ok().or_else(|| parse_integer(text)?.to_string().parse().ok());
+            let value = value.filter(|value| !reserved.contains(value));
             value.ok_or_else(|| format!("router {name} has {column} {text:?}; expected {expected}"))
         })?;
         match owners.insert(value, name) {

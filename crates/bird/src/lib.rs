@@ -14,7 +14,9 @@ mod limits;
 mod links;
 mod manifest;
 mod member_search;
+mod old_generation;
 mod originations;
+mod parallel_links;
 mod predicate;
 mod prefix_sets;
 mod rank;
@@ -27,7 +29,7 @@ use encoding::Encoding;
 use manifest::{Generation, Manifest};
 use metaroute_network::{Network, NetworkError};
 use metaroute_policy::ir::Translator;
-use metaroute_policy::{Diagnostics, Policy};
+use metaroute_policy::{Diagnostics, Policy, Scope};
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
@@ -78,8 +80,10 @@ impl<'a> Export<'a> {
             })?;
         encoding::check_symbol_codes(bindings.symbols())?;
         addresses::check_prefixes(network)?;
+        let link_attributes = program.attributes.iter().filter(|attribute| attribute.scope == Scope::Link);
+        let link_columns: Vec<_> = link_attributes.map(|attribute| attribute.name.as_str()).collect();
         let (router_numbers, links) =
-            (manifest.assign_router_numbers(network), manifest.links.identify_links(network)?);
+            (manifest.assign_router_numbers(network), manifest.links.identify_links(network, &link_columns)?);
         Ok(Self {
             own_routes: originations::list_own_routes(program, &translator, network, &bindings),
             router_ids: identities::assign_router_ids(network, &router_numbers)?,

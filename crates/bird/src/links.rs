@@ -1,8 +1,9 @@
 //! The identity of links between exports. A link's number gives its session name and its default addresses.
 
 use crate::ExportError;
+use crate::parallel_links::{Cells, KnownLink, ParallelLinks, normalize_cells};
 use itertools::Itertools;
-use metaroute_network::{ArcId, Network};
+use metaroute_network::{ArcId, Network, parse_integer};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet};
 
@@ -25,6 +26,8 @@ struct LinkRecord {
     even_router: Option<String>,
     /// The `COLUMN=VALUE` pairs of the row.
     cells: Option<Vec<String>>,
+    /// The `router` of that row. Stored since format 3.
+    router: Option<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_removed: bool,
 }
@@ -42,13 +45,24 @@ struct Row<'a> {
     given_number: Option<u32>,
 }
 
+impl Row<'_> {
+    /// Normalizes the `cells` of a row between the same routers, whose `router` column is `router`.
+    fn orient_cells(&self, cells: &[String], router: &str) -> Cells {
+        normalize_cells(cells, self.ends.split(' ').next() != Some(router))
+    }
+}
+
 impl LinkRecords {
     pub(crate) fn add_undescribed_link(&mut self, ends: &str, number: u32, is_removed: bool) {
         self.0.entry(ends.to_owned()).or_default().push(LinkRecord { number, is_removed, ..LinkRecord::default() });
     }
 
     /// Returns the identity of each link, and records it. New links get the next numbers, in row order.
-    pub(crate) fn identify_links(&mut self, network: &Network) -> Result<Vec<LinkIdentity>, ExportError> {
+    pub(crate) fn identify_links(
+        &mut self,
+        network: &Network,
+        declared_columns: &[&str],
+    ) -> Result<Vec<LinkIdentity>, ExportError> {
         let rows = list_rows(network)?;
         let given_numbers: HashSet<_> = rows.iter().filter_map(|row| row.given_number).collect();
         let recorded_numbers = self.0.values().flatten().map(|record| &record.number);
@@ -57,7 +71,7 @@ impl LinkRecords {
         let groups = rows.iter().into_group_map_by(|row| &row.ends);
         for (ends, group) in groups.into_iter().sorted_unstable_by_key(|&(ends, _)| ends) {
             let records = self.0.get(ends).map_or(&[][..], Vec::as_slice);
-            let matches = match_rows(&group, records, &given_numbers)
+            let matches = match_rows(&group, records, &given_numbers, declared_columns)
                 .map_err(|message| create_link_error(network, group[0].arc, &message))?;
             group.iter().zip(matches).for_each(|(row, number)| numbers[row.arc as usize / 2] = number);
         }
@@ -73,8 +87,13 @@ impl LinkRecords {
                 .and_then(|records| records.extract_if(.., |record| record.number == number).next());
             let even_router = record.and_then(|record| record.even_router).unwrap_or_else(|| row.router.to_owned());
             identities.push(LinkIdentity { number, is_reversed: even_router != row.router });
-            let record =
-                LinkRecord { number, even_router: Some(even_router), cells: Some(row.cells), is_removed: false };
+            let record = LinkRecord {
+                number,
+                even_router: Some(even_router),
+                cells: Some(row.cells),
+                router: Some(row.router.to_owned()),
+                is_removed: false,
+            };
             self.0.entry(row.ends).or_default().push(record);
         }
         for (ends, records) in previous {
@@ -91,13 +110,16 @@ fn list_rows(network: &Network) -> Result<Vec<Row<'_>>, ExportError> {
     for (arc, row) in (0..).step_by(2).zip(table.rows) {
         let names = [network.get_receiver(arc), network.get_sender(arc)].map(|router| network.get_router_name(router));
         let parse_number = |text: &str| {
-            text.parse().ok().filter(|&number| number < NUMBER_COUNT).ok_or_else(|| {
-                create_link_error(
-                    network,
-                    arc,
-                    &format!("{NUMBER_COLUMN} {text:?} is not an integer below {NUMBER_COUNT}"),
-                )
-            })
+            parse_integer(text)
+                .and_then(|number| u32::try_from(number).ok())
+                .filter(|&number| number < NUMBER_COUNT)
+                .ok_or_else(|| {
+                    create_link_error(
+                        network,
+                        arc,
+                        &format!("{NUMBER_COLUMN} {text:?} is not an integer below {NUMBER_COUNT}"),
+                    )
+                })
         };
         let cells = row.cells.iter().filter(|(column, _)| column != NUMBER_COLUMN);
         rows.push(Row {
@@ -112,62 +134,61 @@ fn list_rows(network: &Network) -> Result<Vec<Row<'_>>, ExportError> {
 }
 
 /// Returns the number of each of the parallel `rows`, or `None` for a new link.
-fn match_rows(rows: &[&Row], records: &[LinkRecord], given_numbers: &HashSet<u32>) -> Result<Vec<Option<u32>>, String> {
-    let (removed, exported): (Vec<_>, Vec<_>) = records.iter().partition(|record| record.is_removed);
-    let is_free = |numbers: &[Option<u32>], record: &LinkRecord| {
-        !given_numbers.contains(&record.number) && !numbers.contains(&Some(record.number))
-    };
-    let has_cell = |record: &LinkRecord, cell: &String| record.cells.iter().flatten().contains(cell);
-    // A value such as a circuit id or an address. A number is more likely a metric.
-    let is_identifier = |cell: &String| {
-        cell.split_once('=').is_some_and(|(_, value)| value.parse::<f64>().is_err())
-            && rows.iter().filter(|row| row.cells.contains(cell)).count() == 1
-            && exported.iter().filter(|record| has_cell(record, cell)).count() == 1
-    };
-    let is_equal = |row: &Row, record: &LinkRecord| record.cells.as_ref() == Some(&row.cells);
-    let shares_identifier =
-        |row: &Row, record: &LinkRecord| row.cells.iter().any(|cell| has_cell(record, cell) && is_identifier(cell));
+fn match_rows(
+    rows: &[&Row],
+    records: &[LinkRecord],
+    given_numbers: &HashSet<u32>,
+    declared_columns: &[&str],
+) -> Result<Vec<Option<u32>>, String> {
+    let cells = rows.iter().map(|row| row.orient_cells(&row.cells, row.router)).collect_vec();
+    let [exported, removed] = [false, true].map(|is_removed| {
+        let records = records.iter().enumerate().filter(|(_, record)| record.is_removed == is_removed);
+        records
+            .map(|(index, record)| KnownLink {
+                number: record.number,
+                cells: orient_record(record, index, rows, &cells),
+            })
+            .collect()
+    });
+    let links = ParallelLinks { rows: cells, exported, removed, declared_columns };
+    let exported_numbers = links.exported.iter().map(|link| link.number).collect_vec();
 
-    let mut numbers = rows.iter().map(|row| row.given_number).collect_vec();
-    for is_match in [&is_equal as &dyn Fn(&Row, &LinkRecord) -> bool, &shares_identifier] {
-        for (index, row) in rows.iter().enumerate() {
-            let candidates =
-                exported.iter().filter(|record| is_free(&numbers, record) && is_match(row, record)).collect_vec();
-            let (None, Some(record)) = (numbers[index], candidates.first()) else { continue };
-            let rivals = rows.iter().zip(&numbers).filter(|(row, number)| number.is_none() && is_match(row, record));
-            // Equal rows take their records in order, unless there are fewer rows than records.
-            if candidates.iter().map(|record| &record.cells).all_equal()
-                && rivals.clone().all(|(rival, _)| rival.cells == row.cells)
-                && rivals.count() >= candidates.len()
-            {
-                numbers[index] = Some(record.number);
-            }
+    // A given number must not displace the link that has it.
+    let inferred_numbers = links.match_rows(vec![None; rows.len()], &HashSet::new()).unwrap_or_default();
+    for (index, number) in inferred_numbers.into_iter().enumerate() {
+        let is_given_to_equal_row =
+            rows.iter().zip(&links.rows).any(|(row, cells)| row.given_number == number && *cells == links.rows[index]);
+        if let Some(number) =
+            number.filter(|number| given_numbers.contains(number) && exported_numbers.contains(number))
+            && rows[index].given_number.is_none()
+            && !is_given_to_equal_row
+        {
+            return Err(format!(
+                "the last export numbered it {number}, but another link has {NUMBER_COLUMN} {number}; \
+                 change that, or give this link a {NUMBER_COLUMN} too"
+            ));
         }
     }
-
-    let open_rows = numbers.iter().positions(Option::is_none).collect_vec();
-    let open_records = exported.iter().positions(|record| is_free(&numbers, record)).collect_vec();
-    if open_rows == open_records {
-        // The rows were edited, and none moved.
-        open_rows.iter().for_each(|&index| numbers[index] = Some(exported[index].number));
-    } else if open_records.is_empty() {
-        for index in open_rows {
-            let is_only_link = rows.len() == 1 && records.len() == 1;
-            let is_restored =
-                |record: &LinkRecord| is_only_link || record.cells.is_none() || is_equal(rows[index], record);
-            numbers[index] = removed
-                .iter()
-                .find(|record| is_free(&numbers, record) && is_restored(record))
-                .map(|record| record.number);
-        }
-    } else if !open_rows.is_empty() {
-        return Err(format!(
+    links.match_rows(rows.iter().map(|row| row.given_number).collect(), given_numbers).ok_or_else(|| {
+        format!(
             "the rows do not show which of the parallel links they are; the last export numbered them {}, in row order; \
              give each remaining link its number in the column `{NUMBER_COLUMN}`",
-            exported.iter().map(|record| record.number).format(", ")
-        ));
-    }
-    Ok(numbers)
+            exported_numbers.iter().format(", ")
+        )
+    })
+}
+
+/// Returns the normalized cells of `record`, which was row `index`. `row_cells` are those of `rows`.
+///
+/// Format 2 did not store the direction of a row. It is that of the link's first export, unless `rows` show otherwise.
+fn orient_record(record: &LinkRecord, index: usize, rows: &[&Row], row_cells: &[Cells]) -> Option<Cells> {
+    let cells = record.cells.as_ref()?;
+    let find_router = |row: &&Row| (row.cells == *cells).then(|| row.router.to_owned());
+    let original = rows[0].orient_cells(cells, record.even_router.as_ref()?);
+    let router = (record.router.clone())
+        .or_else(|| find_router(rows.get(index)?))
+        .or_else(|| rows.iter().find_map(find_router).filter(|_| !row_cells.contains(&original)));
+    Some(router.map_or(original, |router| rows[0].orient_cells(cells, &router)))
 }
 
 pub(crate) fn create_link_error(network: &Network, arc: ArcId, message: &str) -> ExportError {

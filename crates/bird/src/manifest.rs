@@ -16,6 +16,9 @@ pub(crate) struct Generation {
     pub(crate) number: u32,
     /// A hash of the versions' compatibility key; empty before the first export.
     key: String,
+    /// The hash of its section in each router's file. Stored since format 3.
+    #[serde(default)]
+    pub(crate) section_hashes: BTreeMap<String, String>,
 }
 
 impl Generation {
@@ -35,9 +38,11 @@ impl Generation {
 enum FormatVersion {
     #[serde(rename = "1")]
     First,
-    #[default]
     #[serde(rename = "2")]
     Second,
+    #[default]
+    #[serde(rename = "3")]
+    Third,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -70,7 +75,7 @@ impl Manifest {
         } else if self.old_generation.is_some() {
             return Err(ExportError::UnfinishedChange);
         } else {
-            let next = Generation { number: self.generation.number + 1, key };
+            let next = Generation { number: self.generation.number + 1, key, ..Generation::default() };
             self.old_generation = Some(std::mem::replace(&mut self.generation, next));
         }
         Ok(())
@@ -100,7 +105,7 @@ impl Manifest {
                 self.links.add_undescribed_link(ends, number, !is_exported);
             }
         }
-        self.format_version = FormatVersion::Second;
+        self.format_version = FormatVersion::Third;
         Ok(())
     }
 }

@@ -131,3 +131,30 @@ fn refuses_what_check_refuses() {
     let (output, _) = export_with_files(&[("policy.mr", policy), ("a.txt", "10.0.0.0/8")]);
     assert!(output.assert_status(2).stderr.contains("needs `exact` or `orlonger`"));
 }
+
+#[test]
+fn refuses_reserved_ipv4_prefixes_but_not_those_that_cover_them() {
+    for prefix in ["169.254.0.0/16", "240.0.0.0/4", "255.255.255.255/32"] {
+        assert_refusal("destinations.csv", &format!("prefix,router\n{prefix},a"), 2, &[prefix]);
+    }
+    export_with_files(&[("destinations.csv", "prefix,router\n169.254.0.0/15,a")]).0.assert_status(0);
+}
+
+#[test]
+fn reads_integers_with_a_decimal_point() {
+    let (output, directory) = export_with_files(&[
+        ("routers.csv", "name,session_asn\na,65001.0\nb,"),
+        ("links.csv", "router,neighbor,link_number\na,b,7.0"),
+    ]);
+    output.assert_status(0);
+    let text = fs::read_to_string(directory.path().join("out/a.conf")).unwrap();
+    assert!(text.contains("as 65001;") && text.contains("g0_link7"), "{text}");
+}
+
+#[test]
+fn warns_of_a_missing_column() {
+    let policy = "attribute link.drained: optional 0..1
+        policy p = filter(distance(max = 9) { originate 0 extend add 1 }) { deny link.drained == 1 }";
+    let output = export_with_files(&[("policy.mr", policy)]).0.assert_status(0);
+    assert!(output.stderr.contains("link.drained"), "{output:?}");
+}

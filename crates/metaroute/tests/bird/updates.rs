@@ -100,7 +100,7 @@ fn an_edited_file_or_a_damaged_manifest_is_not_replaced() {
     project.assert_refusal(2, "e.conf: exists with other content");
     project.run_export(0, &[&"--force"]);
     assert!(project.read_files()["e.conf"].contains("scan time 5"));
-    project.replace_text("out/export.json", r#""format_version": "2""#, r#""format_version": "3""#);
+    project.replace_text("out/export.json", r#""format_version": "3""#, r#""format_version": "4""#);
     project.assert_refusal(2, "export.json");
 }
 
@@ -164,4 +164,143 @@ fn an_ambiguous_edit_of_parallel_links_needs_their_numbers() {
     assert_eq!(export_links(&project, "b,c,,7 b,c"), "0 6");
     assert_eq!(export_links(&project, "b,c,,9,3"), "6");
     assert_eq!(export_links(&project, "b,c,,9"), "6");
+}
+
+/// Exports each of `versions` of the links in turn, from an empty directory. Rows are separated by spaces.
+fn export_versions(columns: &str, versions: &[&str]) -> Project {
+    let project = Project::create();
+    fs::remove_dir_all(project.0.path().join("out")).unwrap();
+    for rows in versions {
+        write_table(&project, columns, rows);
+        project.run_export(0, &[]);
+    }
+    project
+}
+
+fn write_table(project: &Project, columns: &str, rows: &str) {
+    write_file(&project.0, "links.csv", format!("router,neighbor,{columns}\n{}", rows.replace(' ', "\n")));
+}
+
+/// Returns the digits of the link numbers of router `b`, in row order.
+fn list_link_numbers(project: &Project) -> String {
+    project.read_files()["b.conf"].split("protocol bgp g0_link").skip(1).map(|tail| &tail[..1]).collect()
+}
+
+#[test]
+fn a_link_follows_its_numeric_id() {
+    for (columns, before, after, expected) in [
+        ("circuit_id,role,metric", "b,c,41,main,10 b,c,42,spare,20", "b,c,41,spare,20 b,c,42,main,10", "01"),
+        ("circuit_id,metric", "b,c,41,10 b,c,42,20", "b,c,42.0,10 b,c,41.0,20", "10"),
+        ("wave,metric", "b,c,41,10 b,c,42,20", "b,c,42,5 b,c,41,30", "10"),
+        ("wave,metric", "b,c,41,10 b,c,42,20", "b,c,41,20 b,c,42,10", "01"),
+        ("wave,metric", "b,c,41,10 b,c,42,20", "b,c,42,5", "1"),
+        ("metric", "b,c,99 b,c,10", "b,c,10 b,c,10", "01"),
+    ] {
+        assert_eq!(list_link_numbers(&export_versions(columns, &[before, after])), expected, "{after}");
+    }
+}
+
+#[test]
+fn columns_that_indicate_different_links_are_refused() {
+    for (columns, before, after) in [
+        ("wave,role", "b,c,41,main b,c,42,spare", "b,c,41,spare b,c,42,main"),
+        ("wave,metric", "b,c,41,10 b,c,42,20", "b,c,42,10 b,c,41,20"),
+        ("delay_us,role", "b,c,5,main b,c,9,spare", "b,c,9,main"),
+        ("delay_us,metric", "b,c,5,10 b,c,9,20", "b,c,8,20 b,c,6,10"),
+    ] {
+        let project = export_versions(columns, &[before]);
+        write_table(&project, columns, after);
+        project.assert_refusal(2, "`link_number`");
+    }
+}
+
+#[test]
+fn rows_written_from_the_other_end_change_no_file() {
+    for (columns, before, after) in [
+        ("metric,reverse_metric", "b,c,10,20 b,c,20,10", "c,b,20,10 c,b,10,20"),
+        ("relation", "b,c,customer b,c,provider", "c,b,Provider c,b,customer"),
+        ("router_port,neighbor_port", "b,c,e1,e2 b,c,e2,e1", "c,b,e2,e1 c,b,e1,e2"),
+    ] {
+        let project = export_versions(columns, &[before]);
+        for rows in [after, before] {
+            write_table(&project, columns, rows);
+            assert_eq!(project.list_changed_routers(), json!([]), "{rows}");
+        }
+    }
+}
+
+#[test]
+fn a_manifest_of_format_2_keeps_its_link_numbers() {
+    let (columns, forward, reversed) = ("metric,reverse_metric", "b,c,10,20 b,c,20,10", "c,b,20,10 c,b,10,20");
+    for (versions, rows) in
+        [([forward, forward], forward), ([forward, forward], reversed), ([forward, reversed], reversed)]
+    {
+        let project = export_versions(columns, &versions);
+        let mut manifest: Value = serde_json::from_str(&project.read_files()["export.json"]).unwrap();
+        manifest["format_version"] = json!("2");
+        manifest["generation"].as_object_mut().unwrap().remove("section_hashes");
+        for record in manifest["links"]["b c"].as_array_mut().unwrap() {
+            record.as_object_mut().unwrap().remove("router");
+        }
+        write_file(&project.0, "out/export.json", manifest.to_string());
+        write_table(&project, columns, rows);
+        assert_eq!(project.list_changed_routers(), json!([]), "{versions:?}, {rows}");
+    }
+}
+
+#[test]
+fn a_given_number_does_not_displace_another_link() {
+    let project = export_versions("metric", &["c,d,5 b,c,10 b,c,20"]);
+    for rows in ["c,d,5, b,c,10,0", "c,d,6, b,c,10,0", "c,d,5, b,c,10, b,c,20, b,c,30,1"] {
+        write_table(&project, "metric,link_number", rows);
+        project.assert_refusal(2, "but another link has link_number");
+    }
+    write_table(&project, "metric,link_number", "b,c,10, b,c,20, b,d,5,0");
+    project.run_export(0, &[]);
+    assert_eq!(list_link_numbers(&project), "120");
+}
+
+#[test]
+fn a_restored_file_is_listed_with_its_name() {
+    let project = Project::create();
+    project.replace_text("routers.csv", "name\n", "name\nZürich\n");
+    project.run_export(0, &[]);
+    project.replace_text("out/Z%C3%BCrich.conf", "scan time 5", "scan time 9");
+    let report = project.run_export(0, &[&"--force"]).parse_json();
+    assert_eq!(report["changed_routers"], json!(["Zürich"]));
+    assert_eq!(report["changed_files"], json!({"Zürich": "Z%C3%BCrich.conf"}));
+}
+
+#[test]
+fn an_edit_of_the_old_generation_is_never_adopted() {
+    let project = Project::create();
+    project.replace_text("policy.mr", "max = 20", "max = 30");
+    // First with one generation in the file, then with two.
+    for _ in 0..2 {
+        project.replace_text("out/b.conf", "import filter g0_link0_extend", "import all");
+        for options in [&[] as Arguments, &[&"--force"]] {
+            assert!(project.run_export(2, options).stdout.contains("b.conf: generation 0 is in an edited file"));
+        }
+        project.replace_text("out/b.conf", "import all", "import filter g0_link0_extend");
+        project.replace_text("out/b.conf", "scan time 5", "scan time 9");
+        project.run_export(0, &[&"--force"]);
+        assert!(project.read_files()["b.conf"].contains("scan time 5"));
+    }
+}
+
+#[test]
+fn both_generations_get_a_new_address_also_after_an_interrupted_export() {
+    let columns = "router_address,neighbor_address";
+    let project = export_versions(columns, &["b,c,192.0.2.0,192.0.2.1"]);
+    let manifest = &project.read_files()["export.json"];
+    project.replace_text("policy.mr", "max = 20", "max = 30");
+    write_table(&project, columns, "b,c,192.0.2.8,192.0.2.9");
+    for _ in 0..2 {
+        write_file(&project.0, "out/export.json", manifest);
+        assert_eq!(project.run_export(0, &[]).parse_json()["changed_routers"], json!(["b", "c", "d", "e"]));
+        let text = &project.read_files()["b.conf"];
+        for option in ["local 192.0.2.8 port", "neighbor 192.0.2.9 port"] {
+            assert_eq!(text.matches(option).count(), 2, "{text}");
+        }
+    }
 }

@@ -40,7 +40,8 @@ impl BirdArguments {
                 metaroute_prover::check(&policy).render(false)
             )));
         }
-        for warning in &policy.warnings {
+        let network = Network::load(&self.network)?;
+        for warning in policy.warnings.iter().chain(network.bind(&policy.program)?.warnings()) {
             print_diagnostic(format_args!(
                 "Warning: {}: {}",
                 policy.sources.locate_span(warning.span),
@@ -48,7 +49,6 @@ impl BirdArguments {
             ));
         }
         let progress = start_progress("Exporting", None);
-        let network = Network::load(&self.network)?;
         let directory = ExportDirectory { path: &self.output_directory, force: self.force };
         let report = directory.export_policy(&policy, &network, self.finish).map_err(|error| match error {
             ExportError::Inexpressible(_) | ExportError::UnfinishedChange => refuse(error.to_string()),
