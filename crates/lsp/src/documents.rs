@@ -44,7 +44,10 @@ impl Documents {
             };
             Sources::load_with(&root, read_file).ok()
         };
-        let policies = self.texts.iter().filter(|(url, _)| !url.path().to_ascii_lowercase().ends_with(".txt"));
+        let is_data_file = |url: &Url| {
+            [".txt", ".csv", ".json"].iter().any(|extension| url.path().to_ascii_lowercase().ends_with(extension))
+        };
+        let policies = self.texts.iter().filter(|(url, _)| !is_data_file(url));
         policies
             .map(|(url, text)| {
                 (url.clone(), load_document(url, text).unwrap_or_else(|| Sources::from_text("untitled.mr", text)))

@@ -23,6 +23,8 @@ impl ProvedPolicy {
     /// The properties of the algebra that `reference` names, or else of the one whose constructor is at `cursor`.
     pub(crate) fn describe_algebra(&self, cursor: Span, reference: Option<&Reference>) -> Option<String> {
         let is_match = |node: &Algebra| match reference {
+            // Only a definition has a body. A parameter stands for another algebra in each call.
+            Some(reference) if reference.declaration == reference.target => false,
             Some(reference) if reference.declaration.contains(self.policy.body_span) => true,
             Some(reference) => node.name.as_deref() == Some(self.policy.sources.get_text(reference.target)),
             None => Span { end: node.span.start + node.get_constructor().len() as u32, ..node.span }.contains(cursor),

@@ -47,9 +47,10 @@ pub fn run_stdio() -> Result<()> {
     Ok(threads.join()?)
 }
 
-/// Asks for a notification when a dependency changes on disk, as in a checkout. Every message causes a refresh.
+/// Asks for a notification when a dependency changes on disk, as in a checkout. A dependency can have any name.
+/// Every message causes a refresh.
 fn build_watch_request() -> Request {
-    let options = json!({ "watchers": [{ "globPattern": "**/*.{mr,txt}" }] });
+    let options = json!({ "watchers": [{ "globPattern": "**/*" }] });
     let registration = json!({ "id": "sources", "method": DidChangeWatchedFiles::METHOD, "registerOptions": options });
     Request::new(0.into(), RegisterCapability::METHOD.to_owned(), json!({ "registrations": [registration] }))
 }
@@ -138,7 +139,9 @@ impl Server {
         let mut previous = std::mem::take(&mut self.snapshots);
         let unpublished = std::mem::take(&mut self.unpublished);
         for (url, sources) in self.documents.load_sources() {
-            let current = previous.remove(&url).filter(|snapshot| snapshot.sources == sources);
+            let current = previous.remove(&url).filter(|snapshot| {
+                snapshot.sources == sources && snapshot.sources.read_errors() == sources.read_errors()
+            });
             let must_publish = current.is_none() || unpublished.contains(&url);
             let snapshot = current.unwrap_or_else(|| Snapshot::new(url.clone(), sources));
             if must_publish {

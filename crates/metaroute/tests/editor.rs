@@ -43,6 +43,10 @@ struct Editor {
 
 impl Editor {
     fn start() -> Self {
+        Self::start_with_capabilities(json!({}))
+    }
+
+    fn start_with_capabilities(capabilities: Value) -> Self {
         let mut server = create_command(&[&"lsp"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let mut output = BufReader::new(server.stdout.take().unwrap());
         let (sender, messages) = mpsc::channel();
@@ -50,7 +54,7 @@ impl Editor {
             std::iter::from_fn(|| Message::read(&mut output).ok()?).all(|message| sender.send(message).is_ok())
         });
         let mut editor = Self { server, messages };
-        let response = editor.send_request("initialize", json!({ "capabilities": {} }));
+        let response = editor.send_request("initialize", json!({ "capabilities": capabilities }));
         assert_eq!(response["result"]["capabilities"]["hoverProvider"], true);
         editor.send_notification("initialized", json!({}));
         editor
@@ -228,4 +232,48 @@ fn invalid_messages_do_not_stop_the_server() {
     editor.send_request("shutdown", Value::Null);
     editor.send_notification("exit", Value::Null);
     assert!(editor.server.wait().unwrap().success());
+}
+
+fn open_policy(editor: &mut Editor, directory: &tempfile::TempDir, text: &str) -> (Document, Value) {
+    let policy = Document::load(&common::write_file(directory, "policy.mr", text));
+    let diagnostics = editor.open_document(&policy);
+    (policy, diagnostics)
+}
+
+#[test]
+fn files_of_any_name_are_watched() {
+    let editor = Editor::start_with_capabilities(
+        json!({ "workspace": { "didChangeWatchedFiles": { "dynamicRegistration": true } } }),
+    );
+    let request = editor.wait_for_message(|message| message["method"] == "client/registerCapability");
+    assert_eq!(
+        request["params"]["registrations"][0]["registerOptions"]["watchers"],
+        json!([{ "globPattern": "**/*" }])
+    );
+}
+
+#[test]
+fn a_read_error_is_replaced_by_the_next() {
+    let (mut editor, directory) = (Editor::start(), tempfile::TempDir::new().unwrap());
+    let text =
+        r#"policy p = filter(distance(max = 9) { originate 0 extend add 1 }) { deny rpki_invalid("vrps.csv", 1) }"#;
+    let (policy, diagnostics) = open_policy(&mut editor, &directory, text);
+    assert!(diagnostics.to_string().contains("No such file"), "{diagnostics}");
+    common::write_file(&directory, "new.csv", "ASN,IP Prefix,Max Length\nAS1,192.0.2.0/24,16\n");
+    fs::rename(directory.path().join("new.csv"), directory.path().join("vrps.csv")).unwrap();
+    editor.send_notification("workspace/didChangeWatchedFiles", json!({ "changes": [] }));
+    let message = editor.wait_for_diagnostics(&policy)[0]["message"].to_string();
+    assert!(message.contains("vrps.csv") && !message.contains("No such file"), "{message}");
+}
+
+#[test]
+fn a_parameter_does_not_show_the_properties_of_a_definition_of_its_name() {
+    let (mut editor, directory) = (Editor::start(), tempfile::TempDir::new().unwrap());
+    let text = "let hops = distance(max = 9) { originate 0 extend add 1 }
+        let delay = distance(max = 9) { originate 0 extend add 0 }
+        let capped(hops) = filter(hops) { deny route.hops > 5 }
+        policy p = lex(capped(delay), hops)";
+    let (policy, _) = open_policy(&mut editor, &directory, text);
+    assert_eq!(editor.query_position("hover", &policy, "hops) {")["contents"]["value"], "hops");
+    assert!(editor.query_position("hover", &policy, "hops)").to_string().contains("strictly monotonic: holds"));
 }

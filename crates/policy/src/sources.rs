@@ -86,6 +86,11 @@ impl Sources {
         Self::new(name.clone(), BTreeMap::from([(name, text.into())]))
     }
 
+    /// Why each file that the policy names could not be read. `==` ignores these.
+    pub fn read_errors(&self) -> &BTreeMap<String, String> {
+        &self.read_errors
+    }
+
     /// The SHA-256, in hex, of the root's text and of the other files' paths and texts.
     pub fn compute_hash(&self) -> String {
         let others = self.files.iter().filter(|(name, _)| **name != self.root);
