@@ -2,17 +2,19 @@
 
 use crate::conflict::MAX_EXCERPT_BYTES;
 use crate::inventory_merge::{align_cells, align_rows};
+use crate::line_context::LineContexts;
 use crate::source_diff::{
     FileVersions, MAX_LINE_COUNT, abbreviate_text, align_files, count_region_lines, diff_sequences, list_hunks,
 };
+use crate::source_merge::is_module;
 use crate::text_differences::list_changed_regions;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
-use metaroute_network::{DEMANDS_FILE, Network, hash_text};
-use metaroute_policy::Sources;
+use metaroute_network::{DEMANDS_FILE, InventoryRow, Network, hash_text};
+use metaroute_policy::{SourceText, Sources};
 use regex::Regex;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, sync::LazyLock};
+use std::{borrow::Cow, collections::BTreeSet, sync::LazyLock};
 
 const MAX_DESCRIPTION_COUNT: usize = 5;
 /// Bounds memory and the size of a stored [`ChangeSet`].
@@ -24,6 +26,9 @@ const MAX_ELEMENT_COUNT: usize = 500_000;
 pub struct ChangeSet {
     added: BTreeSet<u64>,
     removed: BTreeSet<u64>,
+    /// The removed and the added elements, each hashed with its position. Releases up to 0.5.0 stored none.
+    #[serde(default)]
+    positions: [BTreeSet<u64>; 2],
     /// Whether the change has more elements than these.
     is_truncated: bool,
 }
@@ -31,16 +36,34 @@ pub struct ChangeSet {
 impl ChangeSet {
     /// Returns the part of this change that `other` lacks.
     pub fn subtract_changes(&self, other: &Self) -> Self {
-        Self { added: &self.added - &other.added, removed: &self.removed - &other.removed, is_truncated: false }
+        Self {
+            added: &self.added - &other.added,
+            removed: &self.removed - &other.removed,
+            positions: [0, 1].map(|side| &self.positions[side] - &other.positions[side]),
+            is_truncated: false,
+        }
     }
 
     /// Whether this change removes everything that `earlier` added and restores what it removed, and adds nothing else.
     pub fn reverses_all(&self, earlier: &Self) -> bool {
-        self.removed.is_superset(&earlier.added) && self.added == earlier.removed
+        self.removed.is_superset(&earlier.added) && self.added == earlier.removed && self.reverses_part(earlier)
     }
 
     pub fn reverses_part(&self, earlier: &Self) -> bool {
-        !self.removed.is_disjoint(&earlier.added) || !self.added.is_disjoint(&earlier.removed)
+        let mut pairs = self.list_sets().into_iter().zip(earlier.list_sets());
+        pairs.any(|(own, earlier)| !own[0].is_disjoint(earlier[1]) || !own[1].is_disjoint(earlier[0]))
+    }
+
+    /// Returns each pair of removed and added hashes.
+    fn list_sets(&self) -> [[&BTreeSet<u64>; 2]; 2] {
+        [[&self.removed, &self.added], self.positions.each_ref()]
+    }
+
+    /// Yields each hash, whether it was added, and whether it was removed. An element that moved is both.
+    fn list_hashes(&self) -> impl Iterator<Item = (u64, bool, bool)> {
+        self.list_sets().into_iter().flat_map(|[removed, added]| {
+            added.union(removed).map(move |hash| (*hash, added.contains(hash), removed.contains(hash)))
+        })
     }
 }
 
@@ -59,12 +82,9 @@ impl ElementIndex {
 
     /// Versions may be added in any order.
     pub fn add_version<'a>(&mut self, version: u64, change_sets: impl IntoIterator<Item = &'a ChangeSet>) {
-        for ChangeSet { added, removed, .. } in change_sets {
-            for hash in added.union(removed) {
-                let is_move = added.contains(hash) && removed.contains(hash);
-                let last_version = self.last_versions[usize::from(is_move)].entry(*hash).or_default();
-                *last_version = version.max(*last_version);
-            }
+        for (hash, is_added, is_removed) in change_sets.into_iter().flat_map(ChangeSet::list_hashes) {
+            let last_version = self.last_versions[usize::from(is_added && is_removed)].entry(hash).or_default();
+            *last_version = version.max(*last_version);
         }
         self.versions.insert(version);
     }
@@ -82,12 +102,46 @@ impl ElementIndex {
 /// The elements in which a new policy or inventory differs from an old one.
 #[derive(Default)]
 pub struct Comparison {
-    /// By hash: the indexes into `descriptions` of its removal and of its addition. An element that moved has both.
-    elements: HashMap<u64, [Option<usize>; 2]>,
-    /// By hash, for the current hunk: the new count minus the old count, and an index into `descriptions`.
-    hunk: HashMap<u64, (i64, usize)>,
+    /// By hash.
+    elements: HashMap<u64, Element>,
+    /// The elements of the kind [`ElementKind::Position`], which do not count toward [`MAX_ELEMENT_COUNT`].
+    position_count: usize,
+    /// By hash, for the current hunk.
+    hunk: HashMap<u64, HunkElement>,
     descriptions: Vec<String>,
     is_truncated: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ElementKind {
+    Content,
+    /// Content with its position, which tells equal lines of different rules apart, or equal cells of parallel links.
+    Position,
+    /// A prefix alone, in an added line whose other text no removed line has.
+    PrefixInNewLine,
+}
+
+#[derive(Clone, Copy)]
+struct Element {
+    /// The indexes into [`Comparison::descriptions`] of its removal and of its addition. An element that moved has both.
+    indexes: [Option<usize>; 2],
+    kind: ElementKind,
+}
+
+struct HunkElement {
+    /// The new count minus the old count.
+    count: i64,
+    description_index: usize,
+    kind: ElementKind,
+    /// The element counts only if the hunk changes the element with this hash too.
+    content_hash: Option<u64>,
+}
+
+/// The hash of an element, its kind, and its [`HunkElement::content_hash`].
+type ElementKey = (u64, ElementKind, Option<u64>);
+
+fn create_content_key(text: &str) -> ElementKey {
+    (hash_text(text), ElementKind::Content, None)
 }
 
 /// The contribution of an element on the old side and on the new side.
@@ -112,6 +166,9 @@ impl Comparison {
                 name.unwrap_or_default(),
                 [old, new].map(|policy| name.unwrap_or(&policy.root)),
                 &lines,
+                texts.map(|text| {
+                    text.filter(|_| name.is_none_or(is_module)).map(SourceText::to_text).unwrap_or_default()
+                }),
             );
         }
         comparison
@@ -121,12 +178,17 @@ impl Comparison {
         let mut comparison = Self::default();
         for (old, new) in old.to_differing_tables(new).iter().zip(&new.to_differing_tables(old)) {
             for sides in align_rows([old, new]).into_iter().filter(|[old, new]| old != new) {
-                for (row, sign) in
-                    sides.into_iter().zip(SIGNS).flat_map(|(rows, sign)| rows.into_iter().map(move |row| (row, sign)))
-                {
-                    let cells = align_cells([row]).map(|(column, [cell])| format!("{column}={cell}"));
-                    let elements = cells.chain([String::new()]).map(|cell| format!("{} {} {cell}", new.file, row.key));
-                    comparison.add_elements(elements, sign, format!("{}: {row}", new.file));
+                for (rows, sign) in sides.iter().zip(SIGNS) {
+                    for row in rows {
+                        let cells = align_cells([row]).map(|(column, [cell])| format!("{column}={cell}"));
+                        let elements = cells
+                            .chain([String::new()])
+                            .map(|cell| create_content_key(&format!("{} {} {cell}", new.file, row.key)));
+                        comparison.add_elements(elements, sign, format!("{}: {row}", new.file));
+                    }
+                }
+                if sides.iter().any(|rows| rows.len() > 1) {
+                    comparison.add_parallel_links(new.file, &sides);
                 }
             }
         }
@@ -134,22 +196,47 @@ impl Comparison {
         if old.list_demands().ne(new.list_demands()) {
             for (network, sign) in [old, new].into_iter().zip(SIGNS) {
                 let description = format!("{DEMANDS_FILE}: a matrix of {} demands", network.list_demands().count());
-                comparison.add_elements(network.format_demands(), sign, description);
+                comparison.add_elements(network.format_demands().as_deref().map(create_content_key), sign, description);
             }
         }
         comparison.finish_hunk();
         comparison
     }
 
-    /// `lines` has the text and number of each old and each new line.
-    fn add_file(&mut self, key: &str, names: [&str; 2], lines: &[Vec<(&str, usize)>; 2]) {
+    /// Adds each changed cell with the index of its link, since equal cells of different links cancel otherwise.
+    fn add_parallel_links(&mut self, file: &str, sides: &[Vec<&InventoryRow>; 2]) {
+        // An added or removed link shifts the others without changing them.
+        let [old, new] = [0, 1].map(|side| {
+            let rows = sides[side].iter().copied().enumerate();
+            rows.filter(move |(_, row)| sides[0].len() == sides[1].len() || !sides[1 - side].contains(row))
+        });
+        for rows in old.zip(new).map(<[_; 2]>::from) {
+            for (side, (index, row)) in rows.into_iter().enumerate() {
+                let cells = align_cells(rows.map(|(_, row)| row)).filter(|(_, [old, new])| old != new);
+                let elements = cells.map(|(column, cells)| {
+                    (
+                        hash_text(&format!("{file} {} #{index} {column}={}", row.key, cells[side])),
+                        ElementKind::Position,
+                        None,
+                    )
+                });
+                self.add_elements(elements, SIGNS[side], format!("{file}: {row}"));
+            }
+        }
+    }
+
+    /// `lines` has the text and number of each old and each new line. `module_texts` are empty for a data file.
+    fn add_file(&mut self, key: &str, names: [&str; 2], lines: &[Vec<(&str, usize)>; 2], module_texts: [Cow<str>; 2]) {
+        let mut contexts = module_texts.each_ref().map(|text| LineContexts::new(text));
         let describe_line = |side: usize, (text, number)| format!("{}:{number}: {text}", names[side]);
         let mut changed_texts = [BTreeSet::new(), BTreeSet::new()];
         for ranges in list_hunks(&diff_sequences(lines.each_ref().map(|lines| lines.iter().map(|line| line.0)))) {
+            let old_codes = HashSet::from_iter(lines[0][ranges[0].clone()].iter().map(|line| format_code(line.0)));
             for (side, range) in ranges.into_iter().enumerate() {
                 for &line in &lines[side][range] {
                     changed_texts[side].insert(line.0);
-                    self.add_elements(list_elements(key, line.0), SIGNS[side], describe_line(side, line));
+                    let elements = list_elements(key, line.0, contexts[side].hash_contexts(line.1), &old_codes);
+                    self.add_elements(elements, SIGNS[side], describe_line(side, line));
                 }
             }
             self.finish_hunk();
@@ -161,7 +248,11 @@ impl Comparison {
         let is_common = |line: &&(&str, usize)| changed_texts[0].contains(line.0) == changed_texts[1].contains(line.0);
         for (side, sign) in SIGNS.into_iter().enumerate() {
             for (previous, &line) in lines[side].iter().filter(is_common).tuple_windows() {
-                self.add_elements([format!("{key} {}\n{}", previous.0, line.0)], sign, describe_line(side, line));
+                self.add_elements(
+                    [create_content_key(&format!("{key} {}\n{}", previous.0, line.0))],
+                    sign,
+                    describe_line(side, line),
+                );
             }
         }
         self.finish_hunk();
@@ -169,19 +260,31 @@ impl Comparison {
 
     /// Equal elements cancel only within a hunk: elsewhere in a file, the same line or prefix means something else.
     fn finish_hunk(&mut self) {
-        for (hash, (count, index)) in std::mem::take(&mut self.hunk).into_iter().filter(|(_, (count, _))| *count != 0) {
-            self.elements.entry(hash).or_default()[usize::from(count > 0)].get_or_insert(index);
+        let hunk = std::mem::take(&mut self.hunk);
+        for (&hash, &HunkElement { count, description_index, kind, content_hash }) in &hunk {
+            let is_changed = count != 0 && content_hash.is_none_or(|hash| hunk[&hash].count != 0);
+            self.position_count -=
+                usize::from(kind == ElementKind::Position && (!is_changed || self.elements.contains_key(&hash)));
+            if is_changed {
+                let element = self.elements.entry(hash).or_insert(Element { indexes: [None; 2], kind });
+                element.indexes[usize::from(count > 0)].get_or_insert(description_index);
+            }
         }
     }
 
-    fn add_elements(&mut self, elements: impl IntoIterator<Item = String>, sign: i64, description: String) {
-        for element in elements {
+    fn add_elements(&mut self, keys: impl IntoIterator<Item = ElementKey>, sign: i64, description: String) {
+        for (hash, kind, content_hash) in keys {
+            let element_count = self.elements.len() + self.hunk.len() - self.position_count;
             self.is_truncated |=
-                (self.elements.len() + self.hunk.len()).max(self.descriptions.len()) >= MAX_ELEMENT_COUNT;
+                element_count.max(self.descriptions.len()).max(self.position_count / 2) >= MAX_ELEMENT_COUNT;
             if self.is_truncated {
                 return;
             }
-            self.hunk.entry(hash_text(&element)).or_insert((0, self.descriptions.len())).0 += sign;
+            let element = self.hunk.entry(hash).or_insert_with(|| {
+                self.position_count += usize::from(kind == ElementKind::Position);
+                HunkElement { count: 0, description_index: self.descriptions.len(), kind, content_hash }
+            });
+            element.count += sign;
         }
         self.descriptions.push(abbreviate_text(&description, MAX_EXCERPT_BYTES));
     }
@@ -196,10 +299,15 @@ impl Comparison {
     }
 
     pub fn to_change_set(&self) -> ChangeSet {
-        let [removed, added] = [0, 1].map(|side| {
-            self.elements.iter().filter(|(_, indexes)| indexes[side].is_some()).map(|(&hash, _)| hash).collect()
+        let [[removed, added], positions] = [false, true].map(|is_position| {
+            [0, 1].map(|side| {
+                let elements = self.elements.iter().filter(|(_, element)| {
+                    element.indexes[side].is_some() && (element.kind == ElementKind::Position) == is_position
+                });
+                elements.map(|(&hash, _)| hash).collect()
+            })
         });
-        ChangeSet { added, removed, is_truncated: self.is_truncated }
+        ChangeSet { added, removed, positions, is_truncated: self.is_truncated }
     }
 
     /// Describes the first lines or rows in which this change undoes `earlier`, and forgets the elements of `earlier`.
@@ -208,23 +316,32 @@ impl Comparison {
     /// With `is_strict`, a doubt counts too: a move of what `earlier` added, or a change too large to compare.
     pub fn take_reversals(&mut self, earlier: &ChangeSet, is_strict: bool) -> Vec<String> {
         let mut reversals = BTreeSet::new();
-        for hash in earlier.added.union(&earlier.removed) {
-            let Some(&indexes) = self.elements.get(hash) else { continue };
-            reversals.extend(match (indexes, earlier.added.contains(hash), earlier.removed.contains(hash)) {
+        for (hash, is_added, is_removed) in earlier.list_hashes() {
+            let Some(&Element { indexes, kind }) = self.elements.get(&hash) else { continue };
+            let reversal = match (indexes, is_added, is_removed) {
                 ([Some(index), Some(_)], true, is_move) if is_move || is_strict => Some((index, "removes")),
                 // A move of an element does not hide who added it.
                 (_, true, true) => continue,
                 ([Some(index), None], true, _) => Some((index, "removes")),
+                // The line is another rule for the prefix. In an outdated file, it may be an edit of the removed rule.
+                ([_, Some(index)], _, true) if kind == ElementKind::PrefixInNewLine => {
+                    is_strict.then_some((index, "uses a removed prefix in"))
+                }
                 ([removal, Some(index)], _, true) if removal.is_none() || is_strict => Some((index, "restores")),
                 _ => None,
-            });
-            self.elements.remove(hash);
+            };
+            reversals.extend(reversal);
+            self.elements.remove(&hash);
         }
         if is_strict && reversals.is_empty() && self.is_truncated && *earlier != ChangeSet::default() {
             return vec!["possibly, because the change is too large to compare".to_owned()];
         }
-        let reversals = reversals.into_iter().take(MAX_DESCRIPTION_COUNT);
-        reversals.map(|(index, verb)| format!("{verb} {}", self.descriptions[index])).collect()
+        let reversals = reversals.into_iter().unique_by(|(index, _)| *index);
+        reversals
+            .map(|(index, verb)| format!("{verb} {}", self.descriptions[index]))
+            .unique()
+            .take(MAX_DESCRIPTION_COUNT)
+            .collect()
     }
 }
 
@@ -240,17 +357,50 @@ fn is_prefix(word: &str) -> bool {
     !word.starts_with('"') && word.contains('/')
 }
 
-/// Lists the line without its prefixes, and each prefix both alone and together with that text.
-fn list_elements(file: &str, line: &str) -> impl Iterator<Item = String> {
-    let code = list_words(line).filter(|token| *token != "," && !is_prefix(token)).join(" ");
+/// Returns `line` without its prefixes, commas and comment.
+fn format_code(line: &str) -> String {
+    list_words(line).filter(|word| *word != "," && !is_prefix(word)).join(" ")
+}
+
+/// Yields each prefix of `line` with the number of words of [`format_code`] before it.
+fn list_prefixes(line: &str) -> impl Iterator<Item = (&str, usize)> {
+    let mut word_count = 0;
+    list_words(line).filter(|word| *word != ",").filter_map(move |word| {
+        word_count += usize::from(!is_prefix(word));
+        is_prefix(word).then_some((word, word_count))
+    })
+}
+
+/// Lists the line without its prefixes, and each prefix both alone and together with that text and its position in it.
+/// Each of those that includes the text is also listed with each of `contexts`.
+fn list_elements(
+    file: &str,
+    line: &str,
+    contexts: Option<[u64; 2]>,
+    old_codes: &HashSet<String>,
+) -> impl Iterator<Item = ElementKey> {
+    let code = format_code(line);
+    let is_new_line = !list_words(line).next().is_some_and(is_prefix) && !old_codes.contains(&code);
+    let prefix_kind = if is_new_line { ElementKind::PrefixInNewLine } else { ElementKind::Content };
     let (has_code, code) = (!code.is_empty(), format!("{file} {code}"));
     let code_hash = hash_text(&code);
-    let mut prefixes = list_words(line).filter(|token| is_prefix(token)).peekable();
+    let add_positions = move |text: String| {
+        let key @ (hash, ..) = create_content_key(&text);
+        let positions =
+            contexts.into_iter().flatten().map(move |context| (hash ^ context, ElementKind::Position, Some(hash)));
+        [key].into_iter().chain(positions)
+    };
+    let mut prefixes = list_prefixes(line).peekable();
     // Many lines differ only in their prefixes, so their common text identifies none of them.
     let code = (has_code && prefixes.peek().is_none()).then_some(code);
-    let comment = line.split_once('#').map(|(_, comment)| format!("{file} #{comment}"));
-    prefixes
-        .flat_map(move |prefix| [format!("{file} {prefix}"), format!("{code_hash} {prefix}")])
-        .chain(code)
-        .chain(comment)
+    let comment = line.split_once('#').map(|(_, comment)| create_content_key(&format!("{file} #{comment}")));
+    let list_prefix_elements = move |(prefix, offset)| {
+        let position =
+            has_code.then(|| (hash_text(&format!("{code_hash} {prefix} @{offset}")), ElementKind::Position, None));
+        [(hash_text(&format!("{file} {prefix}")), prefix_kind, None)]
+            .into_iter()
+            .chain(position)
+            .chain(add_positions(format!("{code_hash} {prefix}")))
+    };
+    prefixes.flat_map(list_prefix_elements).chain(code.into_iter().flat_map(add_positions)).chain(comment)
 }

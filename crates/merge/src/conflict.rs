@@ -55,6 +55,12 @@ impl Conflict {
         Self { file: file.to_owned(), local, deployed }
     }
 
+    /// As [`Self::describe_file`], but with `cause` on the local side if `is_local`.
+    pub(crate) fn describe_invalid_file(file: &str, cause: &str, is_local: bool) -> Self {
+        let conflict = Self::describe_file(file, cause);
+        if is_local { Self { local: conflict.deployed, deployed: conflict.local, ..conflict } } else { conflict }
+    }
+
     /// Whether `other` is the same conflict, perhaps at other line numbers.
     pub fn has_same_texts(&self, other: &Self) -> bool {
         let [left, right] = [self, other]

@@ -183,7 +183,15 @@ proptest! {
             Sources::new("a.mr", [("a.mr".into(), String::new()), (name.into(), template.replace('@', &records))].into())
         });
         let merge = merge_sources(&base, &local, &deployed);
-        prop_assert_eq!(&merge.conflicts, &[]);
+        // The lines of a prefix file have positions, so both sides can replace one differently.
+        let numbers = (1..9).map(|number| sets.each_ref().map(|set| set.contains(&number))).collect_vec();
+        let has_replacements = numbers.split(|versions| *versions == [true; 3]).any(|run| {
+            [[true, false, false], [false, true, false], [false, false, true]].iter().all(|versions| run.contains(versions))
+        });
+        prop_assert_eq!(!merge.conflicts.is_empty(), name == "list.txt" && has_replacements, "{:?}", merge.conflicts);
+        if !merge.conflicts.is_empty() {
+            return Ok(());
+        }
         let text = &merge.result.files[name];
         let ranges = match parse_prefix_file(text) {
             Some(entries) => entries.iter().map(|entry| entry.range).collect_vec(),

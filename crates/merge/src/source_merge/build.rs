@@ -12,6 +12,12 @@ impl<'a> Tree<'a> {
         Self::parse_large_nodes(text, is_prefix_file, 0)
     }
 
+    /// Returns a tree of one node, for a text that cannot be parsed.
+    pub(super) fn from_tokens(text: &'a str) -> Self {
+        let tokens = syntax::list_tokens(text).collect_vec();
+        Self { text, root: Node::new(Kind::Expression, 0..tokens.len(), Vec::new()), tokens, min_parent_bytes: 0 }
+    }
+
     pub(super) fn parse_large_nodes(text: &'a str, is_prefix_file: bool, min_parent_bytes: usize) -> Option<Self> {
         let module = match is_prefix_file {
             true => syntax::parse_prefix_file(text).map(|_| None),

@@ -3,14 +3,13 @@
 //! The check counts equal items. It uses neither the alignment nor any decision of the merge.
 
 use super::list::find_list_kind;
-use super::merger::{BASE, DEPLOYED, LOCAL};
+use super::merger::{BASE, DEPLOYED, LOCAL, MERGED};
 use super::tree::{Node, Tree, unify_kinds};
 use crate::conflict::merge_value;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use std::array::from_fn;
 
-const MERGED: usize = 3;
 /// The most combinations of items with one key to try.
 const MAX_CANDIDATE_COUNT: usize = 10_000;
 

@@ -193,10 +193,12 @@ impl<'a> Search<'a> {
     }
 }
 
-fn read_prefixes(name: &str, text: &str) -> Option<Vec<IpNet>> {
+/// Returns the prefixes of a prefix file or a bgpq4 list. An RPKI export has none.
+pub(super) fn read_prefixes(name: &str, text: &str) -> Option<Vec<IpNet>> {
     Some(match classify_file(name) {
         FileKind::Records => {
-            DataFile::parse(name, text).ok()?.records.iter().map(|record| record.range.prefix).collect()
+            let entries = DataFile::parse(name, text).ok()?.records.into_iter().filter(|record| record.asn.is_none());
+            entries.map(|record| record.range.prefix).collect()
         }
         _ => parse_prefix_file(text)?.iter().map(|entry| entry.range.prefix).collect(),
     })

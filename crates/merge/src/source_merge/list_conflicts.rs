@@ -11,7 +11,7 @@ use metaroute_policy::syntax::ast::Verb;
 use std::collections::BTreeMap;
 
 /// With more pairs of conditions than this to compare, the answer is a conflict.
-const MAX_PAIR_COUNT: usize = 10_000;
+pub(super) const MAX_PAIR_COUNT: usize = 10_000;
 /// Words that say nothing about the subject of an item.
 const KEYWORDS: [&str; 12] =
     ["let", "attribute", "import", "deny", "if", "then", "else", "and", "or", "not", "in", "has"];
@@ -30,13 +30,12 @@ fn arrange_pair<'s, 'a>(side: usize, own: Option<&'s Element<'a>>, other: Option
 impl Merger<'_> {
     /// Finds the edits that cannot both apply, in any order.
     pub(super) fn find_contradictions<'s, 'a>(
-        &mut self,
+        &self,
         kind: ListKind,
         alignment: &'s Alignment<'a>,
     ) -> Vec<Pair<'s, 'a>> {
         let (trees, mut pairs) = (self.trees, Vec::new());
         let unique = [BASE, LOCAL, DEPLOYED].map(|side| alignment.list_unique_items(side));
-        self.common_removals.extend(unique[BASE].iter().map(|item| item.code.clone()));
 
         let unique_by_position = [BASE, LOCAL, DEPLOYED].map(|side| {
             BTreeMap::from_iter(
@@ -63,15 +62,11 @@ impl Merger<'_> {
                 let (local, deployed) = pair.left_and_right();
                 [local.copied(), deployed.copied()]
             }));
-            if kind != ListKind::PrefixFile {
-                // Both sides put another item in the position of one.
-                let [removed, local, deployed] = &unique_by_position;
-                pairs.extend(
-                    removed
-                        .keys()
-                        .filter_map(|position| Some([*local.get(position)?, *deployed.get(position)?].map(Some))),
-                );
-            }
+            // Both sides put another item in the position of one.
+            let [removed, local, deployed] = &unique_by_position;
+            pairs.extend(
+                removed.keys().filter_map(|position| Some([*local.get(position)?, *deployed.get(position)?].map(Some))),
+            );
         }
         for (side, other) in SIDE_PAIRS {
             // One side changes what the other removes.

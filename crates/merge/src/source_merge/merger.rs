@@ -11,6 +11,8 @@ use std::array::from_fn;
 pub(super) const BASE: usize = 0;
 pub(super) const LOCAL: usize = 1;
 pub(super) const DEPLOYED: usize = 2;
+/// The index of the result, in an array of four.
+pub(super) const MERGED: usize = 3;
 /// Each side, and the other side.
 pub(super) const SIDE_PAIRS: [(usize, usize); 2] = [(LOCAL, DEPLOYED), (DEPLOYED, LOCAL)];
 
@@ -20,8 +22,6 @@ pub(super) struct Merger<'a> {
     pub(super) definitions: &'a Definitions<'a>,
     pub(super) output: Output<'a>,
     pub(super) conflicts: Vec<Conflict>,
-    /// The code of the items that both sides removed from a list.
-    pub(super) common_removals: Vec<String>,
 }
 
 /// The merged text.
@@ -62,9 +62,6 @@ impl Merger<'_> {
         let trees = self.trees;
         let texts = from_fn(|side| trees[side].get_text(&nodes[side].tokens));
         if let Some(side) = select_side(texts) {
-            if texts[LOCAL] == texts[DEPLOYED] && texts[LOCAL] != texts[BASE] {
-                self.record_common_removals(nodes);
-            }
             return self.output.write_tokens(&trees[side], &nodes[side].tokens);
         }
         let unified = unify_kinds(nodes);
@@ -129,15 +126,6 @@ impl Merger<'_> {
             LOCAL
         });
         self.output.write_tokens(&trees[side], &ranges[side]);
-    }
-
-    /// Records the items that an edit of `nodes`, which both sides made, removes.
-    fn record_common_removals(&mut self, nodes: [&Node; 3]) {
-        let [old, new] = [BASE, LOCAL].map(|side| {
-            nodes[side].list_nested_items().map(|item| self.trees[side].format_code(&item.tokens)).counts()
-        });
-        let removed = old.into_iter().filter(|(code, count)| new.get(code) < Some(count));
-        self.common_removals.extend(removed.map(|(code, _)| code));
     }
 
     /// Reports the local and the deployed range, each from the first token in which they differ.

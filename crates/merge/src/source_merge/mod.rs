@@ -7,24 +7,29 @@ mod alignment;
 mod blocks;
 mod build;
 mod check;
+mod condition_changes;
 mod elision;
 mod exclusion;
 mod list;
 mod list_conflicts;
 mod merger;
+mod moved_terms;
 mod policy_conflicts;
+mod policy_index;
 mod records;
+mod shadowing;
 mod tree;
 
 use crate::conflict::{MAX_CONFLICT_COUNT, merge_value};
-use crate::source_diff::{FileVersions, MAX_LINE_COUNT, align_files, count_lines};
+use crate::source_diff::{FileVersions, MAX_LINE_COUNT, align_files, count_lines, has_changed_files};
 use crate::{Conflict, Excerpt, Merge};
 use check::MergeCheck;
 use elision::Elision;
 use exclusion::Definitions;
 use itertools::Itertools;
 use merger::{BASE, DEPLOYED, LOCAL, Merger, Output};
-use metaroute_policy::{SourceText, Sources};
+use metaroute_policy::syntax::{parse_module, parse_prefix_file};
+use metaroute_policy::{DataFile, SourceText, Sources};
 use std::collections::BTreeMap;
 use tree::Tree;
 
@@ -45,6 +50,10 @@ fn classify_file(name: &str) -> FileKind {
     }
 }
 
+pub(crate) fn is_module(name: &str) -> bool {
+    classify_file(name) == FileKind::Module
+}
+
 fn parse_file(kind: FileKind, text: &str) -> Option<Tree<'_>> {
     let is_supported = kind != FileKind::Records && count_lines(text) <= MAX_LINE_COUNT;
     is_supported.then(|| Tree::parse(text, kind == FileKind::PrefixFile))?
@@ -54,99 +63,136 @@ fn parse_versions(kind: FileKind, texts: [&str; 3]) -> Option<[Tree<'_>; 3]> {
     texts.into_iter().map_while(|text| parse_file(kind, text)).collect_array()
 }
 
-struct FileMerge {
-    text: SourceText,
-    conflicts: Vec<Conflict>,
-    common_removals: Vec<String>,
-}
-
 struct PolicyMerger<'a> {
     root: &'a str,
     definitions: Definitions<'a>,
-    conflicts: Vec<Conflict>,
-    common_removals: Vec<String>,
 }
 
 /// Applies the edit from `base` to `local` to `deployed`. The root file has the name that it has in `local`.
 pub fn merge_sources(base: &Sources, local: &Sources, deployed: &Sources) -> Merge<Sources> {
-    let definitions = Definitions::new([local, deployed]);
-    let mut merger =
-        PolicyMerger { root: &local.root, definitions, conflicts: Vec::new(), common_removals: Vec::new() };
+    let merger = PolicyMerger { root: &local.root, definitions: Definitions::new([local, deployed]) };
+    let mut conflicts = Vec::new();
     let (versions, mut files) = (align_files([base, local, deployed]).collect_vec(), BTreeMap::new());
     for &FileVersions { name, texts } in &versions {
         let (file, kind) = (name.unwrap_or(&local.root), name.map_or(FileKind::Module, classify_file));
         let text = match (merge_value(texts), texts) {
             (Some(None), _) => None,
-            (_, [Some(base), Some(local), Some(deployed)]) if base != local && base != deployed => {
-                Some(merger.merge_file(file, kind, [base, local, deployed]).unwrap_or_else(|conflict| {
-                    merger.conflicts.extend((local != deployed).then_some(conflict));
-                    local.clone()
-                }))
+            (None, [Some(base), Some(local), Some(deployed)]) => {
+                let merge = (merger.merge_file(file, kind, [base, local, deployed]))
+                    .unwrap_or_else(|conflict| Merge { result: local.clone(), conflicts: vec![conflict] });
+                conflicts.extend(merge.conflicts);
+                Some(merge.result)
             }
             (Some(text), _) if !files.contains_key(file) => text.cloned(),
             _ => {
                 let [_, local, deployed] = texts.map(|text| Some(Excerpt::from_offset(text?, 0)));
-                merger.conflicts.push(Conflict { file: file.to_owned(), local, deployed });
+                conflicts.push(Conflict { file: file.to_owned(), local, deployed });
                 texts[LOCAL].cloned()
             }
         };
         files.extend(text.map(|text| (file.to_owned(), text)));
     }
-    merger.conflicts.extend(policy_conflicts::find_moved_removals(&local.root, &versions, &merger.common_removals));
-    merger.conflicts.extend(policy_conflicts::find_outdated_calls(&local.root, &versions));
-    merger.conflicts.truncate(MAX_CONFLICT_COUNT);
-    Merge { result: Sources::from_texts(&local.root, files), conflicts: merger.conflicts }
+    let mut result = Sources::from_texts(&local.root, files);
+    if has_changed_files(base, local) && has_changed_files(base, deployed) && has_changed_files(local, deployed) {
+        conflicts.extend(restore_used_files(&mut result, [base, local, deployed], &versions));
+        conflicts.extend(moved_terms::find_moved_terms([base, local, deployed, &result], &conflicts));
+        conflicts.extend(policy_conflicts::find_outdated_calls(&local.root, &versions));
+        conflicts.extend(shadowing::find_shadowed_edits([local, deployed, &result], &merger.definitions));
+    }
+    conflicts.truncate(MAX_CONFLICT_COUNT);
+    Merge { result, conflicts }
+}
+
+/// As [`merge_sources`], but the root file has the name that it has in `deployed` unless `local` renamed it.
+pub fn merge_policies(base: &Sources, local: &Sources, deployed: &Sources) -> Merge<Sources> {
+    let Merge { mut result, mut conflicts } = merge_sources(base, local, deployed);
+    if local.root == base.root && deployed.root != base.root {
+        if result.files.contains_key(&deployed.root) {
+            let [local, other] =
+                ["added this file", "gave the root file this name"].map(|text| Some(Excerpt::from_text(text)));
+            conflicts.push(Conflict { file: deployed.root.clone(), local, deployed: other });
+        } else if let Some(text) = result.files.remove(&local.root) {
+            result.files.insert(deployed.root.clone(), text);
+            result.root.clone_from(&deployed.root);
+        }
+    }
+    Merge { result, conflicts }
+}
+
+/// Returns a file of `conflicts` that cannot be parsed in `local`. Keeping either side of such a conflict would drop
+/// every edit of that file by the other side.
+pub fn find_invalid_file<'a>(local: &Sources, conflicts: &'a [Conflict]) -> Option<&'a str> {
+    conflicts.iter().map(|conflict| conflict.file.as_str()).dedup().find(|&name| {
+        local.files.get(name).is_some_and(|text| match classify_file(if name == local.root { "" } else { name }) {
+            FileKind::Module => parse_module(text).is_none(),
+            FileKind::PrefixFile => parse_prefix_file(text).is_none(),
+            FileKind::Records => DataFile::parse(name, text).is_err(),
+        })
+    })
+}
+
+/// Adds to `merged` each file that one side stopped using and that the other side's edit uses. That is a conflict if
+/// the first side may have renamed the file.
+fn restore_used_files(merged: &mut Sources, policies: [&Sources; 3], versions: &[FileVersions<3>]) -> Vec<Conflict> {
+    let mut removed = BTreeMap::from_iter(versions.iter().filter_map(|file| {
+        let name = file.name.filter(|name| !merged.files.contains_key(*name))?;
+        Some((name, file.texts[LOCAL].or(file.texts[DEPLOYED])?))
+    }));
+    merged.files.extend(removed.iter().map(|(&name, &text)| (name.to_owned(), text.clone())));
+    while let Some(name) = merged.find_unused_file(removed.keys().copied().collect()) {
+        merged.files.remove(name);
+        removed.remove(name);
+    }
+    let find_conflict = |name: &str| {
+        let remover = if policies[LOCAL].files.contains_key(name) { DEPLOYED } else { LOCAL };
+        let added = versions.iter().filter(|file| file.texts[BASE].is_none() && file.texts[remover].is_some());
+        let new_name =
+            added.filter_map(|file| file.name).find(|new_name| classify_file(new_name) == classify_file(name))?;
+        let mut excerpts =
+            [&format!("removed, or renamed to {new_name}"), "added a use of this file"].map(Excerpt::from_text);
+        excerpts.rotate_left(remover - LOCAL);
+        let [local, deployed] = excerpts.map(Some);
+        Some(Conflict { file: name.to_owned(), local, deployed })
+    };
+    removed.into_keys().filter_map(find_conflict).collect()
 }
 
 impl PolicyMerger<'_> {
     /// Merges a file that both sides changed. The error is a conflict of the whole file.
-    fn merge_file(&mut self, file: &str, kind: FileKind, texts: [&SourceText; 3]) -> Result<SourceText, Conflict> {
+    fn merge_file(&self, file: &str, kind: FileKind, texts: [&SourceText; 3]) -> Result<Merge<SourceText>, Conflict> {
         if kind == FileKind::Records {
-            return if texts[LOCAL] == texts[DEPLOYED] {
-                Ok(texts[LOCAL].clone())
-            } else {
-                records::merge_records(file, texts.map(SourceText::to_text).each_ref().map(AsRef::as_ref))
-                    .map(SourceText::from)
-            };
+            return records::merge_records(file, texts.map(SourceText::to_text).each_ref().map(AsRef::as_ref));
         }
         let merge_shortened = |elision: Elision| {
             let trees = parse_versions(kind, elision.texts.each_ref().map(String::as_str))?;
             let merge = elision.is_valid(&trees).then(|| self.merge_trees(file, kind, &trees))??;
-            Some(FileMerge { text: elision.restore_runs(&merge.text)?, ..merge })
+            Some(Merge { result: elision.restore_runs(&merge.result)?, ..merge })
         };
-        let merge = match Elision::compute(if file == self.root { "" } else { file }, kind, texts)
-            .and_then(merge_shortened)
+        if let Some(merge) =
+            Elision::compute(if file == self.root { "" } else { file }, kind, texts).and_then(merge_shortened)
         {
-            Some(merge) => merge,
-            None => {
-                let texts = texts.map(SourceText::to_text);
-                let trees = parse_versions(kind, texts.each_ref().map(AsRef::as_ref)).ok_or_else(|| {
-                    Conflict::describe_file(file, "a version of the file has a syntax error or is too large to merge")
-                })?;
-                self.merge_trees(file, kind, &trees).ok_or_else(|| Conflict::describe_file(file, CHECK_FAILURE))?
-            }
-        };
-        self.conflicts.extend(merge.conflicts);
-        self.common_removals.extend(merge.common_removals);
-        Ok(merge.text)
+            return Ok(merge);
+        }
+        let texts = texts.map(SourceText::to_text);
+        let trees = parse_versions(kind, texts.each_ref().map(AsRef::as_ref)).ok_or_else(|| {
+            let is_local = parse_file(kind, &texts[LOCAL]).is_none();
+            Conflict::describe_invalid_file(file, "the file has a syntax error or is too large to merge", is_local)
+        })?;
+        self.merge_trees(file, kind, &trees).ok_or_else(|| Conflict::describe_file(file, CHECK_FAILURE))
     }
 
     /// Returns `None` if a result with no conflict fails the check.
-    fn merge_trees(&self, file: &str, kind: FileKind, trees: &[Tree; 3]) -> Option<FileMerge> {
+    fn merge_trees(&self, file: &str, kind: FileKind, trees: &[Tree; 3]) -> Option<Merge<SourceText>> {
         let (definitions, output) = (&self.definitions, Output::default());
-        let mut merger =
-            Merger { file, trees, definitions, output, conflicts: Vec::new(), common_removals: Vec::new() };
+        let mut merger = Merger { file, trees, definitions, output, conflicts: Vec::new() };
         merger.merge_nodes(trees.each_ref().map(|tree| &tree.root));
-        let Merger { output, conflicts, common_removals, .. } = merger;
+        let Merger { output, conflicts, .. } = merger;
         let final_spaces = trees.each_ref().map(|tree| tree.get_space(tree.tokens.len()));
         let text = output.text + merge_value(final_spaces).unwrap_or(final_spaces[LOCAL]);
 
         let is_correct =
             |merged: Tree| MergeCheck([&trees[BASE], &trees[LOCAL], &trees[DEPLOYED], &merged]).is_correct();
-        (!conflicts.is_empty() || parse_file(kind, &text).is_some_and(is_correct)).then_some(FileMerge {
-            text: text.into(),
-            conflicts,
-            common_removals,
-        })
+        (!conflicts.is_empty() || parse_file(kind, &text).is_some_and(is_correct))
+            .then_some(Merge { result: text.into(), conflicts })
     }
 }

@@ -1,58 +1,13 @@
-//! Conflicts between edits of different lists or files.
+//! Conflicts between a change of parameters and a new call.
 
-use super::list_conflicts::is_keyword;
 use super::merger::{BASE, DEPLOYED, LOCAL};
-use super::{FileKind, classify_file, parse_file};
+use super::policy_index::list_code;
+use super::{FileKind, classify_file};
 use crate::source_diff::FileVersions;
 use crate::text_differences::list_changed_regions;
 use crate::{Conflict, Excerpt};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
-use metaroute_policy::syntax::{TokenKind, list_tokens};
-
-/// Finds each of `removals`, the items that both sides removed from a list, that a side has moved or rewritten.
-pub(super) fn find_moved_removals(root: &str, versions: &[FileVersions<3>], removals: &[String]) -> Vec<Conflict> {
-    if removals.is_empty() || versions.iter().all(|file| file.texts[LOCAL] == file.texts[DEPLOYED]) {
-        return Vec::new();
-    }
-    let mut occurrences = HashMap::from_iter(removals.iter().map(|code| (code, <[Vec<_>; 3]>::default())));
-    let mut term_counts =
-        HashMap::from_iter(removals.iter().flat_map(|code| list_terms(code)).map(|term| (term, [0; 3])));
-    for FileVersions { name, texts } in versions.iter().filter(|file| !file.texts.iter().all_equal()) {
-        let kind = name.map_or(FileKind::Module, classify_file);
-        for (side, tree) in (0..3).filter_map(|side| Some((side, parse_file(kind, texts[side]?)?))) {
-            for item in tree.root.list_nested_items() {
-                if let Some(files) = occurrences.get_mut(&tree.format_code(&item.tokens)) {
-                    files[side].push(name.unwrap_or(root));
-                }
-            }
-            for term in list_terms(tree.text) {
-                if let Some(counts) = term_counts.get_mut(&term) {
-                    counts[side] += 1;
-                }
-            }
-        }
-    }
-    let find_conflict = |code: &String| {
-        let files = &occurrences[code];
-        let keeps_terms =
-            |side: usize| list_terms(code).all(|term| term_counts[&term][side] >= term_counts[&term][BASE]);
-        let [local, deployed] = [(LOCAL, DEPLOYED), (DEPLOYED, LOCAL)].map(|(side, other)| {
-            (files[side].len() >= files[BASE].len() || (keeps_terms(side) && !keeps_terms(other)))
-                .then(|| Excerpt::from_text(&format!("moved {}", code.trim_end())))
-        });
-        let file = files[BASE].first().unwrap_or(&root).to_string();
-        (local.is_some() || deployed.is_some()).then_some(Conflict { file, local, deployed })
-    };
-    removals.iter().unique().filter_map(find_conflict).collect()
-}
-
-/// Yields the names and literals of `code`.
-fn list_terms(code: &str) -> impl Iterator<Item = String> {
-    let kinds = [TokenKind::Word, TokenKind::Integer, TokenKind::String, TokenKind::Prefix];
-    let terms = list_tokens(code).filter(move |token| kinds.contains(&token.kind));
-    terms.map(|token| &code[token.span.range()]).filter(|term| !is_keyword(term)).map(str::to_lowercase)
-}
 
 /// Finds each definition whose parameters one side changes while the other writes a call for the old ones.
 pub(super) fn find_outdated_calls(root: &str, versions: &[FileVersions<3>]) -> Vec<Conflict> {
@@ -109,8 +64,4 @@ impl<'a> CallEdit<'a> {
             self.new_calls.extend(names.map(|(name, _)| (name.to_lowercase(), Excerpt::from_text(line.trim()).text)));
         }
     }
-}
-
-fn list_code(text: &str) -> impl Iterator<Item = &str> {
-    list_tokens(text).filter(|token| token.kind != TokenKind::Comment).map(|token| &text[token.span.range()])
 }

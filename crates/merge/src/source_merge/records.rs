@@ -1,15 +1,20 @@
 //! Merges RPKI exports and bgpq4 lists as sets of records.
 
 use super::blocks::Blocks;
-use crate::conflict::merge_value;
-use crate::{Conflict, Excerpt};
-use metaroute_policy::{DataFile, DataRecord};
+use crate::conflict::{MAX_CONFLICT_COUNT, merge_value};
+use crate::{Conflict, Excerpt, Merge};
+use itertools::Itertools;
+use metaroute_policy::{DataFile, DataRecord, SourceText};
 use std::collections::BTreeSet;
 
-/// Returns the merged text of the data file `name`.
-pub(super) fn merge_records(name: &str, texts: [&str; 3]) -> Result<String, Conflict> {
+/// Merges the data file `name`. The error is a conflict of the whole file.
+pub(super) fn merge_records(name: &str, texts: [&str; 3]) -> Result<Merge<SourceText>, Conflict> {
     let [Ok(base), Ok(local), Ok(deployed)] = texts.map(|text| DataFile::parse(name, text)) else {
-        return Err(Conflict::describe_file(name, "a version of the file is invalid"));
+        return Err(Conflict::describe_invalid_file(
+            name,
+            "the file is invalid",
+            DataFile::parse(name, texts[1]).is_err(),
+        ));
     };
     let format = merge_value([base.format, local.format, deployed.format])
         .ok_or_else(|| Conflict::describe_file(name, "the formats or list names differ"))?;
@@ -18,17 +23,26 @@ pub(super) fn merge_records(name: &str, texts: [&str; 3]) -> Result<String, Conf
 
     // Where both sides removed a record, a new one for its addresses may be an edit that contradicts the other side.
     let blocks = Blocks::from_iter(removed[0].intersection(&removed[1]).map(|record| record.range.prefix));
-    let [local, deployed] = [0, 1].map(|side| {
-        let record = added[side].difference(&added[1 - side]).find(|record| blocks.overlaps(&record.range.prefix))?;
-        Some(Excerpt::from_text(&record.to_string()))
+    let replacements = [0, 1].map(|side| {
+        let records = added[side].difference(&added[1 - side]).filter(|record| blocks.overlaps(&record.range.prefix));
+        records.copied().sorted_by_key(|record| record.range).collect_vec()
     });
-    if local.is_some() || deployed.is_some() {
-        return Err(Conflict { file: name.to_owned(), local, deployed });
-    }
+    let pairs = replacements[0]
+        .iter()
+        .merge_join_by(&replacements[1], |left, right| left.range.prefix.network().cmp(&right.range.prefix.network()));
+    let conflicts = Vec::from_iter(pairs.take(MAX_CONFLICT_COUNT).map(|pair| {
+        let [local, deployed] =
+            <[_; 2]>::from(pair.left_and_right()).map(|record| Some(Excerpt::from_text(&record?.to_string())));
+        Conflict { file: name.to_owned(), local, deployed }
+    }));
 
-    let text = DataFile { format, records: &(&sides[1] - &removed[0]) | &added[0] }.render();
+    let mut records = &(&sides[1] - &removed[0]) | &added[0];
+    replacements[1].iter().for_each(|record| _ = records.remove(record));
+    let text = DataFile { format, records }.render();
     match DataFile::parse(name, &text) {
-        Ok(merged) if is_correct(&base, &sides, &merged.records) => Ok(text),
+        Ok(merged) if !conflicts.is_empty() || is_correct(&base, &sides, &merged.records) => {
+            Ok(Merge { result: text.into(), conflicts })
+        }
         Ok(_) => Err(Conflict::describe_file(name, super::CHECK_FAILURE)),
         Err(cause) => Err(Conflict::describe_file(name, &format!("after both edits, {cause}"))),
     }

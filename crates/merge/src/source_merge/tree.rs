@@ -85,13 +85,6 @@ impl Node {
         }
         lists
     }
-
-    /// Yields the items of every list within this node, at any depth.
-    pub(super) fn list_nested_items(&self) -> impl Iterator<Item = &Self> {
-        let mut pending = vec![self];
-        let nodes = std::iter::from_fn(move || pending.pop().inspect(|&node| pending.extend(&node.children)));
-        nodes.filter(|node| node.is_list()).flat_map(|list| &list.children)
-    }
 }
 
 /// Gives the versions of an expression one kind: any expression is an `if` with no branch, and an `or` of one operand.

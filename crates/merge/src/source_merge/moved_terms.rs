@@ -1,0 +1,338 @@
+//! Finds what one side removed and the other side moved, copied or rewrote elsewhere, which a merge would restore.
+//!
+//! A *term* is a prefix, another literal, a name or a record. The search counts each term in each enclosing rule and
+//! list, in the base, both sides and the merged policy. It depends on no decision of the merge.
+
+use super::blocks::Blocks;
+use super::exclusion::read_prefixes;
+use super::list_conflicts::is_keyword;
+use super::merger::{BASE, DEPLOYED, LOCAL, MERGED, SIDE_PAIRS};
+use super::policy_index::{Modules, PolicyIndex};
+use super::tree::{Kind, ListKind, Node, Tree};
+use super::{FileKind, classify_file, parse_file};
+use crate::conflict::MAX_CONFLICT_COUNT;
+use crate::source_diff::{FileVersions, align_files};
+use crate::text_differences::list_changed_regions;
+use crate::{Conflict, Excerpt};
+use foldhash::fast::FixedState;
+use foldhash::{HashMap, HashSet};
+use ipnet::IpNet;
+use itertools::Itertools;
+use metaroute_policy::syntax::ast::ExprKind;
+use metaroute_policy::syntax::{TokenKind, list_tokens};
+use metaroute_policy::{DataFile, DataRecord, Sources};
+use std::fmt;
+use std::hash::BuildHasher;
+
+/// Words of the language that are neither keywords of a rule nor values.
+const BUILT_IN_WORDS: [&str; 10] =
+    ["prefix", "prefixes", "exact", "orlonger", "ge", "le", "true", "false", "keep", "prohibit"];
+
+#[derive(Clone, PartialEq, Eq, Hash, PartialOrd, Ord)]
+enum Term {
+    Prefix(IpNet),
+    Record(DataRecord),
+    /// An integer without separators, a string with its quotes, or a name in lower case.
+    Text(String),
+}
+
+/// How well a term identifies its rule, in ascending order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Specificity {
+    Field,
+    Name,
+    Literal,
+}
+
+/// The uses of one term within the same enclosing items of one file.
+#[derive(Default)]
+struct Usage {
+    counts: [u32; 4],
+    /// The byte offset of a use in each version.
+    offsets: [Option<u32>; 4],
+    /// Whether the term may name a definition or file, in a condition, a pattern or an entry and not in an action.
+    is_reference: bool,
+    /// Whether the term is in such a part, and that part has no more specific term.
+    is_subject: bool,
+}
+
+struct TermIndex<'a> {
+    root: &'a str,
+    files: Vec<FileVersions<'a, 4>>,
+    /// By the index into `files`, the hash of the keys of the enclosing items, and the term.
+    usages: HashMap<(usize, u64, Term), Usage>,
+}
+
+/// `policies` end with the merged one, and `known` are its conflicts so far.
+pub(super) fn find_moved_terms(policies: [&Sources; 4], known: &[Conflict]) -> Vec<Conflict> {
+    let files = align_files(policies).filter(|file| !file.texts.iter().all_equal()).collect_vec();
+    if !has_related_removals(&files) {
+        return Vec::new();
+    }
+    let index = TermIndex::build(&policies[LOCAL].root, files);
+    let modules = Modules::parse(&policies[..=BASE]);
+    let base = modules.build_index(policies[BASE]);
+    let conflicts = SIDE_PAIRS.into_iter().flat_map(|(remover, mover)| {
+        index.list_conflicts([remover, mover], &index.list_removed_terms([remover, mover], &base, known))
+    });
+    let is_known = |conflict: &Conflict| {
+        known.iter().filter(|other| other.file == conflict.file).any(|other| {
+            let pairs = [(&other.local, &conflict.local), (&other.deployed, &conflict.deployed)];
+            let mut pairs = pairs.into_iter().filter_map(|(left, right)| left.as_ref().zip(right.as_ref()));
+            pairs.any(|(left, right)| left.line.is_some() && left.line == right.line)
+        })
+    };
+    conflicts.filter(|conflict| !is_known(conflict)).collect()
+}
+
+/// Whether both sides remove one token, or one removes a token and the other a name or path. Only changed lines are read.
+fn has_related_removals(files: &[FileVersions<4>]) -> bool {
+    let (mut removes_token, mut removes_reference) = ([false; 4], [false; 4]);
+    for file in files {
+        let mut differences = HashMap::<(u64, bool), [i64; 4]>::default();
+        for side in [LOCAL, DEPLOYED, MERGED] {
+            for region in list_changed_regions([file.texts[BASE], file.texts[side]]) {
+                metaroute_policy::poll_cancellation();
+                for (text, sign) in region.texts.iter().zip([-1, 1]) {
+                    for token in list_tokens(text)
+                        .filter(|token| !matches!(token.kind, TokenKind::Comment | TokenKind::Punctuation))
+                    {
+                        let is_reference = matches!(token.kind, TokenKind::Word | TokenKind::String);
+                        let hash = FixedState::default().hash_one(&text[token.span.range()]);
+                        differences.entry((hash, is_reference)).or_default()[side] += sign;
+                    }
+                }
+            }
+        }
+        for ((_, is_reference), counts) in differences {
+            if counts[MERGED] > counts[LOCAL] + counts[DEPLOYED] {
+                return true;
+            }
+            for side in [LOCAL, DEPLOYED].into_iter().filter(|&side| counts[side] < 0) {
+                removes_token[side] = true;
+                removes_reference[side] |= is_reference && get_kind(file) == FileKind::Module;
+            }
+        }
+    }
+    SIDE_PAIRS.into_iter().any(|(side, other)| removes_token[side] && removes_reference[other])
+}
+
+fn get_kind(file: &FileVersions<4>) -> FileKind {
+    file.name.map_or(FileKind::Module, classify_file)
+}
+
+/// Whether both sides removed the same use. The merge then has more uses than the sum of the two edits leaves.
+fn has_common_removal(counts: &[u32; 4]) -> bool {
+    counts[BASE] + counts[MERGED] > counts[LOCAL] + counts[DEPLOYED]
+}
+
+impl<'a> TermIndex<'a> {
+    fn build(root: &'a str, files: Vec<FileVersions<'a, 4>>) -> Self {
+        let mut index = Self { root, files, usages: HashMap::default() };
+        for (file_index, version) in (0..index.files.len()).cartesian_product(0..4) {
+            metaroute_policy::poll_cancellation();
+            let (file, location) = (&index.files[file_index], [file_index, version]);
+            let (kind, Some(text)) = (get_kind(file), file.texts[version]) else { continue };
+            if kind == FileKind::Records {
+                for record in
+                    DataFile::parse(index.get_name(file_index), text).into_iter().flat_map(|file| file.records)
+                {
+                    let term =
+                        if record.asn.is_some() { Term::Record(record) } else { Term::Prefix(record.range.prefix) };
+                    let usage = index.usages.entry((file_index, 0, term)).or_default();
+                    (usage.counts[version], usage.is_subject) = (usage.counts[version] + 1, true);
+                }
+            } else {
+                let tree = parse_file(kind, text).unwrap_or_else(|| Tree::from_tokens(text));
+                index.add_item(location, &tree, &tree.root, tree.root.tokens.end, 0);
+            }
+        }
+        index
+    }
+
+    fn get_name(&self, file_index: usize) -> &'a str {
+        self.files[file_index].name.unwrap_or(self.root)
+    }
+
+    /// Counts the terms of `item`, whose key ends at the token `key_end`, and those of the items within it.
+    fn add_item(
+        &mut self,
+        location @ [file_index, version]: [usize; 2],
+        tree: &Tree,
+        item: &Node,
+        key_end: usize,
+        path: u64,
+    ) {
+        let max_specificity = (item.tokens.start..key_end).filter_map(|index| classify_token(tree, index)).max();
+        let mut pending = vec![item];
+        while let Some(node) = pending.pop() {
+            if let Kind::List(kind) = node.kind {
+                for child in &node.children {
+                    let key_end = if kind == ListKind::Declarations { child.tokens.end } else { child.key_end };
+                    self.add_item(
+                        location,
+                        tree,
+                        child,
+                        key_end,
+                        FixedState::default().hash_one((path, tree.format_key(child))),
+                    );
+                }
+                continue;
+            }
+            pending.extend(&node.children);
+            for index in (0..=node.children.len()).flat_map(|index| node.get_gap(index)) {
+                let Some(specificity) = classify_token(tree, index) else { continue };
+                let usage = self.usages.entry((file_index, path, Term::parse(tree.get_token(index)))).or_default();
+                usage.counts[version] += 1;
+                usage.offsets[version] = Some(tree.tokens[index].span.start);
+                usage.is_reference |= index < key_end && specificity != Specificity::Field;
+                usage.is_subject |= index < key_end && Some(specificity) == max_specificity;
+            }
+        }
+    }
+
+    /// Returns the terms that `remover` removed and that `mover` no longer uses there, each with the index of a file.
+    fn list_removed_terms(
+        &self,
+        [remover, mover]: [usize; 2],
+        base: &PolicyIndex,
+        known: &[Conflict],
+    ) -> HashMap<Term, usize> {
+        let mut totals = HashMap::<&Term, [u32; 4]>::default();
+        let changed = self.usages.iter().filter(|(_, usage)| !usage.counts.iter().all_equal());
+        let changed = changed.sorted_unstable_by_key(|(key, _)| *key).collect_vec();
+        for ((_, _, term), usage) in &changed {
+            totals.entry(term).or_default().iter_mut().zip(usage.counts).for_each(|(total, count)| *total += count);
+        }
+        let (mut removed, mut removed_alone) = (HashMap::default(), HashMap::default());
+        let (mut common_references, mut mover_references) = (Vec::new(), Vec::new());
+        for &(&(file_index, _, ref term), Usage { counts, is_reference, is_subject, .. }) in &changed {
+            let is_removed = |side: usize| counts[side] < counts[BASE] && totals[term][side] < totals[term][BASE];
+            // At a conflict, the merge keeps a local item that only the deployed side removed.
+            let is_conflict = counts[LOCAL] >= counts[BASE]
+                && known.iter().any(|conflict| conflict.file == self.get_name(file_index));
+            let is_common = has_common_removal(counts) && has_common_removal(&totals[term]) && !is_conflict;
+            removed.extend((is_common && *is_subject).then(|| (term.clone(), file_index)));
+            removed_alone.extend((is_removed(remover) && *is_subject).then_some((term, file_index)));
+            common_references.extend((is_common && *is_reference).then_some((term, file_index)));
+            mover_references.extend((is_removed(mover) && *is_reference).then_some((term, file_index)));
+        }
+        removed.extend(expand_references(base, common_references));
+        let unused = expand_references(base, mover_references).into_iter();
+        removed.extend(
+            unused.filter_map(|(term, _)| removed_alone.get(&term).copied().map(|file_index| (term, file_index))),
+        );
+        removed
+    }
+
+    /// Returns a conflict for each of the first lines in which `mover` adds one of `removed`, or an overlapping prefix.
+    fn list_conflicts(&self, [remover, mover]: [usize; 2], removed: &HashMap<Term, usize>) -> Vec<Conflict> {
+        let blocks = Blocks::from_iter(removed.keys().filter_map(Term::to_prefix));
+        let added = self.usages.iter().filter(|((file_index, _, term), usage)| {
+            // A file that `mover` did not change is in the merge because it has a new use.
+            usage.counts[MERGED] > usage.counts[remover]
+                && self.files[*file_index].texts[mover] != self.files[*file_index].texts[BASE]
+                && term.to_prefix().map_or_else(|| removed.contains_key(term), |prefix| blocks.overlaps(&prefix))
+        });
+        let added =
+            added.map(|((file_index, _, term), usage)| (*file_index, usage.offsets[mover], term)).sorted_unstable();
+        let conflicts = added.take(MAX_CONFLICT_COUNT).filter_map(|(file_index, offset, term)| {
+            let (old_term, &old_index) = removed.iter().filter(|(old_term, _)| old_term.overlaps(term)).min()?;
+            let removal = Excerpt::from_text(&format!("removed {old_term} from {}", self.get_name(old_index)));
+            let addition = match self.files[file_index].texts[mover].zip(offset) {
+                Some((text, offset)) => Excerpt::from_offset(text, offset as usize),
+                None => Excerpt::from_text(&term.to_string()),
+            };
+            let [local, deployed] = if mover == LOCAL { [addition, removal] } else { [removal, addition] }.map(Some);
+            Some(Conflict { file: self.get_name(file_index).to_owned(), local, deployed })
+        });
+        conflicts
+            .dedup_by(
+                |left, right| if mover == LOCAL { left.local == right.local } else { left.deployed == right.deployed },
+            )
+            .collect()
+    }
+}
+
+/// Returns `None` if the token at `index` is no term.
+fn classify_token(tree: &Tree, index: usize) -> Option<Specificity> {
+    let (text, is_dot) =
+        (tree.get_token(index), |index: usize| index < tree.tokens.len() && tree.get_token(index) == ".");
+    match tree.tokens[index].kind {
+        // The length in `le 24` belongs to its prefix.
+        TokenKind::Integer
+            if index > 0 && ["ge", "le"].iter().any(|word| word.eq_ignore_ascii_case(tree.get_token(index - 1))) =>
+        {
+            None
+        }
+        TokenKind::Integer | TokenKind::String | TokenKind::Prefix => Some(Specificity::Literal),
+        TokenKind::Word if is_dot(index.wrapping_sub(1)) => Some(Specificity::Field),
+        TokenKind::Word if is_dot(index + 1) || is_keyword(text) => None,
+        TokenKind::Word => {
+            (!BUILT_IN_WORDS.iter().any(|word| word.eq_ignore_ascii_case(text))).then_some(Specificity::Name)
+        }
+        _ => None,
+    }
+}
+
+/// Returns the literals of the definitions and prefix files that `terms` name, directly or not, each with the file
+/// index of that term.
+fn expand_references(policy: &PolicyIndex, terms: Vec<(&Term, usize)>) -> Vec<(Term, usize)> {
+    let names = terms.into_iter().filter_map(|(term, file_index)| match term {
+        Term::Text(text) if !text.starts_with('"') || text.contains('.') => Some((text.trim_matches('"'), file_index)),
+        _ => None,
+    });
+    let (mut pending, mut visited, mut literals) = (names.collect_vec(), HashSet::default(), Vec::new());
+    while let Some((name, file_index)) = pending.pop() {
+        if !visited.insert(name) {
+            continue;
+        }
+        let files = policy.find_files(name).iter().filter(|(name, _)| classify_file(name) != FileKind::Module);
+        let mut terms =
+            files.filter_map(|(name, text)| read_prefixes(name, text)).flatten().map(Term::Prefix).collect_vec();
+        if let Some(body) = policy.find_body(name) {
+            pending.extend(body.list_references().map(|name| (name, file_index)));
+            for expression in body.list_descendants() {
+                match &expression.node.kind {
+                    ExprKind::Prefixes(entries) => terms.extend(entries.list_prefixes().map(Term::Prefix)),
+                    ExprKind::Integer(_) | ExprKind::Symbol(_) => terms.push(Term::parse(expression.get_text())),
+                    _ => {}
+                }
+            }
+        }
+        literals.extend(terms.into_iter().map(|term| (term, file_index)));
+    }
+    literals
+}
+
+impl Term {
+    fn parse(token: &str) -> Self {
+        match token.parse::<IpNet>() {
+            Ok(prefix) => Self::Prefix(prefix),
+            Err(_) if token.starts_with('"') => Self::Text(token.to_owned()),
+            Err(_) => Self::Text(
+                token.replace('_', "").parse::<u64>().map_or_else(|_| token.to_lowercase(), |value| value.to_string()),
+            ),
+        }
+    }
+
+    fn to_prefix(&self) -> Option<IpNet> {
+        if let Self::Prefix(prefix) = self { Some(*prefix) } else { None }
+    }
+
+    fn overlaps(&self, other: &Self) -> bool {
+        self.to_prefix()
+            .zip(other.to_prefix())
+            .map_or(self == other, |(left, right)| left.contains(&right) || right.contains(&left))
+    }
+}
+
+impl fmt::Display for Term {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Prefix(prefix) => prefix.fmt(formatter),
+            Self::Record(record) => record.fmt(formatter),
+            Self::Text(text) => text.fmt(formatter),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! What the names and paths in each version of a policy refer to.
+
+use super::is_module;
+use foldhash::HashMap;
+use itertools::Itertools;
+use metaroute_policy::syntax::ast::{Block, Definition, Expr, ExprKind, Module};
+use metaroute_policy::syntax::{TokenKind, list_tokens, parse_module};
+use metaroute_policy::{SourceText, Sources};
+
+/// The distinct modules of several policies, each with its file name and text. One with a syntax error is absent.
+pub(super) struct Modules<'a>(Vec<(&'a str, &'a SourceText, Module)>);
+
+/// One version of a policy.
+pub(super) struct PolicyIndex<'a> {
+    /// By name, with the file name and text of the module. The key of a policy is `policy NAME`.
+    definitions: HashMap<String, (&'a str, &'a str, &'a Definition)>,
+    /// By the last segment of the path.
+    files: HashMap<&'a str, Vec<(&'a str, &'a SourceText)>>,
+}
+
+/// An expression, with its module and its version of the policy.
+#[derive(Clone, Copy)]
+pub(super) struct Expression<'a> {
+    pub(super) node: &'a Expr,
+    pub(super) file: &'a str,
+    pub(super) module_text: &'a str,
+    pub(super) policy: &'a PolicyIndex<'a>,
+}
+
+impl<'a> Modules<'a> {
+    pub(super) fn parse(policies: &[&'a Sources]) -> Self {
+        let files = policies
+            .iter()
+            .flat_map(|policy| policy.files.iter().filter(|(name, _)| **name == policy.root || is_module(name)));
+        Self(files.unique().filter_map(|(name, text)| Some((name.as_str(), text, parse_module(text)?))).collect())
+    }
+
+    pub(super) fn build_index(&'a self, policy: &'a Sources) -> PolicyIndex<'a> {
+        let (mut definitions, mut files) = (HashMap::default(), HashMap::<_, Vec<_>>::default());
+        for (file, text, module) in self.0.iter().filter(|(file, text, _)| policy.files.get(*file) == Some(text)) {
+            for (keyword, items) in [("", &module.definitions), ("policy ", &module.policies)] {
+                let entries =
+                    items.iter().map(|item| (format!("{keyword}{}", item.name.text), (*file, text.as_str(), item)));
+                definitions.extend(entries);
+            }
+        }
+        for (name, text) in &policy.files {
+            files.entry(get_file_name(name)).or_default().push((name.as_str(), text));
+        }
+        PolicyIndex { definitions, files }
+    }
+}
+
+fn get_file_name(path: &str) -> &str {
+    path.rsplit('/').next().unwrap_or(path)
+}
+
+impl<'a> PolicyIndex<'a> {
+    pub(super) fn list_names(&self) -> impl Iterator<Item = &str> {
+        self.definitions.keys().map(String::as_str).sorted_unstable()
+    }
+
+    pub(super) fn find_body(&'a self, name: &str) -> Option<Expression<'a>> {
+        let &(file, module_text, definition) = self.definitions.get(name)?;
+        Some(Expression { node: &definition.body, file, module_text, policy: self })
+    }
+
+    pub(super) fn list_parameters(&self, name: &str) -> Vec<&'a str> {
+        let parameters = self.definitions.get(name).into_iter().flat_map(|(_, _, definition)| &definition.parameters);
+        parameters.map(|parameter| parameter.text.as_str()).collect()
+    }
+
+    /// Returns the name and text of every file that `path` can name, relative to any module.
+    pub(super) fn find_files(&self, path: &str) -> &[(&'a str, &'a SourceText)] {
+        self.files.get(get_file_name(path)).map_or(&[], Vec::as_slice)
+    }
+}
+
+impl<'a> Expression<'a> {
+    pub(super) fn with_node(self, node: &'a Expr) -> Self {
+        Self { node, ..self }
+    }
+
+    pub(super) fn get_text(self) -> &'a str {
+        &self.module_text[self.node.span.range()]
+    }
+
+    /// Returns the text without comments and layout.
+    pub(super) fn format_code(self) -> String {
+        list_code(self.get_text()).join(" ")
+    }
+
+    /// Yields the name of each definition and prefix file that the expression may refer to directly.
+    pub(super) fn list_references(self) -> impl Iterator<Item = &'a str> {
+        self.list_descendants().filter_map(|expression| match &expression.node.kind {
+            ExprKind::Name(name) => Some(name.as_str()),
+            ExprKind::Call(call) => Some(call.callee.text.as_str()),
+            ExprKind::PrefixFile(path) => Some(get_file_name(path)),
+            _ => None,
+        })
+    }
+
+    /// Yields the expression and all those within it.
+    pub(super) fn list_descendants(self) -> impl Iterator<Item = Self> {
+        let mut pending = vec![self.node];
+        std::iter::from_fn(move || {
+            let node = pending.pop()?;
+            push_children(node, &mut pending);
+            Some(self.with_node(node))
+        })
+    }
+}
+
+fn push_children<'a>(node: &'a Expr, children: &mut Vec<&'a Expr>) {
+    let flatten_rows = |rows: &'a [(Expr, Expr)]| rows.iter().flat_map(|(key, value)| [key, value]);
+    match &node.kind {
+        ExprKind::Error
+        | ExprKind::Integer(_)
+        | ExprKind::Symbol(_)
+        | ExprKind::Name(_)
+        | ExprKind::Field(_)
+        | ExprKind::Prefixes(_)
+        | ExprKind::PrefixFile(_) => {}
+        ExprKind::Qualified(operand, _) | ExprKind::Not(operand) => children.push(operand),
+        ExprKind::Range(left, right)
+        | ExprKind::Compare(left, _, right)
+        | ExprKind::In(left, right)
+        | ExprKind::Has(left, right) => children.extend([&**left, &**right]),
+        ExprKind::List(items) | ExprKind::Set(items) => children.extend(items),
+        ExprKind::And(items) | ExprKind::Or(items) | ExprKind::Do(items) => children.extend(items.iter()),
+        ExprKind::Cost(rows) | ExprKind::Map(rows) => children.extend(flatten_rows(rows)),
+        ExprKind::If { branches: rows, otherwise: operand } | ExprKind::Match { subject: operand, arms: rows } => {
+            children.extend(flatten_rows(rows).chain([&**operand]));
+        }
+        ExprKind::Operation { operand, count, .. } => children.extend(count.as_deref().into_iter().chain([&**operand])),
+        ExprKind::Call(call) => {
+            children.extend(call.positional.iter().chain(call.named.iter().map(|(_, value)| value)));
+            match &call.block {
+                Some(Block::Rules { originate, extend }) => children.extend([originate, extend]),
+                Some(Block::Denials(rules)) => children.extend(rules.iter().map(|(condition, _)| condition)),
+                None => {}
+            }
+        }
+    }
+}
+
+/// Yields the tokens of `text` other than comments.
+pub(super) fn list_code(text: &str) -> impl Iterator<Item = &str> {
+    list_tokens(text).filter(|token| token.kind != TokenKind::Comment).map(|token| &text[token.span.range()])
+}

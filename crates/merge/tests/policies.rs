@@ -1,0 +1,218 @@
+//! Merges in which edits of different lists, definitions or files affect each other.
+
+use itertools::Itertools;
+use metaroute_merge::{Merge, find_invalid_file, merge_policies, merge_sources};
+use metaroute_policy::Sources;
+
+/// Splits `text` into files: the root `a.mr`, then one for each `|NAME|TEXT`.
+fn create_policy(text: &str) -> Sources {
+    let files = ["a.mr"].into_iter().chain(text.split('|')).map(str::to_owned).tuples();
+    Sources::new("a.mr", files.collect())
+}
+
+/// Merges three replacements of `@` in `template`. Whether they conflict must not depend on which side is local.
+fn merge_template(template: &str, parts: [&str; 3]) -> Merge<Sources> {
+    let [base, local, deployed] = parts.map(|part| create_policy(&template.replace('@', part)));
+    let (merge, swapped) = (merge_sources(&base, &local, &deployed), merge_sources(&base, &deployed, &local));
+    assert_eq!(merge.conflicts.is_empty(), swapped.conflicts.is_empty(), "{parts:?}");
+    merge
+}
+
+/// The local side replaces `<` in `template` with the first of `insertions`, and the deployed side `>` with the second.
+fn merge_insertions(template: &str, [local, deployed]: [&str; 2]) -> Merge<Sources> {
+    let parts = [("", ""), (local, ""), ("", deployed)];
+    let texts = parts.map(|(local, deployed)| template.replace('<', local).replace('>', deployed));
+    merge_template("@", texts.each_ref().map(String::as_str))
+}
+
+fn format_bgpq4_list(prefixes: &[&str]) -> String {
+    let records = prefixes.iter().map(|prefix| format!(r#"{{ "prefix": "{prefix}", "exact": true }}"#));
+    format!("{{ \"NN\": [\n{}\n] }}", records.format(",\n"))
+}
+
+const FILTER: &str = "policy p = filter(h) {\n@";
+
+#[test]
+fn a_removed_rule_conflicts_with_a_move_of_its_entries() {
+    let rules = "deny prefix in prefixes(\"l.txt\")\ndeny prefix in [1::/16]\ndeny prefix in [2::/16] }|l.txt|9::/16\n";
+    let without_first = &rules.replace("deny prefix in [1::/16]\n", "");
+    let cases = [
+        [rules, without_first, "deny prefix in prefixes(\"l.txt\") }|l.txt|9::/16\n1::/16\n2::/16\n"],
+        [rules, without_first, "deny prefix in prefixes(\"l.txt\") }|l.txt|9::/16\n::/14\n"],
+        [
+            "deny n.name == \"a\" deny n.name == \"b\" deny n.name in l } let l = [\"c\"]",
+            "deny n.name == \"b\" deny n.name in l } let l = [\"c\"]",
+            "deny n.name in l } let l = [\"c\", \"a\", \"b\"]",
+        ],
+        [
+            "deny n.asn == 64_500 deny n.asn == 2 } let l = n.asn in [3]",
+            "deny n.asn == 2 } let l = n.asn in [3]",
+            "} let l = n.asn in [3, 64500, 2]",
+        ],
+        [
+            "deny l.r == peer deny l.r == provider } let l = l.r in [customer]",
+            "deny l.r == provider } let l = l.r in [customer]",
+            "} let l = l.r in [customer, peer, provider]",
+        ],
+        [
+            "} let a = [1::/16 orlonger, 2::/16] let b = [3::/16]",
+            "} let a = [2::/16] let b = [3::/16]",
+            "} let a = [2::/16] let b = [3::/16, 1::/16]",
+        ],
+    ];
+    let merged = cases.into_iter().filter(|&parts| merge_template(FILTER, parts).conflicts.is_empty());
+    assert_eq!(merged.collect_vec(), [[""; 3]; 0]);
+    assert_eq!(
+        merge_template(FILTER, cases[0]).conflicts.iter().join("\n"),
+        "  yours:  l.txt: removed 1::/16 from a.mr\n  theirs: l.txt:2: 1::/16"
+    );
+}
+
+#[test]
+fn a_removed_use_of_a_list_conflicts_with_a_copy_of_its_entries() {
+    let [both, second] = [&["1::/16", "2::/16"][..], &["2::/16"]].map(format_bgpq4_list);
+    let format_json_policy =
+        |inline, list| format!("deny prefix in [9::/16{inline}] deny prefix in prefixes(\"l.json\") }}|l.json|{list}");
+    let cases = [
+        [
+            "deny prefix in [9::/16] deny prefix in prefixes(\"l.txt\") }|l.txt|1::/16",
+            "deny prefix in [9::/16] }",
+            "deny prefix in [9::/16, 1::/16] }",
+        ],
+        [
+            "deny prefix in [9::/16] deny prefix in l } let l = [m] let m = [1::/16]",
+            "deny prefix in [9::/16] } let l = [m] let m = [1::/16]",
+            "deny prefix in [9::/16, 1::/16] } let l = [m] let m = [1::/16]",
+        ],
+        [
+            "deny prefix in [9::/16] deny prefix in l } let l = [1::/16, 2::/16]",
+            "deny prefix in [9::/16] deny prefix in l } let l = [2::/16]",
+            "deny prefix in [9::/16, 1::/16, 2::/16] } let l = [1::/16, 2::/16]",
+        ],
+        [&format_json_policy("", &both), "deny prefix in [9::/16] }", "deny prefix in [9::/16, 1::/16] }"],
+        [&format_json_policy("", &both), &format_json_policy("", &second), &format_json_policy(", 1::/16", &second)],
+    ];
+    let merged = cases.into_iter().filter(|&parts| merge_template(FILTER, parts).conflicts.is_empty());
+    assert_eq!(merged.collect_vec(), [[""; 3]; 0]);
+}
+
+#[test]
+fn an_edit_that_both_sides_made_merges_with_unrelated_edits() {
+    for parts in [
+        [
+            "deny prefix in [1::/16] deny n.a == 1 and prefix in [::/0] }",
+            "deny n.a == 1 and prefix in [::/0] }",
+            "deny n.a == 1 and prefix in [::/0, 10.0.0.0/8] }",
+        ],
+        [
+            "} let a = [1::/16, 2::/16] let b = [3::/16]",
+            "} let a = [2::/16] let b = [3::/16, 1::/16]",
+            "} let a = [2::/16] let b = [3::/16, 1::/16] let c = 1",
+        ],
+        [
+            "} let a = if n.a == 1 then add 50 else keep let b = keep",
+            "} let a = keep let b = keep",
+            "} let a = keep let b = if n.a == 2 then add 50 else keep",
+        ],
+    ] {
+        assert_eq!(merge_template(FILTER, parts).conflicts, [], "{parts:?}");
+    }
+}
+
+#[test]
+fn an_edit_of_a_definition_or_file_conflicts_if_it_takes_the_routes_of_the_other_edit() {
+    let chain = "let x = if a then add 100 else if b then add 1 else keep\n";
+    let prefixes = [", 1::/16", ", 1:5::/32", ", 2:5::/32"];
+    let names = [" or n.n == \"r\"", " or n.n == \"r\" and l.d == 1", " or n.n == \"s\""];
+    // The lists of the base overlap already, which is not the effect of an edit.
+    let cases = [
+        (format!("{chain}let a = prefix in [9::/16<]\nlet b = prefix in [9::/17>]"), prefixes),
+        (format!("{chain}let a = prefix in l let l = [9::/16<]\nlet b = n.a == 1 and prefix in [9::/17>]"), prefixes),
+        (format!("{chain}let a = prefix in prefixes(\"l.txt\") let b = prefix in [9::/17>]|l.txt|9::/16<"), prefixes),
+        (
+            format!("{chain}let a = f(1) let f(p) = n.a == p and prefix in [9::/16<] let b = prefix in [9::/17>]"),
+            prefixes,
+        ),
+        (format!("import \"b.mr\" {chain}let a = l.d == 7<|b.mr|let b = l.e == 7>"), names),
+        ("let a = false< let x = if a then add 1 else if false> then add 2 else keep".to_owned(), names),
+        ("let b = false> let x = if n.n == \"q\"< then add 1 else if b then add 2 else keep".to_owned(), names),
+        ("let x = if n.n == \"q\"< then add 1 else y let y = if n.n == \"t\"> then add 2 else keep".to_owned(), names),
+    ];
+    for (template, [earlier, overlapping, disjoint]) in cases {
+        assert_ne!(merge_insertions(&template, [earlier, overlapping]).conflicts, [], "{template}");
+        assert_eq!(merge_insertions(&template, [earlier, disjoint]).conflicts, [], "{template}");
+    }
+    let template = format!("{chain}let a = prefix in [9::/16<]\nlet b = prefix in [8::/16>]");
+    assert_eq!(
+        merge_insertions(&template, [prefixes[0], prefixes[1]]).conflicts.iter().join("\n"),
+        "  yours:  a.mr:1: if a then add 100, edited for prefix in [1::/16]\n  \
+           theirs: a.mr:1: if b then add 1, edited for prefix in [1:5::/32]"
+    );
+    assert_eq!(merge_insertions(&template.replace("100", "1"), [prefixes[0], prefixes[1]]).conflicts, []);
+}
+
+#[test]
+fn a_removal_from_a_negated_list_can_take_the_routes_of_the_other_edit() {
+    let template = "let x = if not prefix in a then add 100 else if prefix in b then add 1 else keep let a = [9::/16@]";
+    let base = ", 1::/16] let b = [8::/16";
+    for (prefix, is_conflict) in [("1:5::/32", true), ("9:5::/32", false)] {
+        let merge = merge_template(template, [base, "] let b = [8::/16", &format!("{base}, {prefix}")]);
+        assert_eq!(!merge.conflicts.is_empty(), is_conflict, "{prefix}");
+    }
+}
+
+#[test]
+fn cyclic_definitions_end_in_a_conflict() {
+    let template =
+        "let x = if a then add 2 else if b then add 1 else x let a = a or a< let b = prefix in l let l = [l, l, ::/0>]";
+    assert_ne!(merge_insertions(template, [" or c", ", 1::/16"]).conflicts, []);
+}
+
+#[test]
+fn a_conflict_of_records_keeps_the_other_records_of_both_sides() {
+    let merge = merge_template(
+        "|vrps.csv|ASN,IP Prefix,Max Length\n@",
+        ["AS1,1::/16,24\nAS4,4::/16,24", "AS1,1::/16,26\nAS3,3::/16,24\nAS4,4::/16,24", "AS1,1::/16,25\nAS2,2::/16,24"],
+    );
+    assert_eq!(merge.conflicts.len(), 1);
+    let records = merge.result.files["vrps.csv"].lines().skip(1).collect_vec();
+    assert_eq!(records, ["AS1,1::/16,26", "AS2,2::/16,24", "AS3,3::/16,24"]);
+}
+
+#[test]
+fn two_replacements_of_one_line_of_a_prefix_file_conflict() {
+    let merge = merge_template("|l.txt|1::/16\n@\n9::/16\n", ["2::/16", "3::/16", "4::/16"]);
+    assert_eq!(merge.conflicts.iter().join("\n"), "  yours:  l.txt:2: 3::/16\n  theirs: l.txt:2: 4::/16");
+}
+
+#[test]
+fn a_file_stays_if_one_side_removes_its_last_use_and_the_other_adds_one() {
+    let files = "|b.mr|let b = prefixes(\"l.txt\")|l.txt|1::/16";
+    let [base, local] = ["1", "prefixes(\"l.txt\")"].map(|body| format!("import \"b.mr\"\nlet a = {body}{files}"));
+    for parts in [[&base, &local, "let a = 1"], [&base, "let a = 1", &local]] {
+        let merge = merge_template("@", parts);
+        assert_eq!((merge.result.files.keys().join(" "), merge.conflicts), ("a.mr l.txt".to_owned(), Vec::new()));
+    }
+    // After a renaming, the new use would read an outdated copy.
+    let renamed = base.replace("l.txt", "m.txt");
+    let merge = merge_template("@", [&base, &local, &renamed]);
+    assert_eq!(merge.conflicts[0].file, "l.txt");
+    assert_eq!(merge.result.files.keys().join(" "), "a.mr b.mr l.txt m.txt");
+}
+
+#[test]
+fn a_merge_keeps_either_renaming_of_the_root_file() {
+    let [base, edited, renamed] = [("a.mr", "let a = 1"), ("a.mr", "let a = 2"), ("b.mr", "let a = 1")]
+        .map(|(name, text)| Sources::from_text(name, text));
+    for (local, deployed) in [(&edited, &renamed), (&renamed, &edited)] {
+        assert_eq!(merge_policies(&base, local, deployed).result, Sources::from_text("b.mr", "let a = 2"));
+    }
+}
+
+#[test]
+fn a_syntax_error_is_attributed_to_its_side() {
+    let parts = ["let a = 1", "let a = [1", "let a = 1 let b = 2"];
+    let conflicts = merge_template("@", parts).conflicts;
+    assert!(conflicts[0].local.as_ref().unwrap().text.contains("syntax error"), "{conflicts:?}");
+    assert_eq!([1, 2].map(|side| find_invalid_file(&create_policy(parts[side]), &conflicts)), [Some("a.mr"), None]);
+}

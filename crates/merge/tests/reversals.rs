@@ -1,0 +1,94 @@
+//! Which version of a history a change undoes.
+
+use itertools::Itertools;
+use metaroute_merge::{Comparison, ElementIndex};
+use metaroute_network::Network;
+use metaroute_policy::Sources;
+
+/// Returns the numbers of the `versions`, counted from 1, that a change from the last one to `submitted` undoes.
+fn find_undone_versions<T>(
+    versions: &[T],
+    submitted: &T,
+    compare: fn(&T, &T) -> Comparison,
+    is_strict: bool,
+) -> Vec<u64> {
+    let changes = versions.iter().tuple_windows().map(|(old, new)| compare(old, new).to_change_set()).collect_vec();
+    let (mut index, mut comparison) = (ElementIndex::default(), compare(versions.last().unwrap(), submitted));
+    changes.iter().zip(2..).for_each(|(change, version)| index.add_version(version, [change]));
+    let candidates = index.find_versions(&comparison).into_iter().rev();
+    candidates
+        .filter(|&version| !comparison.take_reversals(&changes[version as usize - 2], is_strict).is_empty())
+        .collect()
+}
+
+/// Replaces `<` and `>` in `template` with each pair.
+fn create_policies<const N: usize>(template: &str, parts: [[&str; 2]; N]) -> [Sources; N] {
+    parts.map(|[first, second]| Sources::from_text("a.mr", template.replace('<', first).replace('>', second)))
+}
+
+#[test]
+fn an_equal_line_in_another_rule_does_not_hide_a_reversal() {
+    for (template, old, new) in [
+        ("let a =\n  if b then\n    add <\n  else if c then\n    add >\n  else keep", "10", "500"),
+        ("let a =\nif b\nthen add <\nelse if c\nthen add >\nelse keep", "10", "500"),
+        ("let a = match l.r {\n  peer:\n    add <\n  customer:\n    add >\n}", "10", "500"),
+        ("let a = [\n1::/16,\n<]\nlet b = [\n1::/16,\n>]", "", "9::/16,\n"),
+        ("let a = [\n1::/16,\n<]\nlet b = [\n1::/16,\n>]", "9::/16,\n", ""),
+    ] {
+        let [versions @ .., stale, own] =
+            create_policies(template, [[old, old], [new, old], [new, new], [old, new], [new, old]]);
+        assert!(find_undone_versions(&versions, &stale, Comparison::from_sources, true).contains(&2), "{template}");
+        assert_eq!(find_undone_versions(&versions, &own, Comparison::from_sources, true), [3], "{template}");
+    }
+}
+
+#[test]
+fn a_move_within_a_line_is_a_change() {
+    for (template, parts) in [
+        (
+            "if prefix in [1::/16<] then prohibit else if prefix in [2::/16>] then add 5",
+            [["", ", 9::/16"], [", 9::/16", ""]],
+        ),
+        ("let a = [1::/16<, 2::/16>]", [["", " le 24"], [" le 24", ""]]),
+    ] {
+        let versions = create_policies(template, parts);
+        assert_eq!(find_undone_versions(&versions, &versions[0], Comparison::from_sources, true), [2], "{template}");
+    }
+}
+
+#[test]
+fn another_rule_for_a_prefix_does_not_restore_a_removed_rule() {
+    let [versions @ .., submitted] = create_policies(
+        "a\n<\nb\n>\nc",
+        [["deny prefix in [1::/16]", ""], ["", ""], ["", "if prefix in [1::/16] then add 5"]],
+    );
+    assert_eq!(find_undone_versions(&versions, &submitted, Comparison::from_sources, false), [0; 0]);
+    assert_eq!(find_undone_versions(&versions, &versions[0], Comparison::from_sources, false), [2]);
+    // With no base, the rule may be an edit of the removed one.
+    let removal = Comparison::from_sources(&versions[0], &versions[1]).to_change_set();
+    assert_eq!(
+        Comparison::from_sources(&versions[1], &submitted).take_reversals(&removal, true),
+        ["uses a removed prefix in a.mr:4: if prefix in [1::/16] then add 5"]
+    );
+    // The prefix returns to its rule after an edit of that rule.
+    let [versions @ .., submitted] =
+        create_policies("deny < and prefix in [1::/16>]", [["a", ", 2::/16"], ["a", ""], ["b", ""], ["b", ", 2::/16"]]);
+    assert_eq!(find_undone_versions(&versions, &submitted, Comparison::from_sources, false), [2]);
+}
+
+#[test]
+fn an_exchange_of_cells_between_parallel_links_is_a_change() {
+    let create_network = |links: &str| {
+        Network::from_csv("name\na\nb", &format!("router,neighbor,metric,circuit\n{links}"), "prefix,router").unwrap()
+    };
+    let versions = ["a,b,10,x\na,b,20,y", "a,b,20,x\na,b,10,y"].map(create_network);
+    for (links, is_reversal) in [
+        ("a,b,10,x\na,b,20,y", true),
+        ("a,b,30,z\na,b,10,x\na,b,20,y", true),
+        ("a,b,20,x\na,b,10,renamed", false),
+        ("a,b,30,z\na,b,20,x\na,b,10,y", false),
+    ] {
+        let undone = find_undone_versions(&versions, &create_network(links), Comparison::from_inventories, true);
+        assert_eq!(undone == [2], is_reversal, "{links}");
+    }
+}
