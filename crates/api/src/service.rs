@@ -4,7 +4,7 @@
 //! when the client disconnects, so work that must finish belongs in a task of its own. Clients repeat a request after
 //! any connection error, `Unavailable` or `Busy`, so every operation must be idempotent.
 
-use crate::ApiResult;
+use crate::{ApiError, ApiResult, ErrorKind};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
@@ -24,10 +24,23 @@ pub struct Caller {
     pub is_admin: bool,
     /// The `request_id` of the query string, which makes a write apply once.
     pub request_id: Option<String>,
+    /// The hash of a named token, which can be revoked.
+    pub(crate) token_sha256: Option<String>,
     pub(crate) progress: watch::Sender<ProgressUpdate>,
 }
 
 impl Caller {
+    /// Fails if `reader` knows that the token has been revoked since the request started.
+    pub fn check_token(&self, reader: &dyn NetworkReader) -> ApiResult<()> {
+        if self.token_sha256.as_ref().is_some_and(|sha256| reader.find_token(sha256).is_none()) {
+            return Err(ApiError::new(
+                ErrorKind::Unauthenticated,
+                format!("token `{}` was revoked during the request", self.name),
+            ));
+        }
+        Ok(())
+    }
+
     /// Shows the client the current stage. It never blocks. `total_count` is 0 if unknown.
     pub fn report_progress(&self, stage: &str, completed_count: u64, total_count: u64) {
         let update = ProgressUpdate { stage: stage.to_owned(), completed_count, total_count };
@@ -119,7 +132,7 @@ pub trait ControlPlane: NetworkReader {
     /// Stores a token. A name that exists with another hash is `BadInput`.
     async fn create_token(&self, caller: Caller, request: TokenRequest) -> ApiResult<()>;
 
-    /// Removes a token, if it exists.
+    /// Removes a token. An unknown name is `BadInput`.
     async fn revoke_token(&self, caller: Caller, name: String) -> ApiResult<()>;
 
     /// Makes a token of a restored backup valid again. An unknown name is `BadInput`.

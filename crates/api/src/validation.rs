@@ -2,8 +2,9 @@
 
 use crate::{
     ADMIN_TOKEN_NAME, ApiError, ApiResult, ErrorKind, Identity, Overrides, Right, RolloutRequest, TokenRequest,
-    VerifyRequest, WorkerRequest,
+    VerifyRequest, WorkerAction, WorkerRequest,
 };
+use axum::http::uri::Authority;
 use metaroute_network::list_content_lines;
 use metaroute_transport::Role;
 
@@ -117,6 +118,14 @@ impl Validate for RolloutRequest {
 impl Validate for WorkerRequest {
     fn validate(&self) -> ApiResult<()> {
         require!(self.id.role == Role::Worker, "{} is not a worker", self.id);
+        if let WorkerAction::Add { address, api_address } = &self.action {
+            for (name, value) in [("address", address), ("api_address", api_address)] {
+                let is_valid = value
+                    .parse()
+                    .is_ok_and(|authority: Authority| !authority.host().is_empty() && authority.port_u16() > Some(0));
+                require!(is_valid, "invalid {name} `{value}`: expected HOST:PORT");
+            }
+        }
         Ok(())
     }
 }

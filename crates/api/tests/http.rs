@@ -28,12 +28,22 @@ fn fetch_json(cluster: &MockCluster, number: u32, path: &str) -> Value {
 
 /// Sends only the head of a request. Returns the status, which is 100 if the server reads the body, and the connection.
 fn start_upload(cluster: &MockCluster, id: NodeId, token: &str, length: usize) -> (String, TcpStream) {
+    let stream =
+        send_head(cluster, id, token, "/v1/verify", &format!("Content-Length: {length}\r\nExpect: 100-continue"));
+    (read_status(&stream), stream)
+}
+
+/// Sends the head of a `POST`, with `headers` in addition to the token.
+fn send_head(cluster: &MockCluster, id: NodeId, token: &str, path: &str, headers: &str) -> TcpStream {
     let mut stream = TcpStream::connect(&cluster.config.get_node(id).unwrap().api_address).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
-    let headers = format!("Host: localhost\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}");
-    write!(stream, "POST /v1/verify HTTP/1.1\r\n{headers}\r\nExpect: 100-continue\r\n\r\n").unwrap();
-    let status_line = BufReader::new(&stream).lines().next().unwrap().unwrap();
-    (status_line.split(' ').nth(1).unwrap().to_owned(), stream)
+    write!(stream, "POST {path} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n{headers}\r\n\r\n")
+        .unwrap();
+    stream
+}
+
+fn read_status(stream: &TcpStream) -> String {
+    BufReader::new(stream).lines().next().unwrap().unwrap().split(' ').nth(1).unwrap().to_owned()
 }
 
 #[test]
@@ -177,6 +187,28 @@ fn bad_requests_name_the_cause() {
         ("/v1/workers", r#"{"id": "controller-1", "action": "evict"}"#.to_owned(), 400, "not a worker"),
         ("/v1/events", format!(r#"{{"{}": 1}}"#, "é".repeat(1 << 20)), 400, "expected one of `reset`"),
         ("/v1/events?request_id=", "{}".to_owned(), 400, "request_id has 0 bytes"),
+        (
+            "/v1/rollouts",
+            r#"{"policy": {"root": "a", "files": {}, "expect_version": 1}}"#.to_owned(),
+            400,
+            "unknown field `policy.expect_version`",
+        ),
+        (
+            "/v1/verify",
+            r#"{"network": {"routers": "", "links": "", "destinations": "", "demands.csv": ""}}"#.to_owned(),
+            400,
+            "unknown field `network.demands.csv`",
+        ),
+        ("/v1/check", r#"{"root": "a", "files": {}, "file": 1}"#.to_owned(), 400, "unknown field `file`"),
+        (
+            "/v1/workers",
+            r#"{"id": "worker-1", "action": {"add": {"address": "a:1", "api_address": "a:2", "port": 1}}}"#.to_owned(),
+            400,
+            "unknown field `action.port`",
+        ),
+        ("/v1/rollouts", r#"{"rollback_version": 1} {"expect_version": 1}"#.to_owned(), 400, "trailing characters"),
+        ("/v1/rollouts", format!(r#"{{"a": [{}0]}}"#, "0,".repeat(5_000_000)), 413, "more than 5000000 JSON values"),
+        ("/v1/rollouts", format!(r#"{{"a": "\"{}"}}"#, "0,".repeat(5_000_000)), 400, "unknown field `a`"),
         ("/v1/missing", String::new(), 404, "no endpoint POST /v1/missing"),
         ("/v1/status", String::new(), 405, "no endpoint POST /v1/status"),
     ] {
@@ -215,6 +247,91 @@ fn uploads_of_a_weaker_token_do_not_use_the_budget_for_rollouts() {
     assert_eq!(uploads.each_ref().map(|(status, _)| status), ["100", "100", "429"]);
     let admin_uploads = [(); 2].map(|()| start_upload(&cluster, FIRST, &cluster.read_admin_token(), 512 << 20));
     assert_eq!(admin_uploads.each_ref().map(|(status, _)| status), ["100", "100"]);
+}
+
+#[test]
+fn every_operation_refuses_an_unknown_query_parameter_and_field() {
+    let cluster = MockCluster::start(false);
+    for (path, item) in fetch_json(&cluster, 1, "/v1/openapi.json")["paths"].as_object().unwrap() {
+        for method in item.as_object().unwrap().keys() {
+            for (query, body) in [("?dry_run=true", ""), ("", r#"{"dry_run": true}"#)] {
+                // With flattened fields, a missing field is reported before an unknown one.
+                if query.is_empty() && ["/v1/explain", "/v1/diff"].contains(&path.as_str()) {
+                    continue;
+                }
+                let request = cluster.build_request(2, method, &format!("{path}{query}")).body(body);
+                let response = request.bearer_auth(cluster.read_admin_token()).send().unwrap();
+                let (status, text) = (response.status(), response.text().unwrap());
+                assert!(status == 400 && text.contains("`dry_run`"), "{method} {path}{query}: {status} {text}");
+            }
+        }
+    }
+}
+
+#[test]
+fn token_that_is_revoked_during_an_upload_is_refused() {
+    let cluster = MockCluster::start(false);
+    let (admin, body) = (cluster.create_client(TIMEOUT), r#"{"rollback_version": 1}"#);
+    let token = admin.create_token("ada", Right::Deploy).unwrap();
+    let headers = format!("Content-Length: {}\r\nExpect: 100-continue", body.len());
+    let mut stream = send_head(&cluster, FIRST, &token, "/v1/rollouts", &headers);
+    assert_eq!(read_status(&stream), "100");
+    admin.revoke_token("ada").unwrap();
+    stream.write_all(body.as_bytes()).unwrap();
+    assert_eq!(read_status(&stream), "401");
+    assert_eq!(cluster.lock_state().rollouts, []);
+}
+
+#[test]
+fn chunked_body_is_charged_for_the_bytes_that_have_arrived() {
+    let cluster = MockCluster::start(false);
+    let (token, headers) = (cluster.read_admin_token(), "Transfer-Encoding: chunked\r\nExpect: 100-continue");
+    let [mut small, mut large, _idle] = [(); 3].map(|()| {
+        let stream = send_head(&cluster, FIRST, &token, "/v1/rollouts", headers);
+        assert_eq!(read_status(&stream), "100");
+        stream
+    });
+    let uploads = [(); 2].map(|()| start_upload(&cluster, FIRST, &token, 512 << 20));
+    assert_eq!(uploads.each_ref().map(|(status, _)| status), ["100", "100"]);
+    for (stream, padding, expected_status) in [(&mut small, 0, "200"), (&mut large, 4 << 20, "429")] {
+        let body = format!(r#"{{"rollback_version": 1}}{}"#, " ".repeat(padding));
+        write!(stream, "{:x}\r\n{body}\r\n0\r\n\r\n", body.len()).unwrap();
+        assert_eq!(read_status(stream), expected_status);
+    }
+}
+
+#[test]
+fn early_error_reaches_a_client_that_sends_its_whole_body_first() {
+    let cluster = MockCluster::start(false);
+    let (token, body) =
+        (cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap(), vec![b' '; 32 << 20]);
+    for id in [FIRST, SECOND, SECOND, SECOND] {
+        let mut stream = send_head(&cluster, id, &token, "/v1/rollouts", &format!("Content-Length: {}", body.len()));
+        stream.write_all(&body).unwrap();
+        assert_eq!(read_status(&stream), "403", "{id}");
+    }
+}
+
+#[test]
+fn unsent_responses_are_limited() {
+    let cluster = MockCluster::start(false);
+    cluster.lock_state().routes_csv = vec![0; 200 << 20].into();
+    let start_download = || {
+        let body = r#"{"prefixes": ""}"#;
+        let mut stream = send_head(
+            &cluster,
+            FIRST,
+            &cluster.read_admin_token(),
+            "/v1/routes",
+            &format!("Content-Length: {}", body.len()),
+        );
+        stream.write_all(body.as_bytes()).unwrap();
+        (read_status(&stream), stream)
+    };
+    let downloads = [(); 3].map(|()| start_download());
+    assert_eq!(downloads.each_ref().map(|(status, _)| status), ["200", "200", "429"]);
+    drop(downloads);
+    wait_until(|| start_download().0 == "200");
 }
 
 #[test]

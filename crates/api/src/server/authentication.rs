@@ -1,4 +1,4 @@
-//! Bearer tokens and their rights. Both are checked before a request's body is read.
+//! Bearer tokens and their rights. Both are checked before a request's body is read, and the token again after that.
 
 use crate::{ADMIN_TOKEN_NAME, ApiError, ApiResult, Caller, ErrorKind, Identity, NetworkReader, Right};
 use axum::{
@@ -26,7 +26,8 @@ pub(super) async fn authenticate_request(
     };
     // Only hashes are compared, so the time of a comparison says nothing about a token.
     let sha256 = hash_token(token.trim());
-    let identity = if *sha256 == *authenticator.admin_token_sha256 {
+    let is_admin_token = *sha256 == *authenticator.admin_token_sha256;
+    let identity = if is_admin_token {
         Some(Identity { name: ADMIN_TOKEN_NAME.to_owned(), right: Right::Admin })
     } else {
         authenticator.reader.refresh_tokens().await?;
@@ -38,9 +39,15 @@ pub(super) async fn authenticate_request(
             "the token is unknown or revoked, or needs `token confirm` after a restore",
         )
     })?;
-    let is_admin = identity.right == Right::Admin;
-    request.extensions_mut().insert(Caller { name: identity.name.clone(), is_admin, ..Caller::default() });
+    let (is_admin, token_sha256) = (identity.right == Right::Admin, (!is_admin_token).then_some(sha256));
+    request.extensions_mut().insert(Caller {
+        name: identity.name.clone(),
+        is_admin,
+        token_sha256,
+        ..Caller::default()
+    });
     request.extensions_mut().insert(identity);
+    request.extensions_mut().insert(authenticator);
     Ok(request)
 }
 

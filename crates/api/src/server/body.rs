@@ -1,5 +1,6 @@
 //! Request and response bodies: JSON input, errors, progress streams and CSV.
 
+use super::authentication::Authenticator;
 use crate::{
     ApiError, ApiResult, Caller, ErrorKind, ProgressUpdate,
     computation::ComputationQueue,
@@ -8,7 +9,10 @@ use crate::{
 use axum::{
     Extension, Json,
     body::{Body, Bytes},
-    extract::{FromRequest, FromRequestParts, Request, rejection::QueryRejection},
+    extract::{
+        FromRequest, FromRequestParts, Request,
+        rejection::{BytesRejection, QueryRejection},
+    },
     http::{HeaderValue, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
 };
@@ -18,6 +22,8 @@ use std::time::Duration;
 use tokio::sync::watch;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the memory of parsing, which needs up to 64 bytes for a value of 2 bytes.
+const MAX_VALUE_COUNT: usize = 5_000_000;
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
@@ -46,6 +52,12 @@ impl From<QueryRejection> for ApiError {
     }
 }
 
+impl From<BytesRejection> for ApiError {
+    fn from(rejection: BytesRejection) -> Self {
+        Self::bad_input(rejection.body_text())
+    }
+}
+
 /// A query string, whose rejection converts to an [`ApiError`].
 pub(super) type QueryInput<T> = Result<axum::extract::Query<T>, QueryRejection>;
 
@@ -56,14 +68,52 @@ impl<S: Send + Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for In
     type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &S) -> ApiResult<Self> {
-        let bytes = Bytes::from_request(request, state).await.map_err(|rejection| match rejection.status() {
-            StatusCode::PAYLOAD_TOO_LARGE => crate::http::create_too_large_error(),
-            _ => ApiError::bad_input(rejection.body_text()),
-        })?;
-        let result = tokio::task::spawn_blocking(move || serde_json::from_slice(&bytes)).await;
-        let result = result.map_err(ApiError::internal)?;
-        result.map(Self).map_err(|error| ApiError::bad_input(format!("invalid request body: {error}")))
+        let extensions = request.extensions();
+        let (authenticator, caller) = (extensions.get::<Authenticator>().cloned())
+            .zip(extensions.get::<Caller>().cloned())
+            .expect("`authenticate_request` adds the extensions");
+        let bytes = Bytes::from_request(request, state).await?;
+        let input = tokio::task::spawn_blocking(move || Self::parse(&bytes)).await.map_err(ApiError::internal)?;
+        // The upload may have taken any time.
+        caller.check_token(&*authenticator.reader).and(input)
     }
+}
+
+impl<T: DeserializeOwned> Input<T> {
+    /// Refuses an unknown field at any depth. The types cannot do that themselves, because stored data uses them too.
+    pub(super) fn parse(bytes: &[u8]) -> ApiResult<Self> {
+        if bytes.len() > MAX_VALUE_COUNT && count_values(bytes) > MAX_VALUE_COUNT {
+            return Err(ApiError::new(
+                ErrorKind::TooLarge,
+                format!("the request body has more than {MAX_VALUE_COUNT} JSON values"),
+            ));
+        }
+        let (mut deserializer, mut unknown_path) = (serde_json::Deserializer::from_slice(bytes), None);
+        let result = serde_ignored::deserialize(&mut deserializer, |path| {
+            // A segment `?` stands for an `Option`.
+            unknown_path.get_or_insert_with(|| path.to_string().replace("?.", ""));
+        });
+        match (unknown_path, result.and_then(|value| deserializer.end().map(|()| value))) {
+            (Some(path), _) => Err(ApiError::bad_input(format!("invalid request body: unknown field `{path}`"))),
+            (None, result) => {
+                result.map(Self).map_err(|error| ApiError::bad_input(format!("invalid request body: {error}")))
+            }
+        }
+    }
+}
+
+/// Counts the commas and opening brackets of `json` outside its strings.
+fn count_values(json: &[u8]) -> usize {
+    let (mut bytes, mut is_in_string, mut count) = (json.iter(), false, 0);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'"' => is_in_string = !is_in_string,
+            b',' | b'[' | b'{' => count += usize::from(!is_in_string),
+            _ => {}
+        }
+    }
+    count
 }
 
 /// A long operation. Its response is one JSON object, or a stream with progress if the client accepts NDJSON.

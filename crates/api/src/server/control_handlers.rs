@@ -2,6 +2,7 @@
 
 use super::body::{Input, Operation, QueryInput, create_csv_response};
 use super::request_context::WriteQuery;
+use super::response_limits::ResponseBudgets;
 use crate::regions::{RegionDetail, RegionQuery};
 use crate::uploads::{ChunkIndexes, Upload};
 use crate::validation::{authorize_overrides, is_undo};
@@ -24,6 +25,7 @@ use std::sync::Arc;
 use tokio_util::io::ReaderStream;
 
 pub(super) type Plane = State<Arc<dyn ControlPlane>>;
+pub(super) type Budgets = Extension<Arc<ResponseBudgets>>;
 
 /// This controller's knowledge of the leader; never forwarded
 #[utoipa::path(get, path = "/v1/leader", responses((status = OK, body = Leadership)))]
@@ -157,14 +159,22 @@ pub(super) async fn stream_diff(
 
 /// The policy and the inventory of a version
 #[utoipa::path(post, path = "/v1/pull", request_body = PullRequest, responses((status = OK, body = VersionFiles)))]
-pub(super) async fn pull_version(plane: Plane, Input(request): Input<PullRequest>) -> ApiResult<Json<VersionFiles>> {
-    plane.pull_version(request).await.map(Json)
+pub(super) async fn pull_version(
+    plane: Plane,
+    budgets: Budgets,
+    Input(request): Input<PullRequest>,
+) -> ApiResult<Response> {
+    budgets.send_versions(plane.pull_version(request)).await
 }
 
 /// Committed versions, newest first
 #[utoipa::path(get, path = "/v1/history", params(HistoryQuery), responses((status = OK, body = History)))]
-pub(super) async fn get_history(plane: Plane, query: QueryInput<HistoryQuery>) -> ApiResult<Json<History>> {
-    plane.get_history(query?.0).await.map(Json)
+pub(super) async fn get_history(
+    plane: Plane,
+    budgets: Budgets,
+    query: QueryInput<HistoryQuery>,
+) -> ApiResult<Response> {
+    budgets.send_versions(plane.get_history(query?.0)).await
 }
 
 /// The stored assertions

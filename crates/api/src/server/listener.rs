@@ -13,9 +13,12 @@ use tokio::{
     net::TcpListener,
     task::JoinSet,
 };
+use tokio_io_timeout::TimeoutStream;
 
 /// A connection that sends no complete request head for this long is closed.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection that accepts no data for this long is closed, which frees the memory of its response.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) async fn serve_router(config: &ClusterConfig, id: NodeId, router: Router) -> anyhow::Result<()> {
     let node = config.get_node(id)?;
@@ -46,5 +49,7 @@ fn spawn_connection(
     while connections.try_join_next().is_some() {}
     let mut builder = hyper::server::conn::http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
-    connections.spawn(builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)));
+    let mut stream = TimeoutStream::new(stream);
+    stream.set_write_timeout(Some(WRITE_TIMEOUT));
+    connections.spawn(builder.serve_connection(TokioIo::new(Box::pin(stream)), TowerToHyperService::new(router)));
 }

@@ -9,8 +9,11 @@ mod listener;
 mod metrics;
 mod read_handlers;
 mod request_context;
+mod response_limits;
 mod review_handlers;
 mod routes;
+mod unknown_input;
+mod unread_body;
 mod web_page;
 
 use crate::{ControlPlane, NetworkReader};

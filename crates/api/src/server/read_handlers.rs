@@ -1,6 +1,7 @@
 //! The endpoints of every node.
 
 use super::body::{Input, QueryInput, create_csv_response};
+use super::control_handlers::Budgets;
 use crate::http::{STATE_ID_HEADER, VERSION_CONFIRMED_HEADER};
 use crate::{ApiError, ApiResult, AuditReport, AuditRequest, Identity, NetworkReader, RoutesRequest, Status};
 use axum::{
@@ -8,7 +9,15 @@ use axum::{
     extract::State,
     response::{IntoResponse, Response},
 };
-use std::sync::Arc;
+use metaroute_protocol::MAX_ROUTE_COUNT;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// A read of at most this many prefixes needs no budget.
+const EXEMPT_PREFIX_COUNT: usize = 4;
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Reader = State<Arc<dyn NetworkReader>>;
 
@@ -29,11 +38,30 @@ pub(super) async fn audit_network(reader: Reader, query: QueryInput<AuditRequest
     responses((status = OK, body = String, content_type = "text/csv",
         headers(("Metaroute-State-Id" = String, description = "VERSION-EPOCH-HASH; equal for reads of the same stable state"),
             ("Metaroute-Version-Confirmed" = bool, description = "`is_version_confirmed`, as in an audit")))))]
-pub(super) async fn read_routes(reader: Reader, Input(request): Input<RoutesRequest>) -> ApiResult<Response> {
-    let routes = reader.read_routes(request).await?;
+pub(super) async fn read_routes(
+    reader: Reader,
+    budgets: Budgets,
+    Input(request): Input<RoutesRequest>,
+) -> ApiResult<Response> {
+    let start = Instant::now();
+    let _permit = budgets.reserve_routes(estimate_route_count(&reader, &request.prefixes).await).await?;
+    let routes =
+        reader.read_routes(RoutesRequest { timeout: request.timeout.subtract(start.elapsed()), ..request }).await?;
     let headers =
         [(STATE_ID_HEADER, routes.state_id), (VERSION_CONFIRMED_HEADER, routes.is_version_confirmed.to_string())];
-    Ok((headers, create_csv_response(routes.csv.into())).into_response())
+    Ok((headers, create_csv_response(budgets.charge_bytes(routes.csv).await?.into())).into_response())
+}
+
+/// Returns an upper bound for the number of routes to `prefixes`, which has one on each line.
+async fn estimate_route_count(reader: &Reader, prefixes: &str) -> usize {
+    let prefix_count = prefixes.split_terminator(['\n', '\r']).take(MAX_ROUTE_COUNT).count();
+    if prefix_count <= EXEMPT_PREFIX_COUNT {
+        return 0;
+    }
+    match tokio::time::timeout(STATUS_TIMEOUT, reader.get_status()).await {
+        Ok(Ok(status)) => prefix_count * status.router_count,
+        _ => MAX_ROUTE_COUNT,
+    }
 }
 
 /// The name and right of the request's token

@@ -1,10 +1,10 @@
 //! The endpoints for reviewing a change: lists of versions and refusals, source diffs and merges.
 
 use super::body::{Input, QueryInput};
-use super::control_handlers::Plane;
+use super::control_handlers::{Budgets, Plane};
 use crate::{ApiError, ApiResult, History, HistoryQuery, Refusal, run_computation};
-use axum::Json;
-use metaroute_merge::{SourceDiff, merge_sources};
+use axum::{Json, response::Response};
+use metaroute_merge::{SourceDiff, find_invalid_file, merge_policies};
 use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -46,31 +46,56 @@ async fn read_sources(plane: &Plane, version: u64) -> ApiResult<Sources> {
 
 /// Committed versions without their files, newest first
 #[utoipa::path(get, path = "/v1/versions", params(HistoryQuery), responses((status = OK, body = History)))]
-pub(super) async fn list_versions(plane: Plane, query: QueryInput<HistoryQuery>) -> ApiResult<Json<History>> {
-    let mut history = plane.get_history(query?.0).await?;
-    history.versions.iter_mut().for_each(|record| record.source.files.clear());
-    Ok(Json(history))
+pub(super) async fn list_versions(
+    plane: Plane,
+    budgets: Budgets,
+    query: QueryInput<HistoryQuery>,
+) -> ApiResult<Response> {
+    let read = async {
+        let mut history = plane.get_history(query?.0).await?;
+        history.versions.iter_mut().for_each(|record| record.source.files.clear());
+        Ok(history)
+    };
+    budgets.send_versions(read).await
 }
 
 /// One diff for each file that differs between two versions
 #[utoipa::path(get, path = "/v1/source-diff", params(SourceDiffQuery), responses((status = OK, body = Vec<SourceDiff>)))]
-pub(super) async fn diff_sources(plane: Plane, query: QueryInput<SourceDiffQuery>) -> ApiResult<Json<Vec<SourceDiff>>> {
+pub(super) async fn diff_sources(
+    plane: Plane,
+    budgets: Budgets,
+    query: QueryInput<SourceDiffQuery>,
+) -> ApiResult<Response> {
     let SourceDiffQuery { old_version, new_version } = query?.0;
-    let (old, new) = tokio::try_join!(read_sources(&plane, old_version), read_sources(&plane, new_version))?;
-    run_computation(move || Ok(Json(SourceDiff::compute_by_file(&old, &new)))).await
+    let read = async {
+        let (old, new) = tokio::try_join!(read_sources(&plane, old_version), read_sources(&plane, new_version))?;
+        run_computation(move || Ok(SourceDiff::compute_by_file(&old, &new))).await
+    };
+    budgets.send_versions(read).await
 }
 
 /// Merge an edit into another version, changing nothing
 #[utoipa::path(post, path = "/v1/merge", request_body = MergeRequest, responses((status = OK, body = MergeReport)))]
-pub(super) async fn merge_edit(plane: Plane, Input(request): Input<MergeRequest>) -> ApiResult<Json<MergeReport>> {
+pub(super) async fn merge_edit(
+    plane: Plane,
+    budgets: Budgets,
+    Input(request): Input<MergeRequest>,
+) -> ApiResult<Response> {
+    budgets.send_versions(compute_merge(plane, request)).await
+}
+
+async fn compute_merge(plane: Plane, request: MergeRequest) -> ApiResult<MergeReport> {
     let (base, target) =
         tokio::try_join!(read_sources(&plane, request.base_version), read_sources(&plane, request.target_version))?;
     run_computation(move || {
         let local = request.policy.normalize_files();
-        let merge = merge_sources(&base, &local, &target);
-        let their_policy = (!merge.conflicts.is_empty()).then(|| merge_sources(&base, &target, &local).result);
+        let merge = merge_policies(&base, &local, &target);
+        if let Some(file) = find_invalid_file(&local, &merge.conflicts) {
+            return Err(ApiError::bad_input(format!("{file} has a syntax error: fix it, then merge again")));
+        }
+        let their_policy = (!merge.conflicts.is_empty()).then(|| merge_policies(&base, &target, &local).result);
         let conflicts = merge.conflicts.iter().map(ToString::to_string).collect();
-        Ok(Json(MergeReport { policy: merge.result, their_policy, conflicts }))
+        Ok(MergeReport { policy: merge.result, their_policy, conflicts })
     })
     .await
 }

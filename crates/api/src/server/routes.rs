@@ -8,14 +8,17 @@ use super::{
     metrics::measure_request,
     read_handlers as read,
     request_context::{ComputationQueues, attach_context},
+    response_limits::ResponseBudgets,
     review_handlers as review,
+    unknown_input::refuse_unknown_input,
+    unread_body::discard_unread_body,
     web_page::build_page_router,
 };
 use crate::{ApiError, ControlPlane, NetworkReader, ProgressUpdate, Right, uploads::ChunkIndexes};
 use axum::{
     Extension, Json, Router,
     http::{Method, StatusCode, Uri},
-    middleware::{from_fn, from_fn_with_state, map_request_with_state},
+    middleware::{from_fn, from_fn_with_state, map_request, map_request_with_state},
     routing::get,
 };
 use metaroute_transport::{ClusterConfig, NodeId};
@@ -60,7 +63,10 @@ pub(super) fn build_controller_router(
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme(SECURITY_SCHEME, scheme);
     let description = Arc::new(description);
-    let router = router.route("/v1/openapi.json", get(async || Json(description)));
+    let router = router.route(
+        "/v1/openapi.json",
+        get(async || Json(description)).layer(map_request_with_state(Arc::default(), refuse_unknown_input)),
+    );
     Ok(authenticate_router(router, config, plane.clone()).merge(build_page_router(plane)))
 }
 
@@ -117,7 +123,7 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
         .layer(Extension(Arc::new(ChunkIndexes::default())))
 }
 
-/// Enforces `right` on every route of `router`, and documents the right and the error body.
+/// Enforces `right` and the documented parameters on every route of `router`, and documents the right and the error body.
 fn restrict_routes<S: Clone + Send + Sync + 'static>(right: Right, mut router: OpenApiRouter<S>) -> OpenApiRouter<S> {
     let error_content = Content::new(Some(Ref::from_schema_name("ApiError")));
     let error_response =
@@ -128,12 +134,16 @@ fn restrict_routes<S: Clone + Send + Sync + 'static>(right: Right, mut router: O
             operation.responses.responses.insert("default".to_owned(), error_response.clone().into());
         }
     }
-    router.route_layer(map_request_with_state(right, require_right))
+    let paths = Arc::new(router.get_openapi().paths.clone());
+    router
+        .route_layer(map_request_with_state(paths, refuse_unknown_input))
+        .route_layer(map_request_with_state(right, require_right))
 }
 
 fn authenticate_router(router: Router, config: &ClusterConfig, reader: Arc<dyn NetworkReader>) -> Router {
     let authenticator = Authenticator { admin_token_sha256: config.admin_token_sha256.as_str().into(), reader };
     router
+        .route_layer(Extension(Arc::new(ResponseBudgets::default())))
         .route_layer(from_fn_with_state(ComputationQueues::default(), attach_context))
         .route_layer(from_fn_with_state(create_budgets(), limit_body))
         .route_layer(map_request_with_state(authenticator, authenticate_request))
@@ -142,6 +152,7 @@ fn authenticate_router(router: Router, config: &ClusterConfig, reader: Arc<dyn N
         .method_not_allowed_fallback(async |method, uri| {
             (StatusCode::METHOD_NOT_ALLOWED, create_route_error(&method, &uri))
         })
+        .layer(map_request(discard_unread_body))
 }
 
 fn create_route_error(method: &Method, uri: &Uri) -> ApiError {

@@ -29,6 +29,7 @@ pub(crate) struct State {
     pub(crate) rollouts: Vec<(NodeId, String)>,
     /// Each running rollout holds a clone.
     pub(crate) running_rollouts: Arc<()>,
+    pub(crate) routes_csv: Bytes,
     tokens: Vec<TokenRequest>,
 }
 
@@ -161,7 +162,11 @@ impl NetworkReader for MockController {
     }
 
     async fn read_routes(&self, _: RoutesRequest) -> ApiResult<RoutesResponse> {
-        Ok(RoutesResponse { csv: "prefix\n".into(), state_id: "state-1".to_owned(), is_version_confirmed: true })
+        Ok(RoutesResponse {
+            csv: self.lock_state().routes_csv.clone(),
+            state_id: "state-1".to_owned(),
+            is_version_confirmed: true,
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 //! A backup cannot know which of its tokens were revoked later, so a restore moves all of them out of the state.
 
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{Identity, TokenRequest};
+use metaroute_protocol::{ADMIN_TOKEN_NAME, Identity, TokenRequest};
 
 use super::Leader;
 use super::writes::WriteAction;
@@ -15,6 +15,9 @@ impl Leader {
         TokenRequest { name, right, sha256 }: &TokenRequest,
     ) -> ApiResult<WriteAction> {
         let (identity, restored) = (Identity { name: name.clone(), right: *right }, self.read_restored_tokens()?);
+        if *sha256 == self.options.config.admin_token_sha256 {
+            return Err(ApiError::bad_input(format!("token `{ADMIN_TOKEN_NAME}` has the same secret")));
+        }
         if self.state.tokens.get(sha256) == Some(&identity) {
             return Ok(WriteAction::DONE);
         }
@@ -30,7 +33,8 @@ impl Leader {
     pub(super) fn plan_token_revocation(&self, name: &str) -> ApiResult<WriteAction> {
         Ok(WriteAction::Propose(vec![match self.plan_restored_token_removal(name)? {
             Some((removal, ..)) => removal,
-            None => Change::RevokeToken { name: name.to_owned() },
+            None if has_token(&self.state.tokens, name) => Change::RevokeToken { name: name.to_owned() },
+            None => return Err(ApiError::bad_input(format!("no token is named `{name}`"))),
         }]))
     }
 

@@ -10,7 +10,9 @@ use metaroute_protocol::{Blob, BlobId, encode_value};
 use super::injection::InjectionBatch;
 use super::submission::SubmissionBatch;
 use super::{AdminAction, Leader, RequestId, Response, Write};
-use crate::state::{Change, Fingerprint, format_injection_key, format_rollout_key};
+use crate::state::{
+    Change, Fingerprint, format_action_key, format_fingerprint_key, format_injection_key, format_rollout_key,
+};
 
 /// What a write needs next.
 #[expect(clippy::large_enum_variant, reason = "an action is a return value and is never stored")]
@@ -39,9 +41,9 @@ impl PendingWrite {
             Write::Inject(request) => {
                 (format_injection_key(&request.request_id), Blob::encode(&(request.reset, &request.events)).id())
             }
-            Write::Administer { request_id, action } => (format!("admin/{request_id}"), action.compute_content_id()),
+            Write::Administer { request_id, action } => (format_action_key(request_id), action.compute_content_id()),
         };
-        let fingerprint = Fingerprint { key: format!("fingerprint/{key}"), hash: encode_value(&content_id) };
+        let fingerprint = Fingerprint { key: format_fingerprint_key(&key), hash: encode_value(&content_id) };
         Self { id, write, start_time, fingerprint }
     }
 }

@@ -13,6 +13,7 @@ mod samples;
 mod service;
 mod snapshot;
 mod verify;
+mod worker_address;
 mod workers;
 
 pub use backup::{RestoreSummary, StagedRestore, retire_database};

@@ -4,7 +4,7 @@ use super::Controller;
 use crate::{
     history::HistoryReader,
     leader::{AdminAction, Request, Response, Submission, Write},
-    state::{RESTORED_TOKENS_KEY, State, Tokens},
+    state::{RESTORED_TOKENS_KEY, State, Tokens, format_action_key, format_fingerprint_key},
 };
 use itertools::Itertools;
 use metaroute_analysis::{Explanation, JobReport, LinkLoad, SweepReport, Task, parse_lookups};
@@ -32,6 +32,7 @@ impl Service {
     }
 
     async fn write_state(&self, caller: &Caller, write: Write) -> ApiResult<Response> {
+        caller.check_token(self)?;
         self.0.consensus.check_witnesses(|worker| self.0.is_worker_reachable(worker))?;
         let response = self.0.call_leader(caller, Request::Write(write)).await?;
         self.0.confirm_durability().await.map(|()| response)
@@ -40,6 +41,13 @@ impl Service {
     async fn apply_action(&self, caller: &Caller, action: AdminAction) -> ApiResult<()> {
         let request_id = caller.request_id.clone().unwrap_or_else(generate_request_id);
         self.write_state(caller, Write::Administer { request_id, action }).await.map(drop)
+    }
+
+    /// Whether an action with the request ID of `caller` was applied. Its retry must not be validated again.
+    fn is_applied(&self, caller: &Caller) -> ApiResult<bool> {
+        let Some(request_id) = &caller.request_id else { return Ok(false) };
+        let key = format_fingerprint_key(&format_action_key(request_id));
+        Ok(self.0.consensus.read_record(&key).map_err(ApiError::unavailable)?.is_some())
     }
 
     /// Returns a state that includes every change confirmed to any client.
@@ -139,6 +147,7 @@ impl ControlPlane for Service {
     }
 
     async fn change_worker(&self, caller: Caller, request: WorkerRequest) -> ApiResult<()> {
+        let request = if self.is_applied(&caller)? { request } else { self.0.check_worker_address(request).await? };
         self.apply_action(&caller, AdminAction::ChangeWorker(request)).await
     }
 
@@ -188,8 +197,10 @@ impl ControlPlane for Service {
     }
 
     async fn set_assertions(&self, caller: Caller, AssertionsFile { text }: AssertionsFile) -> ApiResult<()> {
-        let intent = self.0.fetch_snapshot().await?.intent;
-        let text = run_computation(move || intent.validate_assertions(&text).map(|()| text)).await?;
+        if !self.is_applied(&caller)? {
+            let (intent, text) = (self.0.fetch_snapshot().await?.intent, text.clone());
+            run_computation(move || intent.validate_assertions(&text)).await?;
+        }
         self.apply_action(&caller, AdminAction::SetAssertions(text)).await
     }
 

@@ -34,6 +34,16 @@ pub fn format_dry_run_key(request_id: &str) -> String {
     format!("dry-run/{request_id}")
 }
 
+/// Identifies a change of tokens, assertions or workers. Only its fingerprint is stored.
+pub fn format_action_key(request_id: &str) -> String {
+    format!("admin/{request_id}")
+}
+
+/// The archive key of the content hash of the write that `key` identifies.
+pub fn format_fingerprint_key(key: &str) -> String {
+    format!("fingerprint/{key}")
+}
+
 /// The archive key of an injection, whose value is the epoch that it created, in JSON.
 pub fn format_injection_key(request_id: &str) -> String {
     format!("injection/{request_id}")

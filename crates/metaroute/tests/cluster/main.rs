@@ -1,5 +1,6 @@
 //! Real clusters, driven through the binary.
 
+mod admin_requests;
 mod analysis;
 mod backups;
 mod churn;

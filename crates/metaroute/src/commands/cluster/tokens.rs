@@ -4,7 +4,7 @@ use super::{ClusterArguments, text::render_table};
 use crate::output::{ExitStatus, Output};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use itertools::Itertools;
-use metaroute_api::{ADMIN_TOKEN_NAME, Client, Right};
+use metaroute_api::Right;
 use serde_json::json;
 
 #[derive(clap::Subcommand)]
@@ -62,7 +62,7 @@ impl Command {
                 output.print_report(&json!({ "confirmed": names }), || format!("Confirmed {}.", names.join(", ")))?;
             }
             Self::Revoke { name, cluster } => {
-                revoke_existing_token(&cluster.connect("Revoking the token")?, &name)?;
+                cluster.connect("Revoking the token")?.revoke_token(&name)?;
                 output.print_report(&json!({ "revoked": name }), || format!("Revoked the token {name}."))?;
             }
         }
@@ -79,13 +79,4 @@ pub(super) fn describe_unconfirmed_tokens(names: &[String]) -> Option<String> {
             names.join(", ")
         )
     })
-}
-
-/// The API's revocation is idempotent, but a misspelled name must not look like a success.
-fn revoke_existing_token(client: &Client, name: &str) -> anyhow::Result<()> {
-    let list = client.list_tokens()?;
-    let exists =
-        name == ADMIN_TOKEN_NAME || list.tokens.iter().chain(&list.unconfirmed_tokens).any(|token| token.name == name);
-    anyhow::ensure!(exists, "no token is named `{name}`");
-    Ok(client.revoke_token(name)?)
 }
