@@ -1,8 +1,8 @@
 //! The rows of `demands.csv`.
 
 use crate::Assumptions;
-use crate::destinations::get_router_prefix;
 use crate::graph::Graph;
+use ipnet::IpNet;
 
 /// Adds the opposite of each demand if the matrix is undirected.
 pub(crate) fn apply_demand_model(graph: &mut Graph, is_undirected: Option<bool>, assumptions: &mut Assumptions) {
@@ -27,7 +27,12 @@ fn infer_undirected(graph: &Graph, assumptions: &mut Assumptions) -> bool {
 }
 
 /// A demand goes to the prefix that its target router alone originates.
-pub(crate) fn format_demands(graph: &Graph, names: &[String], assumptions: &mut Assumptions) -> String {
+pub(crate) fn format_demands(
+    graph: &Graph,
+    names: &[String],
+    prefixes: &[IpNet],
+    assumptions: &mut Assumptions,
+) -> String {
     let mut text = "router,destination,mbps\n".to_owned();
     for (&[source, target], &mbps) in graph.demands.iter().filter(|&(_, &mbps)| mbps > 0.0) {
         if source == target {
@@ -35,7 +40,7 @@ pub(crate) fn format_demands(graph: &Graph, names: &[String], assumptions: &mut 
         } else {
             // Rounding to 1 bit/s removes the floating-point error of the unit conversion.
             let mbps = (mbps * 1e6).round() / 1e6;
-            text += &format!("{},{},{mbps}\n", names[source], get_router_prefix(target, names.len()));
+            text += &format!("{},{},{mbps}\n", names[source], prefixes[target]);
         }
     }
     text

@@ -12,19 +12,31 @@ use std::{collections::BTreeSet, net::Ipv4Addr};
 /// Pairs of a prefix and a node index.
 pub(crate) type Originations = BTreeSet<(IpNet, usize)>;
 
-/// Returns a /24 in 10.0.0.0/8, or a longer prefix if there are more than 65,536 routers.
-pub(crate) fn get_router_prefix(node: usize, node_count: usize) -> IpNet {
-    let host_bits = 24u32.saturating_sub(node_count.next_power_of_two().ilog2()).min(8);
-    IpNet::new_assert(Ipv4Addr::from_bits((10 << 24) + ((node as u32) << host_bits)).into(), 32 - host_bits as u8)
-}
-
-pub(crate) fn assign_prefixes(names: &[String], assumptions: &mut Assumptions) -> Originations {
-    let assign_prefix = |(node, name)| {
-        let prefix = get_router_prefix(node, names.len());
+/// Returns a prefix for each router that neither equals nor covers one of `originations`: a /24 from 10.0.0.0 on, or a
+/// longer prefix if there are more than 65,536 routers.
+pub(crate) fn assign_prefixes(
+    names: &[String],
+    originations: &Originations,
+    assumptions: &mut Assumptions,
+) -> Result<Vec<IpNet>, ParseError> {
+    let host_bits = 24u32.saturating_sub(names.len().next_power_of_two().ilog2()).min(8);
+    let length = 32 - host_bits as u8;
+    let covered = originations.iter().filter(|(prefix, _)| prefix.prefix_len() >= length);
+    let used: foldhash::HashSet<_> =
+        covered.map(|(prefix, _)| IpNet::new_assert(prefix.addr(), length).trunc()).collect();
+    let addresses = ((10u32 << 24)..(127 << 24)).step_by(1 << host_bits);
+    let candidates = addresses.map(|address| IpNet::new_assert(Ipv4Addr::from_bits(address).into(), length));
+    let prefixes = candidates.filter(|prefix| !used.contains(prefix)).take(names.len()).collect_vec();
+    if prefixes.len() < names.len() {
+        return Err(ParseError::new(
+            None,
+            format!("the table leaves no free /{length} for the demands of each router"),
+        ));
+    }
+    for (name, prefix) in names.iter().zip(&prefixes) {
         assumptions.record_value("prefix", "one for each router", format!("router {name}"), prefix);
-        (prefix, node)
-    };
-    names.iter().enumerate().map(assign_prefix).collect()
+    }
+    Ok(prefixes)
 }
 
 /// Maps each origin AS to its routers. One that has none is omitted from an AS graph, and otherwise gets a pseudorandom router.

@@ -29,7 +29,25 @@ pub(crate) struct Edge {
     pub(crate) bandwidth_mbps: Option<f64>,
     pub(crate) reverse_bandwidth_mbps: Option<f64>,
     pub(crate) length_km: Option<f64>,
+    pub(crate) reverse_length_km: Option<f64>,
     pub(crate) attributes: Attributes,
+}
+
+impl Edge {
+    /// Returns a column whose meaning changes if `ends` are exchanged.
+    pub(crate) fn find_asymmetric_column(&self) -> Option<&str> {
+        let columns = [
+            ("relation", matches!(self.relation, Some("customer" | "provider"))),
+            ("reverse_delay_us", self.reverse_delay_us.or(self.delay_us) != self.delay_us),
+            ("reverse_bandwidth_mbps", self.reverse_bandwidth_mbps.or(self.bandwidth_mbps) != self.bandwidth_mbps),
+            ("router_address", self.attributes.contains_key("router_address")),
+        ];
+        let copied_columns = self.attributes.iter().map(|(column, value)| {
+            let forward = column.strip_prefix("reverse_").and_then(|column| self.attributes.get(column));
+            (column.as_str(), forward.is_some_and(|forward| forward != value))
+        });
+        columns.into_iter().chain(copied_columns).find_map(|(column, is_asymmetric)| is_asymmetric.then_some(column))
+    }
 }
 
 /// One direction of a link.

@@ -16,6 +16,7 @@ mod links;
 mod names;
 mod prefix_table;
 mod regions;
+mod text_table;
 
 pub use assumptions::{AssumptionSummary, Assumptions};
 pub use error::ImportError;
@@ -66,15 +67,19 @@ pub fn import_network(options: ImportOptions) -> Result<ImportedNetwork, ImportE
         .map_err(|error| error.locate(options.topology))?;
     let regions = regions::assign_regions(&graph, &names, &mut assumptions);
     let links = links::format_links(&graph, &names, &mut assumptions);
-    let demands = (!graph.demands.is_empty()).then(|| demands::format_demands(&graph, &names, &mut assumptions));
     let mut originations = destinations::Originations::new();
     if let Some(path) = options.destinations {
         let table = prefix_table::read_prefix_table(create_input(path), &mut assumptions)?;
         originations = destinations::assign_origins(&table, &graph, &names, &mut assumptions)
             .map_err(|error| error.locate(path))?;
     }
-    if options.destinations.is_none() || demands.is_some() {
-        originations.extend(destinations::assign_prefixes(&names, &mut assumptions));
+    let mut demands = None;
+    if options.destinations.is_none() || !graph.demands.is_empty() {
+        let prefixes = destinations::assign_prefixes(&names, &originations, &mut assumptions)
+            .map_err(|error| error.locate(options.destinations.unwrap_or(options.topology)))?;
+        demands =
+            (!graph.demands.is_empty()).then(|| demands::format_demands(&graph, &names, &prefixes, &mut assumptions));
+        originations.extend(prefixes.into_iter().zip(0..));
     }
     let files = NetworkFiles {
         routers: format_routers(&graph, &names, &regions, &mut assumptions),

@@ -7,6 +7,8 @@ use itertools::Itertools;
 
 const HEADER: &str = "router,neighbor,relation,delay_us,reverse_delay_us,bandwidth_mbps,reverse_bandwidth_mbps";
 const DEFAULT_DELAY_US: f64 = 1_000.0;
+/// The example policies declare `link.delay_us: 0..500_000`.
+const MAX_DELAY_US: f64 = 500_000.0;
 const DEFAULT_BANDWIDTH_MBPS: f64 = 10_000.0;
 const EARTH_RADIUS_KM: f64 = 6_371.0;
 const FIBER_DELAY_US_PER_KM: f64 = 5.0;
@@ -29,6 +31,21 @@ pub(crate) fn format_links(graph: &Graph, names: &[String], assumptions: &mut As
             assumptions.record_value("relation", reason, subject.clone(), relation);
             relation
         });
+        let mut limit_delay = |delay_us: f64| {
+            if delay_us.round() > MAX_DELAY_US {
+                let reason = "reduced to 500,000, the most that rasmark.mr declares";
+                assumptions.record_value("delay_us", reason, format!("{subject} with {delay_us:.0}"), MAX_DELAY_US);
+            }
+            delay_us.min(MAX_DELAY_US)
+        };
+        let mut assumed_delay = estimate_delay(graph, edge).unwrap_or(default_delay);
+        let mut reverse_delay_us = edge.reverse_delay_us;
+        if edge.delay_us.is_none() {
+            assumed_delay.0 = limit_delay(assumed_delay.0);
+            reverse_delay_us = reverse_delay_us
+                .or(edge.reverse_length_km.map(|length_km| (length_km * FIBER_DELAY_US_PER_KM).round()));
+        }
+        let delays = [edge.delay_us, reverse_delay_us].map(|delay_us| delay_us.map(&mut limit_delay));
         let mut format_cells = |column, [forward, reverse]: [Option<f64>; 2], min: f64, (default, reason)| {
             let round_value = |value: f64| value.round().max(min);
             let value = round_value(forward.unwrap_or(default));
@@ -40,8 +57,7 @@ pub(crate) fn format_links(graph: &Graph, names: &[String], assumptions: &mut As
             }
             format!("{value},{}", reverse.map(round_value).filter(|&reverse| reverse != value).iter().format(""))
         };
-        let assumed_delay = estimate_delay(graph, edge).unwrap_or(default_delay);
-        let delay = format_cells("delay_us", [edge.delay_us, edge.reverse_delay_us], 0.0, assumed_delay);
+        let delay = format_cells("delay_us", delays, 0.0, assumed_delay);
         let bandwidth =
             format_cells("bandwidth_mbps", [edge.bandwidth_mbps, edge.reverse_bandwidth_mbps], 1.0, default_bandwidth);
         text +=

@@ -2,18 +2,19 @@
 
 use crate::error::ParseError;
 use crate::input::{Input, Reader};
+use crate::text_table::parse_text_table;
 use crate::{Assumptions, ImportError};
 use bgpkit_parser::models::{
     AsPath, AttributeValue, Attributes, EntryType, MrtMessage, TableDumpV2Message, TableDumpV2Type,
 };
 use bgpkit_parser::{ParserError, RawMrtRecord, chunk_mrt_record};
 use ipnet::IpNet;
-use metaroute_network::{list_content_lines, parse_integer, parse_prefix};
 use std::{collections::BTreeSet, fmt::Display, io::BufRead};
 
 /// Pairs of a prefix and an origin AS.
 pub(crate) type PrefixTable = BTreeSet<(IpNet, u32)>;
 
+const AS_TRANS: u32 = 23_456;
 const TABLE_DUMP: u8 = 12;
 const TABLE_DUMP_V2: u8 = 13;
 
@@ -107,49 +108,21 @@ fn list_routes(message: MrtMessage) -> Vec<(IpNet, Attributes)> {
     }
 }
 
-/// AS4_PATH has the 4-byte AS numbers that AS_PATH shows as 23456 (RFC 6793).
+/// AS4_PATH has the 4-byte AS numbers that AS_PATH shows as [`AS_TRANS`]. It is stale if a router without 4-byte AS
+/// numbers aggregated the route later (RFC 6793, section 4.2.3).
 fn list_origins(attributes: &Attributes) -> Vec<u32> {
     let (mut as_path, mut as4_path) = (None, None);
+    let (mut has_two_byte_aggregator, mut has_as4_aggregator) = (false, false);
     for attribute in attributes.iter() {
         match attribute {
             AttributeValue::AsPath(path) => as_path = Some(path),
             AttributeValue::As4Path(path) => as4_path = Some(path),
+            AttributeValue::Aggregator { asn, .. } => has_two_byte_aggregator = asn.to_u32() != AS_TRANS,
+            AttributeValue::As4Aggregator { .. } => has_as4_aggregator = true,
             _ => {}
         }
     }
+    let as4_path = as4_path.filter(|_| !(has_two_byte_aggregator && has_as4_aggregator));
     let merged = as_path.zip(as4_path).map(|(as_path, as4_path)| AsPath::merge_aspath_as4path(as_path, as4_path));
     merged.as_ref().or(as_path).into_iter().flat_map(AsPath::iter_origins).map(|asn| asn.to_u32()).collect()
-}
-
-/// Parses lines of `PREFIX ASN` (pyasn) or `ADDRESS LENGTH ASN` (CAIDA pfx2as), with any number of origins.
-fn parse_text_table(text: &str) -> Result<PrefixTable, ParseError> {
-    let mut table = PrefixTable::new();
-    for (line, content) in list_content_lines(text).into_iter().filter(|(_, content)| !content.starts_with(';')) {
-        let create_error = || ParseError::from_mismatch(line, "`PREFIX ASN` or `ADDRESS LENGTH ASN`", &content);
-        let fields = content.split([' ', '\t', ',', ';', '|', '_', '{', '}', '"']);
-        let fields: Vec<_> = fields.filter(|field| !field.is_empty()).collect();
-        let (prefix, origins) = match fields[..] {
-            [prefix, high, low]
-                if prefix.contains('/')
-                    && high.len() <= 3
-                    && low.len() == 3
-                    && content.contains(&format!("{high},{low}")) =>
-            {
-                return Err(ParseError::new(
-                    line,
-                    format!("{high},{low} may be one AS number or two; write {high}{low} or {high}_{low}"),
-                ));
-            }
-            [prefix, _, ..] if prefix.contains('/') => (parse_prefix(prefix), &fields[1..]),
-            [header, ..] if header.eq_ignore_ascii_case("prefix") => continue,
-            [address, length, _, ..] => (parse_prefix(&format!("{address}/{length}")), &fields[2..]),
-            _ => return Err(create_error()),
-        };
-        let prefix = prefix.map_err(|problem| ParseError::new(line, problem.to_string()))?;
-        for origin in origins {
-            let asn = parse_integer(origin.trim_start_matches("AS")).and_then(|asn| asn.try_into().ok());
-            table.insert((prefix, asn.ok_or_else(create_error)?));
-        }
-    }
-    Ok(table)
 }

@@ -2,9 +2,13 @@
 
 use crate::Assumptions;
 use crate::graph::Graph;
-use crate::names::sanitize_name;
+use crate::names::{deduplicate_names, sanitize_name};
 use itertools::Itertools;
-use std::{cmp::Reverse, collections::VecDeque};
+use metaroute_network::normalize_unicode;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+};
 
 /// The example policies declare `router.region: symbol(64)`.
 const MAX_REGION_COUNT: usize = 64;
@@ -12,9 +16,7 @@ const MAX_DERIVED_REGION_COUNT: usize = 32;
 
 pub(crate) fn assign_regions(graph: &Graph, names: &[String], assumptions: &mut Assumptions) -> Vec<String> {
     let neighbors = list_neighbors(graph);
-    let given = (graph.nodes.iter())
-        .map(|node| node.region.as_deref().map(sanitize_name).filter(|region| !region.is_empty()))
-        .collect_vec();
+    let given = sanitize_regions(graph, assumptions);
     let sizes = given.iter().flatten().counts().into_iter();
     let largest = sizes.k_smallest_by_key(MAX_REGION_COUNT, |&(region, size)| (Reverse(size), region));
     let mut regions = largest.map(|(region, _)| region.clone()).collect_vec();
@@ -43,6 +45,26 @@ pub(crate) fn assign_regions(graph: &Graph, names: &[String], assumptions: &mut 
         region.clone()
     };
     indexes.into_iter().enumerate().map(assign_region).collect()
+}
+
+/// Returns the region that the file gives each node. Different regions get different names.
+fn sanitize_regions(graph: &Graph, assumptions: &mut Assumptions) -> Vec<Option<String>> {
+    let labels = graph
+        .nodes
+        .iter()
+        .map(|node| Some(normalize_unicode(node.region.as_deref()?).split_whitespace().join(" ")))
+        .collect_vec();
+    // A label that is a valid name comes first, and so keeps it.
+    let (distinct_labels, stems): (Vec<_>, Vec<_>) = (labels.iter().flatten().unique())
+        .map(|label| (label, sanitize_name(label)))
+        .filter(|(_, stem)| !stem.is_empty())
+        .sorted_by_key(|(label, stem)| (*label != stem, *label))
+        .unzip();
+    let regions: BTreeMap<_, _> = distinct_labels.into_iter().zip(deduplicate_names(&stems)).collect();
+    for (label, region) in regions.iter().filter(|(label, region)| *label != region) {
+        assumptions.record_value("region", "the name has spaces or punctuation", format!("region {label:?}"), region);
+    }
+    labels.iter().map(|label| regions.get(label.as_ref()?).cloned()).collect()
 }
 
 fn list_neighbors(graph: &Graph) -> Vec<Vec<usize>> {

@@ -56,6 +56,7 @@ pub use links::mirror_relation;
 pub use network::Network;
 pub use parts::NetworkPart;
 pub use prefix::parse_prefix;
+pub use routers::is_total_label;
 pub use schema::{DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
 pub use tables::{InventoryRow, Table};
 pub use text::{decode_text, list_content_lines, normalize_line_ends, normalize_unicode, read_text};

@@ -63,7 +63,7 @@ impl Routers {
     pub(crate) fn check_total_row(&self, has_links: impl Fn(RouterId) -> bool) -> Result<(), NetworkError> {
         for router in (0..self.names.len() as RouterId).filter(|&router| !has_links(router)) {
             let name = self.names.get_text(router);
-            if ["total", "totals", "subtotal", "sum", "count"].contains(&name.to_lowercase().trim_end_matches(':')) {
+            if is_total_label(name) {
                 let problem = Problem::TotalRow(name.to_owned());
                 return Err(self.attributes.locate_in_profile(problem, self.profiles[router as usize]));
             }
@@ -74,4 +74,9 @@ impl Routers {
 
 fn is_name_character(character: char) -> bool {
     !(character.is_whitespace() || character.is_control() || matches!(character, '#' | '='))
+}
+
+/// Whether a router of this name without links is refused as a spreadsheet's row of totals.
+pub fn is_total_label(name: &str) -> bool {
+    ["total", "totals", "subtotal", "sum", "count"].contains(&name.to_lowercase().trim_end_matches(':'))
 }

@@ -2,6 +2,7 @@
 
 use super::elements::Element;
 use super::variables::{check_expanded, expand_variables};
+use super::yaml_tree::parse_document;
 use crate::Assumptions;
 use crate::error::ParseError;
 use itertools::Itertools;
@@ -14,9 +15,7 @@ const DURATION_UNITS: [(&str, f64); 5] = [("ns", 1e-3), ("us", 1.0), ("µs", 1.0
 
 pub(super) fn parse_elements(text: &str, assumptions: &mut Assumptions) -> Result<Vec<Element>, ParseError> {
     let text = &expand_variables(text, assumptions);
-    // Otherwise a node named `y` or a region `no` is a boolean.
-    let options = serde_saphyr::options! { strict_booleans: true };
-    let document: Value = serde_saphyr::from_str_with_options(text, options).map_err(|error| {
+    let document = parse_document(text).map_err(|error| {
         let hint = if text.contains("{{") { "a containerlab template must be rendered first; " } else { "" };
         ParseError::new(None, format!("{hint}invalid YAML: {}", error.without_snippet()))
     })?;
@@ -37,11 +36,7 @@ pub(super) fn parse_elements(text: &str, assumptions: &mut Assumptions) -> Resul
 }
 
 fn format_scalar(value: &Value) -> Option<String> {
-    match value {
-        Value::String(text) => Some(text.clone()),
-        Value::Number(_) | Value::Bool(_) => Some(value.to_string()),
-        _ => None,
-    }
+    value.as_str().map(str::to_owned)
 }
 
 fn add_attributes(element: &mut Element, mapping: &Value) {
@@ -80,6 +75,7 @@ fn parse_node(
     for (attribute, value) in [("id", name), ("label", name), ("kind", kind), ("group", &group_name)] {
         element.add_attribute(attribute, value);
     }
+    element.reserve_keys(&[]);
     for level in [node, group, &topology["kinds"][kind], defaults] {
         add_attributes(&mut element, &level["labels"]);
     }
@@ -115,6 +111,7 @@ fn parse_link(topology: &Value, link: &Value, assumptions: &mut Assumptions) -> 
     let impairments = [0, 1].map(|index| endpoints[index].get("netem").unwrap_or(&link["netem"][index]));
     add_impairments(&mut element, impairments, assumptions, subject.clone())?;
     add_addresses(&mut element, link, assumptions, &subject)?;
+    element.reserve_keys(&["id", "key"]);
     add_attributes(&mut element, &link["labels"]);
     add_attributes(&mut element, &link["vars"]);
     Ok(Some(element))

@@ -25,12 +25,16 @@ const RESTORED_COLUMNS: [&str; 3] = ["reliability_ppm", "reverse_reliability_ppm
 pub(super) struct Element {
     pub(super) is_node: bool,
     pub(super) is_directed: bool,
+    /// The edge is in an undirected graph, whose writer may have exchanged `source` and `target`.
+    pub(super) has_unordered_ends: bool,
     /// The node contains other nodes.
     pub(super) is_group: bool,
     pub(super) group_id: Option<String>,
     line: Option<u32>,
     /// The original name and the non-empty value of each attribute, by `normalize_key` of the name.
     attributes: BTreeMap<String, [String; 2]>,
+    /// The keys that the format itself defines.
+    reserved_keys: Vec<String>,
     /// The attributes that have a list or several values.
     pub(super) omitted_names: Vec<String>,
 }
@@ -61,8 +65,30 @@ impl Element {
         let (key, value) = (normalize_key(name), value.trim());
         let is_name = ["id", "source", "target", "label", "name"].contains(&key.as_str());
         if !key.is_empty() && !value.is_empty() && (is_name || !["NaN", "NAN", "nan"].contains(&value)) {
-            self.attributes.entry(key).or_insert_with(|| [name, value].map(str::to_owned));
+            if self.reserved_keys.contains(&key) && self.find_text(name) != Some(value) {
+                return self.add_attribute(&format!("input_{name}"), value);
+            }
+            let [first_name, first_value] =
+                self.attributes.entry(key).or_insert_with(|| [name, value].map(str::to_owned));
+            if first_name != name && first_value != value {
+                self.omitted_names.push(name.to_owned());
+            }
         }
+    }
+
+    /// As [`Self::add_attribute`], but lists `name` as omitted if it has another value already.
+    pub(super) fn add_unique_attribute(&mut self, name: &str, value: &str) {
+        if !self.reserved_keys.contains(&normalize_key(name))
+            && self.find_text(name).is_some_and(|first| ![first, ""].contains(&value.trim()))
+        {
+            self.omitted_names.push(name.to_owned());
+        }
+        self.add_attribute(name, value);
+    }
+
+    /// From now on, an attribute that is present already or is in `keys` gets the prefix `input_`.
+    pub(super) fn reserve_keys(&mut self, keys: &[&str]) {
+        self.reserved_keys = self.attributes.keys().cloned().chain(keys.iter().map(|&key| key.to_owned())).collect();
     }
 
     pub(super) fn find_text(&self, name: &str) -> Option<&str> {
@@ -84,7 +110,8 @@ impl Element {
     }
 
     fn take_number(&mut self, keys: &[&str], range: RangeInclusive<f64>) -> Result<Option<f64>, ParseError> {
-        self.take_text(keys).map(|text| parse_number(self.line, keys[0], &text, range)).transpose()
+        // YAML allows `20_000`.
+        self.take_text(keys).map(|text| parse_number(self.line, keys[0], &text.replace('_', ""), range)).transpose()
     }
 
     /// Removes the first attribute of `units` that is present with `prefix`, and multiplies it by its factor.
@@ -153,8 +180,18 @@ impl Element {
             bandwidth_mbps: self.take_quantity("", &BANDWIDTH_UNITS)?,
             reverse_bandwidth_mbps: self.take_quantity("reverse", &BANDWIDTH_UNITS)?,
             length_km: self.take_quantity("", &LENGTH_UNITS)?,
+            reverse_length_km: None,
             attributes: self.take_attributes(&["router", "neighbor", "reverse_relation"]),
         };
+        if self.has_unordered_ends
+            && let Some(column) = edge.find_asymmetric_column()
+        {
+            let message = format!(
+                "{column} depends on the direction of the edge, but the graph is undirected, and libraries write the \
+                 ends of such an edge in either order; write a directed graph, with one edge for each link or direction"
+            );
+            return Err(ParseError::new(line, message));
+        }
         if self.is_directed {
             graph.directed_edges.push(DirectedEdge { edge, line, key });
         } else {
@@ -170,6 +207,9 @@ pub(super) fn build_graph(elements: Vec<Element>, assumptions: &mut Assumptions)
         assumptions.record_omission("a nested or repeated value", format!("attribute {name}"));
     }
     let (nodes, edges): (Vec<_>, Vec<_>) = elements.into_iter().partition(|element| element.is_node);
+    for key in ["id", "key"].into_iter().filter(|key| edges.iter().any(|edge| edge.find_text(key).is_some())) {
+        assumptions.record_omission("it only identifies an edge in the file", format!("attribute {key}"));
+    }
     let group_labels: foldhash::HashMap<_, _> = (nodes.iter().filter(|node| node.is_group))
         .filter_map(|group| Some((group.find_text("id")?.to_owned(), group.find_text("label")?.to_owned())))
         .collect();

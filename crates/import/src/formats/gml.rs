@@ -45,10 +45,7 @@ pub(super) fn parse_elements(text: &str) -> Result<Vec<Element>, ParseError> {
             ([], _) if key.eq_ignore_ascii_case("creator") => is_drawing = value == "\"yFiles\"",
             (["graph"], _) if key.eq_ignore_ascii_case("directed") => is_directed = value == "1",
             (["graph", "node" | "edge"], Some(element)) => {
-                if element.find_text(key).is_some() {
-                    element.omitted_names.push(key.to_owned());
-                }
-                element.add_attribute(key, &html_escape::decode_html_entities(value.trim_matches('"')));
+                element.add_unique_attribute(key, &html_escape::decode_html_entities(value.trim_matches('"')));
             }
             _ => {}
         }
@@ -58,6 +55,7 @@ pub(super) fn parse_elements(text: &str) -> Result<Vec<Element>, ParseError> {
     }
     for element in &mut elements {
         element.is_directed = is_directed && !is_drawing;
+        element.has_unordered_ends = !is_directed && !is_drawing;
         if is_drawing {
             element.is_group = element.take_text(&["isgroup"]).is_some_and(|value| value == "1");
             element.group_id = element.take_text(&["gid"]);

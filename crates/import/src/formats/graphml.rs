@@ -64,6 +64,7 @@ impl Document<'_> {
                 let is_directed =
                     tag.find_attribute("directed").map_or(is_graph_directed, |text| matches!(text, "true" | "1"));
                 element.is_directed = is_directed && !self.is_drawing;
+                element.has_unordered_ends = !is_directed && !self.is_drawing;
                 element.is_group = tag.list_children("graph").next().is_some();
                 element.group_id = parent.find_attribute("id").map(str::to_owned);
                 self.elements.push(element);
@@ -78,13 +79,14 @@ impl Document<'_> {
         for name in ["id", "source", "target"] {
             element.add_attribute(name, tag.find_attribute(name).unwrap_or_default());
         }
+        element.reserve_keys(&[]);
         for data in tag.list_children("data") {
             let id = data.find_attribute("key").unwrap_or_default();
             let key = self.keys.get(id).ok_or_else(|| ParseError::new(data.line, format!("undeclared key {id:?}")))?;
             if is_graphics_key(key) {
                 element.add_attribute("label", find_drawn_label(data).unwrap_or_default());
             } else if data.children.is_empty() {
-                element.add_attribute(get_key_name(key), &data.text);
+                element.add_unique_attribute(get_key_name(key), &data.text);
             } else {
                 element.omitted_names.push(get_key_name(key).to_owned());
             }

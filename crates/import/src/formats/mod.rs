@@ -12,6 +12,7 @@ mod rocketfuel;
 mod sndlib;
 mod variables;
 mod xml_tree;
+mod yaml_tree;
 
 pub use detect::Format;
 

@@ -103,3 +103,76 @@ fn netbox_links_follow_the_wiring() {
     }
     assert!(list_netbox_links(&shuffle.replace("2C4P", "2C8P")).unwrap_err().contains("cables:2: the wiring"));
 }
+
+#[test]
+fn netbox_ports_of_an_old_export_are_paired_by_name() {
+    let rows = "p,\"Rear 10,Rear 9\",q,\"Rear 1,Rear 2\",2C1P trunk\na,x,p,F9\nc,x,p,F10\nb,x,q,F1\nd,x,q,F2";
+    assert_eq!(list_netbox_links(rows).unwrap(), "ab cd");
+    // An export that lists a device for each port has them in the order of the connectors.
+    assert_eq!(list_netbox_links(&rows.replacen("p,", "\"p,p\",", 1)).unwrap(), "ad cb");
+    let circuits = rows.replace("q,\"Rear 1,Rear 2\"", ",\"W: Termination A,V: Termination A\"");
+    assert!(list_netbox_links(&circuits).unwrap_err().contains("which circuit is on which port"));
+}
+
+#[test]
+fn netbox_labels_do_not_change_the_wiring() {
+    assert_eq!(list_netbox_links(r#"a,"x (slot 0, port 0)",b,y"#).unwrap(), "ab");
+    assert_eq!(list_netbox_links("a,x,p,Front 1 (back office)\np,Rear 1,b,x").unwrap(), "ab");
+}
+
+#[test]
+fn netbox_circuits_of_any_id_and_strand_count_are_links() {
+    for rows in [
+        "a,x,,PS-1: Termination A\nb,x,,PS-1: Termination Z",
+        "a,x,,\"T,X: Termination A,RX: Termination A\"\nb,x,,\"RX: Termination Z,T,X: Termination Z\"",
+        "a,x,p,\"F1,F2\"\np,\"Rear 1,Rear 2\",,W: Termination A\nq,\"Rear 1,Rear 2\",,W: Termination Z\nb,x,q,\"F1,F2\"",
+        "a,x,,W: Termination A\nq,\"Rear 1,Rear 2\",,W: Termination Z\nb,x,q,\"F1,F2\"",
+    ] {
+        assert_eq!(list_netbox_links(rows).unwrap(), "ab", "{rows}");
+    }
+}
+
+#[test]
+fn netbox_ambiguous_chains_give_no_link() {
+    let rows = "a,x,,7: Termination A\nb,x,,7: Termination Z\nc,x,,7: Termination A";
+    for rows in [rows, &format!("{rows}\nd,x,,7: Termination Z")] {
+        assert!(list_netbox_links(rows).unwrap_err().contains("cables:2: several circuits have the id \"7\""));
+    }
+    assert_eq!(list_netbox_links("a,x,,7: Termination A\nb,x,,7: Termination A\na,y,b,y").unwrap(), "ab");
+    assert_eq!(list_netbox_links("a,x,p,A1\nc,x,p,B1\np,Rear A1,b,x\nd,x,e,x").unwrap(), "de");
+}
+
+#[test]
+fn netbox_device_names_are_html() {
+    let cables = "Device A,Termination A,Device B,Termination B\nAT&T,x,O'Hare,x";
+    let devices = "Name,Role\nAT&amp;T,Router\nO&#x27;Hare,Router";
+    let imported = import_files(&[("cables", cables), ("devices", devices)], false).unwrap();
+    assert_eq!(list_rows(&imported.files.links), ["AT-T,O-Hare,internal,1000,,10000,"]);
+}
+
+#[test]
+fn containerlab_scalars_keep_their_text() {
+    let lab = "name: lab\ntopology:\n  nodes:\n    02: {image: 12e45678, cpu: !!int 2, labels: {region: 01, area: 49.0010, up: True}}";
+    assert_eq!(list_rows(&import_text(lab).files.routers), ["02,01,49.0010,True"]);
+}
+
+#[test]
+fn containerlab_labels_with_structural_names_are_copied() {
+    let files = import_text(
+        "name: lab\ntopology:\n  nodes:\n    a: {kind: linux, labels: {id: SN-1, kind: border}}\n    b:\n  \
+         links:\n    - {endpoints: ['a:e1', 'b:e1'], labels: {id: C-7, source: lldp}}",
+    )
+    .files;
+    assert!(files.routers.starts_with("name,region,input_id,input_kind,kind\n"), "{}", files.routers);
+    assert_eq!(list_rows(&files.routers)[0], "a,r00,SN-1,border,linux");
+    assert_eq!(list_rows(&files.links), ["a,b,internal,1000,,10000,,C-7,lldp"]);
+}
+
+#[test]
+fn containerlab_nodes_share_an_anchor_but_expansion_is_bounded() {
+    let nodes: String = (1..10_100).map(|index| format!("    r{index}: {{<<: *router}}\n")).collect();
+    let imported = import_text(&format!("name: lab\ntopology:\n  nodes:\n    r0: &router {{kind: linux}}\n{nodes}"));
+    assert_eq!(imported.files.routers.matches("linux").count(), 10_100);
+    let levels: String = (1..40).map(|level| format!("x{level}: &x{level} [*x{0}, *x{0}]\n", level - 1)).collect();
+    assert_refused(&[("lab", &format!("{LAB}x0: &x0 [a]\n{levels}"))], "invalid YAML");
+}

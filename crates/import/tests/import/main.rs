@@ -5,4 +5,5 @@ mod graphs;
 mod inventories;
 mod mrt;
 mod support;
+mod text_tables;
 mod traffic;

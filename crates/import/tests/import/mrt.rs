@@ -33,3 +33,15 @@ fn unicast_routes_are_read_and_the_others_listed() {
         assert!(imported.assumptions.format_csv().contains(&format!("{subject},omitted")), "{subject}");
     }
 }
+
+#[test]
+fn as4_path_is_ignored_after_an_aggregation_by_a_two_byte_as() {
+    // AS_PATH is 1. AS4_PATH and AS4_AGGREGATOR are 65536.
+    let paths = [0x40, 2, 4, 2, 1, 0, 1, 0xc0, 17, 6, 2, 1, 0, 1, 0, 0, 0xc0, 18, 8, 0, 1, 0, 0, 1, 1, 1, 1];
+    for ([high, low], expected) in [([0, 1], "AS1"), ([0x5b, 0xa0], "AS65536")] {
+        let aggregator = [0xc0, 7, 6, high, low, 1, 1, 1, 1];
+        let record = create_record(12, 1, &[&[0; 4], &[6, 0, 0, 0, 8, 1], &[0; 10], &[0, 36], &paths, &aggregator]);
+        let imported = import_files(&[("topology", b"1|65536|0".to_vec()), ("destinations", record)], false).unwrap();
+        assert_eq!(list_rows(&imported.files.destinations), [format!("6.0.0.0/8,{expected},customer,")]);
+    }
+}

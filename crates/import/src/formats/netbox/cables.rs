@@ -1,7 +1,7 @@
 //! The cable table. A link is a chain of cables between two routers, through circuits and patch panels.
 
 use super::devices::Devices;
-use super::ports::{Termination, list_port_pairs, strip_label};
+use super::ports::{Termination, list_port_pairs, split_ports, strip_label};
 use super::{describe_cable, get_cell, has_word};
 use crate::Assumptions;
 use crate::error::ParseError;
@@ -25,6 +25,18 @@ struct Cable<'a> {
     port_names: [&'a str; 2],
 }
 
+/// Why a chain of cables gives no link.
+enum TraceError<'a> {
+    NoRouter,
+    /// Several ports of a panel have the name or number that decides the next cable.
+    AmbiguousPanel,
+    /// An id is unique only for one provider, which the export omits.
+    RepeatedCircuit {
+        id: &'a str,
+        lines: Vec<u32>,
+    },
+}
+
 /// Returns an edge for each chain of cables between two routers.
 pub(in crate::formats) fn list_links(
     rows: &[TableRow],
@@ -35,7 +47,7 @@ pub(in crate::formats) fn list_links(
     for row in rows {
         if has_word(get_cell(row, "status"), &["planned"]) {
             assumptions.record_omission("the cable is only planned", describe_cable(row));
-        } else if ["type", "termination_a", "termination_b"].iter().any(|column| is_non_data(get_cell(row, column))) {
+        } else if is_non_data(row) {
             assumptions.record_omission("a power, console or management cable", describe_cable(row));
         } else {
             let pairs = list_port_pairs(row, devices, assumptions)?.into_iter();
@@ -48,13 +60,29 @@ pub(in crate::formats) fn list_links(
     }
     let end_indexes = cables.iter().flat_map(|cable| cable.ends).zip(0..).into_group_map();
     let (mut edges, mut is_used) = (Vec::new(), vec![false; cables.len()]);
+    let mut ambiguous_cables = HashSet::new();
     // The strands of a duplex cable are one link.
     let mut linked_interfaces = HashSet::new();
     for (end_index, termination) in cables.iter().flat_map(|cable| cable.ends).enumerate() {
         if let Termination::Router(source) = termination
             && !is_used[end_index / 2]
-            && let Some((target, chain)) = trace_chain(&cables, &end_indexes, end_index)
         {
+            let (target, chain) = match trace_chain(&cables, &end_indexes, end_index) {
+                Ok(trace) => trace,
+                Err(TraceError::NoRouter) => continue,
+                Err(TraceError::AmbiguousPanel) => {
+                    ambiguous_cables.insert(end_index / 2);
+                    continue;
+                }
+                Err(TraceError::RepeatedCircuit { id, lines }) => {
+                    let message = format!(
+                        "several circuits have the id {id:?}, on lines {}, and the export does not say which ends belong \
+                         together; give each circuit its own id in this file",
+                        lines.iter().format(", ")
+                    );
+                    return Err(ParseError::new(lines[0], message));
+                }
+            };
             chain.iter().for_each(|&index| is_used[index] = true);
             if !linked_interfaces
                 .insert(BTreeSet::from([(source, cables[end_index / 2].port_names[end_index % 2]), target]))
@@ -68,8 +96,13 @@ pub(in crate::formats) fn list_links(
             )?);
         }
     }
-    for (cable, _) in cables.iter().zip(is_used).filter(|&(_, is_used)| !is_used) {
-        assumptions.record_omission("the cable does not lead from one router to another", describe_cable(cable.row));
+    for (index, cable) in cables.iter().enumerate().filter(|&(index, _)| !is_used[index]) {
+        let reason = if ambiguous_cables.contains(&index) {
+            "the cable leads to a patch panel in which several ports or strands match"
+        } else {
+            "the cable does not lead from one router to another"
+        };
+        assumptions.record_omission(reason, describe_cable(cable.row));
     }
     if edges.is_empty() {
         Err(ParseError::new(None, "no cable in service leads from one router to another"))
@@ -78,8 +111,11 @@ pub(in crate::formats) fn list_links(
     }
 }
 
-fn is_non_data(text: &str) -> bool {
-    has_word(strip_label(text), &NON_DATA_WORDS)
+/// Only the ports of devices count, because the id of a circuit is arbitrary.
+fn is_non_data(row: &TableRow) -> bool {
+    let sides = ["a", "b"].into_iter().filter(|side| !get_cell(row, &format!("device_{side}")).is_empty());
+    let ports = sides.flat_map(|side| split_ports(get_cell(row, &format!("termination_{side}"))));
+    ports.chain([get_cell(row, "type")]).any(|text| has_word(strip_label(text), &NON_DATA_WORDS))
 }
 
 /// Follows the cables from end `end_index % 2` of cable `end_index / 2`. Returns the far router with its port, and the
@@ -90,10 +126,11 @@ fn is_non_data(text: &str) -> bool {
 /// trunk that keeps the numbers of the front ports.
 fn trace_chain<'a>(
     cables: &[Cable<'a>],
-    end_indexes: &HashMap<Termination, Vec<usize>>,
+    end_indexes: &HashMap<Termination<'a>, Vec<usize>>,
     mut end_index: usize,
-) -> Option<((usize, &'a str), Vec<usize>)> {
-    let find_end = |termination| end_indexes.get(&termination)?.iter().copied().exactly_one().ok();
+) -> Result<((usize, &'a str), Vec<usize>), TraceError<'a>> {
+    let list_ends = |termination: Termination<'a>| end_indexes.get(&termination).map_or(&[][..], Vec::as_slice);
+    let get_line = |index: &usize| cables[index / 2].row.0;
     let (mut chain, mut trunk_positions) = (Vec::new(), Vec::new());
     while chain.len() < MAX_CHAIN_LENGTH {
         chain.push(end_index / 2);
@@ -102,28 +139,46 @@ fn trace_chain<'a>(
         let has_same_name = |index: &usize| {
             cables[index / 2].row.0 != cable.row.0 && cables[index / 2].port_names[index % 2] == port_name
         };
-        let same_name_ends = end_indexes[&termination].iter().copied().filter(has_same_name);
+        let near_ends = list_ends(termination);
+        let same_name_ends = near_ends.iter().copied().filter(has_same_name);
+        let cross_panel = |far_ends: &[usize]| match far_ends {
+            [] => Err(TraceError::NoRouter),
+            &[index] if near_ends.iter().all(|index| cables[index / 2].port_names[index % 2] == port_name) => Ok(index),
+            _ => Err(TraceError::AmbiguousPanel),
+        };
         end_index = match termination {
-            Termination::Router(router) => return Some(((router, port_name), chain)),
-            Termination::Circuit { id, is_side_a } => find_end(Termination::Circuit { id, is_side_a: !is_side_a })?,
+            Termination::Router(router) => return Ok(((router, port_name), chain)),
+            Termination::Circuit { id, is_side_a } => {
+                let far_ends = list_ends(Termination::Circuit { id, is_side_a: !is_side_a });
+                // A termination takes one cable, whose strands keep their order through the circuit.
+                if !far_ends.is_empty()
+                    && [near_ends, far_ends].iter().any(|ends| !ends.iter().map(get_line).all_equal())
+                {
+                    let lines = near_ends.iter().chain(far_ends).map(get_line).sorted().dedup().collect();
+                    return Err(TraceError::RepeatedCircuit { id, lines });
+                }
+                let strand = near_ends.partition_point(|&index| index < (end_index ^ 1));
+                *far_ends.get(strand * far_ends.len() / near_ends.len()).ok_or(TraceError::NoRouter)?
+            }
             Termination::PanelPort { .. } if same_name_ends.clone().next().is_some() => {
-                same_name_ends.exactly_one().ok()?
+                same_name_ends.exactly_one().map_err(|_| TraceError::AmbiguousPanel)?
             }
             Termination::PanelPort { panel, is_rear: true, number } => {
                 let number = number.or_else(|| trunk_positions.pop().flatten());
-                find_end(Termination::PanelPort { panel, is_rear: false, number })?
+                cross_panel(list_ends(Termination::PanelPort { panel, is_rear: false, number }))?
             }
             Termination::PanelPort { panel, is_rear: false, number } => {
-                let find_rear = |number| find_end(Termination::PanelPort { panel, is_rear: true, number });
-                number.and_then(|_| find_rear(number)).or_else(|| {
+                let list_rear_ends = |number| list_ends(Termination::PanelPort { panel, is_rear: true, number });
+                let rear_number = number.filter(|_| !list_rear_ends(number).is_empty());
+                if rear_number.is_none() {
                     trunk_positions.push(number);
-                    find_rear(None)
-                })?
+                }
+                cross_panel(list_rear_ends(rear_number))?
             }
-            Termination::Other => return None,
+            Termination::Other => break,
         };
     }
-    None
+    Err(TraceError::NoRouter)
 }
 
 fn create_edge(ends: [usize; 2], chain: &[&Cable], assumptions: &mut Assumptions) -> Result<Element, ParseError> {

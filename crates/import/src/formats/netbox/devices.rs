@@ -69,7 +69,7 @@ impl<'a> Devices<'a> {
     pub(in crate::formats) fn list_nodes(&self, assumptions: &mut Assumptions) -> Vec<Element> {
         let mut nodes = Vec::new();
         for (index, row) in self.rows.iter().enumerate() {
-            let name = find_name(row).map_or_else(|| format_display_name(row), str::to_owned);
+            let name = find_name(row).unwrap_or_else(|| format_display_name(row));
             match self.get_kind(index) {
                 DeviceKind::Omitted(reason) => assumptions.record_omission(reason, format!("device {name}")),
                 DeviceKind::PatchPanel => assumptions.record_omission("a patch panel", format!("device {name}")),
@@ -88,8 +88,10 @@ impl<'a> Devices<'a> {
     }
 }
 
-fn find_name(row: &TableRow) -> Option<&str> {
-    Some(get_cell(row, "name")).filter(|name| !["", UNNAMED_DEVICE].contains(name))
+/// NetBox renders this column as HTML, but not the names in the cable table.
+fn find_name(row: &TableRow) -> Option<String> {
+    let name = get_cell(row, "name");
+    (!["", UNNAMED_DEVICE].contains(&name)).then(|| html_escape::decode_html_entities(name).into_owned())
 }
 
 /// Returns the text by which NetBox names a device in other tables.
@@ -97,7 +99,7 @@ fn format_display_name(row: &TableRow) -> String {
     let [asset_tag, manufacturer, model, id] =
         ["asset_tag", "manufacturer", "type", "id"].map(|column| get_cell(row, column));
     match (find_name(row), asset_tag) {
-        (Some(name), "") => name.to_owned(),
+        (Some(name), "") => name,
         (Some(name), _) => format!("{name} ({asset_tag})"),
         (None, "") => format!("{manufacturer} {model} ({id})"),
         (None, _) => format!("{manufacturer} {model} ({asset_tag})"),

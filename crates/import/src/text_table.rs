@@ -1,0 +1,115 @@
+//! Prefix-to-AS tables in text form.
+
+use crate::error::ParseError;
+use crate::prefix_table::PrefixTable;
+use itertools::Itertools;
+use metaroute_network::{list_content_lines, parse_integer, parse_prefix};
+
+/// Names in a header, in lower case and with only their letters.
+const ORIGIN_COLUMNS: [&str; 9] =
+    ["asn", "asns", "as", "asnumber", "origin", "origins", "originas", "originasn", "originasns"];
+const FIELD_SEPARATORS: [char; 9] = [' ', '\t', ',', ';', '|', '_', '{', '}', '"'];
+
+/// A header with more than two columns.
+struct Header {
+    delimiter: char,
+    column_count: usize,
+    origin_index: usize,
+}
+
+impl Header {
+    fn parse(line: u32, content: &str) -> Result<Option<Self>, ParseError> {
+        let delimiter = ['\t', ';', '|', ','].into_iter().find(|&delimiter| content.contains(delimiter)).unwrap_or(' ');
+        let names = content.to_lowercase().replace("origin as", "origin_as");
+        let columns = split_cells(names.trim_end_matches(delimiter), delimiter);
+        if columns.len() <= 2 {
+            return Ok(None);
+        }
+        let names = columns.iter().map(|name| name.replace(|character: char| !character.is_alphabetic(), ""));
+        // Beside an AS column, `origin` is the BGP attribute.
+        let candidates = names.enumerate().filter(|(_, name)| ORIGIN_COLUMNS.contains(&name.as_str()));
+        match candidates.min_set_by_key(|(_, name)| name == "origin")[..] {
+            [(origin_index, _)] => Ok(Some(Self { delimiter, column_count: columns.len(), origin_index })),
+            _ => Err(ParseError::from_mismatch(line, "a header with one column named `asn`", content)),
+        }
+    }
+
+    /// Returns the prefix and the origins of a row, or `None` if it does not fit the header.
+    fn select_cells(&self, content: &str) -> Option<String> {
+        let cells = split_cells(content.trim_end_matches(self.delimiter), self.delimiter);
+        let origins = if self.delimiter == ',' && self.origin_index + 1 == self.column_count {
+            cells.get(self.origin_index..)?.join(",")
+        } else {
+            cells.get(self.origin_index).filter(|_| cells.len() <= self.column_count)?.to_string()
+        };
+        let prefix_cell_count = if cells[0].contains('/') { 1 } else { self.origin_index.min(2) };
+        Some(format!("{} {origins}", cells[..prefix_cell_count].join(" ")))
+    }
+}
+
+/// Splits at each `delimiter` outside quotes and braces. A run of spaces is one delimiter.
+fn split_cells(content: &str, delimiter: char) -> Vec<&str> {
+    let (mut is_quoted, mut is_in_set) = (false, false);
+    let cells = content.split(|character| {
+        is_quoted ^= character == '"';
+        is_in_set = character == '{' || is_in_set && character != '}';
+        character == delimiter && !is_quoted && !is_in_set
+    });
+    cells.filter(|cell| delimiter != ' ' || !cell.is_empty()).collect()
+}
+
+fn split_fields(content: &str) -> Vec<&str> {
+    content.split(FIELD_SEPARATORS).filter(|field| !field.is_empty()).collect()
+}
+
+/// Returns the number of fields in the last column of `content`.
+fn count_last_fields(content: &str) -> usize {
+    let content = content.split(',').map(|part| part.trim_matches(' ')).join(",").replace(['\t', ';', '|'], " ");
+    split_cells(&content, ' ').into_iter().map(|cell| split_fields(cell).len()).rfind(|&count| count > 0).unwrap_or(0)
+}
+
+/// Parses lines of `PREFIX ASN` (pyasn) or `ADDRESS LENGTH ASN` (CAIDA pfx2as), with any number of origins.
+pub(crate) fn parse_text_table(text: &str) -> Result<PrefixTable, ParseError> {
+    let (mut table, mut header) = (PrefixTable::new(), None);
+    for (line, content) in list_content_lines(text).into_iter().filter(|(_, content)| !content.starts_with(';')) {
+        if split_fields(&content).first().is_some_and(|field| field.eq_ignore_ascii_case("prefix")) {
+            header = Header::parse(line, &content)?;
+            continue;
+        }
+        let content = match &header {
+            Some(header) => header
+                .select_cells(&content)
+                .ok_or_else(|| ParseError::from_mismatch(line, "a row with the columns of the header", &content))?,
+            None => content,
+        };
+        let create_error = || ParseError::from_mismatch(line, "`PREFIX ASN` or `ADDRESS LENGTH ASN`", &content);
+        let fields = split_fields(&content);
+        let (prefix, origins) = match fields[..] {
+            [prefix, high, low]
+                if prefix.contains('/')
+                    && high.len() <= 3
+                    && low.len() == 3
+                    && content.contains(&format!("{high},{low}")) =>
+            {
+                return Err(ParseError::new(
+                    line,
+                    format!("{high},{low} may be one AS number or two; write {high}{low} or {high}_{low}"),
+                ));
+            }
+            [prefix, _, ..] if prefix.contains('/') => (parse_prefix(prefix), &fields[1..]),
+            [address, length, _, ..] => (parse_prefix(&format!("{address}/{length}")), &fields[2..]),
+            _ => return Err(create_error()),
+        };
+        let prefix = prefix.map_err(|problem| ParseError::new(line, problem.to_string()))?;
+        if origins.len() > count_last_fields(&content) {
+            let expected =
+                "origins separated by `_` or `,`, or a header such as `prefix asn peers` for further columns";
+            return Err(ParseError::from_mismatch(line, expected, &content));
+        }
+        for origin in origins {
+            let asn = parse_integer(origin.trim_start_matches("AS")).and_then(|asn| asn.try_into().ok());
+            table.insert((prefix, asn.ok_or_else(create_error)?));
+        }
+    }
+    Ok(table)
+}
