@@ -116,31 +116,34 @@ impl ParallelLinks<'_> {
     /// Matches `rows` with `links` by position, or else by the values that they kept. A second call matches the rest
     /// by position.
     fn match_edited_rows(&self, rows: &[usize], links: &[usize]) -> Vec<(usize, usize)> {
-        // For each row and link that share a distinctive value, whether all such values are quantities.
-        let mut candidates = BTreeMap::new();
+        // For each row and link that share a distinctive value, the columns of those values.
+        let mut candidates = BTreeMap::<_, Vec<_>>::new();
         for &row in rows {
-            for (column, values) in &self.rows[row] {
+            for column in self.rows[row].keys() {
                 if let Some(link) = self.find_link_by_value(row, column).filter(|link| links.contains(link)) {
-                    *candidates.entry((row, link)).or_insert(true) &= self.is_quantity(column, values);
+                    candidates.entry((row, link)).or_default().push(column.as_str());
                 }
             }
         }
         // A row that kept a distinctive value may take the metric of another link.
-        let is_in_place = candidates
-            .iter()
-            .all(|(&(row, link), &is_quantity)| row == link || is_quantity && candidates.contains_key(&(row, row)));
+        let is_in_place = candidates.iter().all(|(&(row, link), columns)| {
+            row == link
+                || columns.iter().all(|column| self.is_quantity(row, column)) && candidates.contains_key(&(row, row))
+        });
         if rows == links && is_in_place {
             rows.iter().map(|&row| (row, row)).collect()
         } else if candidates.keys().map(|pair| pair.0).all_unique() && candidates.keys().map(|pair| pair.1).all_unique()
         {
-            candidates.into_iter().filter(|&(_, is_quantity)| !is_quantity).map(|(pair, _)| pair).collect()
+            // A setting, such as `state=drained`, moves between links.
+            let is_setting = |column| QUANTITY_COLUMNS.contains(column) || self.declared_columns.contains(column);
+            candidates.iter().filter(|(_, columns)| !columns.iter().all(is_setting)).map(|(&pair, _)| pair).collect()
         } else {
             Vec::new()
         }
     }
 
-    fn is_quantity(&self, column: &str, values: &[String; 2]) -> bool {
-        let is_numeric = values.iter().any(|value| parse_integer(value).is_some());
+    fn is_quantity(&self, row: usize, column: &str) -> bool {
+        let is_numeric = self.rows[row][column].iter().any(|value| parse_integer(value).is_some());
         QUANTITY_COLUMNS.contains(&column)
             || is_numeric && self.declared_columns.contains(&column) && !column.ends_with("id")
     }

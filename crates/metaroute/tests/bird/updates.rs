@@ -304,3 +304,14 @@ fn both_generations_get_a_new_address_also_after_an_interrupted_export() {
         }
     }
 }
+
+#[test]
+fn an_attribute_of_the_policy_does_not_move_a_row() {
+    let project = export_versions("state,metric", &["b,c,active,10 b,c,drained,20"]);
+    project.replace_text("policy.mr", "let hops", "attribute link.state: enum(active, drained)\nlet hops");
+    project.replace_text("policy.mr", "deny", "deny link.state == drained\ndeny");
+    for rows in ["b,c,drained,30 b,c,active,5", "b,c,active,5"] {
+        write_table(&project, "state,metric", rows);
+        project.assert_refusal(2, "`link_number`");
+    }
+}
