@@ -10,6 +10,7 @@ use metaroute_transport::Role;
 
 const MAX_REQUEST_ID_BYTES: usize = 200;
 const MAX_MESSAGE_BYTES: usize = 10_000;
+const MAX_CHECKOUT_BYTES: usize = 256 << 10;
 const MAX_TOKEN_NAME_BYTES: usize = 64;
 
 macro_rules! require {
@@ -103,12 +104,22 @@ impl Validate for RolloutRequest {
             self.expect_version.zip(self.base.base_version).is_none_or(|(expected, base)| expected == base),
             "expect_version and base_version differ"
         );
-        for checkout in self.base.policy_checkout.iter().chain(&self.base.network_checkout) {
+        let checkouts = self.base.policy_checkout.iter().chain(&self.base.network_checkout);
+        for checkout in checkouts.clone() {
             require!(
                 checkout.id.len().max(checkout.pull_id.as_ref().map_or(0, String::len)) <= MAX_REQUEST_ID_BYTES,
                 "the id or pull_id of a checkout exceeds {MAX_REQUEST_ID_BYTES} bytes"
             );
+            require!(
+                serde_json::to_vec(checkout).is_ok_and(|json| json.len() <= MAX_CHECKOUT_BYTES),
+                "the submissions of a checkout exceed {MAX_CHECKOUT_BYTES} bytes; run `pull --out DIR`"
+            );
         }
+        let listed_ids = checkouts.flat_map(|checkout| &checkout.submissions).map(|submission| &submission.id);
+        require!(
+            listed_ids.chain(&self.base.submission_id).all(|id| id.len() <= MAX_REQUEST_ID_BYTES),
+            "a submission_id exceeds {MAX_REQUEST_ID_BYTES} bytes"
+        );
         let length = self.message.len();
         require!(length <= MAX_MESSAGE_BYTES, "message has {length} bytes; the limit is {MAX_MESSAGE_BYTES}");
         validate_request_id(&self.request_id)

@@ -61,6 +61,7 @@ mod sources;
 pub mod syntax;
 mod text_chunks;
 mod timings;
+mod used_files;
 mod weak_cache;
 mod weight;
 

@@ -254,6 +254,11 @@ pub(crate) fn resolve_path(referrer: &str, path: &str, kind: FileKind) -> Result
         let extensions = kind.list_extensions().join("` or `");
         return Err(format!("the path `{path}` must be relative, use `/` as its separator and end in `{extensions}`"));
     }
+    Ok(join_path(referrer, path))
+}
+
+/// As [`resolve_path`], for a valid `path`.
+pub(crate) fn join_path(referrer: &str, path: &str) -> String {
     let mut segments: smallvec::SmallVec<[&str; 8]> = referrer.split('/').collect();
     segments.pop();
     for segment in path.split('/') {
@@ -263,7 +268,7 @@ pub(crate) fn resolve_path(referrer: &str, path: &str, kind: FileKind) -> Result
             _ => segments.push(segment),
         }
     }
-    Ok(segments.join("/"))
+    segments.join("/")
 }
 
 /// The keys named by `import`, `prefixes` and [`RPKI_CONDITIONS`]. Works on tokens, so syntax errors do not hide any.

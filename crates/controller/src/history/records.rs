@@ -52,9 +52,13 @@ pub(crate) struct EditRecord {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct PartEdit {
-    /// The ID of the checkout, and the content that was submitted from it.
+    /// The ID of the checkout, or an empty one if the request had only a `submission_id`, and the submitted content.
     pub(crate) checkout: Option<(String, BlobId)>,
     pub(crate) pull_id: Option<String>,
+    /// Releases up to 0.5.0 sent none.
+    pub(crate) submission_id: Option<String>,
+    /// The earlier submissions of the checkout whose outcome was not known. They must not commit after this one.
+    pub(crate) superseded_ids: Vec<String>,
     /// The difference from the previous version.
     pub(crate) changes: ChangeSet,
     /// The part of `changes` that the merge created, in lines that another version had also edited.

@@ -2,12 +2,13 @@
 
 use super::Controller;
 use crate::history::{HistoryReader, StoredVersion, decode_blob};
-use crate::resolution::Part;
+use crate::resolution::{CheckoutBases, Part};
 use crate::state::{decode_json, decompress_verdict, format_dry_run_key, format_rollout_key, format_version_key};
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::Network;
 use metaroute_policy::{Sources, poll_cancellation};
-use metaroute_protocol::{History, HistoryQuery, PullRequest, Verdict, VersionFiles};
+use metaroute_protocol::{Checkout, History, HistoryQuery, PullRequest, Verdict, VersionFiles};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// A page of the history ends with the version that reaches this size.
@@ -60,15 +61,59 @@ impl Controller {
         let history = HistoryReader { environment: self, state: &self.get_state() };
         let newest = history.state.get_committed_version();
         let version = request.version.unwrap_or(newest);
-        let write_files = |blob| decode_blob(&blob).map(|network: Network| network.to_files());
-        let read_policy = |checkout| decode_blob(&Sources::read_checkout(history, newest, checkout)?.1);
-        let read_network = |checkout| write_files(Network::read_checkout(history, newest, checkout)?.1);
+        let policy = PulledPart::read(history, version, request.policy_checkout.as_ref(), |policy: Sources| policy)?;
+        let network = PulledPart::read(history, version, request.network_checkout.as_ref(), |network: Network| {
+            network.to_files()
+        })?;
+        let (sources, policy_hash) = policy.content.ok_or_else(|| ApiError::internal("no policy"))?;
+        let (network_files, network_hash) = network.content.unzip();
         Ok(VersionFiles {
             version,
-            policy: decode_blob(&Sources::require_blob(history, version)?)?,
-            network: history.read_inventory(version)?.map(write_files).transpose()?,
-            base_policy: request.policy_checkout.as_ref().map(read_policy).transpose()?,
-            base_network: request.network_checkout.as_ref().map(read_network).transpose()?,
+            policy: sources,
+            network: network_files,
+            base_policy: policy.base,
+            base_network: network.base,
+            policy_hash,
+            network_hash,
+            other_base_policies: policy.other_bases,
+            other_base_networks: network.other_bases,
+            uncommitted_submission_ids: [policy.uncommitted_ids, network.uncommitted_ids].concat(),
+            pending_request_id: policy.pending_request_id.or(network.pending_request_id),
         })
+    }
+}
+
+/// The fields of [`VersionFiles`] for the policy or for the inventory.
+#[derive(Default)]
+struct PulledPart<T> {
+    /// The files and their content hash.
+    content: Option<(T, String)>,
+    base: Option<T>,
+    other_bases: BTreeMap<u64, T>,
+    uncommitted_ids: Vec<String>,
+    pending_request_id: Option<String>,
+}
+
+impl<T: Default> PulledPart<T> {
+    fn read<P: Part>(
+        history: HistoryReader,
+        version: u64,
+        checkout: Option<&Checkout>,
+        to_files: fn(P) -> T,
+    ) -> ApiResult<Self> {
+        let (mut part, decode_files) = (Self::default(), |blob| decode_blob(&blob).map(to_files));
+        if let Some(blob) = P::read_blob(history, version)? {
+            part.content = Some((decode_files(blob)?, P::read_content_hash(history, version)?));
+        }
+        if let Some(checkout) = checkout {
+            let bases = CheckoutBases::<P>::find(history, history.state.get_committed_version(), checkout)?;
+            part.base = Some(decode_files(bases.read_base(history)?.1)?);
+            for &(version, id) in bases.list_other_bases() {
+                part.other_bases.insert(version, decode_files(history.read_content(id)?)?);
+            }
+            part.pending_request_id = bases.find_pending_request(history);
+            part.uncommitted_ids = bases.list_uncommitted_ids().cloned().collect();
+        }
+        Ok(part)
     }
 }

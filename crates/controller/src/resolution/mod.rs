@@ -1,11 +1,13 @@
 //! Turns a submitted edit into the policy and inventory that the gate judges against the newest version.
 
+mod checkout;
 mod content;
 mod part;
 mod proof;
 mod rebase;
 mod reversals;
 
+pub(crate) use checkout::CheckoutBases;
 pub(crate) use content::Content;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_merge::InventoryDiff;
@@ -14,7 +16,7 @@ use metaroute_policy::Sources;
 use metaroute_protocol::{Base, Blob, Verdict};
 pub(crate) use part::Part;
 pub(crate) use proof::{MergedEdit, Resolution};
-use rebase::Rebased;
+use rebase::{Rebased, describe_unexpected_base};
 use reversals::Reversal;
 
 use crate::history::{EditRecord, HistoryReader};
@@ -57,6 +59,11 @@ impl Edit {
             self.rebase_part::<Sources>(history, newest, submitted_policy.as_ref(), old_policy.as_ref())?;
         let mut inventory =
             self.rebase_part::<Network>(history, newest, submitted_inventory.as_ref(), old_inventory.as_ref())?;
+        if policy.refusal.is_none() && inventory.refusal.is_none() {
+            let reason = self.check_unedited_parts(history, newest, &policy, &inventory, old_inventory.as_ref())?;
+            let field = if self.is_dry_run { &mut policy.warning } else { &mut policy.refusal };
+            *field = reason.or(field.take());
+        }
         // A client sends a pulled inventory with its policy whenever the files may have changed.
         if self.policy.is_some()
             && self.base.network_checkout.is_some()
@@ -64,17 +71,9 @@ impl Edit {
             && !inventory.is_edited
             && inventory.refusal.is_none()
         {
-            inventory = Rebased::default();
+            inventory = Rebased { edit: inventory.edit, ..Rebased::default() };
         }
         let merge_base_version = policy.merge_base_version.or(inventory.merge_base_version);
-        if let Some(version) = merge_base_version
-            && !(policy.is_edited || inventory.is_edited || policy.refusal.is_some() || inventory.refusal.is_some())
-        {
-            *(if self.is_dry_run { &mut policy.warning } else { &mut policy.refusal }) = Some(format!(
-                "the files have no edit since their base, version {version}, so a rollout would keep version {newest} as it is. \
-                 To deploy them in its place, pass `--base-version {newest}`, or use `rollback`."
-            ));
-        }
         let old_sources = old_policy.as_ref().map(Content::load_value).transpose()?.cloned().unwrap_or_default();
         let merged_policy = policy.content.or(old_policy).ok_or_else(|| ApiError::internal("no policy"))?;
         if self.policy.is_some() && policy.refusal.is_none() {
@@ -118,6 +117,42 @@ impl Edit {
             },
             edit: self,
         })
+    }
+
+    /// Returns the reason for a refusal if a part has no edit and is older than version `newest`, and either the other part
+    /// has no edit or the request must need no merge.
+    fn check_unedited_parts(
+        &self,
+        history: HistoryReader,
+        newest: u64,
+        policy: &Rebased<Sources>,
+        inventory: &Rebased<Network>,
+        newest_inventory: Option<&Content<Network>>,
+    ) -> ApiResult<Option<String>> {
+        let is_edited = policy.is_edited || inventory.is_edited;
+        if is_edited && self.expected_version.is_none() {
+            return Ok(None);
+        }
+        let policy_version = policy.merge_base_version.filter(|_| !policy.is_edited);
+        let inventory_version = match (&self.base.network_checkout, newest_inventory) {
+            (Some(checkout), Some(deployed)) if inventory.content.is_none() && self.base.base_version.is_none() => {
+                let (version, base) = CheckoutBases::<Network>::find(history, newest, checkout)?.read_base(history)?;
+                (!deployed.is_equal(&base.into())?).then_some(version)
+            }
+            _ => inventory.merge_base_version.filter(|_| !inventory.is_edited),
+        };
+        if is_edited {
+            return Ok((policy_version.map(|version| describe_unexpected_base::<Sources>(version, newest)))
+                .or(inventory_version.map(|version| describe_unexpected_base::<Network>(version, newest))));
+        }
+        let network_flag =
+            if inventory_version.is_some() && self.policy.is_some() { " --network DIR/network" } else { "" };
+        Ok(policy_version.or(inventory_version).map(|version| {
+            format!(
+                "the files have no edit since their base, version {version}, so a rollout would keep version {newest} as it is. \
+                 To deploy them in its place, pass `--base-version {newest}{network_flag}`, or use `rollback`."
+            )
+        }))
     }
 }
 

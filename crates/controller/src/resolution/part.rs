@@ -1,20 +1,21 @@
 //! The two parts of a version that are edited and merged: the policy and the inventory.
 
-use std::ops::RangeInclusive;
-
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_merge::{Comparison, InventoryDiff, Merge, has_changed_files, merge_inventories, merge_sources};
 use metaroute_network::{Network, NetworkError};
 use metaroute_policy::Sources;
 use metaroute_protocol::{Base, Blob, Checkout, SharedValue};
 
-use crate::history::{EditRecord, HistoryReader, PartEdit, format_edit_key};
+use crate::history::{EditRecord, HistoryReader, PartEdit};
 
 pub(crate) trait Part: SharedValue {
     const NAME: &str;
 
     /// Returns `None` if `version` exists but this part of it was not stored.
     fn read_blob(history: HistoryReader, version: u64) -> ApiResult<Option<Blob>>;
+
+    /// Identifies the content of this part of `version`.
+    fn read_content_hash(history: HistoryReader, version: u64) -> ApiResult<String>;
 
     fn select_edit(record: EditRecord) -> PartEdit;
 
@@ -34,35 +35,6 @@ pub(crate) trait Part: SharedValue {
             ))
         })
     }
-
-    /// Returns what the files of `checkout` were when they were last pulled or deployed, and that version.
-    fn read_checkout(history: HistoryReader, newest: u64, checkout: &Checkout) -> ApiResult<(u64, Blob)> {
-        let is_own = |_: &str, edit: &PartEdit| edit.checkout.as_ref().is_some_and(|(id, _)| *id == checkout.id);
-        match Self::find_submission(history, checkout.version..=newest, is_own)? {
-            Some(submission) => Ok(submission),
-            None => Ok((checkout.version, Self::require_blob(history, checkout.version)?)),
-        }
-    }
-
-    /// Returns the last submission from a checkout, after the start of `versions`, whose author and edit satisfy `is_match`.
-    fn find_submission(
-        history: HistoryReader,
-        versions: RangeInclusive<u64>,
-        is_match: impl Fn(&str, &PartEdit) -> bool,
-    ) -> ApiResult<Option<(u64, Blob)>> {
-        let mut version = *versions.end();
-        while version > *versions.start()
-            && let Some(record) = history.read_json::<EditRecord>(&format_edit_key(version))?
-        {
-            let (author, previous_version, edit) =
-                (record.author.clone(), record.previous_version, Self::select_edit(record));
-            if let Some((_, submitted)) = edit.checkout.as_ref().filter(|_| is_match(&author, &edit)) {
-                return Ok(Some((version, history.read_content(*submitted)?)));
-            }
-            version = previous_version;
-        }
-        Ok(None)
-    }
 }
 
 impl Part for Sources {
@@ -70,6 +42,10 @@ impl Part for Sources {
 
     fn read_blob(history: HistoryReader, version: u64) -> ApiResult<Option<Blob>> {
         history.read_policy(&history.read_version(version)?).map(Some)
+    }
+
+    fn read_content_hash(history: HistoryReader, version: u64) -> ApiResult<String> {
+        Ok(history.read_version(version)?.source_hash)
     }
 
     fn select_edit(record: EditRecord) -> PartEdit {
@@ -81,15 +57,16 @@ impl Part for Sources {
     }
 
     fn has_edits(old: &Self, new: &Self) -> bool {
-        has_changed_files(old, new)
+        has_changed_files(&old.normalize_paths(), &new.normalize_paths())
     }
 
     fn compare_versions(old: &Self, new: &Self) -> Comparison {
-        Comparison::from_sources(old, new)
+        Comparison::from_sources(&old.normalize_paths(), &new.normalize_paths())
     }
 
     fn merge_edits(base: &Self, local: &Self, deployed: &Self) -> Merge<Result<Self, NetworkError>> {
-        let Merge { result, conflicts } = merge_sources(base, local, deployed);
+        let [base, local, deployed] = [base, local, deployed].map(Self::normalize_paths);
+        let Merge { result, conflicts } = merge_sources(&base, &local, &deployed);
         Merge { result: Ok(result), conflicts }
     }
 }
@@ -99,6 +76,10 @@ impl Part for Network {
 
     fn read_blob(history: HistoryReader, version: u64) -> ApiResult<Option<Blob>> {
         history.read_inventory(history.read_version(version)?.version)
+    }
+
+    fn read_content_hash(history: HistoryReader, version: u64) -> ApiResult<String> {
+        Ok(format!("{:032x}", Self::require_blob(history, version)?.id().get_hash()))
     }
 
     fn select_edit(record: EditRecord) -> PartEdit {

@@ -2,17 +2,20 @@
 
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::mem::take;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use metaroute_api::ApiResult;
 use metaroute_merge::Conflict;
 use metaroute_policy::poll_cancellation;
+use metaroute_protocol::Base;
 
 use super::reversals::{Reversal, describe_incomplete_search, describe_reversals, describe_rolled_back_edits};
-use super::{Content, Edit, Part};
+use super::{CheckoutBases, Content, Edit, Part};
 use crate::history::{HistoryReader, PartEdit, decode_blob};
+
+/// Each version that is searched for a conflict costs one merge.
+const LINEAR_SEARCH_VERSION_COUNT: usize = 16;
 
 /// A policy or an inventory, ready for the gate.
 pub(super) struct Rebased<P> {
@@ -42,19 +45,50 @@ impl Edit {
         submitted: Option<&Content<P>>,
         deployed: Option<&Content<P>>,
     ) -> ApiResult<Rebased<P>> {
-        let mut rebased = Rebased { content: submitted.cloned(), ..Rebased::default() };
-        let Some((submitted, parent)) = submitted.zip(deployed) else { return Ok(rebased) };
-        let checkout = P::select_checkout(&self.base);
-        rebased.edit.checkout =
-            checkout.filter(|_| !self.is_dry_run).map(|checkout| (checkout.id.clone(), submitted.load_blob().id()));
+        let Some((submitted, parent)) = submitted.zip(deployed) else {
+            return Ok(Rebased { content: submitted.cloned(), ..Rebased::default() });
+        };
+        let (checkout, submission_id) = (P::select_checkout(&self.base), self.base.submission_id.as_ref());
+        let bases = checkout.map(|checkout| CheckoutBases::<P>::find(history, newest, checkout)).transpose()?;
         let base = match self.base.base_version.or(self.expected_version.filter(|_| checkout.is_none())) {
             Some(version) => Some((version, P::require_blob(history, version)?)),
-            None => checkout.map(|checkout| P::read_checkout(history, newest, checkout)).transpose()?,
+            None => bases.as_ref().map(|bases| bases.read_base(history)).transpose()?,
         };
-        rebased.edit.pull_id = checkout.and_then(|checkout| checkout.pull_id.clone());
-        let base = base.map(|(version, blob)| (version, Content::<P>::from(blob)));
+        let base = base.map(|(version, blob)| (version, Content::from(blob)));
+        let mut rebased = self.merge_part(history, newest, base, [submitted, parent])?;
+        if let Some(bases) = &bases {
+            if let Some(version) = submission_id.and_then(|id| bases.find_superseding_version(id)) {
+                rebased.refusal = Some(format!(
+                    "a later rollout from the same directory was committed first, as version {version}, and replaces this one"
+                ));
+            } else if let (None, None, Some(merged)) = (&rebased.refusal, self.base.base_version, &rebased.content) {
+                rebased.refusal = bases.describe_ambiguity(history, [submitted, parent, merged])?;
+            }
+        }
+        if !self.is_dry_run && (checkout.is_some() || submission_id.is_some()) {
+            let checkout = checkout.cloned().unwrap_or_default();
+            rebased.edit.submission_id = submission_id.cloned();
+            rebased.edit.superseded_ids = checkout.list_unconfirmed_ids().cloned().collect();
+            rebased.edit.checkout = Some((checkout.id, submitted.load_blob().id()));
+            rebased.edit.pull_id = checkout.pull_id;
+        }
+        Ok(rebased)
+    }
+
+    /// Applies the change from `base` to `submitted` to `parent`.
+    fn merge_part<P: Part>(
+        &self,
+        history: HistoryReader,
+        newest: u64,
+        base: Option<(u64, Content<P>)>,
+        [submitted, parent]: [&Content<P>; 2],
+    ) -> ApiResult<Rebased<P>> {
         let (local, deployed): (&P, &P) = (submitted.load_value()?, parent.load_value()?);
-        rebased.content = Some(submitted.clone());
+        if !self.is_dry_run && self.base != Base::default() {
+            // The clone shares the blob, which a commit archives.
+            submitted.load_blob();
+        }
+        let mut rebased = Rebased { content: Some(submitted.clone()), ..Rebased::default() };
 
         let needs_merge = !base.as_ref().map_or(Ok(true), |(_, base)| base.is_equal(parent))?;
         let Some((base_version, base)) = base.as_ref().filter(|_| needs_merge) else {
@@ -86,11 +120,7 @@ impl Edit {
                 P::NAME
             )),
             Ok(merged) if self.expected_version.is_some() && rebased.is_edited && P::has_edits(local, merged) => {
-                Some(format!(
-                    "the {} is an edit of version {base_version}, not of the expected version {newest}. Run \
-                     `pull --out DIR` first, or omit `--expect-version` to merge the edit.",
-                    P::NAME
-                ))
+                Some(describe_unexpected_base::<P>(*base_version, newest))
             }
             Ok(merged) => {
                 let comparison = P::compare_versions(deployed, merged);
@@ -99,61 +129,31 @@ impl Edit {
                 rebased.warning = describe_incomplete_search::<P>(&comparison);
                 rebased.edit.merged_changes = rebased.edit.changes.subtract_changes(&own_changes);
                 rebased.reversals = self.find_reversals::<P>(history, newest, comparison, true)?;
-                self.check_checkout(history, *base_version..=newest, [local, deployed, merged])?
+                match P::select_checkout(&self.base) {
+                    Some(checkout) if self.base.base_version.is_none() && *base_version > checkout.version => {
+                        let (has_queued_parent, comparison) =
+                            (self.queued_policy.is_some(), P::compare_versions(local, merged));
+                        describe_rolled_back_edits::<P>(history, newest, checkout, has_queued_parent, comparison)?
+                    }
+                    _ => None,
+                }
             }
         };
         Ok(rebased)
     }
-
-    /// Returns the reason for a refusal if the base that a checkout implies, the first of `versions`, loses an edit.
-    fn check_checkout<P: Part>(
-        &self,
-        history: HistoryReader,
-        versions: RangeInclusive<u64>,
-        parts @ [local, _, merged]: [&P; 3],
-    ) -> ApiResult<Option<String>> {
-        let Some(checkout) = P::select_checkout(&self.base).filter(|_| self.base.base_version.is_none()) else {
-            return Ok(None);
-        };
-        if *versions.start() > checkout.version
-            && let Some(reason) = describe_rolled_back_edits::<P>(
-                history,
-                *versions.end(),
-                checkout,
-                self.queued_policy.is_some(),
-                P::compare_versions(local, merged),
-            )?
-        {
-            return Ok(Some(reason));
-        }
-        checkout.pull_id.as_ref().map_or(Ok(None), |pull_id| self.check_copies(history, versions, pull_id, parts))
-    }
-
-    /// A copy of a directory may have been made before or after its author deployed from another copy, so its base is
-    /// one of two. Returns the reason for a refusal if that changes the result.
-    fn check_copies<P: Part>(
-        &self,
-        history: HistoryReader,
-        versions: RangeInclusive<u64>,
-        pull_id: &str,
-        [local, deployed, merged]: [&P; 3],
-    ) -> ApiResult<Option<String>> {
-        let is_copy = |author: &str, edit: &PartEdit| author == self.author && edit.pull_id.as_deref() == Some(pull_id);
-        let Some((version, base)) = P::find_submission(history, versions.clone(), is_copy)? else { return Ok(None) };
-        let other = P::merge_edits(&decode_blob(&base)?, local, deployed);
-        let is_equal = other.conflicts.is_empty() && other.result.is_ok_and(|other| !P::has_edits(merged, &other));
-        Ok((!is_equal).then(|| {
-            format!(
-                "the base of the {} is ambiguous: you deployed version {version} from another copy of this directory. Pass \
-                 `--base-version {}` if these files never had that edit. Otherwise run `pull --out DIR`, and check your edit.",
-                P::NAME,
-                versions.start()
-            )
-        }))
-    }
 }
 
-/// Lists `conflicts`, each under the version that introduced it, which a bisection finds.
+/// Returns the reason to refuse files that lack a change of the expected version, `newest`.
+pub(super) fn describe_unexpected_base<P: Part>(base_version: u64, newest: u64) -> String {
+    format!(
+        "the {} is an edit of version {base_version}, not of the expected version {newest}. Run `pull --out DIR` first, or \
+         omit `--expect-version` to merge the edit.",
+        P::NAME
+    )
+}
+
+/// Lists `conflicts`, each under a version that introduced it. A conflict can come and go, so the newest versions are
+/// searched in order, and only older ones by bisection.
 fn describe_conflicts<P: Part>(
     history: HistoryReader,
     [base_version, newest]: [u64; 2],
@@ -161,12 +161,14 @@ fn describe_conflicts<P: Part>(
     conflicts: &[Conflict],
 ) -> ApiResult<String> {
     // A checkout's base can be the submission behind a merged version, which lacks what was merged into it.
+    let is_submission = P::has_edits(base, &decode_blob(&P::require_blob(history, base_version)?)?);
     let (mut versions, mut version, mut oldest_version) = (Vec::new(), newest, base_version);
     while version >= oldest_version.max(1) {
         let record = history.read_version(version)?;
         versions.push((version, record.describe_version()));
-        oldest_version =
-            record.verdict.merge_base_version.filter(|_| version == oldest_version).unwrap_or(oldest_version);
+        if is_submission && version == oldest_version {
+            oldest_version = record.verdict.merge_base_version.unwrap_or(version);
+        }
         version = record.verdict.base_version;
     }
     let mut conflicts_by_index = BTreeMap::new();
@@ -174,7 +176,7 @@ fn describe_conflicts<P: Part>(
         let (mut start, mut end) = (0, versions.len());
         while end - start > 1 {
             poll_cancellation();
-            let index = start.midpoint(end);
+            let index = if start < LINEAR_SEARCH_VERSION_COUNT { start + 1 } else { start.midpoint(end) };
             if let Entry::Vacant(entry) = conflicts_by_index.entry(index) {
                 let deployed = P::read_blob(history, versions[index].0)?.as_ref().map(decode_blob).transpose()?;
                 entry.insert(

@@ -3,6 +3,7 @@
 mod admin_requests;
 mod analysis;
 mod backups;
+mod checkouts;
 mod churn;
 mod clocks;
 #[path = "../common/mod.rs"]

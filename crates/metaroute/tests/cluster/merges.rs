@@ -178,9 +178,10 @@ fn a_copy_of_a_directory_never_ignores_an_edit() {
     replace_record_with_copy();
     ada.roll_out_edit(0, "{\n", "{\n  deny prefix in [b::/16]\n");
     replace_record_with_copy();
-    assert_contains(&ada.roll_out_edit(1, "  deny prefix in [a::/16]\n", "")["reason"], "version 4 from another copy");
-    assert_contains(&ada.roll_out_edit(1, "  deny prefix in [b::/16]\n", "")["reason"], "version 4 from another copy");
-    ada.run_json(0, &[&"rollout", &ada.policy, &"--base-version=4"]);
+    ada.roll_out_edit(0, "  deny prefix in [a::/16]\n", "");
+    assert_eq!(read_newest(&cluster), fs::read_to_string(&ada.policy).unwrap());
+    replace_record_with_copy();
+    ada.roll_out_edit(0, "  deny prefix in [b::/16]\n", "");
     assert_eq!(read_newest(&cluster), POLICY);
 }
 

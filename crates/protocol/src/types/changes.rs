@@ -10,16 +10,52 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
-/// A directory that `pull` wrote.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// The policy or the inventory of a directory that `pull` wrote. Its base is the content of the newest of `submissions`
+/// that was committed, or else `version`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Checkout {
     /// The version that was pulled.
     pub version: u64,
-    /// Identifies the directory. After a deployment with this ID, what it submitted is the base.
+    /// Identifies the pull. A committed rollout with this ID and no `submission_id` counts as one of `submissions`.
     pub id: String,
-    /// Shared by the copies of the directory.
+    /// A committed rollout with this `pull_id`, another `id` and no `submission_id` counts as an ambiguous submission.
     pub pull_id: Option<String>,
+    /// The `policy_hash` or `network_hash` of the pull. If `version` has another, it is from another history.
+    pub content_hash: Option<String>,
+    /// The rollouts that were started from the directory, oldest first.
+    #[serde(default)]
+    pub submissions: Vec<CheckoutSubmission>,
+}
+
+/// A rollout that was started from a [`Checkout`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CheckoutSubmission {
+    /// Its `submission_id`.
+    pub id: String,
+    /// The version that it created, if the client has seen the verdict. Otherwise it cannot commit after a rollout that
+    /// lists it.
+    pub version: Option<u64>,
+    /// Set if the files may or may not descend from the submitted ones, such as a draft beside them. It names those.
+    pub ambiguous_source: Option<String>,
+}
+
+impl Checkout {
+    /// Lists the IDs of the submissions whose outcome the client does not know.
+    pub fn list_unconfirmed_ids(&self) -> impl Iterator<Item = &String> {
+        self.submissions.iter().filter(|submission| submission.version.is_none()).map(|submission| &submission.id)
+    }
+
+    /// Returns the message for a merge of `part_name` whose result depends on whether the submission of `version` is its base.
+    pub fn describe_ambiguous_base(&self, part_name: &str, version: u64) -> String {
+        format!(
+            "the base of the {part_name} is ambiguous: a rollout deployed version {version} from another copy of these files. \
+             Run `pull --out DIR --base-version {version}` if they had that edit, or `pull --out DIR --base-version {}` if \
+             they never had it.",
+            self.version
+        )
+    }
 }
 
 /// What a submission was edited from. If that is not the newest version, the edit is merged into the newest.
@@ -29,7 +65,10 @@ pub struct Base {
     /// The version that was edited. It takes precedence over the checkouts.
     pub base_version: Option<u64>,
     pub policy_checkout: Option<Checkout>,
+    /// Without an inventory in the request, it states that the pulled inventory has no edit.
     pub network_checkout: Option<Checkout>,
+    /// The ID under which later checkouts list this rollout. It must differ if `request_id` or the files differ.
+    pub submission_id: Option<String>,
 }
 
 fn deserialize_policy<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<Sources>, D::Error> {

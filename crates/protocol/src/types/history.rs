@@ -4,6 +4,7 @@ use super::{Checkout, Verdict, VerdictState};
 use metaroute_network::NetworkFiles;
 use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use utoipa::{IntoParams, ToSchema};
 
 /// Selects a stored verdict.
@@ -90,4 +91,17 @@ pub struct VersionFiles {
     /// The base of `network_checkout`.
     #[schema(value_type = Option<BTreeMap<String, String>>)]
     pub base_network: Option<NetworkFiles>,
+    /// The `content_hash` for a checkout of `policy`.
+    pub policy_hash: String,
+    /// The `content_hash` for a checkout of `network`.
+    pub network_hash: Option<String>,
+    /// The ambiguous submissions that may be the base instead of `base_policy`, by version.
+    pub other_base_policies: BTreeMap<u64, Sources>,
+    /// The ambiguous submissions that may be the base instead of `base_network`, by version.
+    #[schema(value_type = BTreeMap<u64, BTreeMap<String, String>>)]
+    pub other_base_networks: BTreeMap<u64, NetworkFiles>,
+    /// The submissions of the checkouts that are not committed, and that no committed one supersedes.
+    pub uncommitted_submission_ids: Vec<String>,
+    /// The request ID of a rollout from the checkouts that has no verdict yet, and so may change their base.
+    pub pending_request_id: Option<String>,
 }

@@ -50,7 +50,7 @@ fn submit_request(cluster: &mut Cluster, author: &str, request: RolloutRequest, 
 fn an_edit_behind_a_queued_rollback_is_refused_if_its_files_have_the_undone_edit() {
     let mut cluster = start_cluster();
     let committed = cluster.leader.state.get_committed_policy().unwrap();
-    let policy_checkout = Some(Checkout { version: 1, id: "directory".to_owned(), pull_id: None });
+    let policy_checkout = Some(Checkout { version: 1, id: "directory".to_owned(), ..Checkout::default() });
     let base = Base { policy_checkout, ..Base::default() };
     let [first, second] = [&["first"][..], &["first", "second"]].map(|names| RolloutRequest {
         policy: add_definitions(&committed, names),

@@ -26,6 +26,16 @@ impl Rollout {
             && (self.base.base_version.is_some() || self.base.policy_checkout.is_some())
     }
 
+    /// Lists the IDs that it has in common with any queued rollout that may become its base or supersede it.
+    fn list_checkout_ids(&self) -> impl Iterator<Item = &String> {
+        let checkout = self.base.policy_checkout.iter();
+        let unlisted =
+            checkout.clone().filter(|checkout| checkout.pull_id.is_some() || self.base.submission_id.is_none());
+        (unlisted.flat_map(|checkout| checkout.pull_id.iter().chain([&checkout.id])))
+            .chain(checkout.flat_map(|checkout| checkout.list_unconfirmed_ids()))
+            .chain(&self.base.submission_id)
+    }
+
     fn check_preconditions(&self, context: &Context) -> Result<(), String> {
         self.check_version(context.state.get_committed_version())?;
         if context.intent.is_some_and(|intent| intent.network.is_isolated()) {
@@ -60,7 +70,7 @@ impl RolloutQueue {
         actions: &mut Vec<Action>,
     ) -> (Chain<'a>, Vec<Change>) {
         let newest = context.state.get_committed_version();
-        let (mut verified, mut refusals, mut checkout_ids) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let (mut verified, mut refusals, mut checkout_ids) = (Vec::new(), Vec::new(), BTreeSet::<&String>::new());
         // The parent of the next rollout. It is `None` behind one whose result is unknown or changes the inventory.
         let mut tip = Some(Parent::Version(newest));
         let (mut chain_length, mut is_growing) = (0, false);
@@ -75,11 +85,9 @@ impl RolloutQueue {
                 refusals.push(attempt.plan_refusal(rollout, context.state.get_active(), reason));
                 continue;
             }
-            // An earlier rollout from the same checkout, or from this author's copy of it, changes the base of this one.
-            let has_fixed_base = rollout.base.policy_checkout.as_ref().is_none_or(|checkout| {
-                checkout_ids.insert((None, &checkout.id))
-                    & checkout.pull_id.as_ref().is_none_or(|id| checkout_ids.insert((Some(&rollout.author), id)))
-            });
+            // An earlier rollout from the same directory changes the base of this one.
+            let has_fixed_base = rollout.list_checkout_ids().all(|id| !checkout_ids.contains(id));
+            checkout_ids.extend(rollout.list_checkout_ids());
             let can_follow = rollout.is_plain_edit() && has_fixed_base;
             let chain_parent = tip.clone().filter(|_| can_follow || chain_length == 0);
             // Any other rollout is verified once before its turn, so that a bad one is refused early.

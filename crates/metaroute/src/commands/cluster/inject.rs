@@ -2,17 +2,13 @@
 
 use super::{
     ClusterArguments,
-    checkout::BaseArguments,
-    submission::Submission,
     text::summarize_list,
     verdict::{get_exit_status, render_outcome},
 };
 use crate::commands::overrides::OverrideArguments;
 use crate::output::{ExitStatus, Output, print_diagnostic, replace_controls};
 use metaroute_analysis::{Format, PhaseReport, render_phases};
-use metaroute_api::{
-    ApiError, ApiResult, Client, ErrorKind, InjectRequest, RolloutRequest, Verdict, generate_request_id,
-};
+use metaroute_api::{ApiError, ApiResult, Client, ErrorKind, InjectRequest, RolloutRequest, Verdict};
 use metaroute_network::{EventScript, Phase, ScriptLineKind};
 use metaroute_transport::NodeId;
 use std::path::PathBuf;
@@ -106,18 +102,16 @@ impl Arguments {
                         let events = std::mem::take(&mut events);
                         report.send_batch(client, &InjectRequest { events, wait: false, ..self.create_batch() })?;
                     }
-                    let submission = BaseArguments::default().complete_submission(&self.cluster, Some(sources), None);
-                    let Submission { policy, network, base } = submission.map_err(ApiError::bad_input)?;
-                    report.rollouts.push(client.roll_out(&RolloutRequest {
-                        base,
-                        policy,
-                        network,
-                        request_id: generate_request_id(),
-                        message: format!("{file_name}, line {}", step.line),
-                        overrides: self.overrides.to_overrides(),
-                        timeout: self.cluster.timeout,
-                        ..RolloutRequest::default()
-                    })?);
+                    let rollout = self.cluster.record_script_rollout(sources).map_err(ApiError::bad_input)?;
+                    report.rollouts.push(rollout.send_request(
+                        client,
+                        RolloutRequest {
+                            message: format!("{file_name}, line {}", step.line),
+                            overrides: self.overrides.to_overrides(),
+                            timeout: self.cluster.timeout,
+                            ..RolloutRequest::default()
+                        },
+                    )?);
                 }
             }
         }

@@ -13,6 +13,7 @@ mod node;
 mod processes;
 mod pull;
 mod reads;
+mod record;
 mod rollout;
 mod status;
 mod submission;

@@ -1,6 +1,6 @@
 //! The commands that create a version: `rollout`, `rollback` and `network update`.
 
-use super::{ClusterArguments, checkout::BaseArguments, submission::Submission, verdict::GateArguments};
+use super::{ClusterArguments, checkout::BaseArguments, verdict::GateArguments};
 use crate::output::{ExitStatus, Output};
 use metaroute_api::{ErrorKind, RolloutRequest, generate_request_id};
 use std::path::{Path, PathBuf};
@@ -35,22 +35,20 @@ impl DeploymentArguments {
         change: RolloutRequest,
     ) -> anyhow::Result<ExitStatus> {
         self.gate.report.report_verdict(output, || {
-            let Submission { policy, network, base } = self.base.read_submission(&self.cluster, policy, network)?;
+            let request_id = self.request_id.unwrap_or_else(generate_request_id);
+            let client = self.cluster.connect("Rollout")?;
+            let rollout = self.base.record_rollout(&self.cluster, &request_id, policy, network)?;
             let request = RolloutRequest {
-                policy,
-                network,
-                base,
-                request_id: self.request_id.unwrap_or_else(generate_request_id),
                 expect_version: self.expect_version,
                 message: self.message.unwrap_or_default(),
                 overrides: self.gate.overrides.to_overrides(),
                 timeout: self.cluster.timeout,
                 ..change
             };
-            self.cluster.connect("Rollout")?.roll_out(&request).map_err(|mut error| {
+            rollout.send_request(&client, request).map_err(|mut error| {
                 if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Timeout | ErrorKind::Internal) {
                     error.message += "\nThe outcome is not known. To learn it, repeat the command with --request-id ";
-                    error.message += &request.request_id;
+                    error.message += &request_id;
                 }
                 error.into()
             })

@@ -1,24 +1,21 @@
 //! Merges a version's inventory into a directory.
 
-use super::Plan;
+use super::plan::Plan;
+use crate::commands::cluster::record::NETWORK_DIRECTORY;
 use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_merge::{InventoryDiff, merge_inventories};
 use metaroute_network::NetworkFiles;
-use std::path::Path;
 
 impl Plan {
-    /// Updates the inventory in `directory` from `base`, if it was pulled before, to `target`.
-    pub(super) fn add_inventory(
-        &mut self,
-        directory: &Path,
-        base: Option<&NetworkFiles>,
-        target: &NetworkFiles,
-    ) -> anyhow::Result<()> {
+    /// Updates the inventory from `base`, if it was pulled before, to `target`.
+    pub(super) fn add_inventory(&mut self, base: Option<&NetworkFiles>, target: &NetworkFiles) -> anyhow::Result<()> {
+        let directory = &self.directory.join(NETWORK_DIRECTORY);
         if !target.list_files().iter().any(|(name, _)| directory.join(name).exists()) {
-            self.files
-                .extend(target.list_files().iter().map(|&(name, text)| (directory.join(name), Some(text.to_owned()))));
-            return Ok(());
+            return target
+                .list_files()
+                .iter()
+                .try_for_each(|(name, text)| self.add_write(&directory.join(name), Some(text)));
         } else if base == Some(target) {
             return Ok(());
         }
@@ -44,7 +41,7 @@ impl Plan {
             if merged != canonical {
                 // The merged file has no comments, and its own order of rows.
                 self.backups.extend((written != canonical).then(|| directory.join(name)));
-                self.files.insert(directory.join(name), merged.map(str::to_owned));
+                self.add_write(&directory.join(name), merged)?;
             }
         }
         Ok(())

@@ -1,19 +1,22 @@
 //! `metaroute pull`.
 
 mod inventory;
+mod plan;
 mod policy;
 
 use super::ClusterArguments;
-use super::checkout::{BaseRecord, NETWORK_DIRECTORY, RECORD_FILE, read_network_stamp};
+use super::checkout::lock_directory;
+use super::record::{BaseRecord, NETWORK_DIRECTORY, RECORD_FORMAT, hash_inventory};
 use crate::output::{ExitStatus, Output, StatusError, replace_controls};
-use crate::output_files::write_output_file;
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use metaroute_api::{ErrorKind, PullRequest, generate_request_id};
-use metaroute_merge::Conflict;
-use metaroute_network::{NetworkFiles, hash_text};
+use metaroute_api::{Checkout, CheckoutSubmission, ErrorKind, PullRequest, VersionFiles, generate_request_id};
+use plan::{Plan, complete_writes};
 use serde::Serialize;
 use std::{collections::BTreeMap, fs, path::PathBuf};
+
+/// How many submissions a pull keeps in the record, whose requests have not reached the leader.
+const MAX_UNCOMMITTED_SUBMISSION_COUNT: usize = 64;
 
 #[derive(clap::Args)]
 #[command(disable_version_flag = true)]
@@ -27,18 +30,11 @@ pub(crate) struct Arguments {
     /// Where a local edit conflicts with the version, keep the local edit instead of stopping
     #[arg(long)]
     keep_local: bool,
+    /// If the base of the directory is ambiguous, the newest version whose edit the files had
+    #[arg(long, value_name = "N")]
+    base_version: Option<u64>,
     #[command(flatten)]
     cluster: ClusterArguments,
-}
-
-/// What a pull will write.
-#[derive(Default)]
-struct Plan {
-    /// The new text of each file that changes, or `None` to remove it.
-    files: BTreeMap<PathBuf, Option<String>>,
-    /// Files to copy before they are rewritten in another format.
-    backups: Vec<PathBuf>,
-    conflicts: Vec<Conflict>,
 }
 
 #[derive(Serialize)]
@@ -53,16 +49,33 @@ struct Report {
 
 impl Arguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
-        let (cluster_id, record) = (self.cluster.load_config()?.cluster_id, BaseRecord::read(&self.out)?);
-        ensure!(
-            record.as_ref().is_none_or(|record| record.cluster_id == cluster_id),
-            "{} was pulled from another cluster; choose another --out",
-            self.out.display()
-        );
+        let cluster_id = self.cluster.load_config()?.cluster_id;
+        let (record, files, lock) = loop {
+            let record = BaseRecord::read(&self.out)?;
+            ensure!(
+                record.as_ref().is_none_or(|record| record.cluster_id == cluster_id),
+                "{} was pulled from another cluster; choose another --out",
+                self.out.display()
+            );
+            let files = self.fetch_files(record.as_ref())?;
+            fs::create_dir_all(&self.out).with_context(|| format!("cannot create {}", self.out.display()))?;
+            let lock = lock_directory(&self.out, self.cluster.timeout.to_duration())?;
+            // Otherwise another command has changed the base since the request.
+            if BaseRecord::read(&self.out)? == record {
+                break (record, files, lock);
+            }
+        };
+        let report = self.update_directory(cluster_id, record, &files)?;
+        drop(lock);
+        output.print_report(&report, || replace_controls(&report.render_text()))?;
+        Ok(ExitStatus::Success)
+    }
+
+    fn fetch_files(&self, record: Option<&BaseRecord>) -> anyhow::Result<VersionFiles> {
         let request = PullRequest {
             version: self.selected_version,
-            policy_checkout: record.as_ref().map(BaseRecord::to_policy_checkout),
-            network_checkout: record.as_ref().and_then(BaseRecord::to_network_checkout),
+            policy_checkout: record.map(|record| record.policy_checkout.clone()),
+            network_checkout: record.and_then(|record| record.network_checkout.clone()),
         };
         let files = self.cluster.connect("Pull")?.pull_version(&request).map_err(|mut error| {
             if error.kind == ErrorKind::BadInput && record.is_some() && self.selected_version.is_none() {
@@ -71,12 +84,37 @@ impl Arguments {
             }
             error
         })?;
+        let Some(request_id) = &files.pending_request_id else { return Ok(files) };
+        let message = format!(
+            "rollout `{request_id}` from {} has no verdict yet, and the base of the merge depends on it, so nothing was \
+             written; repeat the command once `verdict {request_id}` has one",
+            self.out.display()
+        );
+        Err(StatusError { status: ExitStatus::Unavailable, message }.into())
+    }
 
-        let root = record.as_ref().map_or_else(|| policy::choose_root(&files.policy), |record| record.policy.clone());
-        let (mut plan, network_directory) = (Plan::default(), self.out.join(NETWORK_DIRECTORY));
-        plan.add_policy(&self.out, &root, &files.base_policy.unwrap_or_default(), &files.policy)?;
+    fn update_directory(
+        &self,
+        cluster_id: String,
+        mut old_record: Option<BaseRecord>,
+        files: &VersionFiles,
+    ) -> anyhow::Result<Report> {
+        let resumed_files = old_record.as_mut().map(|record| complete_writes(&self.out, record)).transpose()?;
+        let (old_record, policy) = (old_record.as_ref(), files.policy.select_used_files());
+        let root = old_record.map_or_else(|| policy::choose_root(&policy), |record| record.policy.clone());
+        let policy_checkout = old_record.map(|record| &record.policy_checkout);
+        let network_checkout = old_record.and_then(|record| record.network_checkout.as_ref());
+        // A file that the policy has stopped using stays in the record for as long as it exists.
+        let mut file_hashes = old_record.map(|record| record.file_hashes.clone()).unwrap_or_default();
+        file_hashes.retain(|name, _| self.out.join(&root).with_file_name(name).exists());
+
+        let bases = (files.base_policy.as_ref(), &files.other_base_policies);
+        let mut plan = self.plan_part("policy", policy_checkout, bases, &policy, |plan, base, target| {
+            plan.add_policy(&root, base, target, &file_hashes)
+        })?;
         if let Some(network) = &files.network {
-            plan.add_inventory(&network_directory, files.base_network.as_ref(), network)?;
+            let bases = (files.base_network.as_ref(), &files.other_base_networks);
+            plan.add_plan(self.plan_part("inventory", network_checkout, bases, network, Plan::add_inventory)?)?;
         }
         if !plan.conflicts.is_empty() && !self.keep_local {
             let message = format!(
@@ -87,62 +125,80 @@ impl Arguments {
             );
             return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
         }
-        let backup_files = plan.write_files()?;
-        let network_version =
-            files.network.as_ref().map(|_| files.version).or(request.network_checkout.map(|checkout| checkout.version));
-        let is_network_unedited =
-            files.network.is_some() && NetworkFiles::read(&network_directory).ok() == files.network;
-        // A file that the policy has stopped using stays in the record for as long as it exists.
-        let mut file_hashes = record.map(|record| record.file_hashes).unwrap_or_default();
-        file_hashes.retain(|name, _| self.out.join(&root).with_file_name(name).exists());
-        let pulled_files = files.policy.files.iter().filter(|(name, _)| **name != files.policy.root);
-        file_hashes.extend(pulled_files.map(|(name, text)| (name.clone(), hash_text(text))));
-        let record = BaseRecord {
+        let backup_files = plan.write_backups()?;
+        file_hashes.extend(plan.file_hashes);
+        let new_network_checkout =
+            files.network_hash.as_ref().map(|hash| create_checkout(network_checkout, files, hash));
+        let mut record = BaseRecord {
+            format: RECORD_FORMAT,
             cluster_id,
-            pull_id: generate_request_id(),
             policy: root,
-            version: files.version,
-            network_version,
-            network_stamp: read_network_stamp(&network_directory).filter(|_| is_network_unedited),
+            policy_checkout: create_checkout(policy_checkout, files, &files.policy_hash),
+            network_checkout: new_network_checkout.or(network_checkout.cloned()),
+            network_hash: files
+                .network
+                .as_ref()
+                .map(hash_inventory)
+                .or(old_record.and_then(|record| record.network_hash)),
             file_hashes,
-            directory: self.out.clone(),
-            id: String::new(),
+            last_submission_id: old_record.and_then(|record| record.last_submission_id.clone()),
+            pending_writes: plan.writes,
         };
-        write_output_file(&self.out.join(RECORD_FILE), |file| Ok(serde_json::to_writer_pretty(file, &record)?))?;
-
-        let report = Report {
+        // The pull takes effect here. After an interruption, the next one writes the remaining files.
+        record.write(&self.out)?;
+        let written_files = complete_writes(&self.out, &mut record)?;
+        Ok(Report {
             version: files.version,
             policy: self.out.join(record.policy),
-            network: files.network.map(|_| network_directory),
-            changed_files: plan.files.into_keys().collect(),
+            network: files.network.as_ref().map(|_| self.out.join(NETWORK_DIRECTORY)),
+            changed_files: resumed_files.into_iter().flatten().chain(written_files).sorted().dedup().collect(),
             backup_files,
+        })
+    }
+
+    /// Plans the update of the policy or the inventory to `target`. Fails if `other_bases` make the result ambiguous.
+    fn plan_part<T>(
+        &self,
+        part_name: &str,
+        checkout: Option<&Checkout>,
+        (base, other_bases): (Option<&T>, &BTreeMap<u64, T>),
+        target: &T,
+        add_part: impl Fn(&mut Plan, Option<&T>, &T) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Plan> {
+        let create_plan = |base, target| {
+            let mut plan = Plan::new(&self.out)?;
+            add_part(&mut plan, base, target).map(|()| plan)
         };
-        output.print_report(&report, || replace_controls(&report.render_text()))?;
-        Ok(ExitStatus::Success)
+        if let Some(version) = self.base_version {
+            return create_plan(other_bases.range(..=version).next_back().map(|(_, other)| other).or(base), target);
+        }
+        let plan = create_plan(base, target)?;
+        let Some((checkout, base)) = checkout.zip(base).filter(|_| !other_bases.is_empty()) else { return Ok(plan) };
+        // Files that equal their recorded base have not been replaced by a draft.
+        if create_plan(None, base).is_ok_and(|plan| plan.writes.is_empty() && plan.conflicts.is_empty()) {
+            return Ok(plan);
+        }
+        for (version, other) in other_bases {
+            if create_plan(Some(other), target)?.writes != plan.writes {
+                let message = checkout.describe_ambiguous_base(part_name, *version);
+                return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
+            }
+        }
+        Ok(plan)
     }
 }
 
-impl Plan {
-    /// Returns the paths of the backups.
-    fn write_files(&self) -> anyhow::Result<Vec<PathBuf>> {
-        let copy_file = |path: &PathBuf| {
-            let mut backup = path.with_added_extension("orig");
-            while backup.exists() {
-                backup.add_extension("orig");
-            }
-            fs::copy(path, &backup).with_context(|| format!("cannot write {}", backup.display())).map(|_| backup)
-        };
-        let backups = self.backups.iter().map(copy_file).try_collect()?;
-        for (path, text) in &self.files {
-            let describe_error = || format!("cannot update {}", path.display());
-            let Some(text) = text else {
-                fs::remove_file(path).with_context(describe_error)?;
-                continue;
-            };
-            fs::create_dir_all(path.parent().unwrap_or(path)).with_context(describe_error)?;
-            write_output_file(path, |file| Ok(file.write_all(text.as_bytes())?))?;
-        }
-        Ok(backups)
+/// Returns the successor of `old_checkout` for the part of `files` that has `content_hash`.
+fn create_checkout(old_checkout: Option<&Checkout>, files: &VersionFiles, content_hash: &str) -> Checkout {
+    let submissions = (old_checkout.into_iter().flat_map(|checkout| &checkout.submissions))
+        .filter(|submission| files.uncommitted_submission_ids.contains(&submission.id))
+        .map(|submission| CheckoutSubmission { ambiguous_source: Some(submission.id.clone()), ..submission.clone() });
+    Checkout {
+        version: files.version,
+        id: generate_request_id(),
+        pull_id: None,
+        content_hash: Some(content_hash.to_owned()),
+        submissions: submissions.tail(MAX_UNCOMMITTED_SUBMISSION_COUNT).collect(),
     }
 }
 

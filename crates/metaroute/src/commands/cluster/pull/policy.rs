@@ -1,16 +1,24 @@
 //! Merges a version's policy files into a directory.
 
-use super::Plan;
+use super::plan::Plan;
 use anyhow::{Context, ensure};
-use metaroute_merge::merge_sources;
-use metaroute_policy::{Sources, read_source_file};
+use itertools::Itertools;
+use metaroute_merge::{Conflict, Excerpt, merge_sources};
+use metaroute_network::hash_text;
+use metaroute_policy::{SourceText, Sources, read_source_file};
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::{Component, Path, PathBuf};
 
-/// Returns a path for the root file that is deep enough for the files that it names with `../`.
+/// Returns a path for the root file that is deep enough for the files that it names with `../`, and that gives no two
+/// files the same path.
 pub(super) fn choose_root(policy: &Sources) -> PathBuf {
     let depth = policy.files.keys().map(|name| name.split('/').take_while(|segment| *segment == "..").count()).max();
-    std::iter::repeat_n("policy", depth.unwrap_or_default()).chain([policy.root.as_str()]).collect()
+    let names = std::iter::once("policy".to_owned()).chain((2..).map(|index| format!("policy-{index}")));
+    let mut parents = names.map(|name| PathBuf::from_iter(std::iter::repeat_n(name, depth.unwrap_or_default())));
+    let parent =
+        parents.find(|parent| policy.files.keys().flat_map(|name| confine_path(&parent.join(name))).all_unique());
+    parent.unwrap_or_default().join(&policy.root)
 }
 
 /// Resolves `..` in `path`. Whoever submitted the policy chose it, so it may be neither hidden nor outside the directory.
@@ -29,40 +37,90 @@ fn confine_path(path: &Path) -> anyhow::Result<PathBuf> {
     Ok(confined)
 }
 
+/// Returns `None` if there is no file.
+fn read_optional_file(path: &Path) -> anyhow::Result<Option<SourceText>> {
+    let text = path.exists().then(|| read_source_file(path)).transpose();
+    Ok(text.with_context(|| format!("cannot read {}", path.display()))?.map(SourceText::from))
+}
+
+/// Loads the files that `rollout` would submit for the root file `path`. A missing file counts as unedited since `base`, so
+/// that it is restored.
+fn load_local_policy(path: &Path, base: &Sources) -> anyhow::Result<Sources> {
+    let (parent, root_name) = (path.parent().unwrap_or(path), path.file_name().unwrap_or_default().to_string_lossy());
+    let find_base_text = |file: &Path| {
+        base.files.get(if file == path { base.root.as_str() } else { file.strip_prefix(parent).ok()?.to_str()? })
+    };
+    let read_file = |file: &Path| match find_base_text(file).filter(|_| !file.exists()) {
+        Some(text) => Ok(text.to_string()),
+        None => read_source_file(file),
+    };
+    let mut local = match Sources::load_with(path, read_file) {
+        Err(error) if error.cause.kind() == io::ErrorKind::NotFound => Sources::new(root_name, BTreeMap::new()),
+        result => result?,
+    };
+    // An export with an error is a local edit too.
+    for name in Vec::from_iter(local.list_unreadable_files().cloned()) {
+        local.files.extend(read_optional_file(&parent.join(&name))?.map(|text| (name, text)));
+    }
+    Ok(local)
+}
+
 impl Plan {
-    /// Updates the policy in `directory`, whose root file is `root`, from `base` to `target`.
+    /// Updates the policy whose root file is `root` from `base`, if it was pulled before, to `target`. `file_hashes` is
+    /// that of the record.
     pub(super) fn add_policy(
         &mut self,
-        directory: &Path,
         root: &Path,
-        base: &Sources,
+        base: Option<&Sources>,
         target: &Sources,
+        file_hashes: &BTreeMap<String, u64>,
     ) -> anyhow::Result<()> {
-        let parent = root.ancestors().nth(Path::new(&target.root).components().count()).unwrap_or(Path::new(""));
-        let root_name = root.strip_prefix(parent)?.to_string_lossy().into_owned();
-        let names =
-            [base, target].into_iter().flat_map(|policy| policy.files.keys().filter(move |name| **name != policy.root));
-        let (mut local, mut names_by_path) = (Sources::new(&root_name, BTreeMap::new()), BTreeMap::new());
-        for name in BTreeSet::from_iter(names.chain([&root_name])) {
-            let path = directory.join(confine_path(&parent.join(name))?);
-            if path.exists() {
-                local.files.insert(
-                    name.clone(),
-                    read_source_file(&path).with_context(|| format!("cannot read {}", path.display()))?.into(),
-                );
-            }
-            names_by_path.entry(path).or_insert_with(Vec::new).push(name);
-        }
-        // A missing file is restored, not treated as a local removal.
-        let mut base = base.clone();
-        base.files.retain(|name, _| local.files.contains_key(if *name == base.root { &root_name } else { name }));
-
-        let merge = merge_sources(&base, &local, target);
+        let (base, target) = (base.map(Sources::select_used_files).unwrap_or_default(), target.normalize_paths());
+        let local = load_local_policy(&self.directory.join(root), &base)?;
+        let merge = merge_sources(&base, &local, &target);
         self.conflicts.extend(merge.conflicts);
-        for (path, names) in names_by_path {
-            let text = names.iter().find_map(|name| merge.result.files.get(*name));
-            if text != local.files.get(names[0]) {
-                self.files.insert(path, text.map(ToString::to_string));
+        let mut kept_paths = BTreeSet::new();
+        for (name, text) in &merge.result.files {
+            let is_unchanged = local.files.get(name) == Some(text);
+            let path = match self.directory.join(root).with_file_name(name) {
+                path if is_unchanged && path.exists() => path,
+                _ => self.directory.join(confine_path(&root.with_file_name(name))?),
+            };
+            let old_text = read_optional_file(&path)?;
+            let is_unedited =
+                |old: &SourceText| base.files.get(name) == Some(old) || file_hashes.get(name) == Some(&hash_text(old));
+            let new_text = match &old_text {
+                Some(old) if is_unchanged || old == text => old,
+                Some(old) if !local.files.contains_key(name) && !is_unedited(old) => {
+                    let [local, deployed] = ["a file that your policy does not use", "another file with this name"]
+                        .map(|text| Some(Excerpt { line: None, text: text.to_owned() }));
+                    self.conflicts.push(Conflict { file: name.clone(), local, deployed });
+                    old
+                }
+                _ => {
+                    // An export loses its format, and the fields that the policy does not read.
+                    let is_converted =
+                        local.files.get(name).zip(old_text.as_ref()).is_some_and(|(local, old)| local != old);
+                    self.backups.extend(is_converted.then(|| path.clone()));
+                    self.add_write(&path, Some(text))?;
+                    text
+                }
+            };
+            kept_paths.insert(self.reserve_path(&path, new_text)?);
+            if *name != local.root {
+                let pulled_text = target.files.get(name).map(|pulled| if pulled == text { new_text } else { pulled });
+                self.file_hashes.extend(pulled_text.map(|text| (name.clone(), hash_text(text))));
+            }
+        }
+        for name in local.files.keys().filter(|name| !merge.result.files.contains_key(*name)) {
+            // A file outside the directory stays, unused.
+            let Ok(path) = confine_path(&root.with_file_name(name)).map(|path| self.directory.join(path)) else {
+                continue;
+            };
+            if path.canonicalize().is_ok_and(|path| self.contains_path(&path) && !kept_paths.contains(&path)) {
+                let is_converted = read_optional_file(&path)?.as_ref() != local.files.get(name);
+                self.backups.extend(is_converted.then(|| path.clone()));
+                self.add_write(&path, None)?;
             }
         }
         Ok(())
@@ -77,11 +135,10 @@ mod tests {
     fn files_stay_inside_the_directory() {
         let plan_files = |name: &str| {
             let policy = Sources::new("a.mr", ["a.mr", name].map(|name| (name.to_owned(), String::new())).into());
-            let (mut plan, directory) = (Plan::default(), tempfile::tempdir().unwrap());
-            plan.add_policy(directory.path(), &choose_root(&policy), &Sources::default(), &policy).ok()?;
-            Some(Vec::from_iter(
-                plan.files.keys().map(|path| path.strip_prefix(&directory).unwrap().display().to_string()),
-            ))
+            let directory = tempfile::tempdir().unwrap();
+            let mut plan = Plan::new(directory.path()).unwrap();
+            plan.add_policy(&choose_root(&policy), None, &policy, &BTreeMap::new()).ok()?;
+            Some(Vec::from_iter(plan.writes.keys().map(|path| path.display().to_string())))
         };
         assert_eq!(plan_files("../library/b.mr").unwrap(), ["library/b.mr", "policy/a.mr"]);
         assert_eq!(["/b.mr", "x/../../b.mr", ".git/config"].map(plan_files), [None, None, None]);

@@ -1,0 +1,143 @@
+//! Finds the base of a pulled directory, from the submissions that its record lists.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::marker::PhantomData;
+
+use metaroute_api::{ApiError, ApiResult};
+use metaroute_policy::poll_cancellation;
+use metaroute_protocol::{Blob, BlobId, Checkout};
+
+use super::{Content, Part};
+use crate::history::{EditRecord, HistoryReader, decode_blob, format_edit_key};
+
+/// What the history says about one part of a checkout.
+pub(crate) struct CheckoutBases<'a, P> {
+    checkout: &'a Checkout,
+    /// The version and the content of the newest committed submission that the files descend from.
+    submission: Option<(u64, BlobId)>,
+    /// The newest of the later, ambiguous submissions from each source.
+    other_bases: BTreeMap<String, (u64, BlobId)>,
+    committed_ids: BTreeSet<String>,
+    /// The version that superseded each submission ID.
+    superseding_versions: BTreeMap<String, u64>,
+    part: PhantomData<P>,
+}
+
+/// How the files of a checkout relate to those of a rollout.
+enum Relation<'a> {
+    Descendant,
+    /// The value identifies the source of the rollout's files.
+    Ambiguous(&'a str),
+}
+
+/// Relates `checkout` to the rollout that had `submission_id`, and a checkout with `id` and `pull_id`.
+fn find_relation<'a>(
+    checkout: &'a Checkout,
+    submission_id: Option<&String>,
+    id: &'a str,
+    pull_id: Option<&String>,
+) -> Option<Relation<'a>> {
+    match submission_id {
+        Some(submission_id) => {
+            let submission = checkout.submissions.iter().find(|submission| submission.id == *submission_id)?;
+            Some(submission.ambiguous_source.as_deref().map_or(Relation::Descendant, Relation::Ambiguous))
+        }
+        None if id == checkout.id => Some(Relation::Descendant),
+        None => (pull_id.is_some() && pull_id == checkout.pull_id.as_ref()).then_some(Relation::Ambiguous(id)),
+    }
+}
+
+impl<'a, P: Part> CheckoutBases<'a, P> {
+    /// Reads the edits from version `newest` back to the base of `checkout`.
+    pub(crate) fn find(history: HistoryReader, newest: u64, checkout: &'a Checkout) -> ApiResult<Self> {
+        let (submission, other_bases, committed_ids, superseding_versions, part) = Default::default();
+        let mut bases = Self { checkout, submission, other_bases, committed_ids, superseding_versions, part };
+        // A confirmed submission replaces the earlier ones in the record. They matter again if a restore discards it.
+        let confirmed = checkout.submissions.iter().filter(|submission| submission.ambiguous_source.is_none());
+        let confirmed_version = confirmed.filter_map(|submission| submission.version).max().unwrap_or(0);
+        let mut version = newest;
+        while version > checkout.version
+            && bases.submission.is_none()
+            && let Some(record) = history.read_json::<EditRecord>(&format_edit_key(version))?
+        {
+            poll_cancellation();
+            let (previous_version, edit) = (record.previous_version, P::select_edit(record));
+            if let Some((id, content)) = &edit.checkout {
+                let unlisted = (version < confirmed_version && *id == checkout.id).then_some(Relation::Ambiguous(id));
+                match find_relation(checkout, edit.submission_id.as_ref(), id, edit.pull_id.as_ref()).or(unlisted) {
+                    Some(Relation::Descendant) => bases.submission = Some((version, *content)),
+                    Some(Relation::Ambiguous(source)) => {
+                        bases.other_bases.entry(source.to_owned()).or_insert((version, *content));
+                    }
+                    None => {}
+                }
+            }
+            bases.committed_ids.extend(edit.submission_id);
+            bases.superseding_versions.extend(edit.superseded_ids.into_iter().map(|id| (id, version)));
+            version = previous_version;
+        }
+        Ok(bases)
+    }
+
+    /// Returns what the files were when they were last pulled or deployed, and that version.
+    pub(crate) fn read_base(&self, history: HistoryReader) -> ApiResult<(u64, Blob)> {
+        if let Some((version, content)) = self.submission {
+            return Ok((version, history.read_content(content)?));
+        }
+        let version = self.checkout.version;
+        if let Some(expected_hash) = &self.checkout.content_hash
+            && *expected_hash != P::read_content_hash(history, version)?
+        {
+            return Err(ApiError::bad_input(format!(
+                "the pulled version {version} is not in the history: the cluster's version {version} has another {}",
+                P::NAME
+            )));
+        }
+        Ok((version, P::require_blob(history, version)?))
+    }
+
+    /// Lists the version and the content of each submission that may be the base instead of [`Self::read_base`].
+    pub(crate) fn list_other_bases(&self) -> impl Iterator<Item = &(u64, BlobId)> {
+        self.other_bases.values()
+    }
+
+    /// Returns the version that came from later files of the directory than `submission_id` did.
+    pub(super) fn find_superseding_version(&self, submission_id: &str) -> Option<u64> {
+        // A request that lists the superseding submission is a new attempt, which read the files again.
+        let base_version = self.submission.map(|(version, _)| version);
+        self.superseding_versions.get(submission_id).copied().filter(|version| Some(*version) != base_version)
+    }
+
+    /// Lists the submissions that could still commit, if their requests arrived late.
+    pub(crate) fn list_uncommitted_ids(&self) -> impl Iterator<Item = &String> {
+        (self.checkout.list_unconfirmed_ids())
+            .filter(|id| !self.committed_ids.contains(*id) && !self.superseding_versions.contains_key(*id))
+    }
+
+    /// Returns the request ID of a queued rollout whose commit would change the bases.
+    pub(crate) fn find_pending_request(&self, history: HistoryReader) -> Option<String> {
+        history.state.rollouts.iter().filter(|rollout| rollout.record.is_none()).find_map(|rollout| {
+            let (id, pull_id) =
+                P::select_checkout(&rollout.base).map_or(("", None), |other| (&other.id, other.pull_id.as_ref()));
+            find_relation(self.checkout, rollout.base.submission_id.as_ref(), id, pull_id)?;
+            Some(rollout.request_id.clone())
+        })
+    }
+
+    /// Returns the reason for a refusal if another possible base gives another result than `merged`.
+    pub(super) fn describe_ambiguity(
+        &self,
+        history: HistoryReader,
+        [local, deployed, merged]: [&Content<P>; 3],
+    ) -> ApiResult<Option<String>> {
+        for &(version, content) in self.list_other_bases() {
+            poll_cancellation();
+            let (base, merged) = (decode_blob(&history.read_content(content)?)?, merged.load_value()?);
+            let other = P::merge_edits(&base, local.load_value()?, deployed.load_value()?);
+            if !(other.conflicts.is_empty() && other.result.is_ok_and(|other| !P::has_edits(merged, &other))) {
+                return Ok(Some(self.checkout.describe_ambiguous_base(P::NAME, version)));
+            }
+        }
+        Ok(None)
+    }
+}

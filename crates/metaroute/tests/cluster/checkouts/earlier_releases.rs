@@ -1,0 +1,61 @@
+//! Directories that releases 0.3.0 to 0.5.0 pulled and deployed from.
+
+use super::*;
+use metaroute_network::{NetworkFiles, hash_text};
+use serde_json::json;
+use std::os::unix::fs::MetadataExt;
+
+/// Gives `directory` the record of format 1 with `extra_fields`, and deploys its files with the request of those releases.
+fn deploy_with_format_1(directory: &PulledDirectory, extra_fields: &Value) {
+    let version = &directory.cluster.run_json(0, &[&"history"])["versions"][0]["version"];
+    let (cluster_id, pull_id) = (&directory.read_record()["cluster_id"], format!("pull-{version}"));
+    let mut record = json!({
+        "cluster_id": cluster_id, "pull_id": pull_id, "policy": "p.mr", "version": version, "network_version": version,
+    });
+    record.as_object_mut().unwrap().extend(extra_fields.as_object().unwrap().clone());
+    let metadata = write_file(&directory.path, RECORD_FILE, record.to_string()).metadata().unwrap();
+    let id = format!("{:x}-{:x}-{:x}", metadata.ino(), metadata.mtime(), metadata.mtime_nsec());
+    let checkout = json!({ "version": version, "id": id, "pull_id": pull_id });
+    let files = json!({ "p.mr": directory.read_file("p.mr"), "list.txt": directory.read_file("list.txt") });
+    let body = json!({
+        "policy": { "root": "p.mr", "files": files }, "network": NetworkFiles::read(&directory.path.join("network")).unwrap(),
+        "policy_checkout": checkout, "network_checkout": checkout,
+    });
+    assert_eq!(post_rollout(directory.cluster, &pull_id, body)["state"], "deployed");
+}
+
+#[test]
+fn a_record_of_format_1_keeps_its_base_and_its_edits() {
+    let cluster = start_cluster();
+    // Release 0.3.0 has neither field.
+    let fields = json!({ "network_stamp": "1-2-3-4", "file_hashes": { "list.txt": hash_text("ffff::/16\n") } });
+    for (index, (fields, has_pull)) in
+        [(&json!({}), false), (&json!({}), true), (&fields, false), (&fields, true)].into_iter().enumerate()
+    {
+        let directory = PulledDirectory::new(&cluster, &format!("author{index}"));
+        deploy_with_format_1(
+            directory.edit_file("network/links.csv", "a,b,10", "a,b,99").add_rule("aaaa::/16"),
+            fields,
+        );
+        directory.edit_file("network/links.csv", "a,b,99", "a,b,10").edit_file("p.mr", "aaaa", &format!("{index}"));
+        if has_pull {
+            directory.run_pull(0, &[]);
+        }
+        directory.roll_out(0, &[]);
+        assert_eq!(list_deployed_edits(&cluster), Vec::from_iter((0..=index).map(|index| format!("{index}::/16"))));
+    }
+}
+
+#[test]
+fn a_copied_record_of_format_1_has_an_ambiguous_base() {
+    let cluster = start_cluster();
+    let ada = PulledDirectory::new(&cluster, "ada");
+    deploy_with_format_1(ada.add_rule("1::/16"), &json!({}));
+    cluster.run_json(0, &[&"rollback", &"1"]);
+    ada.run_shell("cp .metaroute-base copy; mv copy .metaroute-base");
+    assert_contains(&ada.add_rule("2::/16").roll_out(1, &[])["reason"], "version 2 from another copy");
+    assert_contains(ada.run_pull(1, &[]), "version 2 from another copy");
+    ada.run_pull(0, &[&"--base-version=2"]);
+    ada.roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["2::/16"]);
+}

@@ -1,0 +1,153 @@
+//! Several authors pull, edit, copy, rename, stash, interrupt and roll out in a seeded order. Every version and every
+//! directory must have exactly the edits that a three-way merge of sets predicts.
+
+use super::*;
+use crate::fixture::wait_until;
+use metaroute_network::hash_text;
+use std::collections::BTreeSet;
+
+const STEP_COUNT: usize = 120;
+
+/// The items of [`list_edits`].
+type Edits = BTreeSet<String>;
+
+#[derive(Clone, Default)]
+struct DirectoryModel {
+    base: Edits,
+    local: Edits,
+    /// The prefixes that rollouts from the directory have added since its last pull.
+    deployed_prefixes: Edits,
+    has_deployed: bool,
+    /// Whether a rollback has followed one of those rollouts, or a later version has changed a link metric again.
+    may_have_undone_edit: bool,
+}
+
+impl DirectoryModel {
+    fn merge_into(&self, deployed: &Edits) -> Edits {
+        &(deployed | &(&self.local - &self.base)) - &(&self.base - &self.local)
+    }
+}
+
+struct Simulation<'a> {
+    cluster: &'a TestCluster,
+    directories: [PulledDirectory<'a>; 3],
+    models: [DirectoryModel; 3],
+    /// The edits of version 1 and of each later one.
+    versions: Vec<Edits>,
+}
+
+impl Simulation<'_> {
+    /// Adds `item` to the files of `author`, or removes it. A new prefix goes into `list.txt` if `is_listed`.
+    fn toggle_item(&mut self, author: usize, item: &str, is_listed: bool) {
+        let (directory, local) = (&self.directories[author], &mut self.models[author].local);
+        let (is_new, rule) = (!local.remove(item), format!("  deny prefix in [{item}]\n"));
+        local.extend(is_new.then(|| item.to_owned()));
+        let [old_row, new_row] = if is_new { [10, 99] } else { [99, 10] }.map(|metric| format!("{item},{metric}"));
+        match is_new {
+            _ if LINKS.contains(&item) => directory.edit_file("network/links.csv", &old_row, &new_row),
+            true if is_listed => directory.edit_file("list.txt", "\n", &format!("\n{item}\n")),
+            true => directory.add_rule(item),
+            false if directory.read_file("p.mr").contains(&rule) => directory.edit_file("p.mr", &rule, ""),
+            false => directory.edit_file("list.txt", &format!("{item}\n"), ""),
+        };
+    }
+
+    fn pull_newest(&mut self, author: usize) {
+        self.directories[author].run_pull(0, &[]);
+        let (model, newest) = (&mut self.models[author], self.versions.last().unwrap());
+        *model = DirectoryModel { base: newest.clone(), local: model.merge_into(newest), ..DirectoryModel::default() };
+    }
+
+    fn roll_out(&mut self, author: usize, request_id: &str, is_interrupted: bool) {
+        let (directory, model, newest) =
+            (&self.directories[author], &self.models[author], self.versions.last().unwrap());
+        let read_verdict = || self.cluster.run_command(&[&"verdict", &request_id, &"--json"]);
+        let (record, mut process) = (directory.read_record(), directory.start_rollout(request_id));
+        if is_interrupted {
+            // While the test holds the lock, the command cannot record its verdict.
+            wait_until(|| directory.read_record() != record || process.try_wait().unwrap().is_some());
+            let lock = fs::File::open(&directory.path).unwrap();
+            lock.lock().unwrap();
+            wait_until(|| read_verdict().status <= 1);
+            process.kill().unwrap();
+        }
+        process.wait().unwrap();
+        let (verdict, merged) = (read_verdict().parse_json(), model.merge_into(newest));
+        if verdict["state"] != "deployed" {
+            let reason = verdict["reason"].as_str().unwrap();
+            let is_unedited = model.local == model.base && reason.contains("no edit since");
+            assert!(is_unedited || (model.may_have_undone_edit && reason.contains("undid")), "{verdict}");
+            return;
+        }
+        let has_link_change = LINKS.iter().any(|link| merged.contains(*link) != newest.contains(*link));
+        let (added, removed) = (&merged - newest, newest - &merged);
+        for other in &mut self.models {
+            other.may_have_undone_edit |=
+                (has_link_change && other.has_deployed) || !other.deployed_prefixes.is_disjoint(&removed);
+        }
+        let model = &mut self.models[author];
+        model.deployed_prefixes.extend(added);
+        (model.base, model.has_deployed) = (model.local.clone(), true);
+        self.add_version(merged);
+    }
+
+    fn roll_back(&mut self) {
+        let version = self.versions.len().saturating_sub(1).max(1);
+        self.cluster.run_json(0, &[&"rollback", &version.to_string(), &"--inventory"]);
+        self.models.iter_mut().for_each(|model| model.may_have_undone_edit |= model.has_deployed);
+        self.add_version(self.versions[version - 1].clone());
+    }
+
+    fn add_version(&mut self, expected: Edits) {
+        assert_eq!(list_deployed_edits(self.cluster), Vec::from_iter(expected.clone()));
+        self.versions.push(expected);
+    }
+}
+
+fn run_simulation(seed: u64) {
+    let (cluster, names) = (&start_cluster(), ["ada", "bob", "cleo"]);
+    let directories = names.map(|name| PulledDirectory::new(cluster, name));
+    let mut simulation = Simulation { cluster, directories, models: Default::default(), versions: vec![Edits::new()] };
+    for step in 0..STEP_COUNT {
+        let draw_index = |purpose: &str, count: usize| hash_text(&format!("{seed} {step} {purpose}")) as usize % count;
+        let (author, action) = (draw_index("author", names.len()), draw_index("action", 20));
+        println!("seed={seed} step={step} author={author} action={action}");
+        match action {
+            0..3 => simulation.toggle_item(author, &format!("{}::/16", 1000 + step), action == 0),
+            3..5 => {
+                let local = &simulation.models[author].local;
+                if let Some(item) =
+                    local.iter().rev().filter(|item| item.contains(':')).nth(draw_index("item", 2)).cloned()
+                {
+                    simulation.toggle_item(author, &item, false);
+                }
+            }
+            5..7 => simulation.toggle_item(author, LINKS[draw_index("link", LINKS.len())], false),
+            7..13 => simulation.roll_out(author, &format!("step-{step}"), action < 9),
+            13..16 => simulation.pull_newest(author),
+            16 => {
+                let other = (author + 1) % names.len();
+                let path = simulation.directories[other].path.display();
+                simulation.directories[author].run_shell(&format!("rm -r '{path}'; cp -a . '{path}'"));
+                simulation.models[other] = simulation.models[author].clone();
+            }
+            17 => {
+                let new_path = cluster.directory.path().join(format!("renamed-{step}"));
+                fs::rename(&simulation.directories[author].path, &new_path).unwrap();
+                simulation.directories[author].path = new_path;
+            }
+            // As `git stash --include-untracked` and `git stash pop`, this gives each file a new inode and new times.
+            18 => simulation.directories[author]
+                .run_shell("for file in $(find . -type f); do cp $file copy; mv copy $file; done"),
+            _ => simulation.roll_back(),
+        }
+        let expected = Vec::from_iter(simulation.models[author].local.clone());
+        assert_eq!(list_edits(&simulation.directories[author].path), expected);
+    }
+}
+
+/// `METAROUTE_SEED_COUNT` selects a longer run.
+#[test]
+fn each_confirmed_edit_stays_until_an_author_removes_it() {
+    (0..std::env::var("METAROUTE_SEED_COUNT").map_or(3, |count| count.parse().unwrap())).for_each(run_simulation);
+}

@@ -1,0 +1,101 @@
+//! `pull` loses no edit, and writes only the files of the version, inside its directory.
+
+use super::*;
+use metaroute_network::hash_text;
+use serde_json::json;
+use std::os::unix::fs::PermissionsExt;
+
+#[test]
+fn the_next_pull_completes_an_interrupted_one() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    bob.edit_file("list.txt", "\n", "\n1::/16\n").add_rule("2::/16").roll_out(0, &[]);
+    // A directory at the path of its temporary file makes the write of `p.mr` fail.
+    let temporary_path = ada.path.join(format!("metaroute-{:016x}.tmp", hash_text("p.mr")));
+    fs::create_dir(&temporary_path).unwrap();
+    assert_contains(ada.add_rule("3::/16").run_pull(2, &[]), "cannot update");
+    fs::remove_dir(temporary_path).unwrap();
+    assert_contains(ada.roll_out(2, &[]), "a `pull` did not finish");
+
+    cluster.run_json(0, &[&"rollback", &"1"]);
+    assert_contains(ada.add_rule("4::/16").run_pull(2, &[]), "p.mr was edited during a `pull`");
+    assert_contains(ada.read_file("p.mr"), "4::/16");
+    ada.run_shell("mv p.mr saved.mr");
+    ada.run_pull(0, &[]);
+    ada.roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["3::/16"]);
+}
+
+#[test]
+fn a_change_of_a_file_that_was_renamed_locally_is_a_conflict() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    bob.edit_file("list.txt", "\n", "\n1::/16\n").roll_out(0, &[]);
+    ada.run_shell("mv list.txt renamed.txt");
+    assert_contains(ada.edit_file("p.mr", "list.txt", "renamed.txt").run_pull(1, &[]), "list.txt: removed");
+
+    // A missing file that the policy uses is restored.
+    ada.run_shell("rm p.mr");
+    ada.run_pull(0, &[]);
+    assert_eq!(list_edits(&ada.path), ["1::/16"]);
+}
+
+#[test]
+fn a_new_file_does_not_replace_an_unused_one() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    bob.run_shell("mv list.txt new.txt; echo 1::/16 > ../ada/new.txt");
+    bob.edit_file("p.mr", "list.txt", "new.txt").roll_out(0, &[]);
+    assert_contains(ada.run_pull(1, &[]), "new.txt");
+    assert_eq!(ada.read_file("new.txt"), "1::/16\n");
+}
+
+#[test]
+fn two_files_never_get_one_path() {
+    let cluster = start_cluster();
+    let text = POLICY.replace("\n}", "\n  deny prefix in prefixes(\"../policy/list.txt\")\n}");
+    let files = json!({ "p.mr": text, "list.txt": "1::/16\n", "../policy/list.txt": "2::/16\n" });
+    post_rollout(&cluster, "first", json!({ "policy": { "root": "p.mr", "files": files } }));
+    let root = PathBuf::from(PulledDirectory::new(&cluster, "ada").run_pull(0, &[])["policy"].as_str().unwrap());
+    for (name, text) in files.as_object().unwrap() {
+        assert_eq!(fs::read_to_string(root.with_file_name(name)).unwrap(), *text);
+    }
+}
+
+#[test]
+fn the_keys_of_an_api_request_may_have_a_directory() {
+    let cluster = start_cluster();
+    let ada = PulledDirectory::new(&cluster, "ada");
+    for (index, parent) in ["policies/", "./"].into_iter().enumerate() {
+        let [root, list, unused] = ["p.mr", "list.txt", "Makefile"].map(|name| format!("{parent}{name}"));
+        let files = json!({ &root: POLICY, list: format!("ffff::/16\n{index}::/16\n"), unused: "" });
+        post_rollout(&cluster, &index.to_string(), json!({ "policy": { "root": root, "files": files } }));
+        let new = PulledDirectory::new(&cluster, &format!("new{index}"));
+        assert_eq!(list_edits(&new.path), [format!("{index}::/16")]);
+        assert!(!new.path.join("Makefile").exists());
+        if index == 0 {
+            ada.run_pull(0, &[]);
+        }
+    }
+    ada.edit_file("list.txt", "ffff", "2::/16\nffff").roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "2::/16"]);
+}
+
+#[test]
+fn a_pull_keeps_modes_and_follows_no_link_out_of_its_directory() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    bob.edit_file("network/links.csv", "a,b,10", "a,b,99").edit_file("list.txt", "\n", "\n1::/16\n");
+    bob.add_rule("2::/16").roll_out(0, &[]);
+    for name in ["list.txt", "network"] {
+        ada.run_shell(&format!("mv {name} ../outside; ln -s ../outside {name}"));
+        assert_contains(ada.run_pull(2, &[]), "outside --out");
+        assert_eq!(list_edits(&ada.path), [""; 0]);
+        ada.run_shell(&format!("rm {name}; mv ../outside {name}"));
+    }
+    ada.run_shell("mv list.txt inside.txt; ln -s inside.txt list.txt; chmod 600 p.mr");
+    ada.run_pull(0, &[]);
+    assert_eq!(list_edits(&ada.path), ["1::/16", "2::/16", "a,b"]);
+    assert!(ada.path.join("list.txt").is_symlink());
+    assert_eq!(ada.path.join("p.mr").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
