@@ -92,3 +92,20 @@ fn a_canary_changes_only_its_routers() {
     let report = run_json(0, &[&"simulate", &old, &"--network", &directory.path(), &"--events", &events]);
     assert_eq!([0, 1, 2].map(|index| report["phases"][index]["routed_count"].clone()), [3, 2, 1]);
 }
+
+#[test]
+fn queries_on_files_warn_of_an_unknown_name() {
+    let directory = write_network(false);
+    let policy = r#"policy p = filter(distance(max = 9) { originate 0 extend add 1 }) { deny router.name == "typo" }"#;
+    let policy = write_file(&directory, "policy.mr", policy);
+    let commands: [common::Arguments; 4] = [
+        &[&"explain", &"site", &"10.0.0.0/8", &"--policy", &policy],
+        &[&"explain", &"site", &"10.0.0.0/8", &"--policy", &policy, &"--allow-unsafe"],
+        &[&"diff", &policy, &"--base", &policy],
+        &[&"sweep", &policy, &"--failures", &"link"],
+    ];
+    for command in commands {
+        let output = common::run_command(&[command, &[&"--network", &directory.path()]].concat()).assert_status(0);
+        assert!(output.stderr.contains("Warning: ") && output.stderr.contains("typo"), "{output:?}");
+    }
+}

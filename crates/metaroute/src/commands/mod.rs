@@ -6,6 +6,7 @@ mod inventory;
 mod overrides;
 mod policy;
 mod simulation;
+mod warnings;
 
 use crate::output::{ExitStatus, Output};
 

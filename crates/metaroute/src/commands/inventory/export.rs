@@ -1,6 +1,7 @@
 //! `metaroute export`.
 
-use crate::output::{ExitStatus, Output, StatusError, print_diagnostic, start_progress};
+use crate::commands::warnings::print_policy_warnings;
+use crate::output::{ExitStatus, Output, StatusError, start_progress};
 use metaroute_bird::{ExportDirectory, ExportError, ExportReport};
 use metaroute_network::Network;
 use metaroute_policy::Sources;
@@ -41,13 +42,7 @@ impl BirdArguments {
             )));
         }
         let network = Network::load(&self.network)?;
-        for warning in policy.warnings.iter().chain(network.bind(&policy.program)?.warnings()) {
-            print_diagnostic(format_args!(
-                "Warning: {}: {}",
-                policy.sources.locate_span(warning.span),
-                warning.message
-            ));
-        }
+        print_policy_warnings(&policy, &network);
         let progress = start_progress("Exporting", None);
         let directory = ExportDirectory { path: &self.output_directory, force: self.force };
         let report = directory.export_policy(&policy, &network, self.finish).map_err(|error| match error {

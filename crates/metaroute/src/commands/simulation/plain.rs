@@ -3,6 +3,7 @@
 use super::input::load_policy;
 use super::run_types::{FinalRoutes, Inputs, Outcome};
 use super::supervisor::describe_timeout;
+use crate::commands::warnings::print_policy_warnings;
 use anyhow::{bail, ensure};
 use metaroute_analysis::{DryRun, DryRunReport, PhaseReport, Scenario, compute_link_loads};
 use metaroute_api::Timeout;
@@ -22,7 +23,9 @@ pub(super) fn has_rejected_policy(inputs: &Inputs) -> bool {
 
 /// Returns the stable state that the policy at `path`, which may be rejected, reaches in synchronous rounds.
 pub(super) fn converge_policy(path: &Path, network: &Network) -> anyhow::Result<engine::Simulation> {
-    let (model, timeout) = (Model::new(load_policy(path)?, network.clone())?, Timeout::default().to_duration());
+    let policy = load_policy(path)?;
+    print_policy_warnings(&policy, network);
+    let (model, timeout) = (Model::new(policy, network.clone())?, Timeout::default().to_duration());
     let simulation =
         Simulation::converge(model.into(), Options { seed: 0, timeout: Some(timeout) }, &Progress::default());
     match simulation.dispute_wheel() {

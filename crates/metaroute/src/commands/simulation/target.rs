@@ -2,6 +2,7 @@
 
 use super::input::{ThreadArguments, load_events};
 use crate::commands::cluster::ClusterArguments;
+use crate::commands::warnings::print_policy_warnings;
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use metaroute_analysis::{Executor, Job, JobOutput, JobReport, NetworkState, Progress, Task};
@@ -81,6 +82,8 @@ impl LocalRunner {
         progress_bar: &ProgressBar,
         mut consume: impl FnMut(JobOutput) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        let policy = metaroute_policy::compile(&job.policy)?;
+        progress_bar.suspend(|| print_policy_warnings(&policy, self.network()));
         let (executor, slices) = (Executor::new(), job.plan_slices(self.network(), 1));
         progress_bar.set_length(slices.len() as u64);
         let run_slice = |&slice: &_| {

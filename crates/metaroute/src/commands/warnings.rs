@@ -1,0 +1,14 @@
+//! Warnings for the commands whose reports have no field for them.
+
+use crate::output::print_diagnostic;
+use metaroute_network::Network;
+use metaroute_policy::Policy;
+
+/// Prints the compiler's warnings, and those about the names and columns that `network` lacks.
+/// If `policy` does not fit `network`, the command reports that later.
+pub(super) fn print_policy_warnings(policy: &Policy, network: &Network) {
+    let bindings = network.bind(&policy.program);
+    for warning in policy.warnings.iter().chain(bindings.iter().flat_map(|bindings| bindings.warnings())) {
+        print_diagnostic(format_args!("Warning: {}: {}", policy.sources.locate_span(warning.span), warning.message));
+    }
+}
