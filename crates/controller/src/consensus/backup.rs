@@ -2,52 +2,42 @@
 
 use super::{
     Consensus, Record, ReplicatedState,
-    database::{Database, LOG, RECORDS, VALUES, write_value},
+    database::{Database, RECORDS, initialize_tables, write_value},
     integrity::{CACHE_BYTES, CLUSTER_ID_KEY},
-    log_store::LogStore,
+    log_store::{LogStore, write_compacted_log},
+    snapshot::{read_record_batch, write_records, write_snapshot},
     startup::{NO_CONTROLLER, TERM_SKIP_RANGE},
-    state_machine::StateMachine,
+    state_machine::{Checkpoint, StateMachine},
     types::{LogId, Vote, to_position},
 };
 use anyhow::Context;
-use metaroute_protocol::{Bytes, LogPosition, Timestamp};
+use metaroute_protocol::{Bytes, LogPosition, Timestamp, encode_value};
 use openraft::{RaftLogReader, RaftSnapshotBuilder, storage::RaftLogStorage};
-use redb::{Key, ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
 use std::{fs::File, path::Path};
 
 impl<S: ReplicatedState> Consensus<S> {
     /// Returns a function that writes a backup with every applied entry to an empty file. It blocks on the disk.
     pub(crate) async fn prepare_backup(&self) -> anyhow::Result<impl FnOnce(File) -> anyhow::Result<()> + use<S>> {
-        let applied_index = self.watch_state().borrow().position.index;
-        // The followers alone may have committed an entry that is still in the queue of writes.
-        self.database.commit_edit(|_| Ok(())).await?;
-        let (source, cluster_id) = (self.database.begin_read()?, self.network.config.cluster_id.clone());
+        let Checkpoint { meta, state, transaction, recent_records } = self.state_machine.create_checkpoint().await?;
+        let (database, cluster_id) = (self.database.clone(), self.network.config.cluster_id.clone());
         Ok(move |file| {
             let store = redb::Builder::new().set_cache_size(CACHE_BYTES).create_file(file)?;
-            let target = store.begin_write()?;
-            copy_table(&source, &target, VALUES)?;
-            copy_table(&source, &target, LOG)?;
-            // A restore applies the whole log, and a later entry may never be committed.
-            target.open_table(LOG)?.retain_in(applied_index + 1.., |_, _| false)?;
-            copy_table(&source, &target, RECORDS)?;
+            let (target, mut last_key) = (store.begin_write()?, None::<String>);
+            initialize_tables(&target)?;
+            loop {
+                metaroute_policy::poll_cancellation();
+                let records = read_record_batch(&transaction, last_key.as_deref())
+                    .map_err(|error| database.mark_damaged(error))?;
+                let Some((key, _)) = records.last() else { break };
+                last_key = Some(key.clone());
+                write_records(&target, RECORDS, records)?;
+            }
+            write_snapshot(&target, &meta, &encode_value(&*state).into(), recent_records)?;
+            write_compacted_log(&target, meta.last_log_id.context("no entry is applied")?)?;
             write_value(&target, CLUSTER_ID_KEY, &cluster_id)?;
             Ok(target.commit()?)
         })
     }
-}
-
-fn copy_table<K: Key>(
-    source: &ReadTransaction,
-    target: &WriteTransaction,
-    table: TableDefinition<K, &[u8]>,
-) -> anyhow::Result<()> {
-    let mut copy = target.open_table(table)?;
-    for row in source.open_table(table)?.iter()? {
-        metaroute_policy::poll_cancellation();
-        let (key, value) = row?;
-        copy.insert(key.value(), value.value())?;
-    }
-    Ok(())
 }
 
 /// A backup's database with its whole log applied, which is to supersede that of every other node.

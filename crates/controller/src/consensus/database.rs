@@ -1,6 +1,8 @@
 //! `controller.redb`, and the thread that writes to it in order.
 
+use super::checksums::{TableWriter, read_rows};
 use anyhow::{Context, ensure};
+use metaroute_transport::{IncompatibleDatabase, open_verified_database};
 use redb::{ReadTransaction, ReadableDatabase, TableDefinition, WriteTransaction};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -9,11 +11,11 @@ use std::{
     path::Path,
     sync::{Arc, mpsc},
 };
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 /// Versions 2 to 4 added kinds of commands, 5 blobs that are trees, and 6 snapshots in chunks. Older encodings are read, so
-/// no data is converted.
-const FORMAT_VERSION: u32 = 6;
+/// no data is converted. Version 7 added the checksums of rows, which the first start computes.
+const FORMAT_VERSION: u32 = 7;
 pub(crate) const FILE_NAME: &str = "controller.redb";
 const FORMAT_VERSION_KEY: &str = "format_version";
 /// The log and the state are in memory anyway, and the kernel caches the archive.
@@ -34,6 +36,13 @@ type Completion = Box<dyn FnOnce(io::Result<()>) + Send>;
 pub(super) struct Database {
     store: Arc<redb::Database>,
     writes: mpsc::Sender<(Edit, Completion)>,
+    /// The error that stopped the writer thread.
+    write_error: watch::Sender<Option<String>>,
+    /// Whether a read has failed since the database was opened.
+    is_damaged: watch::Sender<bool>,
+    /// Simulates a slow disk.
+    #[cfg(test)]
+    pub(super) write_delay: watch::Sender<std::time::Duration>,
 }
 
 impl Database {
@@ -41,9 +50,37 @@ impl Database {
         let store = Arc::new(open_store(&directory.join(FILE_NAME))?);
         File::open(directory)?.sync_all()?;
         let (writes, receiver) = mpsc::channel();
-        let database = Self { store: store.clone(), writes };
-        std::thread::Builder::new().name("database".to_owned()).spawn(move || run_writer(&store, &receiver))?;
+        let write_error = watch::Sender::default();
+        let database = Self {
+            store: store.clone(),
+            writes,
+            write_error: write_error.clone(),
+            is_damaged: watch::Sender::default(),
+            #[cfg(test)]
+            write_delay: watch::Sender::default(),
+        };
+        let thread = std::thread::Builder::new().name("database".to_owned());
+        thread.spawn(move || write_error.send_replace(run_writer(&store, &receiver).err()))?;
         Ok(database)
+    }
+
+    /// Fails once a write has failed, after which no other succeeds.
+    pub(super) async fn supervise_writer(&self) -> anyhow::Result<()> {
+        let error = self.write_error.subscribe().wait_for(Option::is_some).await?.clone();
+        Err(anyhow::Error::msg(error.unwrap_or_default()))
+    }
+
+    pub(super) fn is_damaged(&self) -> bool {
+        *self.is_damaged.borrow()
+    }
+
+    /// Marks the database as damaged, because a read failed with `error`.
+    pub(super) fn mark_damaged(&self, error: anyhow::Error) -> anyhow::Error {
+        let error = anyhow::anyhow!("{FILE_NAME} is damaged: {error:#}");
+        if !self.is_damaged.send_replace(true) {
+            tracing::error!("{error}");
+        }
+        error
     }
 
     pub(super) fn begin_read(&self) -> io::Result<ReadTransaction> {
@@ -56,6 +93,11 @@ impl Database {
         edit: impl FnOnce(&WriteTransaction) -> anyhow::Result<()> + Send + 'static,
         on_completion: impl FnOnce(io::Result<()>) + Send + 'static,
     ) -> io::Result<()> {
+        #[cfg(test)]
+        let edit = {
+            let delay = *self.write_delay.borrow();
+            move |transaction: &WriteTransaction| edit(transaction).inspect(|()| std::thread::sleep(delay))
+        };
         let result = self.writes.send((Box::new(edit), Box::new(on_completion)));
         result.map_err(|_| io::Error::other("an earlier database write failed"))
     }
@@ -72,28 +114,52 @@ impl Database {
 }
 
 pub(super) fn read_value<T: DeserializeOwned>(transaction: &ReadTransaction, key: &str) -> anyhow::Result<Option<T>> {
-    let bytes = transaction.open_table(VALUES)?.get(key)?;
-    bytes
-        .map(|bytes| postcard::from_bytes(bytes.value()).with_context(|| format!("invalid value of `{key}`")))
+    let row = read_rows(transaction, VALUES, key..=key)?.next().transpose()?;
+    row.map(|(_, bytes)| postcard::from_bytes(bytes.value()).with_context(|| format!("invalid value of `{key}`")))
         .transpose()
 }
 
 pub(super) fn write_value(transaction: &WriteTransaction, key: &str, value: &impl Serialize) -> anyhow::Result<()> {
-    transaction.open_table(VALUES)?.insert(key, postcard::to_stdvec(value)?.as_slice())?;
-    Ok(())
+    TableWriter::open(transaction, VALUES)?.insert_row(key, &postcard::to_stdvec(value)?)
+}
+
+/// Reads from a database of any format, whose pages were just verified.
+pub(super) fn read_unchecked_value<T: DeserializeOwned>(
+    store: &redb::Database,
+    key: &str,
+) -> anyhow::Result<Option<T>> {
+    let bytes = store.begin_read()?.open_table(VALUES)?.get(key)?;
+    Ok(bytes.map(|bytes| postcard::from_bytes(bytes.value())).transpose()?)
 }
 
 fn open_store(path: &Path) -> anyhow::Result<redb::Database> {
     if !path.try_exists()? || path.metadata()?.len() == 0 {
         create_store(path)?;
     }
-    let store = redb::Builder::new().set_cache_size(CACHE_BYTES).open(path)?;
-    let version = read_value::<u32>(&store.begin_read()?, FORMAT_VERSION_KEY)?.unwrap_or_default();
-    ensure!((1..=FORMAT_VERSION).contains(&version), "the format version is {version}, expected 1 to {FORMAT_VERSION}");
-    let transaction = store.begin_write()?;
-    write_value(&transaction, FORMAT_VERSION_KEY, &FORMAT_VERSION)?;
-    transaction.commit()?;
+    let store = open_verified_database(path, CACHE_BYTES)?;
+    let version: u32 = read_unchecked_value(&store, FORMAT_VERSION_KEY)?.context("the format version is missing")?;
+    ensure!(
+        (1..=FORMAT_VERSION).contains(&version),
+        IncompatibleDatabase(format!("the format version is {version}, expected 1 to {FORMAT_VERSION}"))
+    );
+    if version < FORMAT_VERSION {
+        let transaction = store.begin_write()?;
+        initialize_tables(&transaction)?;
+        transaction.commit()?;
+    }
+    let transaction = store.begin_read()?;
+    for table in [VALUES, RECORDS] {
+        read_rows(&transaction, table, ..)?.try_for_each(|row| row.map(drop))?;
+    }
     Ok(store)
+}
+
+/// Gives an empty database, or one of formats 1 to 6, the current format.
+pub(super) fn initialize_tables(transaction: &WriteTransaction) -> anyhow::Result<()> {
+    TableWriter::open(transaction, VALUES)?.add_checksums()?;
+    TableWriter::open(transaction, LOG)?.add_checksums()?;
+    TableWriter::open(transaction, RECORDS)?.add_checksums()?;
+    write_value(transaction, FORMAT_VERSION_KEY, &FORMAT_VERSION)
 }
 
 /// redb cannot open a file whose creation was interrupted, so the file gets its name only when it is complete.
@@ -102,15 +168,13 @@ fn create_store(path: &Path) -> anyhow::Result<()> {
     File::create(&temporary_path)?;
     let store = redb::Database::create(&temporary_path)?;
     let transaction = store.begin_write()?;
-    write_value(&transaction, FORMAT_VERSION_KEY, &FORMAT_VERSION)?;
-    transaction.open_table(LOG)?;
-    transaction.open_table(RECORDS)?;
+    initialize_tables(&transaction)?;
     transaction.commit()?;
     Ok(fs::rename(temporary_path, path)?)
 }
 
 /// Commits all queued edits in one transaction. It stops at the first failure, so that the log never has a gap.
-fn run_writer(store: &redb::Database, writes: &mpsc::Receiver<(Edit, Completion)>) {
+fn run_writer(store: &redb::Database, writes: &mpsc::Receiver<(Edit, Completion)>) -> Result<(), String> {
     while let Ok(first) = writes.recv() {
         let (edits, completions): (Vec<_>, Vec<_>) = [first].into_iter().chain(writes.try_iter()).unzip();
         let result = store.begin_write().map_err(anyhow::Error::new).and_then(|transaction| {
@@ -119,10 +183,9 @@ fn run_writer(store: &redb::Database, writes: &mpsc::Receiver<(Edit, Completion)
         });
         let result = result.map_err(|error| format!("cannot write to controller.redb: {error:#}"));
         completions.into_iter().for_each(|complete| complete(result.clone().map_err(io::Error::other)));
-        if let Err(error) = result {
-            return tracing::error!("{error}");
-        }
+        result.inspect_err(|error| tracing::error!("{error}"))?;
     }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -140,6 +203,6 @@ mod tests {
             write_value(&transaction, FORMAT_VERSION_KEY, &(FORMAT_VERSION + 1)).unwrap();
             transaction.commit().unwrap();
         }
-        assert_eq!(open_store(&path).unwrap_err().to_string(), "the format version is 7, expected 1 to 6");
+        assert_eq!(open_store(&path).unwrap_err().to_string(), "the format version is 8, expected 1 to 7");
     }
 }

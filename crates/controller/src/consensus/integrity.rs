@@ -1,9 +1,9 @@
 //! The check that a backup, or a controller's database, is whole.
 
-use super::database::read_value;
+use super::database::read_unchecked_value;
 use anyhow::{Context, ensure};
 use metaroute_transport::catch_database_panic;
-use redb::{DatabaseError, ReadableDatabase, StorageError};
+use redb::{DatabaseError, StorageError};
 use std::{fs::File, os::unix::fs::FileExt, path::Path};
 
 pub(super) const CLUSTER_ID_KEY: &str = "cluster_id";
@@ -29,7 +29,7 @@ pub fn verify_backup(path: &Path, cluster_id: &str) -> anyhow::Result<()> {
         // A wrong checksum is an error. An intact file may return `false`, if redb rebuilds its allocator state.
         store.check_integrity().context(DAMAGED)?;
         // A database that was copied from a data directory has no cluster ID.
-        let backup_id = read_value(&store.begin_read()?, CLUSTER_ID_KEY)?.unwrap_or_else(|| cluster_id.to_owned());
+        let backup_id = read_unchecked_value(&store, CLUSTER_ID_KEY)?.unwrap_or_else(|| cluster_id.to_owned());
         ensure!(backup_id == cluster_id, "it is a backup of cluster_id {backup_id}, expected {cluster_id}");
         Ok(())
     })
@@ -51,7 +51,8 @@ fn require_last_commit(file: &File) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::consensus::database::{LOG, write_value};
+    use crate::consensus::database::{LOG, read_value, write_value};
+    use redb::ReadableDatabase;
     use std::fs;
 
     #[test]

@@ -1,7 +1,9 @@
 //! The Raft log and vote: read from memory, written through to the database.
 
 use super::{
+    checksums::{TableWriter, read_rows},
     database::{Database, LOG, read_value, write_value},
+    startup::NO_CONTROLLER,
     types::{Entry, LogId, RaftTypes, Vote},
 };
 use openraft::{
@@ -14,7 +16,9 @@ use std::{
     io,
     ops::RangeBounds,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
 };
+use tokio::sync::watch;
 
 const VOTE_KEY: &str = "vote";
 const PURGED_KEY: &str = "last_purged_log_id";
@@ -25,6 +29,15 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 pub(super) struct LogStore {
     database: Database,
     log: Arc<Mutex<Log>>,
+    /// The last call of `save_vote`.
+    pub(super) vote_write: watch::Sender<VoteWrite>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct VoteWrite {
+    pub(super) term: u64,
+    /// `None` until the vote is durable.
+    pub(super) duration: Option<Duration>,
 }
 
 struct Log {
@@ -37,12 +50,13 @@ impl LogStore {
     pub(super) fn load(database: Database) -> anyhow::Result<Self> {
         let transaction = database.begin_read()?;
         let mut entries = BTreeMap::new();
-        for row in transaction.open_table(LOG)?.iter()? {
+        for row in read_rows(&transaction, LOG, ..)? {
             let (index, bytes) = row?;
             entries.insert(index.value(), postcard::from_bytes(bytes.value())?);
         }
         let (vote, last_purged) = (read_value(&transaction, VOTE_KEY)?, read_value(&transaction, PURGED_KEY)?);
-        Ok(Self { database, log: Arc::new(Mutex::new(Log { vote, last_purged, entries })) })
+        let log = Arc::new(Mutex::new(Log { vote, last_purged, entries }));
+        Ok(Self { database, log, vote_write: watch::Sender::default() })
     }
 
     pub(super) fn get_vote(&self) -> Option<Vote> {
@@ -108,7 +122,11 @@ impl RaftLogStorage<RaftTypes> for LogStore {
 
     async fn save_vote(&mut self, &vote: &Vote) -> io::Result<()> {
         self.lock_log().vote = Some(vote);
-        self.database.commit_edit(move |transaction| write_value(transaction, VOTE_KEY, &vote)).await
+        let (term, start) = (vote.leader_id.term, Instant::now());
+        self.vote_write.send_replace(VoteWrite { term, duration: None });
+        self.database.commit_edit(move |transaction| write_value(transaction, VOTE_KEY, &vote)).await?;
+        self.vote_write.send_replace(VoteWrite { term, duration: Some(start.elapsed()) });
+        Ok(())
     }
 
     async fn append<I: IntoIterator<Item = Entry> + Send>(
@@ -119,9 +137,9 @@ impl RaftLogStorage<RaftTypes> for LogStore {
         let entries: Vec<_> = entries.into_iter().map(|entry| (entry.log_id.index, entry)).collect();
         self.lock_log().entries.extend(entries.iter().cloned());
         let insert_entries = move |transaction: &redb::WriteTransaction| {
-            let mut table = transaction.open_table(LOG)?;
+            let mut table = TableWriter::open(transaction, LOG)?;
             for (index, entry) in entries {
-                table.insert(index, postcard::to_stdvec(&entry)?.as_slice())?;
+                table.insert_row(index, &postcard::to_stdvec(&entry)?)?;
             }
             Ok(())
         };
@@ -146,16 +164,21 @@ impl RaftLogStorage<RaftTypes> for LogStore {
     }
 }
 
+/// Writes the log of a new database whose snapshot ends at `log_id`.
+pub(super) fn write_compacted_log(transaction: &redb::WriteTransaction, log_id: LogId) -> anyhow::Result<()> {
+    write_value(transaction, VOTE_KEY, &Vote::new(log_id.leader_id.term, NO_CONTROLLER))?;
+    write_value(transaction, PURGED_KEY, &log_id)
+}
+
 fn get_command_length(entry: &Entry) -> usize {
     if let EntryPayload::Normal(proposal) = &entry.payload { proposal.command.len() } else { 0 }
 }
 
 /// Not `retain_in`, which allocates new pages for each deletion and frees none until its end.
 fn delete_entries(transaction: &redb::WriteTransaction, range: impl RangeBounds<u64>) -> anyhow::Result<()> {
-    let mut table = transaction.open_table(LOG)?;
+    let table = transaction.open_table(LOG)?;
     let indexes = table.range(range)?.map(|row| row.map(|(index, _)| index.value())).collect::<Result<Vec<_>, _>>()?;
-    for index in indexes {
-        table.remove(index)?;
-    }
-    Ok(())
+    drop(table);
+    let mut table = TableWriter::open(transaction, LOG)?;
+    indexes.into_iter().try_for_each(|index| table.remove_row(index))
 }

@@ -20,10 +20,11 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
-    /// Whether `worker` has seen an entry that this controller must have but lacks.
+    /// Whether `worker` has seen an entry that this controller lacks.
     pub(crate) fn has_seen_lost_entry(&self, worker: WorkerId) -> bool {
-        let term = self.log_store.get_last_log_id().map_or(0, |log_id| log_id.leader_id.term);
-        self.gate.borrow().has_seen_lost_entry(worker, term, |position| self.contains_position(position))
+        let report = self.gate.borrow().workers.get(&worker).copied();
+        let mut positions = report.into_iter().flat_map(|report| [report.manifest_position, report.bound.position]);
+        positions.any(|position| !self.contains_position(position))
     }
 
     pub(super) fn contains_position(&self, position: LogPosition) -> bool {
@@ -104,10 +105,9 @@ impl<S: ReplicatedState> Consensus<S> {
         };
         let peer_entries =
             peers.into_iter().map(|(number, report)| (NodeId::controller(number), report.witnessed_position));
-        let worker_entries =
-            workers.into_iter().filter(|&(worker, _)| self.has_seen_lost_entry(worker)).flat_map(|(worker, report)| {
-                [report.manifest_position, report.bound.position].map(|position| (NodeId::worker(worker), position))
-            });
+        let worker_entries = workers.into_iter().flat_map(|(worker, report)| {
+            [report.manifest_position, report.bound.position].map(|position| (NodeId::worker(worker), position))
+        });
         peer_entries.chain(worker_entries).find(|&(_, position)| !self.contains_position(position))
     }
 

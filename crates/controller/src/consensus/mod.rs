@@ -1,8 +1,10 @@
 //! The replicated log: `openraft` on `redb`, behind a gate for controllers that may have lost data.
 
 mod backup;
+mod checksums;
 mod compaction;
 mod database;
+mod elections;
 mod follower;
 mod fragments;
 mod integrity;
@@ -32,13 +34,12 @@ pub(crate) use samples::SAMPLE_POLL_INTERVAL;
 pub(crate) use types::{Applied, Record, ReplicatedState};
 pub(crate) use witnesses::NO_WITNESSES;
 
-use anyhow::Context;
-use database::{Database, read_value};
+use database::{Database, read_value, write_value};
 use fragments::{MAX_FRAGMENT_BYTES, split_command};
 use log_store::LogStore;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Bytes, ConvergenceSample, Leadership, LogPosition, WorkerId, WorkerStatus, encode_value};
-use metaroute_transport::{ClusterConfig, Endpoint, NodeId, Role, catch_database_panic};
+use metaroute_transport::{ClusterConfig, Endpoint, NodeId, Role, load_database};
 use network::Network;
 use openraft::{Instant as _, Raft, ReadPolicy, async_runtime::WatchReceiver};
 use restart_gate::{LogBound, RestartGate, WorkerReport};
@@ -52,6 +53,7 @@ use std::{
 };
 use tokio::sync::watch;
 use types::{LogId, Proposal, RaftTypes, Vote};
+use witness_sets::WitnessSets;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -81,6 +83,7 @@ pub(crate) struct Consensus<S: ReplicatedState> {
     missing_entry: watch::Sender<Option<(NodeId, LogPosition)>>,
     /// A node that has seen a committed entry that most controllers lack, including this one.
     lost_entry_witness: watch::Sender<Option<NodeId>>,
+    reachable_worker_count: watch::Sender<usize>,
     /// Set once the gate is passed.
     raft: OnceLock<Raft<RaftTypes, StateMachine<S>>>,
 }
@@ -93,24 +96,26 @@ impl<S: ReplicatedState> Consensus<S> {
         endpoint: Endpoint,
         directory: &Path,
     ) -> anyhow::Result<Self> {
-        catch_database_panic(|| Self::load(config, id, endpoint, directory)).with_context(|| {
-            format!(
-                "cannot read {} (if it is damaged, move it away; the controller then catches up from the others)",
-                directory.join(DATABASE_FILE_NAME).display()
-            )
-        })
+        load_database(&directory.join(DATABASE_FILE_NAME), || Self::load(config, id, endpoint, directory))
     }
 
     fn load(config: Arc<ClusterConfig>, id: NodeId, endpoint: Endpoint, directory: &Path) -> anyhow::Result<Self> {
         let database = Database::open(directory)?;
         let witnessed_position = read_value(&database.begin_read()?, witnesses::WITNESSED_KEY)?.unwrap_or_default();
         let log_store = LogStore::load(database.clone())?;
-        let gate = RestartGate {
+        let mut gate = RestartGate {
             peer_count: config.get_nodes(Role::Controller).count() - 1,
             is_disk_empty: log_store.get_last_log_id().is_none(),
             witness_sets: read_value(&database.begin_read()?, witnesses::WITNESS_SETS_KEY)?.unwrap_or_default(),
             ..RestartGate::default()
         };
+        if gate.is_disk_empty && gate.witness_sets == WitnessSets::default() {
+            let sets = WitnessSets::create_initial(config.get_nodes(Role::Worker).map(|node| node.id.number).collect());
+            gate.witness_sets = sets.clone();
+            // Writes are ordered, so this is durable before the first vote or entry.
+            database
+                .submit_edit(move |transaction| write_value(transaction, witnesses::WITNESS_SETS_KEY, &sets), drop)?;
+        }
         Ok(Self {
             id,
             network: Network { config, endpoint, required_position: watch::Sender::default() },
@@ -128,6 +133,7 @@ impl<S: ReplicatedState> Consensus<S> {
             witnessed_position: watch::Sender::new(witnessed_position),
             verified_term: watch::Sender::default(),
             lost_entry_witness: watch::Sender::default(),
+            reachable_worker_count: watch::Sender::default(),
             raft: OnceLock::new(),
         })
     }
@@ -143,7 +149,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 self.maintain_witnesses()
             ))
         };
-        tokio::try_join!(self.run_raft(), watch_nodes).map(drop)
+        tokio::try_join!(self.database.supervise_writer(), self.run_raft(), watch_nodes).map(drop)
     }
 
     /// Passes a worker's knowledge of the log to the restart gate.

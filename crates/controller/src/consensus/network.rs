@@ -14,7 +14,10 @@ use openraft::{
     EmptyNode, RaftNetworkFactory, RaftNetworkV2,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::RPCOption,
-    raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, VoteRequest, VoteResponse},
+    raft::{
+        AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+        TransferLeaderResponse, VoteRequest, VoteResponse,
+    },
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{io, sync::Arc, time::Duration};
@@ -48,6 +51,7 @@ pub(super) enum Request {
     },
     /// Answered by the convergence history, or by an empty list if that has this digest.
     ListSamples(SampleDigest),
+    TransferLeader(TransferLeaderRequest<RaftTypes>),
 }
 
 #[derive(Clone)]
@@ -187,6 +191,14 @@ impl RaftNetworkV2<RaftTypes> for PeerClient {
 
     async fn pre_vote(&mut self, request: VoteRequest<RaftTypes>, _: RPCOption) -> RpcResult<VoteResponse<RaftTypes>> {
         self.request_vote(request, true).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<RaftTypes>,
+        _: RPCOption,
+    ) -> RpcResult<TransferLeaderResponse<RaftTypes>> {
+        Ok(self.call_peer(Request::TransferLeader(request)).await?)
     }
 
     async fn full_snapshot(

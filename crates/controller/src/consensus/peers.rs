@@ -9,9 +9,12 @@ use super::{
 };
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use metaroute_protocol::{NodeState, NodeStatus};
+use metaroute_protocol::{ControllerId, NodeState, NodeStatus};
 use metaroute_transport::{Connection, NodeId, Role, encode_message};
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 /// The delay between reports while either controller is not up yet.
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -54,6 +57,15 @@ impl<S: ReplicatedState> Consensus<S> {
         config.get_nodes(Role::Controller).map(|node| build_status(node.id)).collect()
     }
 
+    /// Returns the reports of the controllers that answered the last request.
+    pub(super) fn list_current_reports(&self) -> BTreeMap<ControllerId, PeerReport> {
+        let peers = self.peers.borrow();
+        let current = peers.iter().filter(|(_, health)| {
+            health.received_at.is_some_and(|time| time.elapsed() < self.network.config.settings.failure_timeout() / 2)
+        });
+        current.map(|(id, health)| (id.number, health.report.clone())).collect()
+    }
+
     pub(super) async fn poll_peer(&self, peer: NodeId) {
         let mut client = self.network.create_client(peer);
         let mut report_time = Instant::now();
@@ -62,7 +74,7 @@ impl<S: ReplicatedState> Consensus<S> {
             let report = client.fetch_report().await.ok();
             if let Some(report) = &report {
                 report_time = Instant::now();
-                // The gate must not count a report without its sets. Older ones are refused, and a failed write stops Raft.
+                // The gate must not count a report without its sets. Older ones are refused, and a failed write is fatal.
                 if report.witness_sets != self.get_witness_sets() {
                     drop(self.store_witness_sets(&report.witness_sets).await);
                 }
@@ -92,6 +104,8 @@ impl<S: ReplicatedState> Consensus<S> {
             witnessed_position: *self.witnessed_position.borrow(),
             witness_sets,
             pid: std::process::id(),
+            is_damaged: self.is_damaged(),
+            reachable_worker_count: *self.reachable_worker_count.borrow(),
         }
     }
 
@@ -139,6 +153,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 let snapshot = Snapshot { meta, snapshot: SnapshotData::Received { state, archive } };
                 encode_message(&raft?.install_full_snapshot(vote, snapshot).await?)
             }
+            Request::TransferLeader(request) => encode_message(&raft?.handle_transfer_leader(request).await?),
             Request::ListSamples(digest) => encode_message(&self.list_samples_for_peer(&digest)),
         }?)
     }

@@ -31,6 +31,14 @@ pub(super) struct PeerReport {
     pub(super) witnessed_position: LogPosition,
     pub(super) witness_sets: WitnessSets,
     pub(super) pid: u32,
+    pub(super) is_damaged: bool,
+    pub(super) reachable_worker_count: usize,
+}
+
+impl PeerReport {
+    pub(super) fn has_caught_up(&self, position: LogPosition) -> bool {
+        !self.is_recovering && self.bound.position >= position
+    }
 }
 
 /// What a worker knows of the log.
@@ -73,20 +81,6 @@ impl RestartGate {
         let is_cold_start = self.peers.values().all(|peer| peer.is_recovering)
             && self.peers.values().any(|peer| peer.bound.position != LogPosition::default());
         (is_cold_start || self.peers.len() < self.peer_count) && !self.peers.values().any(|peer| peer.is_elected)
-    }
-
-    /// Whether `worker` has seen an entry that the log of `term` must contain but does not. An entry of an earlier term
-    /// that a majority of workers has not seen was never confirmed, and may be lost unless a worker forwards by it.
-    pub(super) fn has_seen_lost_entry(
-        &self,
-        worker: WorkerId,
-        term: u64,
-        contains: impl Fn(LogPosition) -> bool,
-    ) -> bool {
-        let Some(report) = self.workers.get(&worker) else { return false };
-        let is_unconfirmed =
-            || report.bound.position.term < term && self.has_majority(|witness| contains(witness.bound.position));
-        !contains(report.manifest_position) || !(contains(report.bound.position) || is_unconfirmed())
     }
 
     /// Whether all controllers have stored `position`, or every majority of witnesses includes one that has.
@@ -152,18 +146,6 @@ mod tests {
         assert_eq!(gate.compute_bound(REPORT_TIMEOUT), Some(create_bound(2, 12)));
         assert!(gate.may_miss_term());
         assert_eq!([9, 10].map(|index| gate.is_witnessed(create_bound(2, index).position)), [true, false]);
-    }
-
-    #[test]
-    fn missing_entry_is_tolerated_only_if_most_workers_have_not_seen_it_and_none_forwards_by_it() {
-        let mut gate = create_gate(false, false);
-        let is_lost = |gate: &RestartGate| gate.has_seen_lost_entry(1, 3, |position| position.index <= 10);
-        gate.workers.extend([(1, create_worker(2, 11)), (2, create_worker(2, 10))]);
-        assert!(is_lost(&gate));
-        gate.workers.insert(3, create_worker(2, 10));
-        assert!(!is_lost(&gate));
-        gate.workers.get_mut(&1).unwrap().manifest_position = create_bound(2, 11).position;
-        assert!(is_lost(&gate));
     }
 
     #[test]

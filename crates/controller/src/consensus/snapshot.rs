@@ -1,13 +1,14 @@
 //! Snapshots on disk. The archive is part of a snapshot, and is sent and received in batches of bounded size.
 
 use super::{
+    checksums::{TableWriter, read_rows, replace_table},
     database::{Database, RECORDS, RecordTable, VALUES, read_value, write_value},
     types::{RaftTypes, Record, SnapshotMeta},
 };
 use anyhow::Context;
 use bytes::Bytes;
 use metaroute_protocol::{BlobId, split_chunks};
-use redb::{ReadTransaction, TableHandle, WriteTransaction};
+use redb::{ReadTransaction, ReadableTable, TableHandle, WriteTransaction};
 use std::{collections::HashSet, io, ops::Bound};
 
 const META_KEY: &str = "snapshot_meta";
@@ -31,41 +32,52 @@ pub(super) enum SnapshotData {
 pub(super) struct StoredSnapshot {
     pub(super) meta: SnapshotMeta,
     transaction: ReadTransaction,
+    database: Database,
 }
 
 impl StoredSnapshot {
     /// Returns `None` before the first snapshot.
     pub(super) fn open(database: &Database) -> anyhow::Result<Option<Self>> {
         let transaction = database.begin_read()?;
-        Ok(read_value(&transaction, META_KEY)?.map(|meta| Self { meta, transaction }))
+        Ok(read_value(&transaction, META_KEY)?.map(|meta| Self { meta, transaction, database: database.clone() }))
     }
 
     pub(super) fn read_state(&self) -> anyhow::Result<Bytes> {
+        self.read_chunks().map_err(|error| self.database.mark_damaged(error))
+    }
+
+    fn read_chunks(&self) -> anyhow::Result<Bytes> {
         let Some(ids) = read_value::<Vec<BlobId>>(&self.transaction, CHUNK_LIST_KEY)? else {
             return read_value(&self.transaction, STATE_KEY)?.context("the snapshot has no state");
         };
-        let table = self.transaction.open_table(VALUES)?;
         let mut state = Vec::with_capacity(ids.iter().map(|id| id.length as usize).sum());
         for id in ids {
-            let chunk = table.get(&*format_chunk_key(id))?;
-            state.extend_from_slice(chunk.with_context(|| format!("the snapshot lacks chunk {id:?}"))?.value());
+            let key = format_chunk_key(id);
+            let row = read_rows(&self.transaction, VALUES, &*key..=&*key)?.next();
+            let (_, chunk) = row.with_context(|| format!("the snapshot lacks chunk {id:?}"))??;
+            state.extend_from_slice(chunk.value());
         }
         Ok(state.into())
     }
 
     /// Reads the records that follow `last_key`. The batch is empty at the end of the archive.
     pub(super) fn read_batch(&self, last_key: Option<&str>) -> anyhow::Result<Vec<Record>> {
-        let keys = (last_key.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        let mut rows = self.transaction.open_table(RECORDS)?.range::<&str>(keys)?;
-        let (mut records, mut byte_count) = (Vec::new(), 0);
-        while byte_count < MAX_BATCH_BYTES
-            && let Some((key, value)) = rows.next().transpose()?
-        {
-            byte_count += key.value().len() + value.value().len();
-            records.push((key.value().to_owned(), Bytes::copy_from_slice(value.value())));
-        }
-        Ok(records)
+        read_record_batch(&self.transaction, last_key).map_err(|error| self.database.mark_damaged(error))
     }
+}
+
+/// See [`StoredSnapshot::read_batch`].
+pub(super) fn read_record_batch(transaction: &ReadTransaction, last_key: Option<&str>) -> anyhow::Result<Vec<Record>> {
+    let keys = (last_key.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+    let mut rows = read_rows(transaction, RECORDS, keys)?;
+    let (mut records, mut byte_count) = (Vec::new(), 0);
+    while byte_count < MAX_BATCH_BYTES
+        && let Some((key, value)) = rows.next().transpose()?
+    {
+        byte_count += key.value().len() + value.value().len();
+        records.push((key.value().to_owned(), Bytes::copy_from_slice(value.value())));
+    }
+    Ok(records)
 }
 
 /// The archive of a snapshot that is being received, in a table of its own. Dropping it deletes that table.
@@ -96,11 +108,7 @@ impl IncomingArchive {
     pub(super) async fn install_snapshot(self, meta: SnapshotMeta, state: StateChunks) -> io::Result<()> {
         let name = self.table_name.clone();
         let replace_snapshot = move |transaction: &WriteTransaction| {
-            let table = RecordTable::new(&name);
-            // The table of an empty archive does not exist yet.
-            transaction.open_table(table)?;
-            transaction.delete_table(RECORDS)?;
-            transaction.rename_table(table, RECORDS)?;
+            replace_table(transaction, RecordTable::new(&name), RECORDS)?;
             write_snapshot(transaction, &meta, &state, [])
         };
         self.database.commit_edit(replace_snapshot).await
@@ -112,7 +120,7 @@ impl Drop for IncomingArchive {
         let name = std::mem::take(&mut self.table_name);
         let delete_table =
             move |transaction: &WriteTransaction| Ok(transaction.delete_table(RecordTable::new(&name)).map(drop)?);
-        // A failure also fails the next write, which stops the controller.
+        // A failure stops the controller.
         drop(self.database.submit_edit(delete_table, drop));
     }
 }
@@ -139,29 +147,32 @@ pub(super) fn write_snapshot(
 ) -> anyhow::Result<()> {
     write_records(transaction, RECORDS, new_records)?;
     write_value(transaction, META_KEY, meta)?;
-    let (mut table, ids) = (transaction.open_table(VALUES)?, Vec::from_iter(chunks.iter().map(|&(id, _)| id)));
-    table.remove(STATE_KEY)?;
-    let old_ids: HashSet<BlobId> = match table.insert(CHUNK_LIST_KEY, &*postcard::to_stdvec(&ids)?)? {
+    // This list needs no verification: a wrong identifier only leaves an unused chunk.
+    let old_ids: HashSet<BlobId> = match transaction.open_table(VALUES)?.get(CHUNK_LIST_KEY)? {
         Some(list) => postcard::from_bytes(list.value())?,
         None => HashSet::new(),
     };
+    let ids = Vec::from_iter(chunks.iter().map(|&(id, _)| id));
+    write_value(transaction, CHUNK_LIST_KEY, &ids)?;
+    let mut table = TableWriter::open(transaction, VALUES)?;
+    table.remove_row(STATE_KEY)?;
     for (id, chunk) in chunks.iter().filter(|(id, _)| !old_ids.contains(id)) {
-        table.insert(&*format_chunk_key(*id), &**chunk)?;
+        table.insert_row(&format_chunk_key(*id), chunk)?;
     }
     for &id in old_ids.difference(&HashSet::from_iter(ids)) {
-        table.remove(&*format_chunk_key(id))?;
+        table.remove_row(&format_chunk_key(id))?;
     }
     Ok(())
 }
 
-fn write_records(
+pub(super) fn write_records(
     transaction: &WriteTransaction,
     table: RecordTable,
     records: impl IntoIterator<Item = Record>,
 ) -> anyhow::Result<()> {
-    let mut table = transaction.open_table(table)?;
+    let mut table = TableWriter::open(transaction, table)?;
     for (key, value) in records {
-        table.insert(key.as_str(), value.as_ref())?;
+        table.insert_row(&key, &value)?;
     }
     Ok(())
 }
@@ -203,9 +214,9 @@ mod tests {
         drop(interrupted);
         complete.install_snapshot(SnapshotMeta::default(), Bytes::from("state").into()).await.unwrap();
         let count_tables = || database.begin_read().unwrap().list_tables().unwrap().count();
-        assert_eq!(count_tables(), 4);
+        assert_eq!(count_tables(), 8);
         database.commit_edit(IncomingArchive::delete_abandoned).await.unwrap();
-        assert_eq!(count_tables(), 3);
+        assert_eq!(count_tables(), 6);
 
         let snapshot = StoredSnapshot::open(&database).unwrap().unwrap();
         let read_keys =

@@ -36,7 +36,14 @@ impl<S: ReplicatedState> Consensus<S> {
             let metrics = raft.wait(None).metrics(|metrics| metrics.running_state.is_err(), "a fatal error").await?;
             Ok(metrics.running_state?)
         };
-        tokio::try_join!(wait_for_failure, self.limit_log_size(), self.lower_required_position().map(Ok)).map(drop)
+        tokio::try_join!(
+            wait_for_failure,
+            self.limit_log_size(),
+            self.delay_elections(),
+            self.transfer_leadership(),
+            self.lower_required_position().map(Ok)
+        )
+        .map(drop)
     }
 
     async fn pass_gate(&self) -> LogBound {

@@ -3,6 +3,7 @@
 //! Only snapshots are stored. After a restart, Raft applies the entries since the last one again.
 
 use super::{
+    checksums::read_rows,
     database::{Database, RECORDS},
     fragments::{Assembler, Assembly},
     lineage::{LINEAGE_KEY, Lineage},
@@ -19,7 +20,7 @@ use openraft::{
     alias::StoredMembershipOf,
     storage::{EntryResponder, RaftStateMachine},
 };
-use redb::WriteTransaction;
+use redb::{ReadTransaction, WriteTransaction};
 use std::{
     cmp::Ordering,
     collections::BTreeMap,
@@ -48,6 +49,15 @@ struct Progress {
     lineage: Lineage,
     /// The records that no snapshot has stored yet.
     recent_records: BTreeMap<String, Bytes>,
+}
+
+/// The applied entries at one instant.
+pub(super) struct Checkpoint<S> {
+    pub(super) meta: SnapshotMeta,
+    pub(super) state: Arc<S>,
+    /// Reads the stored part of the archive.
+    pub(super) transaction: ReadTransaction,
+    pub(super) recent_records: BTreeMap<String, Bytes>,
 }
 
 impl<S: ReplicatedState> StateMachine<S> {
@@ -83,19 +93,32 @@ impl<S: ReplicatedState> StateMachine<S> {
             .range(keys.clone())
             .map(|(key, value)| (key.clone(), value.clone()))
             .collect();
-        let rows =
-            self.database.begin_read()?.open_table(RECORDS)?.range(keys.start().as_str()..=keys.end().as_str())?;
+        let rows = read_rows(&self.database.begin_read()?, RECORDS, keys.start().as_str()..=keys.end().as_str())?;
         let pairs = recent.into_iter().rev().merge_join_by(rows.rev(), |(recent_key, _), row| {
             row.as_ref().map_or(Ordering::Greater, |(stored_key, _)| stored_key.value().cmp(recent_key))
         });
         Ok(pairs.map(|pair| match pair {
             EitherOrBoth::Left((_, value)) | EitherOrBoth::Both((_, value), _) => Ok(value),
-            EitherOrBoth::Right(row) => Ok(Bytes::copy_from_slice(row?.1.value())),
+            EitherOrBoth::Right(row) => {
+                Ok(Bytes::copy_from_slice(row.map_err(|error| self.database.mark_damaged(error))?.1.value()))
+            }
         }))
     }
 
     pub(super) fn read_record(&self, key: &str) -> anyhow::Result<Option<Bytes>> {
         self.read_records(key.to_owned()..=key.to_owned())?.next().transpose()
+    }
+
+    pub(super) async fn create_checkpoint(&self) -> io::Result<Checkpoint<S>> {
+        let _guard = self.snapshot_lock.lock().await;
+        let (transaction, progress) = (self.database.begin_read()?, self.lock_progress());
+        let state = self.applied.borrow().state.clone();
+        Ok(Checkpoint {
+            meta: progress.meta.clone(),
+            state,
+            transaction,
+            recent_records: progress.recent_records.clone(),
+        })
     }
 
     /// Whether the applied history has the entry at `position`.
@@ -106,8 +129,8 @@ impl<S: ReplicatedState> StateMachine<S> {
 
     /// Continues from the stored snapshot, which has `meta` and `state`.
     fn replace_state(&self, meta: SnapshotMeta, state: S) -> anyhow::Result<()> {
-        let record = self.database.begin_read()?.open_table(RECORDS)?.get(LINEAGE_KEY)?;
-        let lineage = record.map(|record| decode_message(record.value())).transpose()?.unwrap_or_default();
+        let record = read_rows(&self.database.begin_read()?, RECORDS, LINEAGE_KEY..=LINEAGE_KEY)?.next().transpose()?;
+        let lineage = record.map(|(_, record)| decode_message(record.value())).transpose()?.unwrap_or_default();
         let mut progress = self.lock_progress();
         let position = meta.last_log_id.map(to_position).unwrap_or_default();
         self.applied.send_replace(Applied { position, state: Arc::new(state) });

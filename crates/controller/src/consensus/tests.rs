@@ -29,14 +29,18 @@ struct Controllers {
 }
 
 impl Controllers {
-    fn start() -> Self {
+    fn create() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let config = Arc::new(create_local_cluster(directory.path(), 1, Settings::default()).unwrap());
-        let mut controllers = Self { config, nodes: BTreeMap::new(), directory };
+        Self { config, nodes: BTreeMap::new(), directory }
+    }
+
+    fn start() -> Self {
+        let mut controllers = Self::create();
         (1..=3).for_each(|number| controllers.start_node(number));
         for (_, node) in controllers.nodes.values() {
             let read_sets = || read_value(&node.database.begin_read().unwrap(), witnesses::WITNESS_SETS_KEY).unwrap();
-            wait_for(|| read_sets().filter(|sets: &WitnessSets| sets.has_only(&[1].into())));
+            wait_for(|| read_sets().filter(|sets: &WitnessSets| sets.has_only(&[1].into()) && !sets.is_initial()));
         }
         controllers
     }
@@ -45,11 +49,15 @@ impl Controllers {
         self.directory.path().join(format!("{number}/controller.redb"))
     }
 
-    fn start_node(&mut self, number: u32) {
+    fn open_node(&self, number: u32) -> anyhow::Result<Consensus<Lengths>> {
         let (id, directory) = (NodeId::controller(number), self.directory.path().join(number.to_string()));
         fs::create_dir_all(&directory).unwrap();
-        let endpoint = Endpoint::new(&self.config, id).unwrap();
-        let consensus = Arc::new(Consensus::open(self.config.clone(), id, endpoint.clone(), &directory).unwrap());
+        Consensus::open(self.config.clone(), id, Endpoint::new(&self.config, id).unwrap(), &directory)
+    }
+
+    fn start_node(&mut self, number: u32) {
+        let consensus = Arc::new(self.open_node(number).unwrap());
+        let endpoint = consensus.network.endpoint.clone();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let mut listener = runtime.block_on(endpoint.listen()).unwrap();
         let (runner, server) = (consensus.clone(), consensus.clone());
@@ -320,4 +328,83 @@ fn intact_controller_with_a_higher_term_overwrites_no_diverged_history() {
     assert_eq!(controllers.find_leader(), None);
     assert_eq!(*controllers.nodes[&(3 - leader)].1.watch_state().borrow().state, [1, 3]);
     assert!(controllers.nodes[&3].1.contains_position(witnessed));
+}
+
+#[test]
+fn failed_write_outside_of_raft_stops_the_controller() {
+    let controllers = Controllers::create();
+    let node = controllers.open_node(1).unwrap();
+    node.database.submit_edit(|_| anyhow::bail!("No space left on device"), drop).unwrap();
+    let result =
+        Runtime::new().unwrap().block_on(async { tokio::time::timeout(Duration::from_secs(60), node.run()).await });
+    assert_eq!(result.unwrap().unwrap_err().to_string(), "cannot write to controller.redb: No space left on device");
+}
+
+#[test]
+fn workers_of_the_configuration_are_witnesses_before_any_leader_chooses_them() {
+    let controllers = Controllers::create();
+    let (node, position) = (controllers.open_node(1).unwrap(), LogPosition { term: 2, index: 3 });
+    assert!(!node.request_witnesses(position));
+    node.observe_worker(1, &WorkerStatus { stored_confirmed: position, ..WorkerStatus::default() });
+    assert_eq!((node.check_witnesses(|_| true), node.request_witnesses(position)), (Ok(()), true));
+
+    let other_sets = WitnessSets::create_initial([2].into());
+    Runtime::new().unwrap().block_on(node.store_witness_sets(&other_sets)).unwrap();
+    assert_eq!(node.get_witness_sets().sets, [[1].into(), [2].into()].into());
+}
+
+#[test]
+fn two_controllers_with_slow_disks_elect_a_leader_in_a_few_terms() {
+    for write_delay in [500, 1000].map(Duration::from_millis) {
+        let mut controllers = Controllers::start();
+        let first_term = controllers.commit_command(1).term;
+        controllers.wait_for_state(&[1]);
+        let (leader, _) = wait_for(|| controllers.find_leader());
+        controllers.nodes.values().for_each(|(_, node)| _ = node.database.write_delay.send_replace(write_delay));
+        controllers.kill_node(leader);
+        let term_count = controllers.commit_command(2).term - first_term;
+        assert!(term_count <= 4, "term_count is {term_count} with write_delay {write_delay:?}");
+    }
+}
+
+#[test]
+fn leader_that_hears_no_worker_hands_over_to_a_controller_that_does() {
+    let controllers = Controllers::start();
+    let successor = wait_for(|| controllers.find_leader()).0 % 3 + 1;
+    controllers.nodes[&successor].1.set_reachable_worker_count(1);
+    wait_for(|| controllers.find_leader().filter(|&(leader, _)| leader == successor));
+    controllers.commit_command(1);
+}
+
+#[test]
+fn damaged_record_is_not_read_backed_up_or_sent_to_an_empty_disk() {
+    let mut controllers = Controllers::start();
+    let position = controllers.commit_command(1);
+    controllers.wait_for_state(&[1]);
+    let (leader, _) = wait_for(|| controllers.find_leader());
+    let (runtime, node) = &controllers.nodes[&leader];
+    let raft = node.get_raft().unwrap();
+    runtime.block_on(raft.trigger().snapshot()).unwrap();
+    wait_for(|| raft.metrics().borrow_watched().snapshot);
+    runtime.block_on(raft.trigger().purge_log(position.index)).unwrap();
+    wait_for(|| raft.metrics().borrow_watched().purged);
+    // The page gets a valid checksum, as when redb rewrites a damaged one.
+    let change_record = node.database.commit_edit(|transaction| {
+        Ok(transaction.open_table(database::RECORDS)?.insert("0001", &[7, 7][..]).map(drop)?)
+    });
+    runtime.block_on(change_record).unwrap();
+
+    let follower = leader % 3 + 1;
+    controllers.kill_node(follower);
+    fs::remove_file(controllers.get_database_path(follower)).unwrap();
+    controllers.start_node(follower);
+    assert_eq!(wait_for(|| controllers.nodes[&follower].1.read_record("0001").unwrap()), vec![0]);
+
+    let (runtime, node) = &controllers.nodes[&leader];
+    let expected = "controller.redb is damaged: record \"0001\" does not match its checksum";
+    assert_eq!(node.read_record("0001").unwrap_err().to_string(), expected);
+    let write_backup = runtime.block_on(node.prepare_backup()).unwrap();
+    assert_eq!(write_backup(tempfile::tempfile().unwrap()).unwrap_err().to_string(), expected);
+    controllers.kill_node(leader);
+    assert!(controllers.open_node(leader).err().unwrap().to_string().contains("move it away"));
 }

@@ -17,6 +17,16 @@ pub(super) struct WitnessSets {
 }
 
 impl WitnessSets {
+    /// The set of an empty disk: the workers of `cluster.toml`, which are the first members of a new cluster.
+    pub(super) fn create_initial(workers: BTreeSet<WorkerId>) -> Self {
+        Self::default().plan_successor(LogPosition::default(), workers, false)
+    }
+
+    /// Whether no leader has chosen the sets.
+    pub(super) fn is_initial(&self) -> bool {
+        self.position == LogPosition::default()
+    }
+
     /// Returns the next step toward `members`, the workers at `position`. `is_on_all_controllers` says whether all had
     /// stored `self` while `position` was still the newest applied entry, or earlier.
     pub(super) fn plan_successor(
@@ -32,6 +42,11 @@ impl WitnessSets {
 
     /// Adopts `other` unless it is older, and returns whether it did.
     pub(super) fn adopt_sets(&mut self, other: &Self) -> bool {
+        if self.is_initial() && other.is_initial() {
+            // The controllers' configurations may differ.
+            self.sets.extend(other.sets.iter().cloned());
+            return true;
+        }
         let get_rank = |of: &Self| (of.position, Reverse(of.sets.len()));
         let is_current = get_rank(other) >= get_rank(self);
         if is_current {

@@ -64,7 +64,8 @@ impl<S: ReplicatedState> Consensus<S> {
             let members = state.list_workers();
             tokio::time::sleep(settings.heartbeat_interval() / 2).await;
             let current = self.get_witness_sets();
-            if (current.has_only(&members) && self.gate.borrow().is_witnessed(requested_position))
+            let is_current = current.has_only(&members) && !current.is_initial();
+            if (is_current && self.gate.borrow().is_witnessed(requested_position))
                 || self.get_leadership() != (Leadership { leader: Some(self.id), term: position.term })
                 || !self.is_fully_replicated(position)
             {

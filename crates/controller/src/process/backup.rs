@@ -27,8 +27,8 @@ impl Controller {
             file.rewind()?;
             anyhow::Ok(file)
         };
-        run_computation(|| create_file().map_err(|error| ApiError::internal(error.context("cannot write the backup"))))
-            .await
+        let result = run_computation(|| Ok(create_file())).await?;
+        result.map_err(|error| self.convert_read_error(error.context("cannot write the backup")))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod backup;
 mod command_log;
+mod damage;
 mod driver;
 mod history;
 mod jobs;
@@ -97,6 +98,8 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
             result = wait_for_termination() => Ok(result?),
             result = consensus_task => result?,
             result = controller.rollout_ages.track_rollouts(controller.consensus.watch_state()) => result,
+            result = controller.replace_damaged_database() => result,
+            () = controller.report_reachable_workers() => Ok(()),
             () = controller.replicate_samples() => Ok(()),
             result = metrics::update_metrics(&controller) => result,
             result = metaroute_api::serve_controller(&controller.config, id, Arc::new(service::Service(controller.clone()))) => result,

@@ -23,6 +23,8 @@ pub(super) struct Link {
     queue: mpsc::Sender<ControllerMessage>,
     /// `None` until a status is consistent with the log. Until then, no directive overwrites what the worker knows.
     last_status: Option<(Instant, WorkerMessage)>,
+    /// Since when the next message is awaited. `None` while one is handled, which takes long on a busy leader.
+    idle_since: watch::Receiver<Option<Instant>>,
 }
 
 impl Controller {
@@ -30,9 +32,10 @@ impl Controller {
     pub(super) async fn serve_worker(&self, connection: Connection) -> anyhow::Result<()> {
         let worker = connection.peer.number;
         let (queue, messages) = mpsc::channel(QUEUE_CAPACITY);
-        self.workers.send_modify(|links| links.extend([(worker, Link { queue, last_status: None })]));
+        let (idle_sender, idle_since) = watch::channel(None);
+        self.workers.send_modify(|links| links.extend([(worker, Link { queue, last_status: None, idle_since })]));
         let result = tokio::select! {
-            result = self.receive_messages(worker, connection.receiver) => result,
+            result = self.receive_messages(worker, connection.receiver, idle_sender) => result,
             result = send_messages(messages, connection.sender) => result,
         };
         let is_newest = self.workers.borrow().get(&worker).is_some_and(|link| link.queue.is_closed());
@@ -59,6 +62,20 @@ impl Controller {
         self.workers.borrow().get(&worker).is_some_and(is_live)
     }
 
+    /// Keeps telling the other controllers how many members this one hears, so that one that hears them leads.
+    pub(super) async fn report_reachable_workers(&self) {
+        let timeout = SILENCE_TIMEOUT.max(self.config.settings.failure_timeout());
+        let is_live = |link: &Link| {
+            !link.queue.is_closed() && link.idle_since.borrow().is_none_or(|time| time.elapsed() < timeout)
+        };
+        loop {
+            tokio::time::sleep(self.config.settings.heartbeat_interval()).await;
+            let (state, links) = (self.get_state(), self.workers.borrow());
+            let reachable_workers = state.workers.keys().filter(|worker| links.get(worker).is_some_and(is_live));
+            self.consensus.set_reachable_worker_count(reachable_workers.count());
+        }
+    }
+
     pub(super) fn send_to_worker(&self, worker: WorkerId, message: ControllerMessage) {
         if self
             .workers
@@ -82,9 +99,16 @@ impl Controller {
         })
     }
 
-    async fn receive_messages(&self, worker: WorkerId, mut receiver: FrameReceiver) -> io::Result<()> {
+    async fn receive_messages(
+        &self,
+        worker: WorkerId,
+        mut receiver: FrameReceiver,
+        idle_since: watch::Sender<Option<Instant>>,
+    ) -> io::Result<()> {
         loop {
+            idle_since.send_replace(Some(Instant::now()));
             let message = receiver.receive().await?;
+            idle_since.send_replace(None);
             if let WorkerMessage::Status(status) = &message {
                 self.consensus.observe_worker(worker, status);
                 let is_consistent = !self.consensus.has_seen_lost_entry(worker) && self.reserve_versions(status).await;

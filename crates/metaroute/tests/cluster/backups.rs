@@ -3,7 +3,10 @@
 use crate::{common::*, fixture::*};
 use rustix::process::Signal;
 use serde_json::json;
-use std::fs;
+use std::{
+    fs,
+    os::unix::fs::{FileExt, MetadataExt},
+};
 
 const CONTROLLERS: [&str; 3] = ["controller-1", "controller-2", "controller-3"];
 const WORKERS: [&str; 3] = ["worker-1", "worker-2", "worker-3"];
@@ -260,4 +263,58 @@ fn skipped_worker_with_no_quorum_says_that_its_version_is_not_confirmed() {
     for read in reads {
         assert_eq!(run_read(read).assert_status(0).parse_json()["is_version_confirmed"], true);
     }
+}
+
+#[test]
+fn three_old_controllers_serve_nothing_if_one_worker_has_seen_a_later_write() {
+    let cluster = TestCluster::start();
+    let nodes = cluster.list_nodes();
+    kill_nodes(&nodes[4..]);
+    nodes[..3].iter().for_each(|node| signal_node(node, Signal::STOP));
+    let revert_disks = cluster.copy_disks(&CONTROLLERS);
+    nodes[..3].iter().for_each(|node| signal_node(node, Signal::CONT));
+    let token = cluster.create_read_token("ada");
+    wait_until(|| {
+        cluster.run_command(&[&"status", &"--node=worker-1", &"--json", &"--token-file", &token]).parse_json()["error"]
+            .is_null()
+    });
+    signal_node(&nodes[3], Signal::STOP);
+    kill_nodes(&nodes[..3]);
+    revert_disks();
+
+    let _processes = cluster.start_nodes(&[&CONTROLLERS, &WORKERS[1..]].concat());
+    wait_until(|| cluster.list_nodes()[4..].iter().all(|node| node["state"] == "up"));
+    signal_node(&nodes[3], Signal::CONT);
+    cluster.wait_for_lost_write_error();
+}
+
+#[test]
+fn leader_with_a_damaged_record_hands_over_and_replaces_its_database() {
+    const MESSAGE: &str = "approved in ticket 1111";
+    let cluster = TestCluster::start();
+    let backup = cluster.directory.path().join("backup");
+    cluster.run_json(0, &[&"rollout", &get_policy("delay-first"), &"--request-id=edit", &"--message", &MESSAGE]);
+    // Reading this policy from the archive evicts the verdict from the cache of the database.
+    let comments = String::from_iter((0..60_000).map(|index| format!("# line {index}\n")));
+    let policy = cluster.write_file("large.mr", &(fs::read_to_string(get_policy("rasmark")).unwrap() + &comments));
+    cluster.run_json(0, &[&"rollout", &policy]);
+    // After a restore, every record is on disk only.
+    cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+
+    let leader = cluster.list_nodes().into_iter().find(|node| node["is_leader"] == true).unwrap();
+    let leader = leader["id"].as_str().unwrap();
+    let path = cluster.get_database_path(leader);
+    let (file, bytes) = (fs::File::options().write(true).open(&path).unwrap(), fs::read(&path).unwrap());
+    for (offset, _) in bytes.windows(MESSAGE.len()).enumerate().filter(|(_, window)| *window == MESSAGE.as_bytes()) {
+        file.write_all_at(b"A", offset as u64).unwrap();
+    }
+    cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
+    assert!(!fs::read(&backup).unwrap().windows(11).any(|window| window == b"Approved in"));
+    assert_eq!(cluster.run_json(0, &[&"verdict", &"edit"])["message"], MESSAGE);
+    let old_inode = file.metadata().unwrap().ino();
+    wait_until(|| path.metadata().is_ok_and(|metadata| metadata.ino() != old_inode));
+    wait_until(|| cluster.get_node(leader)["state"] == "up");
 }

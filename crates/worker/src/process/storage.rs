@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use metaroute_protocol::{Blob, encode_value};
-use metaroute_transport::catch_database_panic;
+use metaroute_transport::{IncompatibleDatabase, load_database, open_verified_database};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::{DurableState, Snapshot};
@@ -33,10 +33,7 @@ impl Storage {
     /// Reads the database in `directory`. A missing one is empty.
     pub(super) fn open(directory: &Path) -> anyhow::Result<(Self, Snapshot)> {
         let mut storage = Self { path: directory.join(FILE_NAME), database: None, stored_hashes: None };
-        let snapshot = catch_database_panic(|| storage.read_snapshot()).with_context(|| {
-            let path = storage.path.display();
-            format!("cannot read {path} (if it is damaged, move it away; the worker then catches up from a quorum)")
-        })?;
+        let snapshot = load_database(&directory.join(FILE_NAME), || storage.read_snapshot())?;
         Ok((storage, snapshot))
     }
 
@@ -54,7 +51,7 @@ impl Storage {
         let (format_version, bytes) = record.value();
         ensure!(
             (1..=FORMAT_VERSION).contains(&format_version),
-            "the format version is {format_version}, expected 1 to {FORMAT_VERSION}"
+            IncompatibleDatabase(format!("the format version is {format_version}, expected 1 to {FORMAT_VERSION}"))
         );
         let state: DurableState = postcard::from_bytes(bytes)?;
         let table = transaction.open_table(BLOBS)?;
@@ -94,7 +91,7 @@ fn sync_parent_directory(path: &Path) -> std::io::Result<()> {
 /// Also synchronizes the directory, because an error or a kill may have followed the rename of the file.
 fn open_database(path: &Path) -> Result<Database, redb::DatabaseError> {
     sync_parent_directory(path)?;
-    Database::builder().set_cache_size(CACHE_BYTES).create(path)
+    open_verified_database(path, CACHE_BYTES)
 }
 
 /// Writes only the nodes that are not among `stored_hashes`, and returns the hashes of all.
@@ -163,6 +160,22 @@ mod tests {
             transaction.open_table(STATE).unwrap().insert((), (FORMAT_VERSION + 1, &[][..])).unwrap();
         });
         assert!(error.contains("the format version is 3, expected 1 to 2"), "{error}");
+    }
+
+    #[test]
+    fn refuses_a_changed_bit_in_the_state_of_a_closed_database() {
+        let (directory, snapshot) = (tempfile::tempdir().unwrap(), create_snapshot("text"));
+        Storage::open(directory.path()).unwrap().0.write_snapshot(&snapshot).unwrap();
+        let (path, record) = (directory.path().join(FILE_NAME), encode_value(&snapshot.state));
+        let mut bytes = fs::read(&path).unwrap();
+        let start = bytes.windows(record.len()).position(|window| window == record).unwrap();
+        for offset in start..start + record.len() {
+            bytes[offset] ^= 0x40;
+            fs::write(&path, &bytes).unwrap();
+            let error = Storage::open(directory.path()).err().map(|error| error.to_string());
+            assert!(error.is_some_and(|error| error.contains("move it away")), "offset is {offset}");
+            bytes[offset] ^= 0x40;
+        }
     }
 
     #[test]

@@ -1,0 +1,82 @@
+//! Opening a node's database, and telling a damaged one from an intact one that cannot be used.
+
+use crate::catch_database_panic;
+use redb::{CommitError, DatabaseError, StorageError, TableError, TransactionError};
+use std::{cell::Cell, error::Error, fmt, io, path::Path, rc::Rc};
+
+/// The error number of a device that cannot read a block.
+const EIO: i32 = 5;
+
+/// Why this node must not use an intact database.
+#[derive(Debug)]
+pub struct IncompatibleDatabase(pub String);
+
+impl fmt::Display for IncompatibleDatabase {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl Error for IncompatibleDatabase {}
+
+/// Opens or creates `path`, and verifies the checksum of every page. redb does that only after an unclean exit.
+pub fn open_verified_database(path: &Path, cache_bytes: usize) -> Result<redb::Database, DatabaseError> {
+    let is_verified = Rc::new(Cell::new(false));
+    let (mut builder, repair_flag) = (redb::Builder::new(), is_verified.clone());
+    let mut database =
+        builder.set_cache_size(cache_bytes).set_repair_callback(move |_| repair_flag.set(true)).create(path)?;
+    if !is_verified.get() {
+        // A wrong checksum is an error. An intact file may return `false`, if redb rebuilds its allocator state.
+        database.check_integrity()?;
+    }
+    Ok(database)
+}
+
+/// Runs `load`, which opens the database at `path`. The error advises its removal only if the file may be damaged.
+pub fn load_database<T>(path: &Path, load: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    catch_database_panic(load).map_err(|error| {
+        let path = path.display();
+        if error.is::<IncompatibleDatabase>() || error.chain().filter_map(find_os_error).any(|number| number != EIO) {
+            return error.context(format!("cannot open {path} for writing"));
+        }
+        error.context(format!("cannot read {path} (if it is damaged, move it away; the node then catches up)"))
+    })
+}
+
+/// The errors of redb have no `source`.
+fn find_os_error(error: &(dyn Error + 'static)) -> Option<i32> {
+    let storage_error = match (error.downcast_ref(), error.downcast_ref(), error.downcast_ref(), error.downcast_ref()) {
+        (Some(DatabaseError::Storage(error)), ..)
+        | (_, Some(TransactionError::Storage(error)), ..)
+        | (.., Some(TableError::Storage(error)), _)
+        | (.., Some(CommitError::Storage(error))) => Some(error),
+        _ => error.downcast_ref(),
+    };
+    match storage_error {
+        Some(StorageError::Io(error)) => error.raw_os_error(),
+        _ => error.downcast_ref::<io::Error>()?.raw_os_error(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_error_that_may_be_damage_advises_removal() {
+        const ENOSPC: i32 = 28;
+        let create_error = |number| StorageError::Io(io::Error::from_raw_os_error(number));
+        let cases: [(anyhow::Error, bool); 6] = [
+            (CommitError::Storage(create_error(ENOSPC)).into(), false),
+            (DatabaseError::Storage(create_error(ENOSPC)).into(), false),
+            (io::Error::from_raw_os_error(ENOSPC).into(), false),
+            (IncompatibleDatabase("the format version is 99".to_owned()).into(), false),
+            (create_error(EIO).into(), true),
+            (StorageError::Corrupted("wrong checksum".to_owned()).into(), true),
+        ];
+        for (error, expected) in cases {
+            let error = load_database::<()>(Path::new("node.redb"), || Err(error)).unwrap_err();
+            assert_eq!(error.to_string().contains("move it away"), expected, "{error:#}");
+        }
+    }
+}
