@@ -16,6 +16,9 @@ An entry that most workers had not seen counted as never confirmed. But three co
 The exception is gone: the leader stops serving if any node has seen any entry that it lacks. Telling the workers which
 entries were confirmed was not built, because a worker can be cut off between the entry and that message.
 
+The test still failed after that. A worker that met its peers before the leader adopted their list of API tokens, and its
+position replaced the evidence. The worker now also keeps and reports the position that a peer replaced.
+
 ## Cost
 
 One old disk can now stop the cluster over a write that was never confirmed. That needs the other controller with the entry

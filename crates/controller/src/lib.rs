@@ -10,5 +10,5 @@ mod process;
 mod resolution;
 pub mod state;
 
-pub use consensus::verify_backup;
+pub use consensus::{BackupOrigin, verify_backup};
 pub use process::{RestoreSummary, StagedRestore, retire_database, run};

@@ -28,11 +28,35 @@ const WORKER_COUNT: u32 = 1;
 
 #[test]
 fn a_cluster_starts_from_the_data_of_each_release() {
+    check_archives(|_| {});
+}
+
+#[test]
+fn the_database_of_each_release_is_restored_on_its_own_cluster_only() {
+    check_archives(|cluster| {
+        let path = cluster.get_database_path("controller-2");
+        let other_directory = TempDir::new().unwrap();
+        create_local_cluster(other_directory.path(), WORKER_COUNT, Settings::default()).unwrap();
+        let refusal = common::run_json(2, &[&"cluster", &"restore", &path, &"--data-dir", &other_directory.path()]);
+        fixture::assert_contains(refusal, "it is a database of cluster_id");
+
+        let report = cluster.run_lifecycle("restore", &[&path, &"--json"]).assert_status(0).parse_json();
+        cluster.run_lifecycle("up", &[]).assert_status(0);
+        for name in report["tokens"].as_array().unwrap() {
+            cluster.run_json(0, &[&"token", &"confirm", &name.as_str().unwrap()]);
+        }
+    });
+}
+
+/// Checks that the cluster of each archive has all its data, after `prepare` has run on the stopped cluster.
+fn check_archives(prepare: impl Fn(&TestCluster)) {
     let archives: Vec<_> = fs::read_dir(get_repository_path(ARCHIVE_DIRECTORY)).unwrap().collect();
     assert!(!archives.is_empty());
     for archive in archives {
         let path = archive.unwrap().path();
-        let cluster = start_from_archive(&path);
+        let cluster = unpack_archive(&path);
+        prepare(&cluster);
+        cluster.run_lifecycle("up", &[]).assert_status(0);
         let expected = File::open(cluster.directory.path().join(EXPECTED_FILE)).unwrap();
         let mut expected: Value = serde_json::from_reader(expected).unwrap();
         // Release 0.1.0 stored no verdicts of `verify`.
@@ -111,16 +135,14 @@ fn store_records(cluster: &TestCluster) -> Value {
     Value::from_iter([first_verdict, second_verdict])
 }
 
-/// Starts the stored cluster with new credentials and ports.
-fn start_from_archive(path: &Path) -> TestCluster {
+/// Gives the stored cluster new credentials and ports.
+fn unpack_archive(path: &Path) -> TestCluster {
     let directory = TempDir::new().unwrap();
     let ClusterConfig { nodes, admin_token_sha256, .. } =
         create_local_cluster(directory.path(), WORKER_COUNT, Settings::default()).unwrap();
     tar::Archive::new(GzDecoder::new(File::open(path).unwrap())).unpack(&directory).unwrap();
     ClusterConfig { nodes, admin_token_sha256, ..ClusterConfig::load(directory.path()).unwrap() }.save().unwrap();
-    let cluster = TestCluster { network: TempDir::new().unwrap(), directory };
-    cluster.run_lifecycle("up", &[]).assert_status(0);
-    cluster
+    TestCluster { network: TempDir::new().unwrap(), directory }
 }
 
 /// Reads each kind of stored record, and the routes that follow from them.

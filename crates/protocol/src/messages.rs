@@ -23,6 +23,9 @@ pub type JobId = u64;
 /// Identifies a read among those of one controller, across its restarts.
 pub type ReadId = u64;
 
+/// Identifies the history that a restore started. It is random, so only equality has a meaning.
+pub type HistoryId = u64;
+
 /// One uninterrupted run of a worker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Incarnation {
@@ -103,6 +106,8 @@ pub struct Directive {
     pub admitted: Option<Incarnation>,
     /// The newest entry that the leader has applied.
     pub confirmed: LogPosition,
+    /// The history of `confirmed`; `None` before the first restore.
+    pub history_id: Option<HistoryId>,
     /// Whether `confirmed` needs a write of its own, because a client waits for witnesses of its entry.
     pub must_store_confirmed: bool,
     /// `None` before the first commit. A manifest with the configuration of the proposal activates it.
@@ -160,10 +165,16 @@ pub struct WorkerStatus {
     pub is_version_confirmed: bool,
     /// The position of the stored manifest; `None` for an empty disk.
     pub stored: Option<LogPosition>,
-    /// The highest version on disk, committed or proposed. A leader that runs on a restored backup does not reuse it.
+    /// The highest version that this disk has ever held, committed or proposed. No restore reuses it.
     pub stored_version: u64,
+    /// The epoch of the stored manifest.
+    pub stored_epoch: u64,
+    /// The newest [`Directive::history_id`] seen.
+    pub history_id: Option<HistoryId>,
     /// The newest [`Directive::confirmed`] seen: evidence for a controller that restarts. Stored with each manifest.
     pub confirmed: LogPosition,
+    /// The last [`Directive::confirmed`], if a peer's list of API tokens has replaced it. The peer may follow another history.
+    pub replaced_confirmed: Option<LogPosition>,
     /// The value of `confirmed` that is on disk.
     pub stored_confirmed: LogPosition,
     /// The number of workers in the stored manifest, or 0 if this worker is not among them.

@@ -87,6 +87,11 @@ pub fn find_running_pid(path: &Path) -> Option<u32> {
     is_locked.then(|| read_owner(&file))?.map(|owner| owner.pid)
 }
 
+/// Returns the ID of the cluster whose node last used the data directory `path`.
+pub fn find_cluster_id(path: &Path) -> Option<String> {
+    read_owner(&File::open(path.join(LOCK_FILE)).ok()?).map(|owner| owner.cluster_id)
+}
+
 /// Proves that process `boot_id` of a node on this machine has ended, and leaves the stopped mark in its data directory
 /// `path` while no successor can start. Returns false without that evidence: the directory is locked, missing (as
 /// on another machine), or was last used by another process.

@@ -14,10 +14,11 @@ use std::{
 use tokio::sync::{oneshot, watch};
 
 /// Versions 2 to 4 added kinds of commands, 5 blobs that are trees, and 6 snapshots in chunks. Older encodings are read, so
-/// no data is converted. Version 7 added the checksums of rows, which the first start computes.
+/// no data is converted. Version 7 added the checksums of rows, which the first start computes, and the cluster ID.
 const FORMAT_VERSION: u32 = 7;
 pub(crate) const FILE_NAME: &str = "controller.redb";
-const FORMAT_VERSION_KEY: &str = "format_version";
+pub(super) const CLUSTER_ID_KEY: &str = "cluster_id";
+pub(super) const FORMAT_VERSION_KEY: &str = "format_version";
 /// The log and the state are in memory anyway, and the kernel caches the archive.
 const CACHE_BYTES: usize = 256 << 10;
 
@@ -46,8 +47,8 @@ pub(super) struct Database {
 }
 
 impl Database {
-    pub(super) fn open(directory: &Path) -> anyhow::Result<Self> {
-        let store = Arc::new(open_store(&directory.join(FILE_NAME))?);
+    pub(super) fn open(directory: &Path, cluster_id: &str) -> anyhow::Result<Self> {
+        let store = Arc::new(open_store(&directory.join(FILE_NAME), cluster_id)?);
         File::open(directory)?.sync_all()?;
         let (writes, receiver) = mpsc::channel();
         let write_error = watch::Sender::default();
@@ -132,7 +133,7 @@ pub(super) fn read_unchecked_value<T: DeserializeOwned>(
     Ok(bytes.map(|bytes| postcard::from_bytes(bytes.value())).transpose()?)
 }
 
-fn open_store(path: &Path) -> anyhow::Result<redb::Database> {
+fn open_store(path: &Path, cluster_id: &str) -> anyhow::Result<redb::Database> {
     if !path.try_exists()? || path.metadata()?.len() == 0 {
         create_store(path)?;
     }
@@ -142,14 +143,19 @@ fn open_store(path: &Path) -> anyhow::Result<redb::Database> {
         (1..=FORMAT_VERSION).contains(&version),
         IncompatibleDatabase(format!("the format version is {version}, expected 1 to {FORMAT_VERSION}"))
     );
-    if version < FORMAT_VERSION {
+    let stored_id: Option<String> = read_unchecked_value(&store, CLUSTER_ID_KEY)?;
+    if version < FORMAT_VERSION || stored_id.is_none() {
         let transaction = store.begin_write()?;
         initialize_tables(&transaction)?;
+        write_value(&transaction, CLUSTER_ID_KEY, &stored_id.as_deref().unwrap_or(cluster_id))?;
         transaction.commit()?;
     }
     let transaction = store.begin_read()?;
     for table in [VALUES, RECORDS] {
         read_rows(&transaction, table, ..)?.try_for_each(|row| row.map(drop))?;
+    }
+    if let Some(stored_id) = stored_id.filter(|stored_id| stored_id != cluster_id) {
+        anyhow::bail!(IncompatibleDatabase(format!("it has cluster_id {stored_id}, expected {cluster_id}")));
     }
     Ok(store)
 }
@@ -198,11 +204,11 @@ mod tests {
         let path = directory.path().join("controller.redb");
         fs::write(path.with_extension("new"), [0; 4096]).unwrap();
         {
-            let store = open_store(&path).unwrap();
+            let store = open_store(&path, "cluster").unwrap();
             let transaction = store.begin_write().unwrap();
             write_value(&transaction, FORMAT_VERSION_KEY, &(FORMAT_VERSION + 1)).unwrap();
             transaction.commit().unwrap();
         }
-        assert_eq!(open_store(&path).unwrap_err().to_string(), "the format version is 8, expected 1 to 7");
+        assert_eq!(open_store(&path, "cluster").unwrap_err().to_string(), "the format version is 8, expected 1 to 7");
     }
 }

@@ -1,12 +1,11 @@
 //! The check that a backup, or a controller's database, is whole.
 
-use super::database::read_unchecked_value;
+use super::database::{CLUSTER_ID_KEY, FORMAT_VERSION_KEY, read_unchecked_value};
 use anyhow::{Context, ensure};
 use metaroute_transport::catch_database_panic;
 use redb::{DatabaseError, StorageError};
 use std::{fs::File, os::unix::fs::FileExt, path::Path};
 
-pub(super) const CLUSTER_ID_KEY: &str = "cluster_id";
 pub(super) const CACHE_BYTES: usize = 16 << 20;
 const DAMAGED: &str = "the file is damaged, or a crash interrupted its last write: use another backup or database";
 
@@ -18,8 +17,19 @@ const PRIMARY_SLOT_FLAG: u8 = 1;
 const TWO_PHASE_COMMIT_FLAG: u8 = 4;
 const TRANSACTION_ID_OFFSETS: [usize; 2] = [168, 296];
 
+/// What a verified file says about its origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackupOrigin {
+    /// A database of formats 1 to 6, which names no cluster.
+    Unidentified,
+    /// A backup of formats 1 to 6, or a database that was restored from one.
+    LegacyBackup,
+    /// A backup, which has no log, or a database that records which versions are committed.
+    Current,
+}
+
 /// Checks every checksum of the backup at `path`, and that it is not of a cluster other than `cluster_id`.
-pub fn verify_backup(path: &Path, cluster_id: &str) -> anyhow::Result<()> {
+pub fn verify_backup(path: &Path, cluster_id: &str) -> anyhow::Result<BackupOrigin> {
     require_last_commit(&File::options().read(true).write(true).open(path)?)?;
     catch_database_panic(|| {
         let mut store = match redb::Builder::new().set_cache_size(CACHE_BYTES).open(path) {
@@ -28,10 +38,12 @@ pub fn verify_backup(path: &Path, cluster_id: &str) -> anyhow::Result<()> {
         };
         // A wrong checksum is an error. An intact file may return `false`, if redb rebuilds its allocator state.
         store.check_integrity().context(DAMAGED)?;
-        // A database that was copied from a data directory has no cluster ID.
-        let backup_id = read_unchecked_value(&store, CLUSTER_ID_KEY)?.unwrap_or_else(|| cluster_id.to_owned());
+        let Some(backup_id) = read_unchecked_value::<String>(&store, CLUSTER_ID_KEY)? else {
+            return Ok(BackupOrigin::Unidentified);
+        };
         ensure!(backup_id == cluster_id, "it is a backup of cluster_id {backup_id}, expected {cluster_id}");
-        Ok(())
+        let is_legacy = read_unchecked_value(&store, FORMAT_VERSION_KEY)? <= Some(6_u32);
+        Ok(if is_legacy { BackupOrigin::LegacyBackup } else { BackupOrigin::Current })
     })
 }
 

@@ -3,14 +3,18 @@
 use super::{
     checksums::{TableWriter, read_rows},
     database::{Database, LOG, read_value, write_value},
+    fragments::{Assembler, Assembly},
     startup::NO_CONTROLLER,
-    types::{Entry, LogId, RaftTypes, Vote},
+    types::{Entry, LogId, RaftTypes, Vote, to_position},
 };
+use metaroute_protocol::LogPosition;
+use metaroute_transport::decode_message;
 use openraft::{
     EntryPayload, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
 use redb::ReadableTable;
+use serde::de::DeserializeOwned;
 use std::{
     collections::BTreeMap,
     io,
@@ -71,6 +75,28 @@ impl LogStore {
 
     pub(super) fn get_log_id(&self, index: u64) -> Option<LogId> {
         self.lock_log().entries.get(&index).map(|entry| entry.log_id)
+    }
+
+    /// Lists the entries that follow `applied`.
+    pub(super) fn list_entries(&self, applied: Option<LogId>) -> Vec<Entry> {
+        let start = applied.map_or(0, |log_id| log_id.index + 1);
+        self.lock_log().entries.range(start..).map(|(_, entry)| entry.clone()).collect()
+    }
+
+    /// Lists the complete commands that follow `applied`, each with the position of its last entry.
+    pub(super) fn list_commands<C: DeserializeOwned>(
+        &self,
+        applied: Option<LogId>,
+    ) -> io::Result<Vec<(LogPosition, C)>> {
+        let (mut assembler, mut commands) = (Assembler::default(), Vec::new());
+        for entry in self.list_entries(applied) {
+            if let EntryPayload::Normal(proposal) = entry.payload
+                && let Assembly::Complete(bytes) = assembler.add_proposal(entry.log_id, proposal)?
+            {
+                commands.push((to_position(entry.log_id), decode_message(&bytes)?));
+            }
+        }
+        Ok(commands)
     }
 
     /// Returns the index of the newest entry that, with its successors up to `last_index`, exceeds `max_bytes`.

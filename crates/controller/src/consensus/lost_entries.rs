@@ -13,6 +13,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 impl<S: ReplicatedState> Consensus<S> {
     /// Fails while most controllers lack an entry that a node has seen, and this one has no leader to get it from.
     pub(crate) fn check_log(&self) -> ApiResult<()> {
+        self.check_restore()?;
         let witness = *self.lost_entry_witness.borrow();
         match witness.filter(|_| self.get_leadership().leader.is_none()) {
             Some(witness) => Err(ApiError::unavailable(self.describe_lost_entry(witness))),
@@ -23,7 +24,7 @@ impl<S: ReplicatedState> Consensus<S> {
     /// Whether `worker` has seen an entry that this controller lacks.
     pub(crate) fn has_seen_lost_entry(&self, worker: WorkerId) -> bool {
         let report = self.gate.borrow().workers.get(&worker).copied();
-        let mut positions = report.into_iter().flat_map(|report| [report.manifest_position, report.bound.position]);
+        let mut positions = report.into_iter().flat_map(|report| report.list_positions());
         positions.any(|position| !self.contains_position(position))
     }
 
@@ -85,9 +86,12 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(super) async fn verify_leader(&self, leader: NodeId, term: u64) -> anyhow::Result<()> {
         let position = *self.witnessed_position.borrow();
         // The terms of two histories are in random order, so an earlier term is verified too.
-        if position != LogPosition::default() && term != position.term && term != *self.verified_term.borrow() {
+        if position != LogPosition::default()
+            && term != position.term
+            && (term, position) != *self.verified_term.borrow()
+        {
             self.require_entry(leader, position).await?;
-            self.verified_term.send_replace(term);
+            self.verified_term.send_replace((term, position));
         }
         Ok(())
     }
@@ -106,7 +110,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let peer_entries =
             peers.into_iter().map(|(number, report)| (NodeId::controller(number), report.witnessed_position));
         let worker_entries = workers.into_iter().flat_map(|(worker, report)| {
-            [report.manifest_position, report.bound.position].map(|position| (NodeId::worker(worker), position))
+            report.list_positions().map(move |position| (NodeId::worker(worker), position))
         });
         peer_entries.chain(worker_entries).find(|&(_, position)| !self.contains_position(position))
     }

@@ -3,6 +3,7 @@
 mod backup;
 mod checksums;
 mod compaction;
+mod counters;
 mod database;
 mod elections;
 mod follower;
@@ -17,20 +18,24 @@ mod network;
 mod peers;
 mod read_barrier;
 mod restart_gate;
+mod restore;
 mod samples;
 mod snapshot;
 mod startup;
 mod state_machine;
+mod stored_history;
 #[cfg(test)]
 mod tests;
 mod types;
 mod witness_sets;
 mod witnesses;
 
-pub(crate) use backup::RestoredHistory;
+pub(crate) use counters::Counters;
 pub(crate) use database::FILE_NAME as DATABASE_FILE_NAME;
-pub use integrity::verify_backup;
+pub use integrity::{BackupOrigin, verify_backup};
+pub(crate) use restore::HistorySummary;
 pub(crate) use samples::SAMPLE_POLL_INTERVAL;
+pub(crate) use stored_history::StoredHistory;
 pub(crate) use types::{Applied, Record, ReplicatedState};
 pub(crate) use witnesses::NO_WITNESSES;
 
@@ -38,7 +43,9 @@ use database::{Database, read_value, write_value};
 use fragments::{MAX_FRAGMENT_BYTES, split_command};
 use log_store::LogStore;
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{Bytes, ConvergenceSample, Leadership, LogPosition, WorkerId, WorkerStatus, encode_value};
+use metaroute_protocol::{
+    Bytes, ConvergenceSample, HistoryId, Leadership, LogPosition, WorkerId, WorkerStatus, encode_value,
+};
 use metaroute_transport::{ClusterConfig, Endpoint, NodeId, Role, load_database};
 use network::Network;
 use openraft::{Instant as _, Raft, ReadPolicy, async_runtime::WatchReceiver};
@@ -77,8 +84,12 @@ pub(crate) struct Consensus<S: ReplicatedState> {
     requested_position: watch::Sender<LogPosition>,
     /// The newest entry of which this controller is a witness.
     witnessed_position: watch::Sender<LogPosition>,
-    /// The term whose leader is known to have the entry at `witnessed_position`.
-    verified_term: watch::Sender<u64>,
+    /// A term, and a value of `witnessed_position` whose entry the leader of that term is known to have.
+    verified_term: watch::Sender<(u64, LogPosition)>,
+    /// The history of a restore that this controller has yet to complete.
+    pending_history_id: watch::Sender<Option<HistoryId>>,
+    /// Covers every status of a worker since this process started.
+    worker_summary: watch::Sender<HistorySummary>,
     /// A committed entry that this controller lacks, possibly because it lags, and a node that has seen it.
     missing_entry: watch::Sender<Option<(NodeId, LogPosition)>>,
     /// A node that has seen a committed entry that most controllers lack, including this one.
@@ -100,8 +111,10 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     fn load(config: Arc<ClusterConfig>, id: NodeId, endpoint: Endpoint, directory: &Path) -> anyhow::Result<Self> {
-        let database = Database::open(directory)?;
+        let database = Database::open(directory, &config.cluster_id)?;
+        let pending_history_id = read_value(&database.begin_read()?, restore::PENDING_HISTORY_KEY)?;
         let witnessed_position = read_value(&database.begin_read()?, witnesses::WITNESSED_KEY)?.unwrap_or_default();
+        let witnessed_position = watch::Sender::new(witnessed_position);
         let log_store = LogStore::load(database.clone())?;
         let mut gate = RestartGate {
             peer_count: config.get_nodes(Role::Controller).count() - 1,
@@ -118,7 +131,12 @@ impl<S: ReplicatedState> Consensus<S> {
         }
         Ok(Self {
             id,
-            network: Network { config, endpoint, required_position: watch::Sender::default() },
+            network: Network {
+                config,
+                endpoint,
+                required_position: watch::Sender::default(),
+                witnessed_position: witnessed_position.subscribe(),
+            },
             log_store,
             state_machine: StateMachine::load(database.clone())?,
             database,
@@ -130,7 +148,9 @@ impl<S: ReplicatedState> Consensus<S> {
             last_acknowledgment: watch::Sender::default(),
             missing_entry: watch::Sender::default(),
             requested_position: watch::Sender::default(),
-            witnessed_position: watch::Sender::new(witnessed_position),
+            witnessed_position,
+            pending_history_id: watch::Sender::new(pending_history_id),
+            worker_summary: watch::Sender::default(),
             verified_term: watch::Sender::default(),
             lost_entry_witness: watch::Sender::default(),
             reachable_worker_count: watch::Sender::default(),
@@ -156,7 +176,9 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(crate) fn observe_worker(&self, worker: WorkerId, status: &WorkerStatus) {
         let bound = LogBound { term: status.term, position: status.confirmed.max(status.stored.unwrap_or_default()) };
         let stored_position = status.stored_confirmed.max(status.stored.unwrap_or_default());
-        let report = WorkerReport { bound, stored_position, manifest_position: status.stored.unwrap_or_default() };
+        let other_positions = [status.stored, status.replaced_confirmed].map(Option::unwrap_or_default);
+        let report = WorkerReport { bound, stored_position, other_positions };
+        self.worker_summary.send_modify(|summary| summary.add_worker(status));
         self.gate.send_modify(|gate| gate.workers.extend([(worker, report)]));
     }
 
@@ -187,7 +209,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let timeout = 2 * self.network.config.settings.election_timeout();
         let has_quorum = metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < timeout);
         let has_caught_up = metrics.last_applied.is_some_and(|log_id| log_id.leader_id.term == metrics.current_term);
-        let is_log_complete = self.missing_entry.borrow().is_none();
+        let is_log_complete = self.missing_entry.borrow().is_none() && self.check_restore().is_ok();
         let leader = metrics.current_leader.map(|number| NodeId::controller(number as u32));
         Leadership {
             leader: leader.filter(|&id| id != self.id || (has_quorum && has_caught_up && is_log_complete)),

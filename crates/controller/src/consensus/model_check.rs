@@ -188,7 +188,8 @@ fn create_bound(position: LogPosition) -> LogBound {
 
 /// Returns a gate to which `workers` have reported `position`.
 fn create_gate(sets: &WitnessSets, workers: impl Iterator<Item = WorkerId>, position: LogPosition) -> RestartGate {
-    let report = WorkerReport { bound: create_bound(position), stored_position: position, manifest_position: position };
+    let report =
+        WorkerReport { bound: create_bound(position), stored_position: position, other_positions: [position; 2] };
     let workers = workers.map(|worker| (worker, report)).collect();
     RestartGate { peer_count: 2, workers, witness_sets: sets.clone(), ..RestartGate::default() }
 }

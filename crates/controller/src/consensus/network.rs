@@ -1,6 +1,7 @@
 //! Requests from one controller to another.
 
 use super::{
+    Counters,
     fragments::MAX_FRAGMENT_BYTES,
     restart_gate::PeerReport,
     samples::SampleDigest,
@@ -51,6 +52,8 @@ pub(super) enum Request {
     },
     /// Answered by the convergence history, or by an empty list if that has this digest.
     ListSamples(SampleDigest),
+    /// Answered by the [`Counters`] of the state with the whole log applied.
+    ReadCounters,
     TransferLeader(TransferLeaderRequest<RaftTypes>),
 }
 
@@ -60,12 +63,19 @@ pub(super) struct Network {
     pub(super) endpoint: Endpoint,
     /// The restart gate's bound on the entries that this controller may have forgotten.
     pub(super) required_position: watch::Sender<LogPosition>,
+    /// The newest entry of which this controller is a witness.
+    pub(super) witnessed_position: watch::Receiver<LogPosition>,
 }
 
 impl Network {
-    /// Whether the candidate's log reaches the position that the restart gate requires.
+    /// Returns the position that the log of any leader must reach.
+    pub(super) fn get_required_position(&self) -> LogPosition {
+        let witnessed_position = *self.witnessed_position.borrow();
+        witnessed_position.max(*self.required_position.borrow())
+    }
+
     pub(super) fn is_eligible(&self, request: &VoteRequest<RaftTypes>) -> bool {
-        request.last_log_id.map(to_position).unwrap_or_default() >= *self.required_position.borrow()
+        request.last_log_id.map(to_position).unwrap_or_default() >= self.get_required_position()
     }
 
     pub(super) fn create_client(&self, peer: NodeId) -> PeerClient {
@@ -95,6 +105,10 @@ impl PeerClient {
 
     pub(super) async fn fetch_read_position(&mut self) -> io::Result<LogPosition> {
         self.exchange_messages(Request::ReadPosition).await
+    }
+
+    pub(super) async fn fetch_counters(&mut self) -> io::Result<Counters> {
+        self.exchange_messages(Request::ReadCounters).await
     }
 
     pub(super) async fn witness_position(mut self, sets: WitnessSets) -> io::Result<()> {

@@ -71,8 +71,10 @@ impl<S: ReplicatedState> Consensus<S> {
         let mut report_time = Instant::now();
         loop {
             let mut interval = RECOVERY_POLL_INTERVAL;
-            let report = client.fetch_report().await.ok();
-            if let Some(report) = &report {
+            let mut report = client.fetch_report().await.ok();
+            if let Some(report) = &mut report {
+                // That controller has an old copy of a restored disk, and is about to notice.
+                report.pending_history_id.take_if(|id| self.state_machine.list_history_ids().contains(id));
                 report_time = Instant::now();
                 // The gate must not count a report without its sets. Older ones are refused, and a failed write is fatal.
                 if report.witness_sets != self.get_witness_sets() {
@@ -94,16 +96,20 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     pub(super) fn build_report(&self) -> PeerReport {
+        // Read first: once it is `None`, the other fields describe the restored history.
+        let pending_history_id = *self.pending_history_id.borrow();
         let term = self.log_store.get_vote().map_or(0, |vote| vote.leader_id.term);
         let position = self.log_store.get_last_log_id().map(to_position);
         let (raft, witness_sets) = (self.raft.get(), self.get_witness_sets());
         PeerReport {
             bound: LogBound { term, position: position.unwrap_or_default() },
             is_elected: raft.is_some_and(|raft| raft.is_leader()),
-            is_recovering: raft.is_none() || position < Some(*self.network.required_position.borrow()),
+            is_recovering: raft.is_none() || position < Some(self.network.get_required_position()),
             witnessed_position: *self.witnessed_position.borrow(),
             witness_sets,
             pid: std::process::id(),
+            pending_history_id,
+            history_ids: self.state_machine.list_history_ids(),
             is_damaged: self.is_damaged(),
             reachable_worker_count: *self.reachable_worker_count.borrow(),
         }
@@ -152,6 +158,9 @@ impl<S: ReplicatedState> Consensus<S> {
                 let (archive, state) = (archive.take().unwrap_or_else(create_archive), std::mem::take(state).into());
                 let snapshot = Snapshot { meta, snapshot: SnapshotData::Received { state, archive } };
                 encode_message(&raft?.install_full_snapshot(vote, snapshot).await?)
+            }
+            Request::ReadCounters => {
+                encode_message(&tokio::task::block_in_place(|| self.state_machine.compute_counters(&self.log_store))?)
             }
             Request::TransferLeader(request) => encode_message(&raft?.handle_transfer_leader(request).await?),
             Request::ListSamples(digest) => encode_message(&self.list_samples_for_peer(&digest)),

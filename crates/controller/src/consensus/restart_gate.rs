@@ -4,7 +4,7 @@
 //! the controller cannot tell. So after every start it first collects an upper bound on what it may have forgotten.
 
 use super::witness_sets::WitnessSets;
-use metaroute_protocol::{ControllerId, LogPosition, STATUS_INTERVAL, WorkerId};
+use metaroute_protocol::{ControllerId, HistoryId, LogPosition, STATUS_INTERVAL, WorkerId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -31,6 +31,10 @@ pub(super) struct PeerReport {
     pub(super) witnessed_position: LogPosition,
     pub(super) witness_sets: WitnessSets,
     pub(super) pid: u32,
+    /// The history of a restore that it has yet to complete.
+    pub(super) pending_history_id: Option<HistoryId>,
+    /// The histories that have started or were superseded.
+    pub(super) history_ids: Vec<HistoryId>,
     pub(super) is_damaged: bool,
     pub(super) reachable_worker_count: usize,
 }
@@ -47,7 +51,15 @@ pub(super) struct WorkerReport {
     pub(super) bound: LogBound,
     /// The position that it would still report after a power cut.
     pub(super) stored_position: LogPosition,
-    pub(super) manifest_position: LogPosition,
+    /// Other entries that it has seen, which may be of another history than `bound.position`.
+    pub(super) other_positions: [LogPosition; 2],
+}
+
+impl WorkerReport {
+    /// Lists the entries that the log must contain.
+    pub(super) fn list_positions(self) -> impl Iterator<Item = LogPosition> {
+        self.other_positions.into_iter().chain([self.bound.position])
+    }
 }
 
 /// The reports received since this process started.
@@ -66,6 +78,9 @@ pub(super) struct RestartGate {
 impl RestartGate {
     /// Returns the bound once the reports suffice, `elapsed` after the start.
     pub(super) fn compute_bound(&self, elapsed: Duration) -> Option<LogBound> {
+        if self.find_restoring_peer().is_some() {
+            return None;
+        }
         // Every quorum that this controller was in includes another one.
         let has_all_peers = self.peers.len() == self.peer_count;
         let bounds = self.peers.values().map(|peer| peer.bound).chain(self.workers.values().map(|worker| worker.bound));
@@ -73,6 +88,10 @@ impl RestartGate {
             term: bounds.clone().map(|bound| bound.term).max().unwrap_or_default(),
             position: bounds.map(|bound| bound.position).max().unwrap_or_default(),
         })
+    }
+
+    pub(super) fn find_restoring_peer(&self) -> Option<ControllerId> {
+        self.peers.iter().find_map(|(&number, peer)| peer.pending_history_id.and(Some(number)))
     }
 
     /// Whether a term that no report names may have had a leader: the missing controller, with a forgotten vote, or any
@@ -118,7 +137,7 @@ mod tests {
 
     fn create_worker(term: u64, index: u64) -> WorkerReport {
         let bound = create_bound(term, index);
-        WorkerReport { bound, stored_position: bound.position, manifest_position: LogPosition::default() }
+        WorkerReport { bound, stored_position: bound.position, other_positions: Default::default() }
     }
 
     fn create_gate(is_disk_empty: bool, is_peer_elected: bool) -> RestartGate {

@@ -189,7 +189,7 @@ mod tests {
     async fn each_snapshot_replaces_the_chunks_of_the_previous_one() {
         use redb::ReadableTableMetadata;
         let directory = tempfile::tempdir().unwrap();
-        let database = Database::open(directory.path()).unwrap();
+        let database = Database::open(directory.path(), "cluster").unwrap();
         for numbers in [0..100_000, 20_000..120_000, 5..9] {
             let state = Bytes::from_iter(numbers.flat_map(u64::to_le_bytes));
             IncomingArchive::new(database.clone())
@@ -199,14 +199,14 @@ mod tests {
             let snapshot = StoredSnapshot::open(&database).unwrap().unwrap();
             assert!(snapshot.read_state().unwrap() == state);
             let value_count = snapshot.transaction.open_table(VALUES).unwrap().len().unwrap();
-            assert_eq!(value_count as usize, 3 + split_chunks(&state).count());
+            assert_eq!(value_count as usize, 4 + split_chunks(&state).count());
         }
     }
 
     #[tokio::test]
     async fn only_a_complete_transfer_replaces_the_archive() {
         let directory = tempfile::tempdir().unwrap();
-        let database = Database::open(directory.path()).unwrap();
+        let database = Database::open(directory.path(), "cluster").unwrap();
         let [complete, interrupted, abandoned] = [(); 3].map(|()| IncomingArchive::new(database.clone()));
         complete.add_records(create_records("complete", 3)).await.unwrap();
         interrupted.add_records(create_records("interrupted", 1)).await.unwrap();

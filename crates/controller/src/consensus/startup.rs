@@ -16,6 +16,7 @@ pub(super) const NO_CONTROLLER: u64 = 0;
 
 impl<S: ReplicatedState> Consensus<S> {
     pub(super) async fn run_raft(&self) -> anyhow::Result<()> {
+        self.complete_restore().await?;
         let bound = self.pass_gate().await;
         let mut log_store = self.log_store.clone();
         if self.build_report().bound.term < bound.term {

@@ -3,17 +3,20 @@
 //! Only snapshots are stored. After a restart, Raft applies the entries since the last one again.
 
 use super::{
+    Counters,
     checksums::read_rows,
-    database::{Database, RECORDS},
+    database::{Database, RECORDS, write_value},
     fragments::{Assembler, Assembly},
     lineage::{LINEAGE_KEY, Lineage},
+    log_store::LogStore,
+    restore::HistoryStart,
     snapshot::{IncomingArchive, Snapshot, SnapshotData, StoredSnapshot, write_snapshot},
     types::{Applied, LogId, RaftTypes, Record, ReplicatedState, SnapshotMeta, to_position},
 };
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use itertools::{EitherOrBoth, Itertools};
-use metaroute_protocol::LogPosition;
+use metaroute_protocol::{HistoryId, LogPosition, encode_value};
 use metaroute_transport::{decode_message, encode_message};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder, StoredMembership,
@@ -29,6 +32,11 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 use tokio::sync::watch;
+
+/// The key of the position of the last applied command that needs proof of its commit.
+pub(super) const COMMITTED_KEY: &str = "committed_position";
+/// A record of the archive, so that it is part of every snapshot.
+const HISTORY_IDS_KEY: &str = "history-ids";
 
 #[derive(Clone)]
 pub(super) struct StateMachine<S> {
@@ -47,6 +55,8 @@ struct Progress {
     /// It excludes the fragments of an incomplete command, so no snapshot ends between them and the log retains them.
     meta: SnapshotMeta,
     lineage: Lineage,
+    /// See [`HistoryStart::history_ids`].
+    history_ids: Vec<HistoryId>,
     /// The records that no snapshot has stored yet.
     recent_records: BTreeMap<String, Bytes>,
 }
@@ -127,22 +137,49 @@ impl<S: ReplicatedState> StateMachine<S> {
         progress.lineage.contains(progress.meta.last_log_id.map(to_position).unwrap_or_default(), position)
     }
 
+    pub(super) fn get_last_log_id(&self) -> Option<LogId> {
+        self.lock_progress().meta.last_log_id
+    }
+
+    pub(super) fn list_history_ids(&self) -> Vec<HistoryId> {
+        self.lock_progress().history_ids.clone()
+    }
+
+    /// Returns the counters that the state would have with every entry of `log_store` applied.
+    pub(super) fn compute_counters(&self, log_store: &LogStore) -> io::Result<Counters> {
+        let (applied, mut state) = {
+            let progress = self.lock_progress();
+            (progress.meta.last_log_id, S::clone(&self.applied.borrow().state))
+        };
+        for (position, command) in log_store.list_commands(applied)? {
+            state.apply_command(position, command);
+        }
+        Ok(state.get_counters())
+    }
+
     /// Continues from the stored snapshot, which has `meta` and `state`.
     fn replace_state(&self, meta: SnapshotMeta, state: S) -> anyhow::Result<()> {
-        let record = read_rows(&self.database.begin_read()?, RECORDS, LINEAGE_KEY..=LINEAGE_KEY)?.next().transpose()?;
-        let lineage = record.map(|(_, record)| decode_message(record.value())).transpose()?.unwrap_or_default();
+        let transaction = self.database.begin_read()?;
+        let (lineage, history_ids) =
+            (decode_record(&transaction, LINEAGE_KEY)?, decode_record(&transaction, HISTORY_IDS_KEY)?);
         let mut progress = self.lock_progress();
         let position = meta.last_log_id.map(to_position).unwrap_or_default();
         self.applied.send_replace(Applied { position, state: Arc::new(state) });
-        *progress = Progress { meta, lineage, recent_records: BTreeMap::new() };
+        *progress = Progress { meta, lineage, history_ids, recent_records: BTreeMap::new() };
         Ok(())
     }
 
-    /// Makes `state` and the archive, with `records` added, the start of a new history at `log_id`.
-    pub(super) fn restart_history(&self, log_id: LogId, state: S, records: Vec<Record>) {
+    /// Continues from the start of a new history at `log_id`.
+    pub(super) fn restart_history(
+        &self,
+        log_id: LogId,
+        HistoryStart { history_ids, state, records, .. }: HistoryStart<S>,
+    ) {
         let mut progress = self.lock_progress();
-        (progress.meta.last_log_id, progress.lineage) = (Some(log_id), Lineage::default());
-        progress.recent_records.extend(records.into_iter().chain([Lineage::default().to_record()]));
+        let own_records = [Lineage::default().to_record(), (HISTORY_IDS_KEY.to_owned(), encode_value(&history_ids))];
+        progress.recent_records.extend(records.into_iter().chain(own_records));
+        (progress.meta.last_log_id, progress.lineage, progress.history_ids) =
+            (Some(log_id), Lineage::default(), history_ids);
         self.applied.send_replace(Applied { position: to_position(log_id), state: Arc::new(state) });
     }
 
@@ -158,6 +195,9 @@ impl<S: ReplicatedState> StateMachine<S> {
             },
             EntryPayload::Membership(members) => membership = Some(members),
             EntryPayload::Blank => *assembler = Assembler::default(),
+        }
+        if command.as_ref().is_some_and(S::needs_commit_proof) {
+            self.database.submit_edit(move |transaction| write_value(transaction, COMMITTED_KEY, &position), drop)?;
         }
         let mut progress = self.lock_progress();
         if let Some(members) = membership {
@@ -182,6 +222,15 @@ impl<S: ReplicatedState> StateMachine<S> {
     fn lock_progress(&self) -> MutexGuard<'_, Progress> {
         self.progress.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// A missing record has the default value.
+fn decode_record<T: serde::de::DeserializeOwned + Default>(
+    transaction: &ReadTransaction,
+    key: &str,
+) -> anyhow::Result<T> {
+    let row = read_rows(transaction, RECORDS, key..=key)?.next().transpose()?;
+    Ok(row.map(|(_, record)| decode_message(record.value())).transpose()?.unwrap_or_default())
 }
 
 impl<S: ReplicatedState> RaftStateMachine<RaftTypes> for StateMachine<S> {

@@ -1,5 +1,7 @@
 //! Three controllers with real sockets and databases, each on a runtime of its own so that it can be killed.
 
+mod restores;
+
 use super::{compaction::*, witness_sets::WitnessSets, *};
 use metaroute_transport::{Settings, create_local_cluster};
 use openraft::storage::RaftLogStorage;
@@ -8,6 +10,9 @@ use tokio::runtime::Runtime;
 
 /// The length of each command. The command is also archived, under its index in this list.
 type Lengths = Vec<usize>;
+
+/// The length of a command that needs proof of its commit. Any longer command is such a proof.
+const UNPROVEN_LENGTH: usize = 1000;
 
 impl ReplicatedState for Lengths {
     type Command = Bytes;
@@ -19,6 +24,20 @@ impl ReplicatedState for Lengths {
 
     fn list_workers(&self) -> BTreeSet<WorkerId> {
         [1].into()
+    }
+
+    fn get_counters(&self) -> Counters {
+        Counters { version: self.len() as u64, ..Counters::default() }
+    }
+
+    fn start_history(&mut self, _: Counters) {}
+
+    fn needs_commit_proof(command: &Bytes) -> bool {
+        command.len() == UNPROVEN_LENGTH
+    }
+
+    fn proves_commit(later: &Bytes, earlier: &Bytes) -> bool {
+        later.len() > earlier.len()
     }
 }
 
@@ -299,7 +318,8 @@ fn intact_controller_with_a_higher_term_overwrites_no_diverged_history() {
     (1..=3).for_each(|number| controllers.kill_node(number));
     let old_disks = [1, 2].map(|number| (number, fs::read(controllers.get_database_path(number)).unwrap()));
     {
-        let database = Database::open(controllers.get_database_path(3).parent().unwrap()).unwrap();
+        let database =
+            Database::open(controllers.get_database_path(3).parent().unwrap(), &controllers.config.cluster_id).unwrap();
         let vote = Vote::new(100 * startup::TERM_SKIP_RANGE.end(), startup::NO_CONTROLLER);
         Runtime::new().unwrap().block_on(LogStore::load(database).unwrap().save_vote(&vote)).unwrap();
     }

@@ -1,5 +1,6 @@
 //! The types that parameterize Raft.
 
+use super::Counters;
 use bytes::Bytes;
 use metaroute_protocol::{LogPosition, WorkerId};
 use openraft::{EmptyNode, alias::LogIdOf, impls::leader_id_std::LeaderId};
@@ -30,6 +31,18 @@ pub(crate) trait ReplicatedState:
 
     /// Lists the workers that are members of the cluster.
     fn list_workers(&self) -> BTreeSet<WorkerId>;
+
+    /// Returns the highest version and epoch that are used.
+    fn get_counters(&self) -> Counters;
+
+    /// Continues from `counters`, as the first state of a restored history.
+    fn start_history(&mut self, counters: Counters);
+
+    /// Whether a client may have been told the opposite of `command`, if its entry was not committed.
+    fn needs_commit_proof(command: &Self::Command) -> bool;
+
+    /// Whether a leader proposes `later` only after it has applied `earlier`, which precedes it in the log.
+    fn proves_commit(later: &Self::Command, earlier: &Self::Command) -> bool;
 }
 
 /// The state after the entry at `position`.

@@ -107,7 +107,7 @@ impl<S: ReplicatedState> Consensus<S> {
         Ok(commit.await?)
     }
 
-    async fn store_on_all_controllers(&self, sets: &WitnessSets) -> anyhow::Result<()> {
+    pub(super) async fn store_on_all_controllers(&self, sets: &WitnessSets) -> anyhow::Result<()> {
         let store_on = async |id| match id == self.id {
             true => self.witness_position(sets).await,
             false => Ok(self.network.create_client(id).witness_position(sets.clone()).await?),

@@ -2,13 +2,14 @@
 
 use super::Controller;
 use crate::{
-    consensus::{DATABASE_FILE_NAME, Record, RestoredHistory, verify_backup},
+    consensus::{BackupOrigin, DATABASE_FILE_NAME, HistorySummary, Record, StoredHistory, verify_backup},
     state::{RESTORED_TOKENS_KEY, Rollout, State, Tokens, decode_json, encode_json, format_rollout_key},
 };
+use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_api::{ApiError, ApiResult, run_computation};
-use metaroute_protocol::{Bytes, LogPosition, Timestamp, Verdict, VerdictState};
-use metaroute_transport::DataDirectory;
+use metaroute_protocol::{Bytes, Timestamp, Verdict, VerdictState};
+use metaroute_transport::{DataDirectory, catch_database_panic, find_cluster_id};
 use std::{
     fs::{self, File},
     io::{self, Seek},
@@ -50,25 +51,34 @@ pub struct StagedRestore<'a> {
 }
 
 impl<'a> StagedRestore<'a> {
-    /// Changes neither the backup nor the database in `directory`. New versions are numbered above `last_version`.
+    /// Changes neither the backup nor any database. It is staged in the first of `directories`. New versions are numbered
+    /// above `last_version`, and above those of the databases in all `directories`.
     pub fn prepare(
         backup_path: &Path,
         cluster_id: &str,
-        directory: &'a DataDirectory,
+        directories: &'a [DataDirectory],
         last_version: u64,
     ) -> anyhow::Result<Self> {
-        let staging_directory = tempfile::tempdir_in(directory.path())?;
-        let path = staging_directory.path().join(DATABASE_FILE_NAME);
-        // Not `fs::copy`, which would keep the permissions of a read-only backup.
-        io::copy(&mut File::open(backup_path)?, &mut File::create(&path)?)?;
-        verify_backup(&path, cluster_id)?;
-        let history = RestoredHistory::<State>::load(staging_directory.path())?;
+        let directory = directories.first().context("`directories` is empty")?;
+        let mut superseded = HistorySummary::default();
+        superseded.counters.version = last_version;
+        for directory in directories {
+            superseded.merge(summarize_database(directory, cluster_id)?);
+        }
+        let staging_directory = stage_file(backup_path, directory)?;
+        let origin = verify_backup(&staging_directory.path().join(DATABASE_FILE_NAME), cluster_id)?;
+        let owner_id = find_database_owner(backup_path);
+        if let Some(owner_id) = owner_id.as_ref().filter(|_| origin == BackupOrigin::Unidentified) {
+            ensure!(owner_id == cluster_id, "it is a database of cluster_id {owner_id}, expected {cluster_id}");
+        }
+        let history = StoredHistory::<State>::load(staging_directory.path(), cluster_id)?;
+        superseded.merge(history.summarize_history()?);
+        history.apply_log(origin == BackupOrigin::LegacyBackup && owner_id.is_none())?;
         let (mut state, mut summary) = (history.get_state(), RestoreSummary::default());
-        supersede_lost_state(&mut state, history.get_position(), last_version);
         summary.version = state.get_committed_version();
         let mut records = refuse_uncommitted_rollouts(&mut state, &mut summary);
         records.push(suspend_tokens(&mut state, history.read_record(RESTORED_TOKENS_KEY)?, &mut summary)?);
-        history.store_state(state, records)?;
+        history.store_state(state, records, superseded)?;
         Ok(Self { summary, directory, staging_directory })
     }
 
@@ -89,14 +99,31 @@ pub fn retire_database(directory: &DataDirectory) -> io::Result<Option<PathBuf>>
     path.try_exists()?.then(|| fs::rename(path, &new_path).map(|()| new_path)).transpose()
 }
 
-/// Makes the manifest newer than any that a worker holds.
-fn supersede_lost_state(state: &mut State, position: LogPosition, last_version: u64) {
-    // Epochs grow by less than one each microsecond, and this stays below 2^53, so JSON parsers read it exactly.
-    state.epoch = Timestamp::now().as_microsecond().unsigned_abs().max(state.epoch + 1);
-    state.last_version = state.last_version.max(last_version);
-    if let Some(manifest) = &mut state.manifest {
-        (manifest.position, manifest.configuration.epoch) = (position, state.epoch);
-    }
+/// Returns a temporary directory in `directory` whose database is a copy of `path`.
+fn stage_file(path: &Path, directory: &DataDirectory) -> io::Result<tempfile::TempDir> {
+    let staging_directory = tempfile::tempdir_in(directory.path())?;
+    // Not `fs::copy`, which would keep the permissions of a read-only backup.
+    io::copy(&mut File::open(path)?, &mut File::create(staging_directory.path().join(DATABASE_FILE_NAME))?)?;
+    Ok(staging_directory)
+}
+
+/// Reads a copy of the database in `directory`, because opening converts it. A damaged one counts as lost.
+fn summarize_database(directory: &DataDirectory, cluster_id: &str) -> anyhow::Result<HistorySummary> {
+    let path = directory.path().join(DATABASE_FILE_NAME);
+    let copy = match stage_file(&path, directory) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
+            return Err(error).with_context(|| format!("cannot copy {}", path.display()));
+        }
+        result => result,
+    };
+    let summarize_copy = || StoredHistory::<State>::load(copy?.path(), cluster_id)?.summarize_history();
+    Ok(catch_database_panic(summarize_copy).unwrap_or_default())
+}
+
+/// Returns the cluster ID of the data directory that has the database at `path`, if it is in one.
+fn find_database_owner(path: &Path) -> Option<String> {
+    let path = path.canonicalize().ok().filter(|path| path.extension() == Path::new(DATABASE_FILE_NAME).extension())?;
+    find_cluster_id(path.parent()?)
 }
 
 /// The lost history may have refused any of them, and a refusal is final. Returns the records of their verdicts.

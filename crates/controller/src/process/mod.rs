@@ -20,9 +20,9 @@ mod workers;
 pub use backup::{RestoreSummary, StagedRestore, retire_database};
 
 use crate::{
-    consensus::{Consensus, Record, ReplicatedState},
+    consensus::{Consensus, Counters, Record, ReplicatedState},
     history::ChangeIndex,
-    state::{Command, State},
+    state::{Change, Command, State},
 };
 use metaroute_protocol::{LogPosition, WorkerId};
 use metaroute_transport::{ClusterConfig, DataDirectory, Endpoint, NodeId, Role, wait_for_termination};
@@ -61,6 +61,27 @@ impl ReplicatedState for State {
 
     fn list_workers(&self) -> BTreeSet<WorkerId> {
         self.workers.keys().copied().collect()
+    }
+
+    fn get_counters(&self) -> Counters {
+        Counters { version: self.last_version, epoch: self.epoch, ..Counters::default() }
+    }
+
+    /// Makes the manifest newer than any that a worker holds.
+    fn start_history(&mut self, counters: Counters) {
+        (self.last_version, self.epoch) = (counters.version, counters.epoch);
+        if let Some(manifest) = &mut self.manifest {
+            (manifest.position, manifest.configuration.epoch) = (counters.get_position(), counters.epoch);
+        }
+    }
+
+    /// A later leader may have refused the rollout, and a refusal is final.
+    fn needs_commit_proof(command: &Command) -> bool {
+        command.changes.iter().any(|change| matches!(change, Change::CommitVersion { .. }))
+    }
+
+    fn proves_commit(later: &Command, earlier: &Command) -> bool {
+        later.revision > earlier.revision
     }
 }
 

@@ -76,7 +76,10 @@ impl Controller {
         }
     }
 
-    pub(super) fn send_to_worker(&self, worker: WorkerId, message: ControllerMessage) {
+    pub(super) fn send_to_worker(&self, worker: WorkerId, mut message: ControllerMessage) {
+        if let ControllerMessage::Directive(directive) = &mut message {
+            directive.history_id = self.consensus.get_history_id();
+        }
         if self
             .workers
             .borrow()

@@ -318,3 +318,32 @@ fn leader_with_a_damaged_record_hands_over_and_replaces_its_database() {
     wait_until(|| path.metadata().is_ok_and(|metadata| metadata.ino() != old_inode));
     wait_until(|| cluster.get_node(leader)["state"] == "up");
 }
+
+#[test]
+fn any_surviving_disk_keeps_a_version_number_from_reuse() {
+    let cluster = TestCluster::start();
+    let (root, backup) = (cluster.directory.path(), cluster.directory.path().join("backup"));
+    cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
+    assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["version"], 2);
+    let restore_backup = |surviving_id: &str| {
+        cluster.run_lifecycle("down", &[]).assert_status(0);
+        let lost_ids = CONTROLLERS.into_iter().chain(WORKERS).filter(|&id| id != surviving_id);
+        lost_ids.for_each(|id| fs::remove_file(cluster.get_database_path(id)).unwrap());
+        let target: Arguments =
+            &[&"--id=controller-1", &"--config", &root, &"--data-dir", &root.join("nodes/controller-1")];
+        run_json(0, &[&[&"cluster" as _, &"restore" as _, &backup as _], target].concat());
+        cluster.run_lifecycle("up", &[]).assert_status(0);
+        cluster.wait_for_routes("rasmark", 1);
+    };
+    ["worker-1", "worker-1", "controller-1", "controller-2"].into_iter().for_each(restore_backup);
+    assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["version"], 3);
+}
+
+#[test]
+fn database_of_another_cluster_is_not_restored() {
+    let clusters = [(); 2].map(|()| TestCluster::start_with(generate_small_network(), 1));
+    clusters.iter().for_each(|cluster| _ = cluster.run_lifecycle("down", &[]).assert_status(0));
+    let copy =
+        write_file(&clusters[1].directory, "copy", fs::read(clusters[0].get_database_path("controller-1")).unwrap());
+    assert_contains(clusters[1].run_lifecycle("restore", &[&copy]).assert_status(2).stderr, "of cluster_id");
+}

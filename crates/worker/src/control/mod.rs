@@ -268,6 +268,7 @@ impl Worker {
         if directive.confirmed >= desired.confirmed {
             (desired.confirmed, desired.tokens) = (directive.confirmed, directive.tokens);
             desired.deployed_version = directive.deployed_version;
+            (desired.history_id, desired.replaced_confirmed) = (directive.history_id, None);
         }
         desired.term = desired.term.max(directive.term);
         if directive.admitted == Some(self.status.incarnation) {
@@ -347,7 +348,10 @@ impl Worker {
             is_version_confirmed: self.peers.is_version_confirmed,
             stored: self.replica.stored.get_position(),
             stored_version: self.replica.get_stored_version(),
+            stored_epoch: self.replica.stored.get_active().map_or(0, |active| active.epoch),
+            history_id: self.replica.desired.history_id,
             confirmed: self.replica.desired.confirmed,
+            replaced_confirmed: self.replica.desired.replaced_confirmed,
             stored_confirmed: self.replica.stored.confirmed,
             term: self.replica.desired.term,
             active: active.filter(|_| self.is_serving()),

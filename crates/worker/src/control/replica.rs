@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use metaroute_protocol::{Blob, BlobId, BlobStore, Configuration, LogPosition, Manifest, Placement, WorkerId};
+use metaroute_protocol::{
+    Blob, BlobId, BlobStore, Configuration, HistoryId, LogPosition, Manifest, Placement, WorkerId,
+};
 use serde::{Deserialize, Serialize};
 
 /// The delay before a failed write is retried.
@@ -20,6 +22,11 @@ pub struct DurableState {
     pub term: u64,
     /// The last process on this disk that a quorum admitted. Without one the disk counts as empty.
     pub admitted_boot_id: Option<u64>,
+    /// A version that an abort or a restore removed from this disk, while it is the highest ever stored; otherwise 0.
+    pub discarded_version: u64,
+    pub history_id: Option<HistoryId>,
+    /// The value of `confirmed` that a peer has replaced since the last directive.
+    pub replaced_confirmed: Option<LogPosition>,
 }
 
 impl DurableState {
@@ -31,6 +38,19 @@ impl DurableState {
     /// Returns the committed configuration.
     pub fn get_active(&self) -> Option<&Configuration> {
         self.manifest.as_ref().map(|manifest| &manifest.configuration)
+    }
+
+    fn get_highest_version(&self) -> u64 {
+        let versions = self.get_active().into_iter().chain(&self.proposal).map(|configuration| configuration.version);
+        versions.fold(self.discarded_version, u64::max)
+    }
+
+    /// Keeps the highest version at or above that of `previous`.
+    fn retain_highest_version(&mut self, previous: &Self) {
+        self.discarded_version = 0;
+        if self.get_highest_version() < previous.get_highest_version() {
+            self.discarded_version = previous.get_highest_version();
+        }
     }
 
     /// Lists the blobs that the state names.
@@ -61,9 +81,10 @@ pub(super) struct Replica {
 }
 
 impl Replica {
-    pub(super) fn new(Snapshot { mut state, blobs }: Snapshot) -> Self {
+    pub(super) fn new(Snapshot { state: loaded, blobs }: Snapshot) -> Self {
         // Only the leader knows whether the rollout is still in progress.
-        state.proposal = None;
+        let mut state = DurableState { proposal: None, ..loaded.clone() };
+        state.retain_highest_version(&loaded);
         Self {
             blobs,
             desired: state.clone(),
@@ -95,8 +116,9 @@ impl Replica {
         let is_incomplete = self.writing.is_none()
             && self.desired.get_active().is_some_and(|active| !active.list_blobs().all(|id| self.blobs.contains(id)));
         if is_incomplete {
-            let DurableState { confirmed, tokens, term, .. } = self.desired;
-            (self.desired, self.lag_start) = (DurableState { confirmed, tokens, term, ..self.stored.clone() }, None);
+            let DurableState { confirmed, tokens, term, history_id, replaced_confirmed, .. } = self.desired;
+            (self.desired, self.lag_start) =
+                (DurableState { confirmed, tokens, term, history_id, replaced_confirmed, ..self.stored.clone() }, None);
         }
         is_incomplete
     }
@@ -120,12 +142,13 @@ impl Replica {
     /// Adopts a peer's list of API tokens if it is newer.
     pub(super) fn handle_api_tokens(&mut self, position: LogPosition, tokens: Blob) {
         if position >= self.desired.confirmed {
+            self.desired.replaced_confirmed.get_or_insert(self.desired.confirmed);
             (self.desired.confirmed, self.desired.tokens) = (position, Some(self.blobs.insert(tokens)));
         }
     }
 
     pub(super) fn get_stored_version(&self) -> u64 {
-        self.stored.proposal.as_ref().or(self.stored.get_active()).map_or(0, |configuration| configuration.version)
+        self.stored.get_highest_version()
     }
 
     pub(super) fn get_error(&self) -> Option<String> {
@@ -153,6 +176,7 @@ impl Replica {
         if state.tokens.is_some_and(|tokens| !self.blobs.contains(tokens)) {
             (state.tokens, state.confirmed) = (self.stored.tokens, self.stored.confirmed);
         }
+        state.retain_highest_version(&self.stored);
         // `confirmed` advances with every entry, which is too often to justify a write unless the leader asks.
         let confirmed = if self.must_store_confirmed { self.stored.confirmed } else { state.confirmed };
         if self.failure.is_none() && state == (DurableState { confirmed, ..self.stored.clone() }) {

@@ -12,8 +12,11 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use crate::{DurableState, Snapshot};
 
 const FILE_NAME: &str = "worker.redb";
-/// Version 2 added trees. A blob of version 1 is one leaf, so no data is converted.
-const FORMAT_VERSION: u32 = 2;
+/// Version 2 added trees. A blob of version 1 is one leaf, so no data is converted. Version 3 appended three fields to the
+/// state.
+const FORMAT_VERSION: u32 = 3;
+/// The encoded default values of those fields.
+const FORMAT_3_FIELDS: &[u8] = &[0; 3];
 /// The format version and a postcard-encoded [`DurableState`].
 const STATE: TableDefinition<(), (u32, &[u8])> = TableDefinition::new("state");
 /// The own bytes of each node of each blob, by hash.
@@ -53,7 +56,8 @@ impl Storage {
             (1..=FORMAT_VERSION).contains(&format_version),
             IncompatibleDatabase(format!("the format version is {format_version}, expected 1 to {FORMAT_VERSION}"))
         );
-        let state: DurableState = postcard::from_bytes(bytes)?;
+        let missing_fields = if format_version < 3 { FORMAT_3_FIELDS } else { &[] };
+        let state: DurableState = postcard::from_bytes(&[bytes, missing_fields].concat())?;
         let table = transaction.open_table(BLOBS)?;
         let mut blobs = Vec::new();
         for id in state.list_blobs() {
@@ -159,7 +163,7 @@ mod tests {
         let error = open_after_edit(|transaction, _| {
             transaction.open_table(STATE).unwrap().insert((), (FORMAT_VERSION + 1, &[][..])).unwrap();
         });
-        assert!(error.contains("the format version is 3, expected 1 to 2"), "{error}");
+        assert!(error.contains("the format version is 4, expected 1 to 3"), "{error}");
     }
 
     #[test]

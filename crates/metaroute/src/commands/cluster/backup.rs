@@ -50,7 +50,7 @@ pub(crate) struct RestoreArguments {
     /// With --id: the cluster's cluster.toml
     #[arg(long, value_name = "FILE", requires = "id")]
     config: Option<PathBuf>,
-    /// The highest version number that was used; needed only if the workers' disks are lost too
+    /// The highest version number that was used; needed only if all disks are lost
     #[arg(long, value_name = "N")]
     last_version: Option<u32>,
 }
@@ -61,12 +61,13 @@ impl RestoreArguments {
         let config = ClusterConfig::load(self.config.as_ref().unwrap_or(&self.data_dir))?;
         let _lock = lock_cluster_directory(config.directory())?;
         let directories = self.lock_data_directories(&config)?;
-        let first_directory = directories
-            .first()
-            .context("the controllers run on other machines: run this on one of them, with --id and --config")?;
+        ensure!(
+            !directories.is_empty(),
+            "the controllers run on other machines: run this on one of them, with --id and --config"
+        );
         let progress = start_progress("Restoring the backup", None);
         let last_version = self.last_version.unwrap_or_default().into();
-        let restore = StagedRestore::prepare(&self.file, &config.cluster_id, first_directory, last_version)
+        let restore = StagedRestore::prepare(&self.file, &config.cluster_id, &directories, last_version)
             .with_context(|| format!("cannot restore {}", self.file.display()))?;
         let retired_paths: Vec<_> = directories.iter().map(retire_database).flatten_ok().try_collect()?;
         let summary = restore.install_database()?;

@@ -1,0 +1,159 @@
+//! The second step of a restore, at the next start of the restored controller.
+//!
+//! `cluster restore` sees only the disks of one machine, so it leaves the new history pending. The controller then
+//! learns which numbers the other nodes have used, and has all controllers witness a start above them. From then on none
+//! of them leads or votes with the old history, whichever of them crashes.
+
+use super::{
+    Consensus, Counters, ReplicatedState,
+    checksums::TableWriter,
+    database::VALUES,
+    log_store::LogStore,
+    restart_gate::PeerReport,
+    startup::NO_CONTROLLER,
+    state_machine::StateMachine,
+    types::{Record, Vote},
+    witness_sets::WitnessSets,
+};
+use anyhow::Context;
+use futures_util::future::try_join_all;
+use metaroute_api::{ApiError, ApiResult};
+use metaroute_protocol::{HistoryId, WorkerStatus};
+use metaroute_transport::NodeId;
+use openraft::{RaftSnapshotBuilder, storage::RaftLogStorage};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
+
+/// The key of the [`HistoryId`] of a restore that awaits its second step.
+pub(super) const PENDING_HISTORY_KEY: &str = "pending_history_id";
+const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+
+/// What is known of the histories that a restore supersedes.
+#[derive(Clone, Default)]
+pub(crate) struct HistorySummary {
+    pub(crate) counters: Counters,
+    pub(super) ids: BTreeSet<HistoryId>,
+}
+
+impl HistorySummary {
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.counters = self.counters.merge(other.counters);
+        self.ids.extend(other.ids);
+    }
+
+    pub(super) fn add_worker(&mut self, status: &WorkerStatus) {
+        let counters =
+            Counters { term: status.term, index: 0, version: status.stored_version, epoch: status.stored_epoch };
+        let positions = [status.confirmed, status.stored.unwrap_or_default()];
+        self.counters = positions.map(Counters::from).into_iter().fold(self.counters.merge(counters), Counters::merge);
+        self.ids.extend(status.history_id);
+    }
+
+    fn add_controller(&mut self, report: &PeerReport) {
+        let counters = Counters { term: report.bound.term, ..Counters::default() };
+        let positions = [report.bound.position, report.witnessed_position, report.witness_sets.position];
+        self.counters = positions.map(Counters::from).into_iter().fold(self.counters.merge(counters), Counters::merge);
+        self.ids.extend(report.history_ids.iter().chain(&report.pending_history_id));
+    }
+}
+
+/// The first entry of a history, which has no predecessor in the log.
+pub(super) struct HistoryStart<S> {
+    pub(super) counters: Counters,
+    /// Those of all superseded histories, and then its own.
+    pub(super) history_ids: Vec<HistoryId>,
+    pub(super) state: S,
+    /// Added to the archive.
+    pub(super) records: Vec<Record>,
+}
+
+impl<S: ReplicatedState> HistoryStart<S> {
+    pub(super) async fn store(mut self, mut log_store: LogStore, mut machine: StateMachine<S>) -> anyhow::Result<()> {
+        let mut log_id = machine.get_last_log_id().context("the database is empty")?;
+        (log_id.leader_id.term, log_id.index) = (self.counters.term, self.counters.index);
+        self.state.start_history(self.counters);
+        log_store.save_vote(&Vote::new(self.counters.term, NO_CONTROLLER)).await?;
+        machine.restart_history(log_id, self);
+        machine.build_snapshot().await?;
+        Ok(log_store.purge(log_id).await?)
+    }
+}
+
+impl<S: ReplicatedState> Consensus<S> {
+    /// Returns the ID of the applied history, or `None` before the first restore.
+    pub(crate) fn get_history_id(&self) -> Option<HistoryId> {
+        self.state_machine.list_history_ids().pop()
+    }
+
+    /// Fails while a restore is pending, because it will discard whatever the other controllers confirm.
+    pub(super) fn check_restore(&self) -> ApiResult<()> {
+        let own_id = self.pending_history_id.borrow().map(|_| self.id);
+        match own_id.or_else(|| self.gate.borrow().find_restoring_peer().map(NodeId::controller)) {
+            Some(id) => {
+                Err(ApiError::unavailable(format!("{id} has a restored backup, and waits until all controllers run")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Returns once no restore is pending on this controller. It fails only if the storage fails.
+    pub(super) async fn complete_restore(&self) -> anyhow::Result<()> {
+        let Some(history_id) = *self.pending_history_id.borrow() else { return Ok(()) };
+        tracing::info!(history_id, "waiting for all controllers, to continue from the restored backup");
+        let start = Instant::now();
+        while !self.has_history_started(history_id) {
+            let workers = self.watch_state().borrow().state.list_workers();
+            let has_all_workers = workers.iter().all(|worker| self.gate.borrow().workers.contains_key(worker));
+            if has_all_workers || start.elapsed() >= self.network.config.settings.failure_timeout() {
+                match self.fence_old_histories(history_id).await {
+                    Ok(start) => start.store(self.log_store.clone(), self.state_machine.clone()).await?,
+                    Err(error) => tracing::debug!("the restore waits: {error:#}"),
+                }
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        self.database
+            .commit_edit(|transaction| TableWriter::open(transaction, VALUES)?.remove_row(PENDING_HISTORY_KEY))
+            .await?;
+        self.pending_history_id.send_replace(None);
+        Ok(())
+    }
+
+    /// If another node knows `history_id`, this disk is an old copy, which must not repeat the restore.
+    fn has_history_started(&self, history_id: HistoryId) -> bool {
+        self.state_machine.list_history_ids().contains(&history_id)
+            || self.worker_summary.borrow().ids.contains(&history_id)
+            || self.gate.borrow().peers.values().any(|peer| peer.history_ids.contains(&history_id))
+    }
+
+    /// Has all controllers witness the start of a history above every number that a node reports, and returns it.
+    async fn fence_old_histories(&self, history_id: HistoryId) -> anyhow::Result<HistoryStart<S>> {
+        let peers = Vec::from_iter(self.list_controller_ids().filter(|&id| id != self.id));
+        let mut clients = Vec::from_iter(peers.iter().map(|&id| self.network.create_client(id)));
+        let reports = try_join_all(Vec::from_iter(clients.iter_mut().map(|client| client.fetch_report()))).await?;
+        let (own_report, mut summary) = (self.build_report(), self.worker_summary.borrow().clone());
+        anyhow::ensure!(!summary.ids.contains(&history_id), "a worker has seen this history");
+        summary.add_controller(&own_report);
+        for (peer, report) in peers.iter().zip(&reports) {
+            anyhow::ensure!(!report.history_ids.contains(&history_id), "{peer} has seen this history");
+            let is_later = (report.bound.position, peer.number) > (own_report.bound.position, self.id.number);
+            anyhow::ensure!(!(is_later && report.pending_history_id.is_some()), "{peer} has a later restore");
+            summary.add_controller(report);
+        }
+        let state = S::clone(&self.watch_state().borrow().state);
+        let position = summary.counters.plan_successor().get_position();
+        self.store_on_all_controllers(&WitnessSets::default().plan_successor(position, state.list_workers(), false))
+            .await?;
+
+        // The old history can commit nothing now, so these are final.
+        let peer_counters =
+            try_join_all(Vec::from_iter(clients.iter_mut().map(|client| client.fetch_counters()))).await?;
+        let used = peer_counters.into_iter().fold(summary.counters.merge(state.get_counters()), Counters::merge);
+        let counters = Counters { term: position.term, index: position.index, ..used.plan_successor() };
+        tracing::info!(history_id, ?counters, "starting the restored history");
+        let history_ids = summary.ids.into_iter().filter(|&id| id != history_id).chain([history_id]).collect();
+        Ok(HistoryStart { counters, history_ids, state, records: Vec::new() })
+    }
+}

@@ -1,0 +1,125 @@
+//! Restores on one controller, while the others keep their disks.
+
+use super::*;
+use crate::consensus::{checksums::TableWriter, database::LOG, types::Entry};
+
+impl Controllers {
+    fn load_history(&self, number: u32) -> StoredHistory<Lengths> {
+        StoredHistory::load(self.get_database_path(number).parent().unwrap(), &self.config.cluster_id).unwrap()
+    }
+
+    /// Returns stopped controllers with the state `[1, 2]`, and a backup with the state `[1]`.
+    fn create_with_backup() -> (Self, Vec<u8>) {
+        let mut controllers = Self::start();
+        controllers.commit_command(1);
+        controllers.wait_for_state(&[1]);
+        let ((runtime, node), file) = (&controllers.nodes[&1], tempfile::NamedTempFile::new().unwrap());
+        runtime.block_on(node.prepare_backup()).unwrap()(file.reopen().unwrap()).unwrap();
+        controllers.commit_command(2);
+        controllers.wait_for_state(&[1, 2]);
+        (1..=3).for_each(|number| controllers.kill_node(number));
+        (controllers, fs::read(file).unwrap())
+    }
+
+    /// Restores `backup` as on a machine whose clock gives at least `min_term`.
+    fn restore_backup(&mut self, number: u32, backup: &[u8], min_term: u64) {
+        fs::write(self.get_database_path(number), backup).unwrap();
+        let history = self.load_history(number);
+        let mut superseded = history.summarize_history().unwrap();
+        superseded.counters = superseded.counters.merge(LogPosition { term: min_term, index: min_term }.into());
+        let state = history.get_state();
+        history.store_state(state, Vec::new(), superseded).unwrap();
+        self.kill_node(number);
+    }
+}
+
+#[test]
+fn restore_supersedes_an_earlier_one_whose_clock_was_ahead() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    for (number, min_term) in [(1, 1 << 63), (2, 0)] {
+        controllers.restore_backup(number, &backup, min_term);
+        (1..=3).for_each(|number| controllers.start_node(number));
+        controllers.commit_command(10 + number as usize);
+        controllers.wait_for_state(&[1, 10 + number as usize]);
+        (1..=3).for_each(|number| controllers.kill_node(number));
+    }
+}
+
+#[test]
+fn restore_takes_effect_although_its_controller_crashes_after_the_first_contact() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    controllers.restore_backup(1, &backup, 0);
+    let stored_confirmed = LogPosition { term: 0, index: 1 };
+    for number in [2, 3] {
+        controllers.start_node(number);
+        controllers.nodes[&number].1.observe_worker(1, &WorkerStatus { stored_confirmed, ..WorkerStatus::default() });
+    }
+    let old_position = controllers.commit_command(3);
+    controllers.start_node(1);
+    for number in [2, 3] {
+        wait_for(|| (*controllers.nodes[&number].1.witnessed_position.borrow() > old_position).then_some(()));
+    }
+    controllers.kill_node(1);
+    wait_for(|| controllers.find_leader().is_none().then_some(()));
+    std::thread::sleep(3 * controllers.config.settings.election_timeout());
+    assert_eq!(controllers.find_leader(), None);
+    controllers.start_node(1);
+    controllers.commit_command(4);
+    controllers.wait_for_state(&[1, 4]);
+}
+
+#[test]
+fn restores_on_all_controllers_start_one_history_that_no_old_disk_starts_again() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    let old_disks = [1, 2, 3].map(|number| {
+        controllers.restore_backup(number, &backup, 0);
+        (number, fs::read(controllers.get_database_path(number)).unwrap())
+    });
+    (1..=2).for_each(|number| controllers.start_node(number));
+    assert!(controllers.nodes[&1].1.check_log().unwrap_err().to_string().contains("waits until all controllers run"));
+    controllers.start_node(3);
+    controllers.commit_command(3);
+    for (number, disk) in old_disks {
+        controllers.wait_for_state(&[1, 3]);
+        controllers.kill_node(number);
+        fs::write(controllers.get_database_path(number), disk).unwrap();
+        controllers.start_node(number);
+    }
+    controllers.wait_for_state(&[1, 3]);
+}
+
+#[test]
+fn last_entry_is_restored_only_with_proof_of_its_commit() {
+    let mut controllers = Controllers::start();
+    controllers.commit_command(UNPROVEN_LENGTH);
+    controllers.wait_for_state(&[UNPROVEN_LENGTH]);
+    (1..=3).for_each(|number| controllers.kill_node(number));
+    let disk = fs::read(controllers.get_database_path(1)).unwrap();
+    let cases: [(&[usize], &[usize]); 3] =
+        [(&[], &[]), (&[UNPROVEN_LENGTH, 1], &[1]), (&[UNPROVEN_LENGTH, 2000], &[UNPROVEN_LENGTH, 2000])];
+    for (appended_lengths, expected) in cases {
+        fs::write(controllers.get_database_path(1), &disk).unwrap();
+        let node = controllers.open_node(1).unwrap();
+        let mut log_id = node.log_store.get_last_log_id().unwrap();
+        for &length in appended_lengths {
+            log_id.index += 1;
+            let proposal =
+                Proposal { term: log_id.leader_id.term, command: encode_value(&Bytes::from(vec![0; length])) };
+            let entry = encode_value(&Entry { log_id, payload: openraft::EntryPayload::Normal(proposal) });
+            node.database
+                .submit_edit(
+                    move |transaction| TableWriter::open(transaction, LOG)?.insert_row(log_id.index, &entry),
+                    drop,
+                )
+                .unwrap();
+        }
+        drop(node);
+        controllers.kill_node(1);
+        let history = controllers.load_history(1);
+        assert_eq!(history.summarize_history().unwrap().counters.version as usize, 1 + appended_lengths.len());
+        history.apply_log(false).unwrap();
+        assert_eq!(history.get_state(), [&[UNPROVEN_LENGTH], expected].concat());
+        drop(history);
+        controllers.kill_node(1);
+    }
+}
