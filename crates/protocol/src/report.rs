@@ -98,7 +98,8 @@ pub fn find_destinations(network: &Network, lookups: &[Lookup]) -> Vec<Destinati
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadRequest {
     pub query: Query,
-    /// The read waits until the active table has at least this version and this epoch.
+    /// The read waits until the active table has a later epoch, or this epoch and at least this version. The epoch
+    /// decides, because a restore raises it and lowers the version.
     pub min_version: u64,
     pub min_epoch: u64,
     pub timeout: Duration,

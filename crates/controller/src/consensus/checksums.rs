@@ -58,6 +58,12 @@ impl<'a, K: Key + 'static> TableWriter<'a, K> {
     }
 }
 
+pub(super) fn delete_table<K: Key + 'static>(transaction: &WriteTransaction, table: RowTable<K>) -> anyhow::Result<()> {
+    transaction.delete_table(table)?;
+    transaction.delete_table(ChecksumTable::<K>::new(&format_checksum_table_name(table)))?;
+    Ok(())
+}
+
 /// Renames `source` to `target`, whose rows are deleted. A missing `source` is empty.
 pub(super) fn replace_table<K: Key + 'static>(
     transaction: &WriteTransaction,
@@ -65,11 +71,10 @@ pub(super) fn replace_table<K: Key + 'static>(
     target: RowTable<K>,
 ) -> anyhow::Result<()> {
     TableWriter::open(transaction, source)?;
-    transaction.delete_table(target)?;
+    delete_table(transaction, target)?;
     transaction.rename_table(source, target)?;
     let names = [source, target].map(format_checksum_table_name);
     let [source, target] = names.each_ref().map(|name| ChecksumTable::<K>::new(name));
-    transaction.delete_table(target)?;
     Ok(transaction.rename_table(source, target)?)
 }
 

@@ -12,8 +12,11 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 impl<S: ReplicatedState> Consensus<S> {
     /// Fails while most controllers lack an entry that a node has seen, and this one has no leader to get it from.
+    /// It also fails while a restore needs the operator.
     pub(crate) fn check_log(&self) -> ApiResult<()> {
-        self.check_restore()?;
+        if self.is_restore_stalled() {
+            self.check_restore()?;
+        }
         let witness = *self.lost_entry_witness.borrow();
         match witness.filter(|_| self.get_leadership().leader.is_none()) {
             Some(witness) => Err(ApiError::unavailable(self.describe_lost_entry(witness))),
@@ -48,7 +51,9 @@ impl<S: ReplicatedState> Consensus<S> {
         loop {
             let missing_entry = *self.missing_entry.borrow();
             let witness = match missing_entry {
-                Some((witness, position)) if self.is_entry_lost(position).await => Some(witness),
+                Some((witness, position)) if !self.is_history_superseded() && self.is_entry_lost(position).await => {
+                    Some(witness)
+                }
                 _ => None,
             };
             self.lost_entry_witness.send_replace(witness);

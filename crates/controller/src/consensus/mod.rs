@@ -9,6 +9,7 @@ mod elections;
 mod follower;
 mod fragments;
 mod integrity;
+mod late_writes;
 mod lineage;
 mod log_store;
 mod lost_entries;
@@ -88,6 +89,10 @@ pub(crate) struct Consensus<S: ReplicatedState> {
     verified_term: watch::Sender<(u64, LogPosition)>,
     /// The history of a restore that this controller has yet to complete.
     pending_history_id: watch::Sender<Option<HistoryId>>,
+    is_restore_blocked: watch::Sender<bool>,
+    absent_peers: watch::Sender<late_writes::AbsentPeers>,
+    /// The newest entry that any node knew when this process passed the gate.
+    start_position: OnceLock<LogPosition>,
     /// Covers every status of a worker since this process started.
     worker_summary: watch::Sender<HistorySummary>,
     /// A committed entry that this controller lacks, possibly because it lags, and a node that has seen it.
@@ -112,7 +117,9 @@ impl<S: ReplicatedState> Consensus<S> {
 
     fn load(config: Arc<ClusterConfig>, id: NodeId, endpoint: Endpoint, directory: &Path) -> anyhow::Result<Self> {
         let database = Database::open(directory, &config.cluster_id)?;
-        let pending_history_id = read_value(&database.begin_read()?, restore::PENDING_HISTORY_KEY)?;
+        let pending_history_id: Option<HistoryId> = read_value(&database.begin_read()?, restore::PENDING_HISTORY_KEY)?;
+        let is_restore_blocked = read_value(&database.begin_read()?, late_writes::RESTORE_BLOCKED_KEY)? == Some(true);
+        let absent_peers = read_value(&database.begin_read()?, late_writes::ABSENT_PEERS_KEY)?.unwrap_or_default();
         let witnessed_position = read_value(&database.begin_read()?, witnesses::WITNESSED_KEY)?.unwrap_or_default();
         let witnessed_position = watch::Sender::new(witnessed_position);
         let log_store = LogStore::load(database.clone())?;
@@ -150,6 +157,9 @@ impl<S: ReplicatedState> Consensus<S> {
             requested_position: watch::Sender::default(),
             witnessed_position,
             pending_history_id: watch::Sender::new(pending_history_id),
+            is_restore_blocked: watch::Sender::new(is_restore_blocked && pending_history_id.is_some()),
+            absent_peers: watch::Sender::new(absent_peers),
+            start_position: OnceLock::new(),
             worker_summary: watch::Sender::default(),
             verified_term: watch::Sender::default(),
             lost_entry_witness: watch::Sender::default(),

@@ -91,6 +91,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 peers.entry(peer).and_modify(|health| health.received_at = None);
                 peers.extend(report.map(|report| (peer, PeerHealth { report, received_at: Some(Instant::now()) })));
             });
+            self.track_absence(peer.number, self.peers.borrow().get(&peer).map(|health| &health.report));
             tokio::time::sleep(interval).await;
         }
     }
@@ -98,6 +99,9 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(super) fn build_report(&self) -> PeerReport {
         // Read first: once it is `None`, the other fields describe the restored history.
         let pending_history_id = *self.pending_history_id.borrow();
+        // Read before `has_new_write`, which then covers every confirmed write.
+        let awaits_restore = self.check_restore().is_err();
+        let absent_peers = self.absent_peers.borrow().clone();
         let term = self.log_store.get_vote().map_or(0, |vote| vote.leader_id.term);
         let position = self.log_store.get_last_log_id().map(to_position);
         let (raft, witness_sets) = (self.raft.get(), self.get_witness_sets());
@@ -109,6 +113,10 @@ impl<S: ReplicatedState> Consensus<S> {
             witness_sets,
             pid: std::process::id(),
             pending_history_id,
+            is_restore_blocked: *self.is_restore_blocked.borrow(),
+            awaits_restore,
+            has_new_write: self.has_new_write(),
+            absent_peers,
             history_ids: self.state_machine.list_history_ids(),
             is_damaged: self.is_damaged(),
             reachable_worker_count: *self.reachable_worker_count.borrow(),

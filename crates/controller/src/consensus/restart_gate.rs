@@ -3,7 +3,7 @@
 //! Raft assumes that a node never forgets a vote or an entry, but a disk may be empty or restored from a backup, and
 //! the controller cannot tell. So after every start it first collects an upper bound on what it may have forgotten.
 
-use super::witness_sets::WitnessSets;
+use super::{late_writes::AbsentPeers, witness_sets::WitnessSets};
 use metaroute_protocol::{ControllerId, HistoryId, LogPosition, STATUS_INTERVAL, WorkerId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
@@ -33,6 +33,12 @@ pub(super) struct PeerReport {
     pub(super) pid: u32,
     /// The history of a restore that it has yet to complete.
     pub(super) pending_history_id: Option<HistoryId>,
+    pub(super) is_restore_blocked: bool,
+    /// Whether it knows of a pending restore, and therefore confirms nothing.
+    pub(super) awaits_restore: bool,
+    /// Whether a client has written since it started.
+    pub(super) has_new_write: bool,
+    pub(super) absent_peers: AbsentPeers,
     /// The histories that have started or were superseded.
     pub(super) history_ids: Vec<HistoryId>,
     pub(super) is_damaged: bool,

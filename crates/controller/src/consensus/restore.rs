@@ -89,13 +89,36 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Fails while a restore is pending, because it will discard whatever the other controllers confirm.
     pub(super) fn check_restore(&self) -> ApiResult<()> {
-        let own_id = self.pending_history_id.borrow().map(|_| self.id);
-        match own_id.or_else(|| self.gate.borrow().find_restoring_peer().map(NodeId::controller)) {
-            Some(id) => {
-                Err(ApiError::unavailable(format!("{id} has a restored backup, and waits until all controllers run")))
-            }
-            None => Ok(()),
-        }
+        let own = self.pending_history_id.borrow().map(|_| (self.id, *self.is_restore_blocked.borrow()));
+        let gate = self.gate.borrow();
+        let peer = gate
+            .find_restoring_peer()
+            .map(|number| (NodeId::controller(number), gate.peers[&number].is_restore_blocked));
+        let message = match own.or(peer) {
+            Some((id, false)) => format!("{id} has a restored backup, and waits until all controllers run"),
+            Some((id, true)) => format!(
+                "{id} has a restored backup, but the other controllers have confirmed writes since: to discard those, stop \
+                 all controllers and repeat `cluster restore`; to keep them, start {id} with an empty data directory"
+            ),
+            None => return Ok(()),
+        };
+        Err(ApiError::unavailable(message))
+    }
+
+    /// Whether a pending restore, if there is one, needs the operator.
+    pub(super) fn is_restore_stalled(&self) -> bool {
+        let peers = self.list_current_reports();
+        *self.is_restore_blocked.borrow()
+            || peers.len() < self.gate.borrow().peer_count
+            || peers.values().any(|peer| peer.is_restore_blocked)
+    }
+
+    /// Whether a running controller is about to replace this one's history with a restored one.
+    pub(super) fn is_history_superseded(&self) -> bool {
+        let own_ids = self.state_machine.list_history_ids();
+        let is_successor = |ids: &[HistoryId]| ids.len() > own_ids.len() && own_ids.iter().all(|id| ids.contains(id));
+        self.check_restore().is_err()
+            || self.list_current_reports().values().any(|peer| is_successor(&peer.history_ids))
     }
 
     /// Returns once no restore is pending on this controller. It fails only if the storage fails.
@@ -118,6 +141,7 @@ impl<S: ReplicatedState> Consensus<S> {
             .commit_edit(|transaction| TableWriter::open(transaction, VALUES)?.remove_row(PENDING_HISTORY_KEY))
             .await?;
         self.pending_history_id.send_replace(None);
+        self.is_restore_blocked.send_replace(false);
         Ok(())
     }
 
@@ -140,8 +164,11 @@ impl<S: ReplicatedState> Consensus<S> {
             anyhow::ensure!(!report.history_ids.contains(&history_id), "{peer} has seen this history");
             let is_later = (report.bound.position, peer.number) > (own_report.bound.position, self.id.number);
             anyhow::ensure!(!(is_later && report.pending_history_id.is_some()), "{peer} has a later restore");
+            anyhow::ensure!(report.awaits_restore, "{peer} may still confirm writes");
+            self.detect_late_writes(report).await?;
             summary.add_controller(report);
         }
+        anyhow::ensure!(!*self.is_restore_blocked.borrow(), "the restore is blocked");
         let state = S::clone(&self.watch_state().borrow().state);
         let position = summary.counters.plan_successor().get_position();
         self.store_on_all_controllers(&WitnessSets::default().plan_successor(position, state.list_workers(), false))

@@ -1,7 +1,7 @@
 //! Snapshots on disk. The archive is part of a snapshot, and is sent and received in batches of bounded size.
 
 use super::{
-    checksums::{TableWriter, read_rows, replace_table},
+    checksums::{TableWriter, delete_table, read_rows, replace_table},
     database::{Database, RECORDS, RecordTable, VALUES, read_value, write_value},
     types::{RaftTypes, Record, SnapshotMeta},
 };
@@ -118,8 +118,7 @@ impl IncomingArchive {
 impl Drop for IncomingArchive {
     fn drop(&mut self) {
         let name = std::mem::take(&mut self.table_name);
-        let delete_table =
-            move |transaction: &WriteTransaction| Ok(transaction.delete_table(RecordTable::new(&name)).map(drop)?);
+        let delete_table = move |transaction: &WriteTransaction| delete_table(transaction, RecordTable::new(&name));
         // A failure stops the controller.
         drop(self.database.submit_edit(delete_table, drop));
     }

@@ -1,13 +1,20 @@
 //! The start of Raft: passing the restart gate, and catching up.
 
 use super::{
-    Consensus, POLL_INTERVAL, ReplicatedState, compaction::MAX_LOG_ENTRY_COUNT, restart_gate::LogBound, types::Vote,
+    Consensus, POLL_INTERVAL, ReplicatedState,
+    compaction::MAX_LOG_ENTRY_COUNT,
+    restart_gate::LogBound,
+    types::{Entry, LogId, Vote, to_position},
 };
 use futures_util::FutureExt;
 use metaroute_protocol::LogPosition;
 use metaroute_transport::Settings;
-use openraft::{EmptyNode, Raft, storage::RaftLogStorage};
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Instant};
+use openraft::{
+    EntryPayload, Membership, Raft,
+    storage::{RaftLogStorage, RaftLogStorageExt},
+    vote::leader_id_std::CommittedLeaderId,
+};
+use std::{ops::RangeInclusive, sync::Arc, time::Instant};
 
 /// Skips any term that may have had a leader already: two leaders of one term would reuse log IDs.
 pub(super) const TERM_SKIP_RANGE: RangeInclusive<u64> = 1_000_000..=2_000_000;
@@ -17,21 +24,34 @@ pub(super) const NO_CONTROLLER: u64 = 0;
 impl<S: ReplicatedState> Consensus<S> {
     pub(super) async fn run_raft(&self) -> anyhow::Result<()> {
         self.complete_restore().await?;
-        let bound = self.pass_gate().await;
+        let mut bound = self.pass_gate().await;
         let mut log_store = self.log_store.clone();
+        let start_position = *self
+            .start_position
+            .get_or_init(|| bound.position.max(log_store.get_last_log_id().map(to_position).unwrap_or_default()));
+        // Only one controller starts the first election, which therefore has no split vote.
+        let is_bootstrap_node =
+            start_position == LogPosition::default() && self.list_controller_ids().min() == Some(self.id);
+        if is_bootstrap_node {
+            // Workers may know a lost history, whose positions this one must not repeat.
+            bound.term += rand::random_range(TERM_SKIP_RANGE);
+        }
         if self.build_report().bound.term < bound.term {
             log_store.save_vote(&Vote::new(bound.term, NO_CONTROLLER)).await?;
         }
-        let is_new_cluster = bound.position == LogPosition::default() && log_store.get_vote().is_none();
+        if is_bootstrap_node && log_store.get_last_log_id().is_none() {
+            // Not `Raft::initialize`, which always starts in term 1.
+            let members = self.list_controller_ids().map(|id| u64::from(id.number)).collect();
+            let payload = EntryPayload::Membership(Membership::new_with_defaults(vec![members], []));
+            log_store.blocking_append([Entry { log_id: LogId::new(CommittedLeaderId::new(0), 0), payload }]).await?;
+        }
         self.network.required_position.send_replace(bound.position);
         let network = self.network.clone();
         let config = Arc::new(build_raft_config(&self.network.config.settings).validate()?);
         let raft = Raft::new(self.id.number.into(), config, network, log_store, self.state_machine.clone()).await?;
         let raft = self.raft.get_or_init(|| raft);
-        // Only one controller starts the first election, which therefore has no split vote.
-        if is_new_cluster && self.list_controller_ids().min() == Some(self.id) && !raft.is_initialized().await? {
-            let members = self.list_controller_ids().map(|id| (u64::from(id.number), EmptyNode {}));
-            raft.initialize(members.collect::<BTreeMap<_, _>>()).await?;
+        if is_bootstrap_node {
+            raft.trigger().elect(false).await?;
         }
         let wait_for_failure = async {
             let metrics = raft.wait(None).metrics(|metrics| metrics.running_state.is_err(), "a fatal error").await?;

@@ -57,6 +57,8 @@ struct Progress {
     lineage: Lineage,
     /// See [`HistoryStart::history_ids`].
     history_ids: Vec<HistoryId>,
+    /// The last command of a client that this process has applied.
+    last_write_position: LogPosition,
     /// The records that no snapshot has stored yet.
     recent_records: BTreeMap<String, Bytes>,
 }
@@ -141,6 +143,10 @@ impl<S: ReplicatedState> StateMachine<S> {
         self.lock_progress().meta.last_log_id
     }
 
+    pub(super) fn get_last_write_position(&self) -> LogPosition {
+        self.lock_progress().last_write_position
+    }
+
     pub(super) fn list_history_ids(&self) -> Vec<HistoryId> {
         self.lock_progress().history_ids.clone()
     }
@@ -165,7 +171,7 @@ impl<S: ReplicatedState> StateMachine<S> {
         let mut progress = self.lock_progress();
         let position = meta.last_log_id.map(to_position).unwrap_or_default();
         self.applied.send_replace(Applied { position, state: Arc::new(state) });
-        *progress = Progress { meta, lineage, history_ids, recent_records: BTreeMap::new() };
+        *progress = Progress { meta, lineage, history_ids, recent_records: BTreeMap::new(), ..*progress };
         Ok(())
     }
 
@@ -200,6 +206,9 @@ impl<S: ReplicatedState> StateMachine<S> {
             self.database.submit_edit(move |transaction| write_value(transaction, COMMITTED_KEY, &position), drop)?;
         }
         let mut progress = self.lock_progress();
+        if command.as_ref().is_some_and(S::is_client_write) {
+            progress.last_write_position = position;
+        }
         if let Some(members) = membership {
             progress.meta.last_membership = StoredMembership::new(Some(entry.log_id), members);
         }

@@ -3,6 +3,7 @@
 use super::{
     Counters, HistorySummary, Record, ReplicatedState,
     database::{Database, read_value, write_value},
+    late_writes::{ABSENT_PEERS_KEY, AbsentPeers, RESTORE_BLOCKED_KEY},
     log_store::LogStore,
     restore::{HistoryStart, PENDING_HISTORY_KEY},
     state_machine::{COMMITTED_KEY, StateMachine},
@@ -83,13 +84,14 @@ impl<S: ReplicatedState> StoredHistory<S> {
     pub(crate) fn store_state(self, state: S, records: Vec<Record>, superseded: HistorySummary) -> anyhow::Result<()> {
         let counters = superseded.counters.merge(Counters::estimate_from_clock()).plan_successor();
         let start = HistoryStart { counters, history_ids: Vec::from_iter(superseded.ids), state, records };
-        let history_id: HistoryId = rand::random();
+        let mark_pending = |transaction: &redb::WriteTransaction| {
+            write_value(transaction, RESTORE_BLOCKED_KEY, &false)?;
+            write_value(transaction, ABSENT_PEERS_KEY, &AbsentPeers::new())?;
+            write_value(transaction, PENDING_HISTORY_KEY, &rand::random::<HistoryId>())
+        };
         tokio::runtime::Builder::new_current_thread().build()?.block_on(async {
             start.store(self.log_store, self.machine).await?;
-            Ok(self
-                .database
-                .commit_edit(move |transaction| write_value(transaction, PENDING_HISTORY_KEY, &history_id))
-                .await?)
+            Ok(self.database.commit_edit(mark_pending).await?)
         })
     }
 }

@@ -32,6 +32,10 @@ impl ReplicatedState for Lengths {
 
     fn start_history(&mut self, _: Counters) {}
 
+    fn is_client_write(_: &Bytes) -> bool {
+        true
+    }
+
     fn needs_commit_proof(command: &Bytes) -> bool {
         command.len() == UNPROVEN_LENGTH
     }
@@ -427,4 +431,12 @@ fn damaged_record_is_not_read_backed_up_or_sent_to_an_empty_disk() {
     assert_eq!(write_backup(tempfile::tempfile().unwrap()).unwrap_err().to_string(), expected);
     controllers.kill_node(leader);
     assert!(controllers.open_node(leader).err().unwrap().to_string().contains("move it away"));
+}
+
+#[test]
+fn new_cluster_contains_no_position_of_another() {
+    let position = Controllers::start().commit_command(1);
+    let controllers = Controllers::start();
+    (1..=5).for_each(|length| _ = controllers.commit_command(length));
+    assert!(!controllers.nodes.values().any(|(_, node)| node.contains_position(position)));
 }

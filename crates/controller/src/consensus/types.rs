@@ -38,6 +38,9 @@ pub(crate) trait ReplicatedState:
     /// Continues from `counters`, as the first state of a restored history.
     fn start_history(&mut self, counters: Counters);
 
+    /// Whether `command` is more than the cluster's own bookkeeping.
+    fn is_client_write(command: &Self::Command) -> bool;
+
     /// Whether a client may have been told the opposite of `command`, if its entry was not committed.
     fn needs_commit_proof(command: &Self::Command) -> bool;
 

@@ -45,7 +45,7 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(crate) async fn wait_for_witnesses(&self, position: LogPosition) -> ApiResult<()> {
         let wait_for_quorum = async { drop(self.gate.subscribe().wait_for(|gate| gate.is_witnessed(position)).await) };
         tokio::select! {
-            () = wait_for_quorum => Ok(()),
+            () = wait_for_quorum => self.check_restore(),
             () = self.wait_for_leadership_loss() => Err(self.create_not_leader_error()),
             () = tokio::time::sleep(2 * self.network.config.settings.failure_timeout()) => {
                 Err(ApiError::timeout(format!("the outcome is not confirmed yet: {NO_WITNESSES}")))

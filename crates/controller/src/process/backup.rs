@@ -76,6 +76,10 @@ impl<'a> StagedRestore<'a> {
         history.apply_log(origin == BackupOrigin::LegacyBackup && owner_id.is_none())?;
         let (mut state, mut summary) = (history.get_state(), RestoreSummary::default());
         summary.version = state.get_committed_version();
+        // Without a manifest, nothing would replace those of the workers.
+        ensure!(summary.version > 0, "it has no version to return to: use a later backup, or create a new cluster");
+        // The lost history may have registered any worker again.
+        state.workers.values_mut().for_each(|worker| worker.is_stopped = false);
         let mut records = refuse_uncommitted_rollouts(&mut state, &mut summary);
         records.push(suspend_tokens(&mut state, history.read_record(RESTORED_TOKENS_KEY)?, &mut summary)?);
         history.store_state(state, records, superseded)?;
@@ -96,7 +100,11 @@ impl<'a> StagedRestore<'a> {
 pub fn retire_database(directory: &DataDirectory) -> io::Result<Option<PathBuf>> {
     let path = directory.path().join(DATABASE_FILE_NAME);
     let new_path = path.with_extension(format!("before-restore-{}.redb", Timestamp::now().as_millisecond()));
-    path.try_exists()?.then(|| fs::rename(path, &new_path).map(|()| new_path)).transpose()
+    if !path.try_exists()? {
+        return Ok(None);
+    }
+    fs::rename(path, &new_path)?;
+    File::open(directory.path())?.sync_all().map(|()| Some(new_path))
 }
 
 /// Returns a temporary directory in `directory` whose database is a copy of `path`.

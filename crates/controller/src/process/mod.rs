@@ -75,6 +75,13 @@ impl ReplicatedState for State {
         }
     }
 
+    fn is_client_write(command: &Command) -> bool {
+        !command
+            .changes
+            .iter()
+            .all(|change| matches!(change, Change::SetWorkerProcess { .. } | Change::SkipVersions { .. }))
+    }
+
     /// A later leader may have refused the rollout, and a refusal is final.
     fn needs_commit_proof(command: &Command) -> bool {
         command.changes.iter().any(|change| matches!(change, Change::CommitVersion { .. }))

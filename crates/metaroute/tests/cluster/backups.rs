@@ -347,3 +347,48 @@ fn database_of_another_cluster_is_not_restored() {
         write_file(&clusters[1].directory, "copy", fs::read(clusters[0].get_database_path("controller-1")).unwrap());
     assert_contains(clusters[1].run_lifecycle("restore", &[&copy]).assert_status(2).stderr, "of cluster_id");
 }
+
+#[test]
+fn worker_that_was_stopped_at_the_backup_is_not_skipped_after_the_restore() {
+    let cluster = TestCluster::start();
+    let (root, backup) = (cluster.directory.path(), cluster.directory.path().join("backup"));
+    kill_nodes(&[cluster.get_node("worker-3")]);
+    wait_until(|| cluster.get_node("worker-3")["state"] == "stopped");
+    cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    // As on another machine, the controllers cannot see whether it runs.
+    fs::rename(root.join("nodes/worker-3"), root.join("elsewhere")).unwrap();
+    cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
+    let _processes = cluster.start_nodes(&[&CONTROLLERS, &WORKERS[..2]].concat());
+    assert_eq!(cluster.get_node("worker-3")["state"], "unreachable");
+}
+
+#[test]
+fn backup_without_a_version_is_not_restored() {
+    let cluster = TestCluster { network: generate_small_network(), directory: tempfile::tempdir().unwrap() };
+    metaroute_transport::create_local_cluster(cluster.directory.path(), 1, Default::default()).unwrap();
+    let (controllers, backup) = (cluster.start_nodes(&CONTROLLERS), cluster.directory.path().join("backup"));
+    cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
+    drop(controllers);
+    assert_contains(cluster.run_lifecycle("restore", &[&backup]).assert_status(2).stderr, "has no version");
+}
+
+#[test]
+fn worker_with_a_full_disk_refuses_a_revoked_token() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let (root, token) = (cluster.directory.path(), cluster.create_read_token("ada"));
+    let node = cluster.get_node("worker-1");
+    kill_nodes(std::slice::from_ref(&node));
+    let script =
+        r#"trap '' XFSZ; exec "$0" node --id worker-1 --config "$1" --data-dir "$1/nodes/worker-1" 2>/dev/null"#;
+    let child =
+        std::process::Command::new("sh").args(["-c", script, env!("CARGO_BIN_EXE_metaroute")]).arg(root).spawn();
+    let child = scopeguard::guard(child.unwrap(), |mut child| _ = child.kill().and_then(|()| child.wait()).unwrap());
+    wait_until(|| cluster.list_nodes().iter().any(|node| node["pid"] == child.id() && node["state"] == "up"));
+    wait_until(|| send_request(&node, &token, "GET /v1/status", "") == 200);
+    prlimit(Some(Pid::from_child(&child)), Resource::Fsize, Rlimit { current: Some(0), maximum: None }).unwrap();
+    cluster.run_json(0, &[&"token", &"revoke", &"ada"]);
+    wait_until(|| cluster.get_node("worker-1")["error"].is_string());
+    wait_until(|| send_request(&node, &token, "GET /v1/status", "") == 401);
+}

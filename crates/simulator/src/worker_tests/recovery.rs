@@ -41,6 +41,7 @@ fn an_empty_or_marked_disk_without_a_quorum_hosts_routes_only_while_it_has_a_spo
             cluster.run_seconds(3);
             for _ in 0..100 {
                 assert!((1..=3).all(|worker| cluster.get_status(worker).is_recovering));
+                assert!(!(1..=3).any(|worker| cluster.get_status(worker).is_version_confirmed));
                 cluster.run_for(FAILURE_TIMEOUT / 20);
             }
             cluster.assert_serving(&[4]);

@@ -121,6 +121,11 @@ impl Worker {
         Snapshot { blobs: self.replica.blobs.select_blobs(state.list_blobs()), state }
     }
 
+    /// Returns the newest list of API tokens once it has arrived, even if it cannot be stored.
+    pub fn get_api_tokens(&self) -> Option<metaroute_protocol::Blob> {
+        self.replica.get_api_tokens().map(|(_, tokens)| tokens)
+    }
+
     /// Returns when [`Input::Timeout`] is due.
     pub fn poll_timeout(&self) -> Duration {
         self.next_tick_time.min(self.jobs.poll_timeout())

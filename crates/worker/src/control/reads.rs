@@ -41,8 +41,8 @@ impl Worker {
             return self.send_read_result(read, Err(ReadError::Recovering));
         }
         if let Some(newest) = self.replica.stored.get_active() {
-            request.min_version = request.min_version.max(newest.version);
-            request.min_epoch = request.min_epoch.max(newest.epoch);
+            (request.min_epoch, request.min_version) =
+                (request.min_epoch, request.min_version).max((newest.epoch, newest.version));
         }
         self.read_count += 1;
         self.reads.insert(self.read_count, read);

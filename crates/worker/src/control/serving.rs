@@ -23,10 +23,13 @@ impl Worker {
     /// Starts or stops hosting routes if the conditions have changed.
     pub(super) fn update_serving(&mut self) {
         let position = self.replica.stored.get_position();
-        self.peers.is_version_confirmed |= self.peers.has_confirmation(position)
-            || self.admission.as_ref().is_some_and(|admission| position >= admission.required_position);
         let previous = self.sponsor_depth;
         self.sponsor_depth = self.select_sponsor_depth();
+        // Rollouts may skip a process that no quorum has admitted, so its confirmation ends with its sponsorship.
+        let is_tracked = self.is_serving() || self.replica.desired.admitted_boot_id == Some(self.options.boot_id);
+        self.peers.is_version_confirmed = (is_tracked
+            && (self.peers.is_version_confirmed || self.peers.has_confirmation(position)))
+            || self.admission.as_ref().is_some_and(|admission| position >= admission.required_position);
         self.peers.sponsor_depth = self.sponsor_depth.filter(|_| self.can_sponsor());
         match (previous, self.sponsor_depth) {
             (Some(1..), None) => self.start_recovery(),

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use self::reader::{ReadReply, Reader};
 use self::{compute::Compute, connections::Connections, metrics::METRICS, storage::Storage};
 use crate::{Input, Output, Snapshot, Worker, WorkerOptions};
-use metaroute_protocol::{NetworkCache, ReadId, ReadRequest, WorkerMessage, WorkerStatus};
+use metaroute_protocol::{Blob, NetworkCache, ReadId, ReadRequest, WorkerMessage, WorkerStatus};
 
 /// Sockets and compute threads wait while this many inputs are pending.
 const INPUT_QUEUE_LENGTH: usize = 256;
@@ -61,6 +61,7 @@ async fn run_until_terminated(
         connections: Connections::start(&config, id, inputs.clone()).await?,
         compute: Compute::start(&config, &options, networks.clone(), inputs.clone())?,
         snapshot: watch::Sender::new(snapshot.clone()),
+        tokens: watch::Sender::new(snapshot.state.tokens.and_then(|id| snapshot.blobs.get(id))),
         worker: Worker::new(Duration::ZERO, options, snapshot),
         status: watch::Sender::new(WorkerStatus { is_recovering: true, ..WorkerStatus::default() }),
         storage: Arc::new(Mutex::new(storage)),
@@ -69,7 +70,15 @@ async fn run_until_terminated(
         inputs,
     };
     let (snapshot, status) = (process.snapshot.subscribe(), process.status.subscribe());
-    let reader = Arc::new(Reader { id, config: config.clone(), networks, snapshot, status, reads });
+    let reader = Arc::new(Reader {
+        id,
+        config: config.clone(),
+        networks,
+        snapshot,
+        status,
+        tokens: process.tokens.subscribe(),
+        reads,
+    });
     tokio::select! {
         result = wait_for_termination() => result?,
         result = metaroute_api::serve_worker(&config, id, reader) => result?,
@@ -89,6 +98,7 @@ struct Process {
     replies: BTreeMap<ReadId, ReadReply>,
     snapshot: watch::Sender<Snapshot>,
     status: watch::Sender<WorkerStatus>,
+    tokens: watch::Sender<Option<Blob>>,
 }
 
 impl Process {
@@ -114,6 +124,9 @@ impl Process {
             self.worker.handle_input(start_time.elapsed(), input);
             if is_stored {
                 self.snapshot.send_replace(self.worker.get_snapshot());
+            }
+            if let Some(tokens) = self.worker.get_api_tokens() {
+                self.tokens.send_replace(Some(tokens));
             }
             if *self.status.borrow() != *self.worker.status() {
                 METRICS.record_status(self.worker.status());

@@ -9,8 +9,8 @@ use metaroute_analysis::parse_lookups;
 use metaroute_api::{ApiError, ApiResult, NetworkReader, async_trait, format_routes, to_audit_report};
 use metaroute_policy::compile;
 use metaroute_protocol::{
-    AuditReport, AuditRequest, Identity, LocalReport, NetworkCache, NodeState, NodeStatus, Placement, Query, ReadError,
-    ReadRequest, RoutesRequest, RoutesResponse, Status, WorkerStatus,
+    AuditReport, AuditRequest, Blob, Identity, LocalReport, NetworkCache, NodeState, NodeStatus, Placement, Query,
+    ReadError, ReadRequest, RoutesRequest, RoutesResponse, Status, WorkerStatus,
 };
 use metaroute_transport::{ClusterConfig, NodeId};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -29,6 +29,7 @@ pub(super) struct Reader {
     pub(super) networks: Arc<NetworkCache>,
     pub(super) snapshot: watch::Receiver<Snapshot>,
     pub(super) status: watch::Receiver<WorkerStatus>,
+    pub(super) tokens: watch::Receiver<Option<Blob>>,
     pub(super) reads: mpsc::Sender<(ReadRequest, ReadReply)>,
 }
 
@@ -88,8 +89,8 @@ impl Reader {
 #[async_trait]
 impl NetworkReader for Reader {
     fn find_token(&self, sha256: &str) -> Option<Identity> {
-        let snapshot = self.snapshot.borrow();
-        snapshot.blobs.decode::<BTreeMap<String, Identity>>(snapshot.state.tokens?).ok()?.remove(sha256)
+        let tokens = self.tokens.borrow().clone()?;
+        tokens.decode::<BTreeMap<String, Identity>>().ok()?.remove(sha256)
     }
 
     async fn refresh_tokens(&self) -> ApiResult<()> {

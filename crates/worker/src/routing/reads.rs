@@ -136,8 +136,7 @@ impl Reads {
             let request = &read.request;
             if read.last_header != Some(header)
                 && (is_current || read.accepts_previous_state)
-                && header.version >= request.min_version
-                && header.epoch >= request.min_epoch
+                && (header.epoch, header.version) >= (request.min_epoch, request.min_version)
                 && self.in_progress.values().filter(|read| read.requester.is_none()).count() < MAX_STARTED_COUNT
             {
                 let membership = state.placement.members.get(&local).ok_or(ReadError::NotMember(local));

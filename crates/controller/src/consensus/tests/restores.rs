@@ -21,6 +21,17 @@ impl Controllers {
         (controllers, fs::read(file).unwrap())
     }
 
+    /// Starts controllers 2 and 3, and returns the applied position of their leader.
+    fn start_without_first(&mut self) -> LogPosition {
+        for number in [2, 3] {
+            self.start_node(number);
+            let (_, node) = &self.nodes[&number];
+            let stored_confirmed = *node.witnessed_position.borrow();
+            node.observe_worker(1, &WorkerStatus { stored_confirmed, ..WorkerStatus::default() });
+        }
+        self.nodes[&wait_for(|| self.find_leader()).0].1.watch_state().borrow().position
+    }
+
     /// Restores `backup` as on a machine whose clock gives at least `min_term`.
     fn restore_backup(&mut self, number: u32, backup: &[u8], min_term: u64) {
         fs::write(self.get_database_path(number), backup).unwrap();
@@ -49,12 +60,7 @@ fn restore_supersedes_an_earlier_one_whose_clock_was_ahead() {
 fn restore_takes_effect_although_its_controller_crashes_after_the_first_contact() {
     let (mut controllers, backup) = Controllers::create_with_backup();
     controllers.restore_backup(1, &backup, 0);
-    let stored_confirmed = LogPosition { term: 0, index: 1 };
-    for number in [2, 3] {
-        controllers.start_node(number);
-        controllers.nodes[&number].1.observe_worker(1, &WorkerStatus { stored_confirmed, ..WorkerStatus::default() });
-    }
-    let old_position = controllers.commit_command(3);
+    let old_position = controllers.start_without_first();
     controllers.start_node(1);
     for number in [2, 3] {
         wait_for(|| (*controllers.nodes[&number].1.witnessed_position.borrow() > old_position).then_some(()));
@@ -121,5 +127,39 @@ fn last_entry_is_restored_only_with_proof_of_its_commit() {
         assert_eq!(history.get_state(), [&[UNPROVEN_LENGTH], expected].concat());
         drop(history);
         controllers.kill_node(1);
+    }
+}
+
+#[test]
+fn restore_discards_a_later_write_only_if_it_is_repeated() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    let wait_for_absent_peers = |controllers: &Controllers, expected: &[u32]| {
+        for (_, node) in controllers.nodes.values() {
+            wait_for(|| node.absent_peers.borrow().iter().eq(expected).then_some(()));
+        }
+    };
+    for (length, is_repeated, expected) in [(3, false, &[1, 2, 3][..]), (4, true, &[1])] {
+        controllers.restore_backup(1, &backup, 0);
+        controllers.start_without_first();
+        controllers.commit_command(length);
+        wait_for_absent_peers(&controllers, &[1]);
+        if is_repeated {
+            (2..=3).for_each(|number| controllers.kill_node(number));
+            controllers.start_without_first();
+        }
+        controllers.start_node(1);
+        for (_, node) in controllers.nodes.values() {
+            wait_for(|| node.check_log().err().filter(|error| error.to_string().contains("confirmed writes since")));
+        }
+        wait_for_absent_peers(&controllers, &[]);
+        (1..=3).for_each(|number| controllers.kill_node(number));
+        fs::remove_file(controllers.get_database_path(1)).unwrap();
+        if is_repeated {
+            controllers.restore_backup(1, &backup, 0);
+        }
+        (1..=3).for_each(|number| controllers.start_node(number));
+        wait_for(|| controllers.find_leader());
+        controllers.wait_for_state(expected);
+        (1..=3).for_each(|number| controllers.kill_node(number));
     }
 }

@@ -55,3 +55,17 @@ fn audit_is_reused_only_for_the_same_state_and_for_a_limited_time() {
         assert_eq!(run_audit(&mut routing, MAX_AUDIT_AGE), 1);
     }
 }
+
+#[test]
+fn read_that_started_before_a_restore_accepts_the_lower_version() {
+    let (mut routing, mut tables) = (Routing::new(1, 1, Arc::default()), create_tables(&[]));
+    let request = ReadRequest { query: Query::Audit, min_version: 2, min_epoch: 5, timeout: Duration::MAX };
+    routing.handle_input(RoutingInput::Read(1, request));
+    tables.active.as_mut().unwrap().epoch = 6;
+    routing.handle_input(RoutingInput::Configure(tables));
+    let mut outputs = Vec::new();
+    while routing.run_step(Duration::ZERO) {
+        outputs.extend(std::iter::from_fn(|| routing.poll_output()));
+    }
+    assert!(outputs.iter().any(|output| matches!(output, RoutingOutput::Read(1, Ok(_)))));
+}

@@ -1,0 +1,54 @@
+//! Writes that two controllers confirm before they hear that the third has a restored backup.
+//!
+//! They cannot know of the restore, so they serve the old history. The restore would discard those writes, so it is
+//! blocked until the operator repeats or abandons it.
+
+use super::{Consensus, ReplicatedState, database::write_value, restart_gate::PeerReport};
+use metaroute_protocol::ControllerId;
+use std::{collections::BTreeSet, io};
+
+pub(super) const ABSENT_PEERS_KEY: &str = "absent_peers";
+pub(super) const RESTORE_BLOCKED_KEY: &str = "is_restore_blocked";
+
+/// The controllers that were not heard between a start of this one and a client's write, nor since.
+pub(super) type AbsentPeers = BTreeSet<ControllerId>;
+
+impl<S: ReplicatedState> Consensus<S> {
+    /// Whether a client has written since this process passed the restart gate.
+    pub(super) fn has_new_write(&self) -> bool {
+        self.start_position.get().is_some_and(|&start| self.state_machine.get_last_write_position() > start)
+    }
+
+    /// Keeps the evidence of [`Self::has_new_write`] across restarts. `last_report` is `None` if this process has never
+    /// heard `peer`.
+    pub(super) fn track_absence(&self, peer: ControllerId, last_report: Option<&PeerReport>) {
+        self.absent_peers.send_if_modified(|peers| {
+            let is_changed = match last_report {
+                None => self.has_new_write() && peers.insert(peer),
+                Some(report) => {
+                    (report.pending_history_id.is_none() || report.is_restore_blocked) && peers.remove(&peer)
+                }
+            };
+            if is_changed {
+                let peers = peers.clone();
+                // A failure stops the controller.
+                drop(
+                    self.database
+                        .submit_edit(move |transaction| write_value(transaction, ABSENT_PEERS_KEY, &peers), drop),
+                );
+            }
+            is_changed
+        });
+    }
+
+    /// Blocks this controller's pending restore if `report` shows a write that may have followed `cluster restore`.
+    pub(super) async fn detect_late_writes(&self, report: &PeerReport) -> io::Result<()> {
+        if (report.has_new_write || report.absent_peers.contains(&self.id.number)) && !*self.is_restore_blocked.borrow()
+        {
+            self.database.commit_edit(|transaction| write_value(transaction, RESTORE_BLOCKED_KEY, &true)).await?;
+            self.is_restore_blocked.send_replace(true);
+            _ = self.check_restore().inspect_err(|error| tracing::error!("{error}"));
+        }
+        Ok(())
+    }
+}
