@@ -49,7 +49,7 @@ use metaroute_protocol::{
 };
 use metaroute_transport::{ClusterConfig, Endpoint, NodeId, Role, load_database};
 use network::Network;
-use openraft::{Instant as _, Raft, ReadPolicy, async_runtime::WatchReceiver};
+use openraft::{Instant as _, LinearizerOption, Raft, ReadPolicy, async_runtime::WatchReceiver, errors::ForwardReason};
 use restart_gate::{LogBound, RestartGate, WorkerReport};
 use state_machine::StateMachine;
 use std::{
@@ -143,6 +143,8 @@ impl<S: ReplicatedState> Consensus<S> {
                 endpoint,
                 required_position: watch::Sender::default(),
                 witnessed_position: witnessed_position.subscribe(),
+                #[cfg(test)]
+                latency: watch::Sender::default(),
             },
             log_store,
             state_machine: StateMachine::load(database.clone())?,
@@ -244,8 +246,20 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     async fn commit_proposal(&self, term: u64, proposal: Proposal) -> ApiResult<LogPosition> {
+        let raft = self.get_raft()?;
+        let write_proposal = async {
+            loop {
+                let result = raft.client_write(proposal.clone()).await;
+                // With a long round trip, the lease lapses between acknowledgments. Raft then appends nothing.
+                let refusal = result.as_ref().err().and_then(|error| error.forward_to_leader());
+                if refusal.is_none_or(|refusal| refusal.reason != ForwardReason::LeaseExpired) {
+                    return result.ok();
+                }
+                tokio::time::sleep(5 * POLL_INTERVAL).await;
+            }
+        };
         let response = tokio::select! {
-            response = self.get_raft()?.client_write(proposal) => response.ok(),
+            response = write_proposal => response,
             // `client_write` has no timeout, and a leader without a quorum does not step down.
             () = self.wait_for_leadership_loss() => None,
         };
@@ -255,7 +269,9 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Returns the term, once a quorum has confirmed the leadership and every committed entry is applied.
     pub(crate) async fn confirm_leadership(&self) -> ApiResult<u64> {
-        let confirmation = self.get_raft()?.ensure_linearizable(ReadPolicy::ReadIndex);
+        let quorum_timeout = 2 * self.network.config.settings.election_timeout();
+        let option = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(quorum_timeout);
+        let confirmation = self.get_raft()?.ensure_linearizable(option);
         match tokio::time::timeout(self.network.config.settings.failure_timeout(), confirmation).await {
             Ok(Ok(read_log_id)) => Ok(read_log_id.log_id().leader_id.term),
             _ => Err(self.create_not_leader_error()),

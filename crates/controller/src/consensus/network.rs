@@ -65,6 +65,9 @@ pub(super) struct Network {
     pub(super) required_position: watch::Sender<LogPosition>,
     /// The newest entry of which this controller is a witness.
     pub(super) witnessed_position: watch::Receiver<LogPosition>,
+    /// Simulates a distant peer.
+    #[cfg(test)]
+    pub(super) latency: watch::Sender<Duration>,
 }
 
 impl Network {
@@ -142,6 +145,11 @@ impl PeerClient {
             connection.receiver.receive().await
         };
         let response = tokio::time::timeout(timeout, exchange).await??;
+        #[cfg(test)]
+        {
+            let latency = *self.network.latency.borrow();
+            tokio::time::sleep(latency).await;
+        }
         self.connection = Some(connection);
         Ok(response)
     }

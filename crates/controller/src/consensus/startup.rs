@@ -107,8 +107,9 @@ fn build_raft_config(settings: &Settings) -> openraft::Config {
         election_timeout_max: 6 * tenth,
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
-        // A leader that can send but not receive must go silent, so that the others elect a new one.
-        quorum_loss_probe_interval: Some(15 * tenth),
+        // That would silence a leader whose round trip exceeds half of its lease. One that can send but not receive is
+        // silent anyway, because each connection has one request at a time.
+        quorum_loss_probe_interval: None,
         // The restart gate makes it safe for a follower's log to shrink.
         allow_log_reversion: Some(true),
         backoff: Some("20ms ...200ms".to_owned()),

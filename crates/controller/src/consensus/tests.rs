@@ -440,3 +440,16 @@ fn new_cluster_contains_no_position_of_another() {
     (1..=5).for_each(|length| _ = controllers.commit_command(length));
     assert!(!controllers.nodes.values().any(|(_, node)| node.contains_position(position)));
 }
+
+#[test]
+fn leader_with_a_long_round_trip_keeps_its_term_and_refuses_nothing() {
+    let controllers = Controllers::start();
+    let (leader, term) = wait_for(|| controllers.find_leader());
+    controllers.nodes.values().for_each(|(_, node)| _ = node.network.latency.send_replace(Duration::from_millis(400)));
+    let (runtime, node) = &controllers.nodes[&leader];
+    for length in 1..=5 {
+        runtime.block_on(node.propose_command(term, &vec![0; length].into())).unwrap();
+        assert_eq!(runtime.block_on(node.confirm_leadership()), Ok(term));
+    }
+    controllers.wait_for_state(&[1, 2, 3, 4, 5]);
+}
