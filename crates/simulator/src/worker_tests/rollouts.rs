@@ -34,7 +34,8 @@ fn the_old_version_forwards_until_an_activation_that_recomputes_nothing() {
 #[test]
 fn an_abort_releases_the_table_and_its_blobs() {
     let mut cluster = Cluster::start_converged();
-    let expected = cluster.get_disk(1).snapshot.clone();
+    let mut expected = cluster.get_disk(1).snapshot.clone();
+    expected.state.discarded_version = 2;
     prepare_policy(&mut cluster, "delay-first");
     cluster.leader.directive.proposal = None;
     cluster.run_seconds(2);
