@@ -811,3 +811,42 @@ fn sweep_counts_the_demands_of_a_removed_prefix_in_both_versions() {
         sweep_change([&base, &changed], "max utilization 80%").assert_status(expected_status);
     }
 }
+
+#[test]
+fn unreachable_follows_a_removed_prefix_to_its_former_owner() {
+    let create_filtered = |row| create_star(row).add_rule("deny prefix in [10.0.0.0/24]");
+    let (base, assertion) =
+        (create_filtered("10.0.0.0/24,near 0.0.0.0/0,far"), "unreachable from name=source to 10.0.0.0/24");
+    for (rows, expected) in [("10.0.0.0/23,near 0.0.0.0/0,far", &["assertion"][..]), ("0.0.0.0/0,far", &[])] {
+        assert_findings([&base, &create_filtered(rows)], assertion, &["--allow-loss", "--allow=diversion"], expected);
+    }
+}
+
+#[test]
+fn outage_is_preexisting_only_if_it_violates_survives_in_the_base() {
+    let (changed, assertion) = (create_star("10.0.0.0/24,near"), "survives link from region=south,west");
+    assert_findings([&changed.add_rule("deny prefix in [10.0.0.0/24]"), &changed], assertion, &[], &["assertion"]);
+    assert_findings([&changed.replace_text("far,west", "far,north"), &changed], assertion, &[], &["assertion"]);
+
+    let (directory, repaired) = (TempDir::new().unwrap(), changed.add_rule(r#"deny neighbor.name == "far""#));
+    let hijack = write_file(&directory, "events.txt", "announce 10.0.0.0/25 far");
+    assert_findings([&changed, &repaired], assertion, &["--allow-loss", "--events", hijack.to_str().unwrap()], &[]);
+}
+
+#[test]
+fn sweep_selects_the_links_of_a_relabeled_router() {
+    let links = "router,neighbor,cost,bandwidth_mbps a,b,1,100 a,c,1,100 c,b,1,100";
+    let base = parse_version("name,role a,edge b,edge c,core", links, "prefix,router 10.0.0.0/24,b")
+        .set_demands("a,10.0.0.1,50");
+    let changed = base.replace_text("a,c,1,100", "a,c,1,10").replace_text("a,edge", "a,core");
+    sweep_change([&base, &changed], "max utilization 80% from role=edge").assert_status(1);
+}
+
+#[test]
+fn failure_that_restores_an_overload_of_the_base_is_not_worse() {
+    let base = create_bundle(&["2,10,100"], 150);
+    for (backup, is_worse) in [("2,10,100", false), ("2,10,90", true)] {
+        let output = sweep_change([&base, &create_bundle(&[backup, "1,20,1000"], 150)], "max hops 9");
+        assert_eq!(output.stdout.contains("makes 1 worse"), is_worse, "{output:?}");
+    }
+}

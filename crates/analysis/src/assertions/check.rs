@@ -121,11 +121,9 @@ impl CheckResults {
 }
 
 impl Check {
-    /// Returns whether the check still judges the packets of a selected destination in the change that removes it, even
-    /// if it selects no covering destination.
-    pub(crate) fn follows_removed_prefixes(&self) -> bool {
-        self.prefixes.is_some()
-            && !matches!(self.test, Test::Reachable { is_expected: false } | Test::UnreachableWithoutRoute)
+    /// Returns whether delivered packets violate the check.
+    pub(crate) fn forbids_delivery(&self) -> bool {
+        matches!(self.test, Test::Reachable { is_expected: false } | Test::UnreachableWithoutRoute)
     }
 
     /// Returns whether links that no path uses matter to the check's results.

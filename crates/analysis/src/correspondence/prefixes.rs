@@ -63,10 +63,7 @@ impl<'a> PrefixCorrespondence<'a> {
     pub(crate) fn is_checked(&self, index: usize, prefix: &PrefixPair) -> bool {
         let ([old, new], check) = (self.checks, &self.checks[NEW].items[index]);
         if check.judges_packets {
-            let is_followed = || {
-                check.follows_removed_prefixes()
-                    || self.find_match(NEW, prefix).is_some_and(|id| new.selects_packets(index, id))
-            };
+            let is_followed = || !check.selects_all_prefixes() || self.find_match(NEW, prefix).is_some();
             return (self.selects_packets(NEW, index, prefix) || self.selects_packets(OLD, index, prefix))
                 && self.has_packets(prefix)
                 && (prefix.destinations[NEW].is_some() || is_followed());
@@ -77,6 +74,17 @@ impl<'a> PrefixCorrespondence<'a> {
         // A removed route has a successor only for an address that now selects the covering destination.
         prefix.destinations[NEW].is_some()
             || (old.items[index].contains_prefix(prefix.prefix) && !self.was_listed(index, destination))
+    }
+
+    /// Returns whether `prefix` is removed, and the check at `index` still means the owner that it had. Otherwise it means
+    /// the owner of the longest match.
+    pub(crate) fn uses_former_owner(&self, index: usize, prefix: &PrefixPair) -> bool {
+        let check = &self.checks[NEW].items[index];
+        let selects_match =
+            || self.find_match(NEW, prefix).is_some_and(|id| self.checks[NEW].selects_packets(index, id));
+        prefix.destinations[NEW].is_none()
+            && !check.selects_all_prefixes()
+            && !(check.forbids_delivery() && selects_match())
     }
 
     /// Returns whether a violation of the check at `index` is preexisting for `prefix` if the paths of the base have it too.

@@ -126,9 +126,13 @@ impl LoadEvaluator {
     }
 
     /// Returns the part of the added `rate` that exceeds the capacity of `arc`.
-    pub(super) fn measure_overload(&self, arc: ArcId, rate: Rate) -> Rate {
-        let capacity = self.intact.capacities[arc as usize].filter(|_| rate > 0);
-        capacity.map_or(0, |capacity| (self.rates[arc as usize] + rate - capacity).clamp(0, rate))
+    fn measure_overload(&self, arc: ArcId, rate: Rate) -> Rate {
+        self.measure_total_overload(arc, rate).min(rate.max(0))
+    }
+
+    /// Returns the whole load of `arc` above its capacity, with `rate` added.
+    pub(super) fn measure_total_overload(&self, arc: ArcId, rate: Rate) -> Rate {
+        self.intact.capacities[arc as usize].map_or(0, |capacity| (self.rates[arc as usize] + rate - capacity).max(0))
     }
 
     pub(super) fn list_overloads(&self, change: &LoadChange) -> impl Iterator<Item = (ArcId, Rate)> {

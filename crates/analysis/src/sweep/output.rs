@@ -199,11 +199,16 @@ impl Reporter<'_> {
         let overloads = self.evaluators[CHANGE].iter().flat_map(|evaluator| evaluator.list_overloads(&changes[CHANGE]));
         let shared = overloads.filter(|&(arc, _)| !self.is_reported(changes, arc));
         let shared_overload: Rate = shared.map(|(_, overload)| overload).sum();
+        let restored_overload: Rate = self
+            .compare_overloads(&changes[CHANGE], &LoadChange::default())
+            .map(|[overload, added]| overload - added)
+            .sum();
         [CHANGE, BASE].map(|side| {
+            let omitted_overload = shared_overload + if side == CHANGE { restored_overload } else { 0 };
             let overloads = self.evaluators[side].as_ref()?.list_overloads(&changes[side]);
             Some(FailureTraffic {
                 dropped_mbps: to_mbps(changes[side].dropped_rate),
-                overload_mbps: to_mbps(overloads.map(|(_, overload)| overload).sum::<Rate>() - shared_overload),
+                overload_mbps: to_mbps(overloads.map(|(_, overload)| overload).sum::<Rate>() - omitted_overload),
                 busiest_link: None,
             })
         })
@@ -211,13 +216,23 @@ impl Reporter<'_> {
 
     /// Sums the overload that each link has beyond that of the base, so that one link's relief hides no other's overload.
     fn sum_added_overload(&self, changes: &[LoadChange; 2]) -> Rate {
-        let [Some(evaluator), Some(base)] = &self.evaluators else { return 0 };
-        let overloads = evaluator.list_overloads(&changes[CHANGE]).map(|(arc, overload)| {
-            let base_overload =
-                base.find_own_arc(arc).map(|arc| base.measure_overload(arc, changes[BASE].get_rate(arc)));
-            (overload - base_overload.unwrap_or(0)).max(0)
-        });
-        overloads.sum()
+        self.compare_overloads(&changes[CHANGE], &changes[BASE]).map(|[_, added]| added).sum()
+    }
+
+    /// Returns each overload that `change` causes, and the part of it that exceeds that link's overload in the base under
+    /// `base_change`. Returns nothing without a base.
+    fn compare_overloads(&self, change: &LoadChange, base_change: &LoadChange) -> impl Iterator<Item = [Rate; 2]> {
+        let [evaluator, base] = &self.evaluators;
+        evaluator.iter().zip(base).flat_map(move |(evaluator, base)| {
+            evaluator.list_overloads(change).map(move |(arc, overload)| {
+                let base_total =
+                    base.find_own_arc(arc).map_or(0, |arc| base.measure_total_overload(arc, base_change.get_rate(arc)));
+                [
+                    overload,
+                    (evaluator.measure_total_overload(arc, change.get_rate(arc)) - base_total).clamp(0, overload),
+                ]
+            })
+        })
     }
 
     /// Returns the arcs that have no capacity, and whose load one of `failures` raises.

@@ -26,7 +26,7 @@ use std::collections::BTreeMap;
 /// A failure that stops the packets of a router. The lowest is the one to report.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Outage {
-    /// Whether the base does not deliver them under this failure either.
+    /// Whether this failure stops them in the base too.
     is_preexisting: bool,
     case_index: usize,
 }
@@ -192,9 +192,11 @@ impl<'a> SurvivalChecker<'a> {
                     base.as_ref().zip(batch[group_index].base_class).map(|(base, class)| base.get_forwarding(class));
                 for &router in routers {
                     let counterpart = forwarding.as_ref().zip(self.sides[CHANGE].find_counterpart(router));
-                    let is_preexisting =
-                        counterpart.is_some_and(|(forwarding, router)| !forwarding.delivers_from(router));
-                    if !is_preexisting || counts_if_preexisting {
+                    let stopped = counterpart.filter(|(forwarding, router)| !forwarding.delivers_from(*router));
+                    if stopped.is_none() || counts_if_preexisting {
+                        let is_preexisting = stopped
+                            .zip(base.as_ref())
+                            .is_some_and(|((_, router), base)| counts_in_base(base, &batch[group_index], router));
                         let outage = Outage { is_preexisting, case_index };
                         outages[group_index]
                             .entry(router)
@@ -278,10 +280,12 @@ impl<'a> SurvivalChecker<'a> {
         let list_paths = &|router| {
             list_paths([&side.intact.get_forwarding(group.class), &side.get_forwarding(group.class)], router, true)
         };
-        for (&index, is_preexisting) in self.check_indexes.iter().cartesian_product([false, true]) {
+        for (&index, was_checked, was_selected) in
+            itertools::iproduct!(self.check_indexes, [false, true], [false, true])
+        {
+            let is_preexisting = outage.is_preexisting && was_checked && was_selected;
             let members = group.members.iter().map(|member| &member.pair).filter(|pair| {
-                self.prefixes.is_checked(index, pair)
-                    && (outage.is_preexisting && self.prefixes.was_checked(index, pair)) == is_preexisting
+                self.prefixes.is_checked(index, pair) && self.prefixes.was_checked(index, pair) == was_checked
             });
             let prefixes = members.map(|member| member.prefix).sorted().collect_vec();
             if prefixes.is_empty() {
@@ -289,6 +293,10 @@ impl<'a> SurvivalChecker<'a> {
             }
             let routers =
                 routers.iter().copied().filter(|&router| checks.items[index].is_router_checked[router as usize]);
+            let routers = routers.filter(|&router| {
+                let is_selected = |id: RouterId| self.sides[BASE].checks.items[index].is_router_checked[id as usize];
+                side.intact.find_counterpart(router).is_some_and(is_selected) == was_selected
+            });
             let (violations, mut counter) = (routers.map(Violation::new).collect_vec(), FindingCounter::default());
             let pairs = PairSet { prefixes: &prefixes, violations: &violations, list_paths };
             match is_preexisting {
@@ -304,4 +312,12 @@ impl<'a> SurvivalChecker<'a> {
             }
         }
     }
+}
+
+/// Returns whether the packets from `router`, which `base` does not deliver under its failure, are a violation there.
+fn counts_in_base(base: &FailedSide, group: &Group, router: RouterId) -> bool {
+    let Some(intact) = group.base_class.map(|class| base.intact.get_forwarding(class)) else { return false };
+    // A change may repair what an event broke. The state with no events shows whether it adds a violation.
+    base.intact.network().has_events_in_force()
+        || (intact.delivers_from(router) && intact.owner.iter().any(|origin| base.is_router_live(origin.router)))
 }

@@ -318,3 +318,13 @@ fn survives_follows_the_packets_of_a_removed_prefix() {
         assert_eq!([example.prefix.to_string(), example.failure.unwrap()], ["10.1.0.0/16", "router b"]);
     }
 }
+
+#[test]
+fn filling_in_one_of_two_empty_cells_passes() {
+    let policy = Sources::from_text("test.mr", "policy test = distance(max = 9) { originate 0  extend add 1 }").into();
+    let job = create_dry_run(&policy, Some(&policy), "", "max delay_us 9");
+    for links in ["a,b,1,9\nb,c,,9", "a,b,,9\nb,c,1,9"] {
+        let networks = ["a,b,,9\nb,c,,9", links].map(|links| create_network(links, "10.0.0.0/8,c", "a,10.0.0.1,1"));
+        assert_eq!(run_change(networks.each_ref(), &job, 1).find_refusal_reason(), None);
+    }
+}

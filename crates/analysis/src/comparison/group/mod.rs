@@ -102,44 +102,64 @@ impl<'a> GroupComparison<'a> {
         accumulator: &mut Accumulator,
     ) {
         let Accumulator { forests, counts, .. } = accumulator;
-        let results = self.check_new_paths(routers, &mut forests[NEW]);
-        for (index, violations) in &results.violations {
-            self.count_violations(*index, old_results.get_violations(*index), violations, counts);
+        match self.forwardings[NEW].is_destination {
+            true => self.check_new_paths(routers, old_results, &mut forests[NEW], counts),
+            false => self.check_covering_paths(routers, old_results, &mut forests[NEW], counts),
         }
-        self.count_relabeled_valleys(routers, [old_results, &results], &mut forests[NEW], counts);
         self.compare_delivery(router_pairs, forests, counts);
         self.context.only_change_indexes.iter().for_each(|&index| self.check_only_change(index, router_pairs, counts));
         self.compare_sums(router_pairs, forests, counts);
         self.compare_demands(accumulator);
     }
 
-    /// Returns the violations of `routers` after the change, whose paths are loaded.
-    fn check_new_paths(&self, routers: &[RouterId], forest: &mut PathForest) -> CheckResults {
-        let (checks, forwarding) = (&self.context.sides[NEW].state.checks, &self.forwardings[NEW]);
-        let is_selected = |index| self.selected.contains(index);
-        if forwarding.is_destination {
-            return checks.find_violations(forwarding, forest, routers, is_selected);
+    /// Counts the violations of `routers` after the change, whose paths are loaded.
+    fn check_new_paths(
+        &self,
+        routers: &[RouterId],
+        old_results: &CheckResults,
+        forest: &mut PathForest,
+        counts: &mut PathCounts,
+    ) {
+        let checks = &self.context.sides[NEW].state.checks;
+        let results =
+            checks.find_violations(&self.forwardings[NEW], forest, routers, |index| self.selected.contains(index));
+        for (index, violations) in &results.violations {
+            self.count_violations(*index, false, old_results.get_violations(*index), violations, counts);
         }
-        // An assertion that names a removed destination still means the owner that it had.
-        let owner = self.forwardings[OLD].owner.iter().map(|&origin| self.translate_origin(OLD, origin)).collect_vec();
-        let (mut results, is_destination) = (CheckResults::default(), !forwarding.tables.is_empty());
-        for (owner, is_named) in [(&owner[..], true), (forwarding.owner, false)] {
-            let covering = Forwarding {
-                owner,
-                is_destination,
-                tables: forwarding.tables.iter().copied().collect(),
-                ..*forwarding
-            };
-            forest.load_paths(&covering, routers);
-            let is_selected = |index| is_selected(index) && checks.items[index].follows_removed_prefixes() == is_named;
-            results.violations.extend(checks.find_violations(&covering, forest, routers, is_selected).violations);
-        }
-        results.violations.sort_by_key(|&(index, _)| index);
-        forest.load_paths(forwarding, routers);
-        results
+        self.count_relabeled_valleys(routers, [old_results, &results], forest, counts);
     }
 
-    fn count_violations(&self, check_index: usize, old: &[Violation], new: &[Violation], counts: &mut PathCounts) {
+    /// As [`Self::check_new_paths`], for removed prefixes.
+    fn check_covering_paths(
+        &self,
+        routers: &[RouterId],
+        old_results: &CheckResults,
+        forest: &mut PathForest,
+        counts: &mut PathCounts,
+    ) {
+        let (checks, forwarding) = (&self.context.sides[NEW].state.checks, &self.forwardings[NEW]);
+        let owner = self.forwardings[OLD].owner.iter().map(|&origin| self.translate_origin(OLD, origin)).collect_vec();
+        for (owner, is_former_owner) in [(&owner[..], true), (forwarding.owner, false)] {
+            let (is_destination, tables) = (!forwarding.tables.is_empty(), forwarding.tables.iter().copied().collect());
+            let covering = Forwarding { owner, is_destination, tables, ..*forwarding };
+            forest.load_paths(&covering, routers);
+            let results = checks.find_violations(&covering, forest, routers, |index| self.selected.contains(index));
+            for (index, violations) in &results.violations {
+                self.count_violations(*index, is_former_owner, old_results.get_violations(*index), violations, counts);
+            }
+        }
+        forest.load_paths(forwarding, routers);
+    }
+
+    /// `is_former_owner` says whether `new` was found with the owner of the base.
+    fn count_violations(
+        &self,
+        check_index: usize,
+        is_former_owner: bool,
+        old: &[Violation],
+        new: &[Violation],
+        counts: &mut PathCounts,
+    ) {
         let (preexisting, worse): (Vec<_>, Vec<_>) = new
             .iter()
             .copied()
@@ -148,6 +168,7 @@ impl<'a> GroupComparison<'a> {
             self.select_members(|member| {
                 self.context.prefixes.is_checked(check_index, member)
                     && self.context.prefixes.was_checked(check_index, member) == expected
+                    && self.context.prefixes.uses_former_owner(check_index, member) == is_former_owner
             })
         });
         self.count_new_violations(check_index, &added_prefixes, new, counts);

@@ -258,9 +258,7 @@ impl Walker {
 
     /// Returns an address of the packets of `prefix`, if `line` judges them.
     fn find_checked_address(&self, line: u32, prefix: IpNet) -> Option<IpAddr> {
-        let covering = list_matches(&self.network, prefix).first().copied();
-        let is_followed = [3, 7].contains(&line)
-            || covering.is_some_and(|found| found == prefix || self.selects_packets(line, found));
+        let is_followed = [2, 3, 7].contains(&line) || !list_matches(&self.network, prefix).is_empty();
         let is_checked = is_followed && self.list_versions().any(|version| version.selects_match(line, prefix));
         find_address(prefix, &self.list_prefixes()).filter(|_| is_checked)
     }
@@ -303,6 +301,13 @@ impl Walker {
         self.judge_packets(line, &self.list_prefixes(), |prefix| self.find_checked_address(line, prefix))
     }
 
+    /// Returns whether `prefix` is no destination, and `line` does not select its longest match.
+    fn is_removed_from_selection(&self, line: u32, prefix: IpNet) -> bool {
+        list_matches(&self.network, prefix)
+            .first()
+            .is_none_or(|&found| found != prefix && !self.selects_packets(line, found))
+    }
+
     fn judge_packets(
         &self,
         line: u32,
@@ -320,6 +325,10 @@ impl Walker {
             };
             let is_violation = match line {
                 1 => is_outside_z && router != "n00" && !self.is_delivered(address, router),
+                2 if self.is_removed_from_selection(line, prefix) => {
+                    let owner = self.base.as_deref().unwrap_or(self).find_owner(address);
+                    self.find_end(address, router).is_some_and(|(_, origin)| origin.belongs_to(&owner))
+                }
                 2 => self.is_delivered(address, router),
                 3 => path.last().is_some_and(|endpoint| {
                     self.list_regions(endpoint).filter(|&region| region == "x").count() < self.list_versions().count()
