@@ -2,7 +2,7 @@
 
 use crate::attributes::Attributes;
 use crate::links::mirror_value;
-use crate::{ArcId, DestinationId, Event, Network, Origination, Problem, RouterId, normalize_unicode};
+use crate::{ArcId, DestinationId, Event, Network, Origination, Problem, RouterId, normalize_unicode, parse_integer};
 use ipnet::IpNet;
 use std::collections::BTreeSet;
 
@@ -109,15 +109,19 @@ impl Network {
         Ok(())
     }
 
-    /// Returns whether the `attribute` of each router has one of `values`. Refuses a value that no router has.
+    /// Returns whether the `attribute` of each router has a spelling of one of `values`. Refuses a value that no router has.
     pub fn match_routers(&self, attribute: &str, values: &[String]) -> Result<Vec<bool>, Problem> {
         let attributes = &self.routers.attributes;
         let column = attributes.require_column(attribute)?;
-        let listed: BTreeSet<_> = values.iter().map(|value| normalize_unicode(value)).collect();
-        let texts =
-            self.routers.profiles.iter().map(|&profile| normalize_unicode(attributes.get_text(profile, column)));
+        // An event outlives policies, so it cannot depend on the declared type of the column.
+        let normalize_value = |text: &str| match (normalize_unicode(text), parse_integer(text)) {
+            (text, _) if attribute.eq_ignore_ascii_case("name") => text.into_owned(),
+            (text, number) => number.map_or_else(|| text.to_lowercase(), |number| number.to_string()),
+        };
+        let listed: BTreeSet<_> = values.iter().map(|value| normalize_value(value)).collect();
+        let texts = self.routers.profiles.iter().map(|&profile| normalize_value(attributes.get_text(profile, column)));
         let matched: BTreeSet<_> = texts.clone().filter(|text| listed.contains(text)).collect();
-        if let Some(value) = listed.difference(&matched).next() {
+        if let Some(value) = values.iter().find(|value| !matched.contains(&normalize_value(value))) {
             return Err(Problem::NoMatchingRouter { column: attribute.to_owned(), value: value.to_string() });
         }
         Ok(texts.map(|text| listed.contains(&text)).collect())

@@ -87,6 +87,10 @@ pub enum Problem {
     UnknownDestination(IpNet),
     #[error("no router has {column} {value:?}")]
     NoMatchingRouter { column: String, value: String },
+    #[error(
+        "this would also select {value:?}, which the policy reads as another {column}; list it too, or select by name"
+    )]
+    AmbiguousSpelling { column: String, value: String },
     #[error("rollout of {path:?}: {message}")]
     InvalidRollout { path: String, message: String },
 }

@@ -3,10 +3,10 @@
 use crate::declaration::parse_value;
 use crate::event::{CANARY_USAGE, split_word};
 use crate::text::{list_content_lines, read_text};
-use crate::{Event, Network, NetworkError, Problem};
-use metaroute_policy::{Policy, Program, Scope, Sources};
+use crate::{Event, Network, NetworkError, Problem, normalize_unicode};
+use metaroute_policy::{Domain, Policy, Program, Scope, Sources};
 use serde::{Deserialize, Serialize};
-use std::{borrow::Cow, fmt::Display, path::Path};
+use std::{borrow::Cow, collections::BTreeSet, fmt::Display, path::Path};
 
 /// Each phase has its own timeout and report, so this bounds the time and memory of a run.
 const MAX_PHASE_COUNT: usize = 10_000;
@@ -164,8 +164,36 @@ fn validate_step(
             }
         }
     }
+    if let ScriptLineKind::Event(Event::Isolate { attribute, values })
+    | ScriptLineKind::Canary { attribute, values, .. } = step
+    {
+        validate_spellings(network, programs, attribute, values)?;
+    }
     let Some((scope, assignments)) = get_assignments(step) else { return Ok(()) };
     programs.iter().try_for_each(|program| validate_assignments(program, scope, assignments))
+}
+
+/// Refuses `values` that match a cell which one of `programs` reads as a different symbol.
+fn validate_spellings(
+    network: &Network,
+    programs: &[Cow<Program>],
+    column: &str,
+    values: &[String],
+) -> Result<(), Problem> {
+    let is_symbol = programs.iter().flat_map(|program| &program.attributes).any(|attribute| {
+        matches!((attribute.scope, &attribute.domain), (Scope::Router, Domain::Symbol { .. }))
+            && attribute.name.eq_ignore_ascii_case(column)
+    });
+    if !is_symbol {
+        return Ok(());
+    }
+    let listed: BTreeSet<_> = values.iter().map(|value| normalize_unicode(value)).collect();
+    let routers = (0..).zip(network.match_routers(column, values)?).filter(|&(_, is_selected)| is_selected);
+    let mut cells = routers.filter_map(|(router, _)| network.get_router_attribute(router, column));
+    match cells.find(|cell| !listed.contains(&normalize_unicode(cell))) {
+        Some(value) => Err(Problem::AmbiguousSpelling { column: column.to_owned(), value: value.to_owned() }),
+        None => Ok(()),
+    }
 }
 
 fn validate_assignments(program: &Program, scope: Scope, assignments: &[(String, String)]) -> Result<(), Problem> {

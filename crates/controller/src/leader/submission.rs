@@ -66,7 +66,13 @@ impl Submission {
         })
     }
 
-    /// Returns what database formats 1 to 4 stored instead of `content_id`. It hashes every file whole.
+    /// Identifies what determines the outcome. It omits the checkouts, which a client rewrites before it retries.
+    pub(super) fn compute_request_hash(&self) -> BlobId {
+        let RolloutRequest { base, expect_version, overrides, .. } = &self.request;
+        Blob::encode(&(self.content_id, base.base_version, expect_version, overrides)).id()
+    }
+
+    /// Returns the fingerprint of database formats 1 to 4. It hashes every file whole.
     pub(super) fn compute_legacy_content_id(&self) -> ApiResult<BlobId> {
         let policy_hash = self.policy.as_ref().map(decode_blob).transpose()?.as_ref().map(Sources::compute_hash);
         let content = (policy_hash, self.request.rollback_version, &self.network_files);

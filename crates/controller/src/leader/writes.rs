@@ -37,7 +37,9 @@ pub(super) struct PendingWrite {
 impl PendingWrite {
     pub(super) fn new(id: RequestId, write: Write, start_time: Duration) -> Self {
         let (key, content_id) = match &write {
-            Write::RollOut(submission) => (format_rollout_key(&submission.request.request_id), submission.content_id),
+            Write::RollOut(submission) => {
+                (format_rollout_key(&submission.request.request_id), submission.compute_request_hash())
+            }
             Write::Inject(request) => {
                 (format_injection_key(&request.request_id), Blob::encode(&(request.reset, &request.events)).id())
             }
@@ -97,7 +99,11 @@ impl Leader {
         if let Write::RollOut(submission) = &pending.write
             && first_hash != *hash
         {
-            *hash = encode_value(&submission.compute_legacy_content_id()?);
+            // Database formats 5 and 6 stored `content_id`.
+            *hash = encode_value(&submission.content_id);
+            if first_hash != *hash {
+                *hash = encode_value(&submission.compute_legacy_content_id()?);
+            }
         }
         if first_hash != *hash {
             return Err(ApiError::bad_input("request_id was already used for a different change: use a new one"));

@@ -165,3 +165,19 @@ proptest! {
         prop_assert_eq!(describe_state(&network), describe_state(&create_network()));
     }
 }
+
+#[test]
+fn isolate_selects_every_spelling_of_a_value() {
+    let routers = "name,tier,asn\na,core,1\nA,Core,1.0\nc,edge,2";
+    let network = Network::from_csv(routers, "router,neighbor\na,A\nA,c", "prefix,router").unwrap();
+    for (selector, expected) in [("tier=core", [true, false]), ("asn=1", [true, false]), ("name=a", [false, true])] {
+        let mut network = network.clone();
+        network.apply(&format!("isolate {selector}").parse().unwrap()).unwrap();
+        assert_eq!([0, 2].map(|arc| network.is_arc_up(arc)), expected, "{selector}");
+    }
+    let policy = "attribute router.tier: symbol(3)  policy hops = distance(max = 9) { originate 0 extend add 1 }";
+    let program = metaroute_policy::compile(&Sources::from_text("test.mr", policy)).unwrap().program;
+    let validate = |text| EventScript::parse("events.txt", text).unwrap().validate(&network, &[&program], |_| true);
+    assert!(validate("isolate tier=core").unwrap_err().to_string().contains("would also select \"Core\""));
+    validate("isolate tier=core,Core").unwrap();
+}

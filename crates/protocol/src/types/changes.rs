@@ -185,7 +185,9 @@ pub struct RolloutRequest {
 impl RolloutRequest {
     /// Whether the policy is queued without a proof, because a merge may change it and one proof is enough.
     pub fn is_proved_after_merge(&self) -> bool {
-        self.network.is_none() && (self.base.base_version.is_some() || self.base.policy_checkout.is_some())
+        self.network.is_none()
+            && self.expect_version.is_none()
+            && (self.base.base_version.is_some() || self.base.policy_checkout.is_some())
     }
 }
 

@@ -88,6 +88,24 @@ impl Attempt {
         self.create_task(context, rollout, Some(merge))
     }
 
+    /// Advances the proof of a rollout that will be refused, whose verdict needs it. Returns false once it has ended.
+    pub(super) fn await_proof(&mut self, context: &Context, rollout: &Rollout, actions: &mut Vec<Action>) -> bool {
+        if !rollout.needs_check {
+            return false;
+        }
+        if !matches!(self.parent, Some(Parent::Version(_))) {
+            self.start_resolution(context, rollout, Parent::Version(context.state.get_committed_version()), actions);
+        }
+        actions.extend(self.start_proof(context, rollout));
+        self.is_resolving()
+    }
+
+    /// Returns why the prover rejected the merged policy, if it did.
+    pub(super) fn get_rejection(&self) -> Option<String> {
+        let verdict = &self.resolution.as_ref()?.verdict;
+        verdict.reason.clone().filter(|_| verdict.state == VerdictState::Rejected)
+    }
+
     fn create_task(&self, context: &Context, rollout: &Rollout, merge: Option<Arc<MergedEdit>>) -> Option<Action> {
         let (request_id, state) = (rollout.request_id.clone(), context.state.clone());
         Some(Action::Resolve(ResolveTask { request_id, parent: self.parent.clone()?, state, merge }.into()))

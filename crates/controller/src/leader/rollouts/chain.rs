@@ -82,7 +82,13 @@ impl RolloutQueue {
                 continue;
             }
             if let Err(reason) = rollout.check_preconditions(context) {
-                refusals.push(attempt.plan_refusal(rollout, context.state.get_active(), reason));
+                if attempt.await_proof(context, rollout, actions) {
+                    attempt.wait_reason.message = reason;
+                    (tip, chain_length) = (None, chain_length + 1);
+                } else {
+                    let reason = attempt.get_rejection().unwrap_or(reason);
+                    refusals.push(attempt.plan_refusal(rollout, context.state.get_active(), reason));
+                }
                 continue;
             }
             // An earlier rollout from the same directory changes the base of this one.
