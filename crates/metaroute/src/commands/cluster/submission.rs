@@ -6,7 +6,8 @@ use super::record::{BaseRecord, NETWORK_DIRECTORY, hash_inventory};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_api::{
-    ApiResult, Base, Checkout, Client, ErrorKind, PullRequest, RolloutRequest, Verdict, generate_request_id,
+    ApiResult, Base, Checkout, Client, ErrorKind, PullRequest, RolloutRequest, Verdict, check_policy,
+    generate_request_id,
 };
 use metaroute_merge::InventoryDiff;
 use metaroute_network::{NetworkFiles, hash_text};
@@ -101,6 +102,15 @@ impl BaseArguments {
     }
 }
 
+/// Reports a file that cannot be loaded as `check` does, because a request does not carry the cause.
+fn load_policy(path: &Path) -> anyhow::Result<Sources> {
+    let policy = Sources::load(path)?;
+    if policy.list_unreadable_files().next().is_some() {
+        check_policy(&policy)?;
+    }
+    Ok(policy)
+}
+
 fn get_root_path(policy: &Sources) -> PathBuf {
     policy.get_file_name(policy.get_root_span()).into()
 }
@@ -157,7 +167,7 @@ impl LocalFiles {
             files.paths.extend(path.map(|path| cluster.find_pulled_path(path, part)).transpose()?.flatten());
         }
         files.lock_records(cluster)?;
-        files.policy = policy.map(Sources::load).transpose()?;
+        files.policy = policy.map(load_policy).transpose()?;
         files.network = network.map(NetworkFiles::read).transpose()?;
         for PulledPath { part, directory, draft_name } in files.paths.clone() {
             let (record, is_draft) = (&files.records[&directory], draft_name.is_some());

@@ -206,3 +206,13 @@ fn a_conflict_names_the_newest_version_that_introduced_it() {
     let refusal = bob.edit_file("p.mr", "originate 0", "originate 9").roll_out(1, &[]);
     assert_contains(&refusal["reason"], "conflicts with version 7 by ada");
 }
+
+#[test]
+fn a_file_that_cannot_be_loaded_has_the_error_of_check() {
+    let cluster = start_cluster();
+    let ada = PulledDirectory::new(&cluster, "ada");
+    ada.run_shell("rm list.txt; mkdir list.txt");
+    for command in ["verify", "rollout"] {
+        assert_contains(ada.run_json(2, &[&command, &ada.path.join("p.mr")], &[]), "`list.txt`: Is a directory");
+    }
+}
