@@ -10,6 +10,9 @@ last submission. An independent test found a dozen bugs with that cause. Now the
   is written before the request instead, and the leader finds out which submissions committed.
 - **Lock the directory during a rollout.** A killed command releases the lock while its request is still in flight.
 - **Identify a submission by its request ID alone.** A user can reuse an ID with other files, so the ID is hashed with them.
+- **Ignore the rollouts of other copies.** This was the first version of the fix. A record that is older than its files, such as
+  one in version control, then drops a removal that 0.5.0 refused. Those rollouts are possible bases instead, whoever
+  their author is, and a merge that depends on them is refused.
 - **Give the base the identity of its history.** Versions before a restore remain valid bases. A merge depends only on the
   content of its base, so the record has a content hash.
 

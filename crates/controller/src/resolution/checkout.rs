@@ -52,9 +52,6 @@ impl<'a, P: Part> CheckoutBases<'a, P> {
     pub(crate) fn find(history: HistoryReader, newest: u64, checkout: &'a Checkout) -> ApiResult<Self> {
         let (submission, other_bases, committed_ids, superseding_versions, part) = Default::default();
         let mut bases = Self { checkout, submission, other_bases, committed_ids, superseding_versions, part };
-        // A confirmed submission replaces the earlier ones in the record. They matter again if a restore discards it.
-        let confirmed = checkout.submissions.iter().filter(|submission| submission.ambiguous_source.is_none());
-        let confirmed_version = confirmed.filter_map(|submission| submission.version).max().unwrap_or(0);
         let mut version = newest;
         while version > checkout.version
             && bases.submission.is_none()
@@ -63,7 +60,9 @@ impl<'a, P: Part> CheckoutBases<'a, P> {
             poll_cancellation();
             let (previous_version, edit) = (record.previous_version, P::select_edit(record));
             if let Some((id, content)) = &edit.checkout {
-                let unlisted = (version < confirmed_version && *id == checkout.id).then_some(Relation::Ambiguous(id));
+                // The record may be older than its files, as in version control, or a restore may have discarded the
+                // submission that replaced this one in the record.
+                let unlisted = (*id == checkout.id).then_some(Relation::Ambiguous(id));
                 match find_relation(checkout, edit.submission_id.as_ref(), id, edit.pull_id.as_ref()).or(unlisted) {
                     Some(Relation::Descendant) => bases.submission = Some((version, *content)),
                     Some(Relation::Ambiguous(source)) => {

@@ -17,7 +17,8 @@ use utoipa::ToSchema;
 pub struct Checkout {
     /// The version that was pulled.
     pub version: u64,
-    /// Identifies the pull. A committed rollout with this ID and no `submission_id` counts as one of `submissions`.
+    /// Identifies the pull. A committed rollout with this ID and no `submission_id` counts as one of `submissions`. One
+    /// whose `submission_id` is not listed counts as an ambiguous submission.
     pub id: String,
     /// A committed rollout with this `pull_id`, another `id` and no `submission_id` counts as an ambiguous submission.
     pub pull_id: Option<String>,

@@ -28,11 +28,8 @@ impl Rollout {
 
     /// Lists the IDs that it has in common with any queued rollout that may become its base or supersede it.
     fn list_checkout_ids(&self) -> impl Iterator<Item = &String> {
-        let checkout = self.base.policy_checkout.iter();
-        let unlisted =
-            checkout.clone().filter(|checkout| checkout.pull_id.is_some() || self.base.submission_id.is_none());
-        (unlisted.flat_map(|checkout| checkout.pull_id.iter().chain([&checkout.id])))
-            .chain(checkout.flat_map(|checkout| checkout.list_unconfirmed_ids()))
+        (self.base.policy_checkout.iter())
+            .flat_map(|checkout| checkout.list_unconfirmed_ids().chain(&checkout.pull_id).chain([&checkout.id]))
             .chain(&self.base.submission_id)
     }
 

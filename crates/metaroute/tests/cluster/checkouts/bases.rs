@@ -216,3 +216,16 @@ fn a_file_that_cannot_be_loaded_has_the_error_of_check() {
         assert_contains(ada.run_json(2, &[&command, &ada.path.join("p.mr")], &[]), "`list.txt`: Is a directory");
     }
 }
+
+#[test]
+fn a_record_that_is_older_than_its_files_drops_no_removal() {
+    let cluster = start_cluster();
+    let ada = PulledDirectory::new(&cluster, "ada");
+    ada.run_shell("cp .metaroute-base saved");
+    ada.add_rule("1::/16").roll_out(0, &[]);
+    ada.run_shell("mv saved .metaroute-base");
+    assert_contains(&ada.edit_file("p.mr", "1::", "2::").roll_out(1, &[])["reason"], "version 2 from another copy");
+    ada.run_pull(0, &[&"--base-version=2"]);
+    ada.roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["2::/16"]);
+}

@@ -18,6 +18,8 @@ struct DirectoryModel {
     /// The prefixes that rollouts from the directory have added since its last pull.
     deployed_prefixes: Edits,
     has_deployed: bool,
+    /// Whether a copy from the same pull has deployed.
+    may_be_ambiguous: bool,
     /// Whether a rollback has followed one of those rollouts, or a later version has changed a link metric again.
     may_have_undone_edit: bool,
 }
@@ -53,7 +55,9 @@ impl Simulation<'_> {
     }
 
     fn pull_newest(&mut self, author: usize) {
-        self.directories[author].run_pull(0, &[]);
+        // The files never have the edits of another copy.
+        let flags: Arguments = if self.models[author].may_be_ambiguous { &[&"--base-version=1"] } else { &[] };
+        self.directories[author].run_pull(0, flags);
         let (model, newest) = (&mut self.models[author], self.versions.last().unwrap());
         *model = DirectoryModel { base: newest.clone(), local: model.merge_into(newest), ..DirectoryModel::default() };
     }
@@ -76,12 +80,18 @@ impl Simulation<'_> {
         if verdict["state"] != "deployed" {
             let reason = verdict["reason"].as_str().unwrap();
             let is_unedited = model.local == model.base && reason.contains("no edit since");
-            assert!(is_unedited || (model.may_have_undone_edit && reason.contains("undid")), "{verdict}");
+            let is_ambiguous = model.may_be_ambiguous && reason.contains("is ambiguous");
+            assert!(
+                is_unedited || is_ambiguous || (model.may_have_undone_edit && reason.contains("undid")),
+                "{verdict}"
+            );
             return;
         }
         let has_link_change = LINKS.iter().any(|link| merged.contains(*link) != newest.contains(*link));
         let (added, removed) = (&merged - newest, newest - &merged);
-        for other in &mut self.models {
+        for (other, other_directory) in self.models.iter_mut().zip(&self.directories) {
+            other.may_be_ambiguous |= other_directory.path != directory.path
+                && other_directory.read_record()["policy_checkout"]["id"] == record["policy_checkout"]["id"];
             other.may_have_undone_edit |=
                 (has_link_change && other.has_deployed) || !other.deployed_prefixes.is_disjoint(&removed);
         }
