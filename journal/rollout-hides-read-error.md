@@ -7,6 +7,7 @@ not submitted with the policy".
 
 **Cause.** A request does not carry the read errors of its policy.
 
-**Fix.** If a file cannot be loaded, the client compiles the policy itself and reports the error of `check`.
+**Fix.** If a file cannot be loaded, the client compiles the policy itself and reports the error of `check`. The same
+applies to the policies of an events file.
 
 **Test.** `a_file_that_cannot_be_loaded_has_the_error_of_check` in `crates/metaroute/tests/cluster/checkouts/bases.rs`.

@@ -9,7 +9,7 @@ use crate::commands::overrides::OverrideArguments;
 use crate::output::{ExitStatus, Output, print_diagnostic, replace_controls};
 use metaroute_analysis::{Format, PhaseReport, render_phases};
 use metaroute_api::{ApiError, ApiResult, Client, ErrorKind, InjectRequest, RolloutRequest, Verdict};
-use metaroute_network::{EventScript, Phase, ScriptLineKind};
+use metaroute_network::{Phase, ScriptLineKind};
 use metaroute_transport::NodeId;
 use std::path::PathBuf;
 
@@ -59,7 +59,7 @@ impl Arguments {
     }
 
     fn apply_events(&self) -> anyhow::Result<Report> {
-        let script = self.events_file.as_ref().map(EventScript::load).transpose()?;
+        let script = self.events_file.as_deref().map(super::verify::load_event_script).transpose()?;
         let client = self.cluster.connect("Inject")?;
         let mut report = Report::default();
         let Some(script) = script else {

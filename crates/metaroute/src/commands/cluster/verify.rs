@@ -2,7 +2,7 @@
 
 use super::{ClusterArguments, checkout::BaseArguments, submission::Submission, verdict::GateArguments};
 use crate::output::{ExitStatus, Output};
-use metaroute_api::{Verdict, VerifyRequest};
+use metaroute_api::{Verdict, VerifyRequest, check_policy};
 use metaroute_network::EventScript;
 use metaroute_policy::Timings;
 use std::path::{Path, PathBuf};
@@ -45,7 +45,7 @@ impl Arguments {
                 policy,
                 network,
                 base,
-                events: self.events.map(EventScript::load).transpose()?.unwrap_or_default(),
+                events: self.events.as_deref().map(load_event_script).transpose()?.unwrap_or_default(),
                 assertions: self.assertions.as_deref().map(super::assertions::read_assertions).transpose()?,
                 sweep: self.sweep.then(Default::default),
                 overrides: self.gate.overrides.to_overrides(),
@@ -59,6 +59,16 @@ impl Arguments {
             Ok(if self.timings { Verdict { timings, ..verdict } } else { verdict })
         })
     }
+}
+
+/// Reports a file of a `rollout` or `canary` line that cannot be loaded, because a request does not carry the cause.
+pub(super) fn load_event_script(path: &Path) -> anyhow::Result<EventScript> {
+    let script = EventScript::load(path)?;
+    let policies = script.phases.iter().flat_map(|phase| &phase.steps).filter_map(|step| step.kind.get_sources());
+    for policy in policies.filter(|policy| policy.list_unreadable_files().next().is_some()) {
+        check_policy(policy)?;
+    }
+    Ok(script)
 }
 
 /// Judges the newest policy on the inventory in `directory`.

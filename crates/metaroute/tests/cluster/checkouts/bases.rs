@@ -215,6 +215,13 @@ fn a_file_that_cannot_be_loaded_has_the_error_of_check() {
     for command in ["verify", "rollout"] {
         assert_contains(ada.run_json(2, &[&command, &ada.path.join("p.mr")], &[]), "`list.txt`: Is a directory");
     }
+    let (events, valid_policy) =
+        (cluster.write_file("events.txt", "rollout ada/p.mr"), cluster.network.path().join("p.mr"));
+    assert_contains(ada.run_json(2, &[&"inject", &events], &[]), "`list.txt`: Is a directory");
+    assert_contains(
+        ada.run_json(2, &[&"verify", &valid_policy, &"--events", &events], &[]),
+        "`list.txt`: Is a directory",
+    );
 }
 
 #[test]
