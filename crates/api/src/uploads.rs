@@ -159,7 +159,12 @@ impl ChunkIndexes {
             let index = self.policies.find_index(&base).map_or_else(|| self.load_policy_index(newest), Ok)?;
             let mut build_file = index.create_decoder("policy", policy.is_some(), &base, MAX_SOURCE_BYTES)?;
             let files = files.into_iter().map(|(name, parts)| build_file(parts).map(|text| (name, text)));
-            *policy = Some(Sources::from_texts(root, files.try_collect()?).normalize_files());
+            *policy = Some(Sources::from_texts(root, files.try_collect()?));
+        }
+        *policy = policy.take().map(Sources::normalize_files);
+        // An edit with a base is compiled only after it has been replicated.
+        if let Some(message) = policy.as_ref().and_then(Sources::check_size) {
+            return Err(ApiError::bad_input(message));
         }
         if let Some((network, patch)) = request.network_mut() {
             if let Some(NetworkPatch { base, files }) = patch.take() {

@@ -80,6 +80,8 @@ fn openapi_references_resolve() {
     let text = description.to_string();
     let pointers: Vec<_> = text.split("\"$ref\":\"#").skip(1).map(|rest| rest.split('"').next().unwrap()).collect();
     assert!(pointers.contains(&"/components/schemas/Verdict"));
+    let demands = &description["components"]["schemas"]["InventoryTexts"]["properties"]["demands"];
+    assert_eq!(demands["type"], json!(["string", "null"]));
     let missing: Vec<_> = pointers.iter().filter(|pointer| description.pointer(pointer).is_none()).collect();
     assert!(missing.is_empty(), "{missing:?}");
 }
@@ -332,6 +334,39 @@ fn unsent_responses_are_limited() {
     assert_eq!(downloads.each_ref().map(|(status, _)| status), ["200", "200", "429"]);
     drop(downloads);
     wait_until(|| start_download().0 == "200");
+}
+
+#[test]
+fn events_are_read_as_lines_of_an_events_file() {
+    let body =
+        json!({ "events": ["link-set a b state=drained # ticket 4711", "link-set a b state=up\nlink-down c d"] });
+    let request: InjectRequest = serde_json::from_value(body).unwrap();
+    assert_eq!(
+        json!(request)["events"],
+        json!(["link-set a b state=drained", "link-set a b state=up", "link-down c d"])
+    );
+}
+
+#[test]
+fn policy_is_normalized_and_limited_before_the_controller_gets_it() {
+    let cluster = MockCluster::start(false);
+    let roll_out = |files: Value| {
+        let body = json!({ "policy": { "root": "a.mr", "files": files }, "base_version": 1 }).to_string();
+        cluster
+            .build_request(1, "post", "/v1/rollouts")
+            .bearer_auth(cluster.read_admin_token())
+            .body(body)
+            .send()
+            .unwrap()
+            .status()
+    };
+    assert_eq!(roll_out((0..=10_000).map(|index| (format!("{index}.mr"), "")).collect()), 400);
+    assert_eq!(
+        roll_out(json!({ "a.mr": "", "vrps.csv": "ASN,IP Prefix,Max Length,Expires\nAS1,1::/16,24,99\n" })),
+        200
+    );
+    let policy = cluster.lock_state().last_policy.take().unwrap();
+    assert_eq!(policy.files["vrps.csv"], "ASN,IP Prefix,Max Length\nAS1,1::/16,24\n");
 }
 
 #[test]

@@ -134,6 +134,12 @@ fn an_edit_of_a_definition_or_file_conflicts_if_it_takes_the_routes_of_the_other
             prefixes,
         ),
         (format!("import \"b.mr\" {chain}let a = l.d == 7<|b.mr|let b = l.e == 7>"), names),
+        (
+            format!(
+                "{chain}let a = (l.d == 1 or l.d == 2) and (prefix in [9::/16<]) let b = (prefix in [9::/17>]) or (false)"
+            ),
+            prefixes,
+        ),
         ("let a = false< let x = if a then add 1 else if false> then add 2 else keep".to_owned(), names),
         ("let b = false> let x = if n.n == \"q\"< then add 1 else if b then add 2 else keep".to_owned(), names),
         ("let x = if n.n == \"q\"< then add 1 else y let y = if n.n == \"t\"> then add 2 else keep".to_owned(), names),

@@ -81,6 +81,15 @@ impl Memoized for LoadedExports {
     }
 }
 
+/// The text to store for a file. It is `None` if the file has that text already, or is no valid RPKI export.
+struct NormalizedExport(Option<SourceText>);
+
+impl Memoized for NormalizedExport {
+    fn count_bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, SourceText::len)
+    }
+}
+
 /// Reads a source file within its size limit, without its byte-order mark.
 pub fn read_source_file(path: &Path) -> io::Result<String> {
     let is_export = path
@@ -192,7 +201,7 @@ impl Sources {
         }
     }
 
-    /// Gives the files of a request the form in which [`read_source_file`] returns them.
+    /// Gives the files of a request the form that [`Sources::load`] gives them.
     pub fn normalize_files(mut self) -> Self {
         let needs_change = |text: &&mut SourceText| {
             text.chunks().first().is_some_and(|chunk| chunk.starts_with('\u{feff}'))
@@ -201,11 +210,22 @@ impl Sources {
         for text in self.files.values_mut().filter(needs_change) {
             *text = normalize_line_ends(text.strip_prefix('\u{feff}').unwrap_or(text).to_owned()).into();
         }
+        for (name, text) in self.files.iter_mut().filter(|(name, _)| FileKind::Vrps.allows_path(name)) {
+            let export = get_or_compute(&(&*text, is_json(name)), || {
+                NormalizedExport(
+                    normalize_vrps(name, &text.to_text())
+                        .ok()
+                        .map(|export| export.text.clone())
+                        .filter(|normalized| normalized != &*text),
+                )
+            });
+            export.0.iter().for_each(|normalized| text.clone_from(normalized));
+        }
         self
     }
 
-    /// Returns the first of `names` that the root does not refer to, directly or through its imports.
-    pub fn find_unused_file<'a>(&self, mut names: BTreeSet<&'a str>) -> Option<&'a str> {
+    /// Returns those of `names` that the root does not refer to, directly or through its imports.
+    pub fn list_unused_files<'a>(&self, mut names: BTreeSet<&'a str>) -> BTreeSet<&'a str> {
         let (mut visited, mut pending) = (BTreeSet::new(), vec![self.root.clone()]);
         names.remove(self.root.as_str());
         while !names.is_empty()
@@ -216,11 +236,11 @@ impl Sources {
                 pending.extend((kind == FileKind::Module && visited.insert(name.clone())).then_some(name));
             }
         }
-        names.first().copied()
+        names
     }
 
     /// The error message if the sources exceed a size limit.
-    pub(crate) fn check_size(&self) -> Option<String> {
+    pub fn check_size(&self) -> Option<String> {
         if self.count_files() > MAX_FILE_COUNT {
             return Some(format!("the policy has more than {MAX_FILE_COUNT} files"));
         }

@@ -36,7 +36,7 @@ pub(super) async fn get_leadership(plane: Plane) -> ApiResult<Json<Leadership>> 
 /// Compile a policy and derive its properties
 #[utoipa::path(post, path = "/v1/check", request_body = Sources, responses((status = OK, body = SourceReport)))]
 pub(super) async fn check_source(Input(sources): Input<Sources>) -> ApiResult<Json<SourceReport>> {
-    run_computation(move || SourceReport::from_sources(&sources).map(Json)).await
+    run_computation(move || SourceReport::from_sources(&sources.normalize_files()).map(Json)).await
 }
 
 /// The chunks of the newest policy, which a `policy_patch` may refer to

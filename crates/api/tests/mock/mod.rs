@@ -29,6 +29,7 @@ pub(crate) struct State {
     pub(crate) rollouts: Vec<(NodeId, String)>,
     /// Each running rollout holds a clone.
     pub(crate) running_rollouts: Arc<()>,
+    pub(crate) last_policy: Option<metaroute_policy::Sources>,
     pub(crate) routes_csv: Bytes,
     tokens: Vec<TokenRequest>,
 }
@@ -184,6 +185,7 @@ impl ControlPlane for MockController {
     async fn roll_out(&self, caller: Caller, request: RolloutRequest) -> ApiResult<Verdict> {
         let _running = self.lock_state().running_rollouts.clone();
         self.lock_state().rollouts.push((self.id, request.request_id));
+        self.lock_state().last_policy = request.policy;
         if self.lock_state().busy_count > 0 {
             self.lock_state().busy_count -= 1;
             return Err(ApiError::busy("the queue is full"));

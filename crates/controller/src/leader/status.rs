@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use metaroute_protocol::{NodeState, NodeStatus, ProgressUpdate, RolloutStatus, Status, Totals};
-use metaroute_transport::NodeId;
+use metaroute_transport::{NodeConfig, NodeId};
 
 use super::acknowledgments::WorkerView;
 use super::scheduler::Owner;
@@ -79,12 +79,25 @@ impl Leader {
         let is_serving = state == NodeState::Recovering && status.is_some_and(|status| !status.is_recovering);
         let state = if is_serving { NodeState::Up } else { state };
         let running = status.filter(|_| state != NodeState::Stopped);
+        let (record, node_id) = (&self.state.workers[&id], NodeId::worker(id));
+        // `cluster.toml` was read when this process started, so it may lack the worker or have its previous machine.
+        let configured =
+            self.options.config.get_node(node_id).ok().filter(|node| node.api_address == record.api_address);
+        let node = NodeConfig {
+            id: node_id,
+            address: record.address.clone(),
+            api_address: record.api_address.clone(),
+            listen_address: None,
+            api_listen_address: configured.and_then(|node| node.api_listen_address.clone()),
+            data_directory: None,
+        };
         NodeStatus {
             pid: status.map(|status| status.pid),
-            address: self.state.workers[&id].address.clone(),
+            api_url: Some(node.get_api_url()),
+            address: node.address,
             version: running.and_then(|status| Some(status.active.as_ref()?.version)),
             error: running.and_then(|status| status.error.clone()).or_else(|| self.scheduler.get_mismatch(id)),
-            ..NodeStatus::new(&self.options.config, NodeId::worker(id), state)
+            ..NodeStatus::new(&self.options.config, node_id, state)
         }
     }
 

@@ -163,7 +163,7 @@ fn read_part<P: Part>(history: HistoryReader, version: Option<u64>) -> ApiResult
 /// Returns the reason to refuse `new` if it changes a file that it does not use.
 fn describe_unused_edit(old: &Sources, new: &Sources) -> Option<String> {
     let changed = new.files.iter().filter(|&(name, text)| old.files.get(name).is_some_and(|old_text| old_text != text));
-    let name = new.find_unused_file(changed.map(|(name, _)| name.as_str()).collect())?;
+    let name = new.list_unused_files(changed.map(|(name, _)| name.as_str()).collect()).pop_first()?;
     Some(format!("the policy no longer uses {name}, so the edit of that file would have no effect"))
 }
 

@@ -1,7 +1,7 @@
 //! The two parts of a version that are edited and merged: the policy and the inventory.
 
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_merge::{Comparison, InventoryDiff, Merge, has_changed_files, merge_inventories, merge_sources};
+use metaroute_merge::{Comparison, InventoryDiff, Merge, has_changed_files, merge_inventories, merge_policies};
 use metaroute_network::{Network, NetworkError};
 use metaroute_policy::Sources;
 use metaroute_protocol::{Base, Blob, Checkout, SharedValue};
@@ -66,7 +66,7 @@ impl Part for Sources {
 
     fn merge_edits(base: &Self, local: &Self, deployed: &Self) -> Merge<Result<Self, NetworkError>> {
         let [base, local, deployed] = [base, local, deployed].map(Self::normalize_paths);
-        let Merge { result, conflicts } = merge_sources(&base, &local, &deployed);
+        let Merge { result, conflicts } = merge_policies(&base, &local, &deployed);
         Merge { result: Ok(result), conflicts }
     }
 }

@@ -131,9 +131,8 @@ impl Edit {
                 rebased.reversals = self.find_reversals::<P>(history, newest, comparison, true)?;
                 match P::select_checkout(&self.base) {
                     Some(checkout) if self.base.base_version.is_none() && *base_version > checkout.version => {
-                        let (has_queued_parent, comparison) =
-                            (self.queued_policy.is_some(), P::compare_versions(local, merged));
-                        describe_rolled_back_edits::<P>(history, newest, checkout, has_queued_parent, comparison)?
+                        let has_queued_parent = self.queued_policy.is_some();
+                        describe_rolled_back_edits(history, newest, checkout, has_queued_parent, [local, merged])?
                     }
                     _ => None,
                 }

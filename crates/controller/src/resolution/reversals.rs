@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use metaroute_api::ApiResult;
-use metaroute_merge::Comparison;
+use metaroute_merge::{ChangeSet, Comparison};
 use metaroute_policy::poll_cancellation;
 use metaroute_protocol::{Checkout, Right};
 
@@ -99,23 +99,30 @@ pub(super) fn describe_reversals<P: Part>(reversals: &[Reversal], newest: u64) -
 }
 
 /// Returns the reason to refuse files that still have an edit that was deployed from `checkout` and then rolled back.
-/// `comparison` is the change from the files to their merge into version `newest`.
+/// `local` are the files, and `merged` is their merge into version `newest`.
 pub(super) fn describe_rolled_back_edits<P: Part>(
     history: HistoryReader,
     newest: u64,
     checkout: &Checkout,
     has_queued_parent: bool,
-    mut comparison: Comparison,
+    [local, merged]: [&P; 2],
 ) -> ApiResult<Option<String>> {
+    let mut comparison = P::compare_versions(local, merged);
+    let omitted_changes = comparison.to_change_set();
     let (mut version, mut later_edits) = (newest, Vec::<(u64, PartEdit)>::new());
     while version > checkout.version && !comparison.is_empty() {
         poll_cancellation();
         let (_, previous_version, edit) = read_edit::<P>(history, version)?;
-        if edit.checkout.as_ref().is_none_or(|(id, _)| *id != checkout.id) {
+        let Some(&(_, submitted)) = edit.checkout.as_ref().filter(|(id, _)| *id == checkout.id) else {
             later_edits.push((std::mem::replace(&mut version, previous_version), edit));
             continue;
+        };
+        // The author may have undone the edit since. An equal element is then part of another rule.
+        let mut undone = ChangeSet::default();
+        if omitted_changes.reverses_part(&edit.changes) {
+            undone = P::compare_versions(local, &decode_blob(&history.read_content(submitted)?)?).to_change_set();
         }
-        let lines = comparison.take_reversals(&edit.changes, false);
+        let lines = comparison.take_reversals(&edit.changes.subtract_changes(&undone), false);
         if has_queued_parent && !lines.is_empty() {
             // The history lacks a queued rollback. This refusal is not final: the merge is repeated after the commit.
             return Ok(Some(format!("a queued rollout may undo the edit of version {version}")));

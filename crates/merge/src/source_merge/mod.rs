@@ -139,7 +139,7 @@ fn restore_used_files(merged: &mut Sources, policies: [&Sources; 3], versions: &
         Some((name, file.texts[LOCAL].or(file.texts[DEPLOYED])?))
     }));
     merged.files.extend(removed.iter().map(|(&name, &text)| (name.to_owned(), text.clone())));
-    while let Some(name) = merged.find_unused_file(removed.keys().copied().collect()) {
+    for name in merged.list_unused_files(removed.keys().copied().collect()) {
         merged.files.remove(name);
         removed.remove(name);
     }

@@ -41,6 +41,11 @@ fn a_worker_is_added_only_at_an_address_at_which_it_answers() {
             json!({ "id": "worker-1", "action": { "add": { "address": address, "api_address": worker.api_address } } });
         assert_eq!(send_admin_request(&cluster, "POST /v1/workers", &body), expected_status, "{address}");
     }
+    let api_address = format!("{host}:1");
+    let body =
+        json!({ "id": "worker-1", "action": { "add": { "address": worker.address, "api_address": api_address } } });
+    assert_eq!(send_admin_request(&cluster, "POST /v1/workers", &body), 200);
+    assert_eq!(cluster.get_node("worker-1")["api_url"], format!("http://{api_address}"));
 }
 
 #[test]

@@ -302,3 +302,32 @@ fn every_policy_of_a_pulled_directory_includes_its_inventory_edit_or_fails() {
     fs::rename(&ada.policy, &renamed).unwrap();
     assert_eq!(ada.run_json(0, &[&"rollout", &renamed])["inventory_diff"]["routers"]["added_count"], 1);
 }
+
+#[test]
+fn a_rolled_back_edit_that_the_directory_no_longer_has_refuses_nothing() {
+    let cluster = start_cluster();
+    let [old_rule, own_rule] = ["b", "c"].map(|name| format!("  deny prefix in [a::/16, {name}::/16]\n"));
+    let bob = Engineer::new(&cluster, "bob");
+    bob.roll_out_edit(0, "{\n", &format!("{{\n{old_rule}"));
+    let ada = Engineer::new(&cluster, "ada");
+    bob.roll_out_edit(0, &old_rule, "");
+    ada.roll_out_edit(0, "false\n", &format!("false\n{own_rule}"));
+    cluster.run_json(0, &[&"rollback", &"4"]);
+    assert_contains(&ada.roll_out_edit(1, "add 1", "add 2")["reason"], "an edit that version 6 by admin undid");
+    ada.roll_out_edit(0, &own_rule, "");
+    assert_eq!(read_newest(&cluster), POLICY.replace("add 1", "add 2"));
+}
+
+#[test]
+fn a_merge_needs_valid_syntax_and_keeps_the_new_name_of_the_root() {
+    let cluster = start_cluster();
+    let ada = Engineer::new(&cluster, "ada");
+    cluster.run_json(0, &[&"rollout", &cluster.write_file("q.mr", &POLICY.replace("add 1", "add 2"))]);
+    edit_file(&ada.policy, "false\n", "false\n  deny prefix in [a::/16\n");
+    assert_contains(ada.run_json(1, &[&"pull", &"--out", &ada.directory, &"--keep-local"]), "p.mr has a syntax error");
+    let policy = json!({ "root": "p.mr", "files": { "p.mr": fs::read_to_string(&ada.policy).unwrap() } });
+    let body = json!({ "policy": policy, "base_version": 2, "target_version": 3 }).to_string();
+    assert_eq!(send_request(&cluster.get_node("controller-1"), &ada.token, "POST /v1/merge", &body), 400);
+    ada.roll_out_edit(0, "/16", "/16]");
+    assert_eq!(cluster.run_json(0, &[&"history"])["versions"][0]["source"]["root"], "q.mr");
+}

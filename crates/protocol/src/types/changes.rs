@@ -3,7 +3,7 @@
 use super::{Timeout, generate_request_id};
 use metaroute_analysis::PhaseReport;
 pub use metaroute_analysis::{Allowance, Overrides, Verdict, VerdictState};
-use metaroute_network::{Event, EventScript, NetworkFiles};
+use metaroute_network::{Event, EventScript, NetworkFiles, list_content_lines};
 use metaroute_policy::{SourceText, Sources};
 use metaroute_transport::NodeId;
 use serde::{Deserialize, Serialize};
@@ -72,8 +72,30 @@ pub struct Base {
     pub submission_id: Option<String>,
 }
 
-fn deserialize_policy<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<Sources>, D::Error> {
-    Ok(Option::deserialize(deserializer)?.map(Sources::normalize_files))
+/// The CSV texts of an inventory. This type only describes [`NetworkFiles`] in the OpenAPI schema.
+#[derive(ToSchema)]
+#[schema(description = "The CSV texts of an inventory.")]
+pub struct InventoryTexts {
+    pub routers: String,
+    pub links: String,
+    pub destinations: String,
+    pub demands: Option<String>,
+}
+
+/// The same for a [`NetworkPatch`].
+#[derive(ToSchema)]
+#[schema(description = "The parts of the CSV texts of an inventory.")]
+pub struct InventoryParts {
+    pub routers: Vec<FilePart>,
+    pub links: Vec<FilePart>,
+    pub destinations: Vec<FilePart>,
+    pub demands: Option<Vec<FilePart>>,
+}
+
+/// Reads each string as lines of an events file, which may have comments.
+fn deserialize_events<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<Event>, D::Error> {
+    let lines = Vec::<String>::deserialize(deserializer)?.into_iter().flat_map(|text| list_content_lines(&text));
+    lines.map(|(_, line)| line.parse().map_err(serde::de::Error::custom)).collect()
 }
 
 /// The content-defined chunks that a [`PolicyPatch`] or a [`NetworkPatch`] may name.
@@ -99,7 +121,7 @@ pub struct PolicyPatch {
 #[serde(deny_unknown_fields)]
 pub struct NetworkPatch {
     pub base: String,
-    #[schema(value_type = BTreeMap<String, Vec<FilePart>>)]
+    #[schema(value_type = InventoryParts)]
     pub files: NetworkFiles<Vec<FilePart>>,
 }
 
@@ -116,13 +138,12 @@ pub enum FilePart {
 #[serde(deny_unknown_fields)]
 pub struct VerifyRequest {
     /// Without this, the newest policy is kept.
-    #[serde(default, deserialize_with = "deserialize_policy")]
     pub policy: Option<Sources>,
     /// A short form of `policy`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub policy_patch: Option<PolicyPatch>,
-    /// The inventory to judge instead of the newest: the CSV texts `routers`, `links` and `destinations`.
-    #[schema(value_type = Option<BTreeMap<String, String>>)]
+    /// The inventory to judge instead of the newest.
+    #[schema(value_type = Option<InventoryTexts>)]
     pub network: Option<NetworkFiles<SourceText>>,
     /// A short form of `network`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -151,7 +172,6 @@ pub struct VerifyRequest {
 #[serde(deny_unknown_fields)]
 pub struct RolloutRequest {
     /// Without this or `rollback_version`, the newest policy is kept.
-    #[serde(default, deserialize_with = "deserialize_policy")]
     pub policy: Option<Sources>,
     /// A short form of `policy`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -161,8 +181,8 @@ pub struct RolloutRequest {
     /// Also restores the inventory of `rollback_version`.
     #[serde(default)]
     pub rollback_inventory: bool,
-    /// Replaces the inventory: the CSV texts `routers`, `links` and `destinations`.
-    #[schema(value_type = Option<BTreeMap<String, String>>)]
+    /// Replaces the inventory.
+    #[schema(value_type = Option<InventoryTexts>)]
     pub network: Option<NetworkFiles<SourceText>>,
     /// A short form of `network`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -200,7 +220,8 @@ pub struct InjectRequest {
     pub reset: bool,
     /// Lines of an events file, such as `link-down ams-1 fra-2`.
     #[schema(value_type = Vec<String>)]
-    #[serde(with = "serde_with::As::<Vec<serde_with::DisplayFromStr>>")]
+    #[serde(serialize_with = "serde_with::As::<Vec<serde_with::DisplayFromStr>>::serialize")]
+    #[serde(deserialize_with = "deserialize_events")]
     pub events: Vec<Event>,
     /// Whether to wait for convergence and report a phase.
     pub wait: bool,

@@ -1,6 +1,6 @@
 //! Committed versions and stored verdicts.
 
-use super::{Checkout, Verdict, VerdictState};
+use super::{Checkout, InventoryTexts, Verdict, VerdictState};
 use metaroute_network::NetworkFiles;
 use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
@@ -83,13 +83,13 @@ pub struct PullRequest {
 pub struct VersionFiles {
     pub version: u64,
     pub policy: Sources,
-    /// The CSV texts `routers`, `links` and `destinations`. Releases before 0.3.0 kept only their last inventory.
-    #[schema(value_type = Option<BTreeMap<String, String>>)]
+    /// Releases before 0.3.0 kept only their last inventory.
+    #[schema(value_type = Option<InventoryTexts>)]
     pub network: Option<NetworkFiles>,
     /// The base of `policy_checkout`.
     pub base_policy: Option<Sources>,
     /// The base of `network_checkout`.
-    #[schema(value_type = Option<BTreeMap<String, String>>)]
+    #[schema(value_type = Option<InventoryTexts>)]
     pub base_network: Option<NetworkFiles>,
     /// The `content_hash` for a checkout of `policy`.
     pub policy_hash: String,
@@ -98,7 +98,7 @@ pub struct VersionFiles {
     /// The ambiguous submissions that may be the base instead of `base_policy`, by version.
     pub other_base_policies: BTreeMap<u64, Sources>,
     /// The ambiguous submissions that may be the base instead of `base_network`, by version.
-    #[schema(value_type = BTreeMap<u64, BTreeMap<String, String>>)]
+    #[schema(value_type = BTreeMap<u64, InventoryTexts>)]
     pub other_base_networks: BTreeMap<u64, NetworkFiles>,
     /// The submissions of the checkouts that are not committed, and that no committed one supersedes.
     pub uncommitted_submission_ids: Vec<String>,

@@ -1,9 +1,10 @@
 //! Merges a version's policy files into a directory.
 
 use super::plan::Plan;
+use crate::output::{ExitStatus, StatusError};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use metaroute_merge::{Conflict, Excerpt, merge_sources};
+use metaroute_merge::{Conflict, Excerpt, find_invalid_file, merge_sources};
 use metaroute_network::hash_text;
 use metaroute_policy::{SourceText, Sources, read_source_file};
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,6 +79,12 @@ impl Plan {
         let (base, target) = (base.map(Sources::select_used_files).unwrap_or_default(), target.normalize_paths());
         let local = load_local_policy(&self.directory.join(root), &base)?;
         let merge = merge_sources(&base, &local, &target);
+        if let Some(file) = find_invalid_file(&local, &merge.conflicts) {
+            let message = format!(
+                "{file} has a syntax error and cannot be merged, so nothing was written: fix it, then run `pull` again"
+            );
+            return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
+        }
         self.conflicts.extend(merge.conflicts);
         let mut kept_paths = BTreeSet::new();
         for (name, text) in &merge.result.files {
