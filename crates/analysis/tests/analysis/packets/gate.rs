@@ -102,7 +102,10 @@ fn is_more_fragile([old, new]: [&Walker; 2], policies: &[Arc<Sources>; 2]) -> bo
                 && (new_match == old_match
                     || (is_assigned && owner.iter().any(|origin| origin.belongs_to(&base_owner))));
             let has_live_owner = owner.iter().any(|origin| failed.list_routers().contains(&&*origin.0));
-            let is_new = is_added && old_match.is_none_or(|prefix| prefix.prefix_len() == 0);
+            let counts_in_base = old.network.has_events_in_force()
+                || (old.is_delivered(address, "n02")
+                    && base_owner.iter().any(|origin| old_failed.list_routers().contains(&&*origin.0)));
+            let is_new = !counts_in_base || (is_added && old_match.is_none_or(|prefix| prefix.prefix_len() == 0));
             (removes_origins || has_live_owner)
                 && new.is_delivered(address, "n02")
                 && !failed.is_delivered(address, "n02")
