@@ -75,6 +75,18 @@ class History:
         """Returns the operations of `commands` whose reply is not an error."""
         return [operation for operation in self.select_operations(*commands) if "error" not in operation.reply]
 
+    def is_repeated_revocation(self, operation: Operation) -> bool:
+        """Whether `operation` found no token to revoke, after a revocation of that token with an unknown outcome."""
+        return (
+            operation.command == "token revoke"
+            and "no token is named" in operation.reply.get("error", "")
+            and any(
+                earlier.request["token"] == operation.request["token"] and earlier.start < operation.start
+                for earlier in self.select_operations("token revoke")
+                if earlier.exit_status == 3
+            )
+        )
+
     def find_converged_interval(self, operation: Operation) -> Interval | None:
         """Returns the interval that had converged before `operation` started and lasted until it ended."""
         for interval in self.intervals:

@@ -63,6 +63,8 @@ def check_exit_statuses(history: History, _oracle: object) -> Iterator[str]:
         elif operation.command == "audit" and "error" not in operation.reply:
             is_covered = operation.request.get("node") or operation.reply["is_complete"]
             expected = 0 if is_covered and operation.reply["converged"] else 1
+        if history.is_repeated_revocation(operation):
+            expected = 2
         if "invalid_output" in operation.reply or expected not in (None, operation.exit_status):
             yield f"{operation}: exit status {operation.exit_status} with {operation.reply}"
 

@@ -10,7 +10,11 @@ from faults.history import History
 def check_tokens(history: History, _oracle: object) -> Iterator[str]:
     """A controller must always be right. A worker has `DETECTION_SECONDS` to learn of a write, without faults."""
     created_at = {write.request["token"]: write.end for write in reversed(history.select_results("token create"))}
-    revoked_at = {write.request["token"]: write.end for write in reversed(history.select_results("token revoke"))}
+    revoked_at = {
+        write.request["token"]: write.end
+        for write in reversed(history.select_operations("token revoke"))
+        if "error" not in write.reply or history.is_repeated_revocation(write)
+    }
     valid_until = {write.request["token"]: write.start for write in reversed(history.select_operations("token revoke"))}
     observations = [
         (read, name, name in read.reply["tokens"])

@@ -2,7 +2,7 @@
 
 import unittest
 
-from faults.checks import durability, tokens
+from faults.checks import availability, durability, tokens
 from faults.restore import find_restore_violations
 from faults.tests.fixtures import WORKERS, HistoryTest, create_phase
 
@@ -20,6 +20,15 @@ class TokenTest(HistoryTest):
 
     def test_revoked_token_is_accepted(self) -> None:
         self.revoked_probe.reply = {}
+        self.assert_violation(tokens.check_tokens, "valid after its revocation")
+
+    def test_only_a_repeated_revocation_may_find_no_token(self) -> None:
+        repeat = self.add_operation("token revoke", 12, {"error": "no token is named `bob`"}, token="bob")
+        repeat.exit_status = 2
+        self.assert_violation(availability.check_exit_statuses, "exit status 2")
+        self.add_operation("token revoke", 10, {"error": "timeout"}, token="bob").exit_status = 3
+        self.assert_no_violation(availability.check_exit_statuses)
+        self.add_operation("identity", 14, {}, token="bob")
         self.assert_violation(tokens.check_tokens, "valid after its revocation")
 
     def test_valid_token_is_refused(self) -> None:
