@@ -2,6 +2,8 @@
 //!
 //! `stored_data/VERSION.tar.gz` holds `cluster.toml` and `nodes/`, without credentials. Before a release, write its
 //! archive with `cargo test -p metaroute --test stored_data -- --ignored`. Never replace the archive of a past release.
+//!
+//! `stored_backups/VERSION.gz` is what `cluster backup` of that release wrote for the cluster of its archive.
 
 mod common;
 #[allow(dead_code, reason = "this test binary uses some of the helpers")]
@@ -21,6 +23,7 @@ use std::{
 use tempfile::TempDir;
 
 const ARCHIVE_DIRECTORY: &str = "crates/metaroute/tests/stored_data";
+const BACKUP_DIRECTORY: &str = "crates/metaroute/tests/stored_backups";
 /// The result of [`read_state`] on the cluster that wrote the archive, with its verdicts.
 const EXPECTED_FILE: &str = "expected.json";
 /// Workers dial each other at stored addresses. A single worker dials none, so the cluster can use any free ports.
@@ -39,41 +42,58 @@ fn the_database_of_each_release_is_restored_on_its_own_cluster_only() {
         create_local_cluster(other_directory.path(), WORKER_COUNT, Settings::default()).unwrap();
         let refusal = common::run_json(2, &[&"cluster", &"restore", &path, &"--data-dir", &other_directory.path()]);
         fixture::assert_contains(refusal, "it is a database of cluster_id");
-
-        let report = cluster.run_lifecycle("restore", &[&path, &"--json"]).assert_status(0).parse_json();
-        cluster.run_lifecycle("up", &[]).assert_status(0);
-        for name in report["tokens"].as_array().unwrap() {
-            cluster.run_json(0, &[&"token", &"confirm", &name.as_str().unwrap()]);
-        }
+        restore_file(cluster, &path);
     });
+}
+
+#[test]
+fn the_backups_of_earlier_releases_are_restored() {
+    for release in ["0.3.0", "0.4.0", "0.5.0"] {
+        check_archive(&get_repository_path(&format!("{ARCHIVE_DIRECTORY}/{release}.tar.gz")), |cluster| {
+            let compressed = File::open(get_repository_path(&format!("{BACKUP_DIRECTORY}/{release}.gz"))).unwrap();
+            let path = cluster.directory.path().join("backup");
+            std::io::copy(&mut GzDecoder::new(compressed), &mut File::create(&path).unwrap()).unwrap();
+            restore_file(cluster, &path);
+        });
+    }
+}
+
+/// Restores `path`, starts the cluster and confirms all tokens.
+fn restore_file(cluster: &TestCluster, path: &Path) {
+    let report = cluster.run_lifecycle("restore", &[&path, &"--json"]).assert_status(0).parse_json();
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    for name in report["tokens"].as_array().unwrap() {
+        cluster.run_json(0, &[&"token", &"confirm", &name.as_str().unwrap()]);
+    }
 }
 
 /// Checks that the cluster of each archive has all its data, after `prepare` has run on the stopped cluster.
 fn check_archives(prepare: impl Fn(&TestCluster)) {
     let archives: Vec<_> = fs::read_dir(get_repository_path(ARCHIVE_DIRECTORY)).unwrap().collect();
     assert!(!archives.is_empty());
-    for archive in archives {
-        let path = archive.unwrap().path();
-        let cluster = unpack_archive(&path);
-        prepare(&cluster);
-        cluster.run_lifecycle("up", &[]).assert_status(0);
-        let expected = File::open(cluster.directory.path().join(EXPECTED_FILE)).unwrap();
-        let mut expected: Value = serde_json::from_reader(expected).unwrap();
-        // Release 0.1.0 stored no verdicts of `verify`.
-        let verdicts = expected.as_object_mut().unwrap().remove("verdicts").unwrap_or(json!({}));
-        assert_eq!(read_state(&cluster), expected, "{path:?}");
-        for (id, summary) in verdicts.as_object().unwrap() {
-            assert_eq!(json!(summarize_phase(&cluster.run_json(0, &[&"verdict", id])["phases"][0])), *summary);
-        }
+    archives.into_iter().for_each(|archive| check_archive(&archive.unwrap().path(), &prepare));
+}
 
-        let versions = &cluster.run_json(0, &[&"history"])["versions"];
-        repeat_rollout(&cluster, &versions[1]);
-        let first_verdict = &versions[2]["verdict"];
-        let rollback = cluster.run_json(0, &[&"rollback", &"1"]);
-        assert_eq!((&rollback["state"], &rollback["version"]), (&json!("deployed"), &json!(4)));
-        let reset = cluster.run_json(0, &[&"inject", &"--reset"]);
-        assert_eq!(summarize_phase(&reset["phases"][0]), summarize_phase(&first_verdict["phases"][0]));
+fn check_archive(path: &Path, prepare: impl Fn(&TestCluster)) {
+    let cluster = unpack_archive(path);
+    prepare(&cluster);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    let expected = File::open(cluster.directory.path().join(EXPECTED_FILE)).unwrap();
+    let mut expected: Value = serde_json::from_reader(expected).unwrap();
+    // Release 0.1.0 stored no verdicts of `verify`.
+    let verdicts = expected.as_object_mut().unwrap().remove("verdicts").unwrap_or(json!({}));
+    assert_eq!(read_state(&cluster), expected, "{path:?}");
+    for (id, summary) in verdicts.as_object().unwrap() {
+        assert_eq!(json!(summarize_phase(&cluster.run_json(0, &[&"verdict", id])["phases"][0])), *summary);
     }
+
+    let versions = &cluster.run_json(0, &[&"history"])["versions"];
+    repeat_rollout(&cluster, &versions[1]);
+    let first_verdict = &versions[2]["verdict"];
+    let rollback = cluster.run_json(0, &[&"rollback", &"1"]);
+    assert_eq!((&rollback["state"], &rollback["version"]), (&json!("deployed"), &json!(4)));
+    let reset = cluster.run_json(0, &[&"inject", &"--reset"]);
+    assert_eq!(summarize_phase(&reset["phases"][0]), summarize_phase(&first_verdict["phases"][0]));
 }
 
 /// A retry after the upgrade gets the stored verdict, if the release recorded request IDs.
