@@ -83,6 +83,13 @@ impl Leader {
                 }
                 Ok(WriteAction::Wait) => self.writes.push(pending),
                 Ok(WriteAction::Respond(response)) => self.send_response(pending.id, Ok(response)),
+                // The archive may be ahead of the state, so the action's own entry can make its plan fail.
+                Err(_)
+                    if matches!(pending.write, Write::Administer { .. })
+                        && self.is_recorded(&mut pending) == Ok(true) =>
+                {
+                    self.send_response(pending.id, Ok(Response::Done))
+                }
                 Err(error) => self.send_response(pending.id, Err(error)),
             }
         }
@@ -142,5 +149,48 @@ impl Leader {
             AdminAction::ConfirmToken(name) => self.plan_token_confirmation(name),
             AdminAction::SetAssertions(text) => Ok(WriteAction::Propose(vec![Change::SetAssertions(text.clone())])),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leader::{Environment, LeaderOptions, Output};
+    use metaroute_protocol::{Bytes, Timestamp};
+    use std::sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    };
+
+    /// An archive that gets `fingerprint` just after its first read.
+    struct RacingArchive {
+        fingerprint: Fingerprint,
+        is_applied: AtomicBool,
+    }
+
+    impl Environment for RacingArchive {
+        fn read_record(&self, key: &str) -> std::io::Result<Option<Bytes>> {
+            let is_present = key == self.fingerprint.key && self.is_applied.swap(true, Ordering::Relaxed);
+            Ok(is_present.then(|| self.fingerprint.hash.clone()))
+        }
+
+        fn get_timestamp(&self) -> Timestamp {
+            Timestamp::UNIX_EPOCH
+        }
+    }
+
+    #[test]
+    fn action_succeeds_if_its_entry_is_applied_while_it_is_planned_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = metaroute_transport::create_local_cluster(directory.path(), 1, Default::default()).unwrap().into();
+        let write = Write::Administer { request_id: "id".into(), action: AdminAction::ConfirmToken("ada".into()) };
+        let pending = PendingWrite::new(1, write, Duration::ZERO);
+        let environment =
+            Arc::new(RacingArchive { fingerprint: pending.fingerprint.clone(), is_applied: false.into() });
+        let options = LeaderOptions { config, term: 1, first_number: 0, rollout_ages: Default::default(), environment };
+        let mut leader = Leader::new(Duration::ZERO, options, Default::default(), Default::default());
+        leader.writes.push(pending);
+        leader.advance_writes();
+        assert!(leader.outputs.iter().any(|output| matches!(output, Output::Response(1, result) if result.is_ok())));
     }
 }
