@@ -28,3 +28,6 @@ last submission. An independent test found a dozen bugs with that cause. Now the
 `crates/metaroute/tests/cluster/checkouts/` has a test for each bug, the records of earlier releases, and a seeded model of
 three authors. `a_copy_of_a_directory_never_ignores_an_edit` expected a copy to be refused; it now requires the exact
 result of each removal.
+
+Seed 3 of the model first failed on a documented conflict: both sides replaced one prefix with different ones. The model
+now accepts a conflict if both sides remove one prefix and each adds another, and never otherwise.

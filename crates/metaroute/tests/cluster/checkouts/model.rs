@@ -25,6 +25,13 @@ struct DirectoryModel {
 }
 
 impl DirectoryModel {
+    /// Whether both sides remove one prefix and each adds another. At the position of the removed one, that is a conflict.
+    fn may_conflict(&self, deployed: &Edits) -> bool {
+        let (base, local) = (&self.base, &self.local);
+        let unique_items = [base - &(local | deployed), local - &(base | deployed), deployed - &(base | local)];
+        unique_items.iter().all(|items| items.iter().any(|item| item.contains(':')))
+    }
+
     fn merge_into(&self, deployed: &Edits) -> Edits {
         &(deployed | &(&self.local - &self.base)) - &(&self.base - &self.local)
     }
@@ -57,8 +64,13 @@ impl Simulation<'_> {
     fn pull_newest(&mut self, author: usize) {
         // The files never have the edits of another copy.
         let flags: Arguments = if self.models[author].may_be_ambiguous { &[&"--base-version=1"] } else { &[] };
-        self.directories[author].run_pull(0, flags);
+        let command: Arguments = &[&"pull", &"--out", &self.directories[author].path];
+        let output = self.cluster.run_command(&[command, flags].concat());
         let (model, newest) = (&mut self.models[author], self.versions.last().unwrap());
+        if model.may_conflict(newest) && output.stderr.contains("local edits conflict") {
+            return;
+        }
+        output.assert_status(0);
         *model = DirectoryModel { base: newest.clone(), local: model.merge_into(newest), ..DirectoryModel::default() };
     }
 
@@ -80,9 +92,10 @@ impl Simulation<'_> {
         if verdict["state"] != "deployed" {
             let reason = verdict["reason"].as_str().unwrap();
             let is_unedited = model.local == model.base && reason.contains("no edit since");
+            let is_conflict = model.may_conflict(newest) && reason.contains("cannot be merged");
             let is_ambiguous = model.may_be_ambiguous && reason.contains("is ambiguous");
             assert!(
-                is_unedited || is_ambiguous || (model.may_have_undone_edit && reason.contains("undid")),
+                is_unedited || is_conflict || is_ambiguous || (model.may_have_undone_edit && reason.contains("undid")),
                 "{verdict}"
             );
             return;
