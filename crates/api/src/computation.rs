@@ -1,7 +1,7 @@
 //! Blocking work on behalf of requests: bounded for each endpoint, and cancelled with its request.
 
 use crate::{ApiError, ApiResult};
-use metaroute_policy::{CancelOnDrop, Cancellation, Cancelled};
+use metaroute_policy::{CancelOnDrop, Cancellation, Cancelled, Panicked, catch_panic};
 use metaroute_protocol::TimeSlicer;
 use std::{
     sync::{Arc, LazyLock},
@@ -67,7 +67,8 @@ pub async fn run_computation<T: Send + 'static>(
     let _guard = CancelOnDrop(cancellation.clone());
     let (start, slicer) = (Instant::now(), queue.slicer.clone());
     let record_duration = move |_: &_| slicer.send_modify(|slicer| slicer.record_duration(start.elapsed()));
-    let mut task = tokio::task::spawn_blocking(move || cancellation.run(compute).inspect(record_duration)?);
+    let mut task =
+        tokio::task::spawn_blocking(move || cancellation.run(|| catch_panic(compute)?).inspect(record_duration)?);
     let time_slice = queue.slicer.borrow().get_time_slice(queue.slicer.receiver_count());
     if let Ok(result) = tokio::time::timeout(time_slice, &mut task).await {
         return result.map_err(ApiError::internal)?;
@@ -86,6 +87,12 @@ impl From<Cancelled> for ApiError {
     }
 }
 
+impl From<Panicked> for ApiError {
+    fn from(error: Panicked) -> Self {
+        Self::internal(error)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -96,6 +103,12 @@ mod tests {
             metaroute_policy::poll_cancellation();
             std::thread::sleep(Duration::from_millis(1));
         }
+    }
+
+    #[tokio::test]
+    async fn panic_fails_only_its_computation() {
+        let result = run_computation::<()>(|| panic!("caught: {}", metaroute_policy::is_panic_caught())).await;
+        assert!(result.unwrap_err().message.contains("a bug in metaroute: caught: true"));
     }
 
     #[tokio::test]

@@ -47,6 +47,7 @@ pub mod limits;
 mod load;
 pub mod memo;
 mod mixed;
+mod panics;
 mod parallel;
 mod parsed_files;
 mod prefix_list;
@@ -72,6 +73,7 @@ pub use diagnostic::{Diagnostic, DiagnosticReport, Diagnostics, RelatedSpan, Sev
 pub use evaluate::{Context, Prohibition};
 pub use guard_index::GuardIndex;
 pub use load::{LoadError, read_source_file};
+pub use panics::{Panicked, catch_panic, is_panic_caught, set_panic_caught};
 pub use prefix_list::{ListKey, NamedEntries, PrefixIndex, PrefixList, PrefixRange};
 pub use program::*;
 pub use registry::{DataFile, DataFormat, DataRecord};

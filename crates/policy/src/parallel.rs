@@ -5,7 +5,7 @@ use std::thread::available_parallelism;
 
 use rayon::ThreadPoolBuilder;
 
-use crate::Cancellation;
+use crate::{Cancellation, is_panic_caught, set_panic_caught};
 
 /// Less text than this is parsed faster than threads are started.
 pub(crate) const MIN_PARALLEL_BYTES: usize = 256 << 10;
@@ -17,10 +17,14 @@ const MAX_THREAD_COUNT: usize = 8;
 /// [`crate::memo`] that the same thread is computing. For the same reason, the caller waits outside any pool.
 pub(crate) fn run_in_pool<T: Send>(is_large: bool, operation: impl FnOnce() -> T + Send) -> T {
     let thread_count = if is_large { available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT) } else { 1 };
-    let cancellation = Cancellation::get_current();
+    let (cancellation, is_caught) = (Cancellation::get_current(), is_panic_caught());
     let run = move || {
         let builder = ThreadPoolBuilder::new().num_threads(thread_count);
-        let pool = builder.start_handler(move |_| drop(cancellation.set_current())).build();
+        let initialize_thread = move |_| {
+            cancellation.set_current();
+            set_panic_caught(is_caught);
+        };
+        let pool = builder.start_handler(initialize_thread).build();
         pool.expect("threads can be started").install(operation)
     };
     std::thread::scope(|scope| scope.spawn(run).join()).unwrap_or_else(|payload| resume_unwind(payload))

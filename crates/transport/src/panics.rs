@@ -9,13 +9,15 @@ thread_local! {
     static IS_OPENING_DATABASE: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Makes a panic on any thread abort the process, after `report_panic`. A node with a dead thread might keep sending
-/// heartbeats, whereas the cluster recovers from a crash.
-pub fn abort_on_panic(report_panic: fn(&std::panic::PanicHookInfo)) {
+/// Makes a panic on any thread abort the process after `report_panic`, unless `is_caught` holds on that thread. A node with a
+/// dead thread might keep sending heartbeats, whereas the cluster recovers from a crash.
+pub fn abort_on_panic(report_panic: fn(&std::panic::PanicHookInfo), is_caught: fn() -> bool) {
     std::panic::set_hook(Box::new(move |panic| {
         if !IS_OPENING_DATABASE.get() {
             report_panic(panic);
-            std::process::abort();
+            if !is_caught() {
+                std::process::abort();
+            }
         }
     }));
 }

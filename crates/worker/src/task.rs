@@ -1,11 +1,11 @@
 //! Runs jobs on the analysis executor.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use metaroute_analysis::{AnalysisError, Executor, JobOutput, NetworkState, Slice};
 use metaroute_engine::Progress;
-use metaroute_policy::{Timings, time_stage};
+use metaroute_policy::{Timings, catch_panic, time_stage};
 use metaroute_protocol::{
     Blob, BlobStore, JobError, JobPriority, JobRequest, NetworkCache, NetworkReference, encode_value,
 };
@@ -38,27 +38,49 @@ impl From<JobPriority> for Pool {
 /// Runs tasks on the current rayon pool. Several calls may run at once.
 pub struct TaskRunner {
     networks: Arc<NetworkCache>,
-    executor: Executor,
+    executor: Mutex<Arc<Executor>>,
 }
 
 impl TaskRunner {
     /// Creates a runner that shares `networks` with routing.
     pub fn new(networks: Arc<NetworkCache>) -> Self {
-        Self { networks, executor: Executor::new() }
+        Self { networks, executor: Mutex::default() }
     }
 
     /// Blocks until `task` has finished.
     pub fn run_task(&self, task: &WorkerTask, progress: &Progress) -> Result<Bytes, JobError> {
-        let (output, timings) = Timings::record(|| time_stage("worker: other", || self.compute_output(task, progress)));
-        output.map(|output| encode_value(&output.with_timings(timings))).map_err(|error| match error.downcast_ref() {
+        self.use_executor(|executor| {
+            let (output, timings) =
+                Timings::record(|| time_stage("worker: other", || self.compute_output(executor, task, progress)));
+            Ok(encode_value(&output?.with_timings(timings)))
+        })
+    }
+
+    /// After a panic or a mismatch, later tasks get a new executor. Running ones could refill the caches of the old one with
+    /// results that they have derived from a faulty entry.
+    pub(crate) fn use_executor<T>(
+        &self,
+        compute: impl FnOnce(&Arc<Executor>) -> anyhow::Result<T>,
+    ) -> Result<T, JobError> {
+        let lock_executor = || self.executor.lock().unwrap_or_else(PoisonError::into_inner);
+        let executor = lock_executor().clone();
+        let result = catch_panic(|| compute(&executor)).map_err(|error| {
+            *lock_executor() = Arc::default();
+            JobError::Failed(error.to_string())
+        })?;
+        result.map_err(|error| match error.downcast_ref() {
             Some(AnalysisError::Input(message)) => JobError::Input(message.clone()),
-            Some(error @ AnalysisError::Mismatch(_)) => JobError::Mismatch(error.to_string()),
+            Some(error @ AnalysisError::Mismatch(_)) => {
+                *lock_executor() = Arc::default();
+                JobError::Mismatch(error.to_string())
+            }
             _ => JobError::Failed(format!("{error:#}")),
         })
     }
 
     fn compute_output(
         &self,
+        executor: &Executor,
         WorkerTask { request, blobs }: &WorkerTask,
         progress: &Progress,
     ) -> anyhow::Result<JobOutput> {
@@ -69,7 +91,7 @@ impl TaskRunner {
             Some(reference) => &self.networks.load_network(reference, blobs)?,
             None => &state.network,
         };
-        Ok(self.executor.run_slice_against(&state, base_network, &job, slice, progress)?.omit_repeated_parts(slice))
+        Ok(executor.run_slice_against(&state, base_network, &job, slice, progress)?.omit_repeated_parts(slice))
     }
 
     fn load_state(&self, reference: &NetworkReference, blobs: &BlobStore) -> anyhow::Result<NetworkState> {

@@ -162,7 +162,7 @@ impl Intent {
 impl JobPlan {
     /// Builds the report from the merged output of the slices.
     pub fn finish_job(&self, output: JobOutput) -> ApiResult<JobReport> {
-        Ok(output.finish(&self.job, &self.intent.network)?)
+        Ok(metaroute_policy::catch_panic(|| output.finish(&self.job, &self.intent.network))??)
     }
 
     /// Completes the verdict of a policy check with the output of this dry run.
@@ -174,7 +174,7 @@ impl JobPlan {
         };
         report.warnings.extend(self.intent.warnings.iter().chain(&check.report.warnings).cloned());
         let verdict = Verdict { base_version: self.intent.version, events: self.intent.format_events(), ..check };
-        Ok(verdict.judge_report(*report, overrides.clone()))
+        Ok(metaroute_policy::catch_panic(|| verdict.judge_report(*report, overrides.clone()))?)
     }
 }
 

@@ -1,12 +1,11 @@
 //! The threads that compute: routing and each running job have a pool, so that none waits for another.
 
 use std::collections::BTreeMap;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use metaroute_engine::Progress;
-use metaroute_policy::Cancellation;
+use metaroute_policy::{Cancellation, set_panic_caught};
 use metaroute_protocol::{JobError, JobPriority, NetworkCache};
 use metaroute_transport::{ClusterConfig, Role};
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -59,8 +58,9 @@ impl Compute {
         let routing = Routing::new(options.id, options.boot_id, networks.clone());
         // The limit on open groups bounds this queue.
         let ((routing_inputs, receiver), outputs) = (mpsc::unbounded_channel(), inputs.clone());
-        // rayon aborts the process if this panics, so a worker never sends heartbeats without routing.
+        // rayon aborts the process if a panic leaves `run_routing`, so a worker never sends heartbeats without routing.
         configure_pool("routing", thread_count.min(thread_share))
+            .start_handler(|_| set_panic_caught(true))
             .build()?
             .spawn(move || run_routing(routing, receiver, &outputs));
         Ok(Self {
@@ -93,9 +93,8 @@ impl Compute {
         let (runner, inputs, cancellation) = (self.runner.clone(), self.inputs.clone(), threads.cancellation.clone());
         threads.threads.spawn(move || {
             let timer = METRICS.task_seconds.start_timer();
-            let run_task = || cancellation.run(|| runner.run_task(&task, &Progress::default()));
-            let result = catch_unwind(AssertUnwindSafe(|| run_task().unwrap_or(Err(JobError::Busy))))
-                .unwrap_or_else(|_| Err(JobError::Failed("the job panicked; see the worker's log".to_owned())));
+            let result =
+                cancellation.run(|| runner.run_task(&task, &Progress::default())).unwrap_or(Err(JobError::Busy));
             // An idle-priority task mostly waits, and no client waits for it.
             let seconds = if pool == Pool::Background { timer.stop_and_discard() } else { timer.stop_and_record() };
             tracing::debug!(?id, seconds, error = ?result.as_ref().err(), "finished a task");
@@ -140,6 +139,7 @@ impl Compute {
         let flag = cancellation.clone();
         let builder = configure_pool(name, thread_count).start_handler(move |_| {
             flag.set_current();
+            set_panic_caught(true);
             if pool == Pool::Background {
                 metaroute_analysis::mark_background_thread();
             }
@@ -188,5 +188,31 @@ fn run_routing(mut routing: Routing, mut inputs: mpsc::UnboundedReceiver<Routing
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CHILD_VARIABLE: &str = "METAROUTE_TEST_PANIC_HOOK";
+
+    /// A node's panic hook applies to the whole process, so the test repeats itself in a child.
+    #[test]
+    fn panic_on_any_thread_of_a_job_fails_that_job_and_discards_the_caches() {
+        if std::env::var_os(CHILD_VARIABLE).is_none() {
+            let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+            let output = command.arg("panic_on_any_thread_of_a_job").env(CHILD_VARIABLE, "1").output().unwrap();
+            return assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+        }
+        metaroute_transport::abort_on_panic(|panic| eprintln!("{panic}"), metaroute_policy::is_panic_caught);
+        let (runner, threads) =
+            (TaskRunner::new(Arc::default()), Compute::start_threads((Pool::Job, 2, false)).threads);
+        let get_executor = || threads.install(|| runner.use_executor(|executor| Ok(executor.clone()))).unwrap();
+        let executor = get_executor();
+        assert!(Arc::ptr_eq(&executor, &get_executor()));
+        let result = threads.install(|| runner.use_executor(|_| Ok(rayon::broadcast::<_, ()>(|_| panic!("no entry")))));
+        assert!(matches!(result, Err(JobError::Failed(message)) if message.contains("a bug in metaroute: no entry")));
+        assert!(!Arc::ptr_eq(&executor, &get_executor()));
     }
 }

@@ -20,6 +20,7 @@ pub use message::TableMessage;
 pub use peer_sessions::PeerState;
 
 use self::{message::Body, peer_sessions::PeerSessions, reads::Reads, table::VersionTable};
+use metaroute_policy::catch_panic;
 use metaroute_protocol::{
     BlobStore, Configuration, LocalReport, NetworkCache, ReadError, ReadRequest, TableStatus, WorkerId,
 };
@@ -149,7 +150,20 @@ impl Routing {
             return true;
         }
         let base = active.as_ref().and_then(VersionTable::get_current_state).map(Arc::as_ref);
-        base.is_some() == active.is_some() && prepared.as_mut().is_some_and(|table| table.run_step(now, base, sessions))
+        let Some(table) = prepared.as_mut().filter(|_| base.is_some() == active.is_some()) else { return false };
+        let version = table.version();
+        // Every worker prepares a version before its verdict is known, so a panic here would stop the whole network.
+        catch_panic(|| table.run_step(now, base, sessions)).unwrap_or_else(|error| {
+            self.prepared = None;
+            self.report_table_error(version, &error.into());
+            true
+        })
+    }
+
+    fn report_table_error(&mut self, version: u64, error: &anyhow::Error) {
+        tracing::error!(version, "cannot build the table: {error:#}");
+        self.error = Some(format!("cannot build the table of version {version}: {error:#}"));
+        self.sessions.broadcast_leave(version);
     }
 
     /// Tables are matched by version, so an activation only moves the prepared table.
@@ -168,21 +182,16 @@ impl Routing {
             }
         }
         self.error = None;
-        [self.active, self.prepared] = [active, prepared].map(|configuration| {
-            let version = configuration.as_ref()?.version;
-            let result = VersionTable::build(
-                (tables.remove(&version), setup.as_deref()),
-                configuration?,
-                &blobs,
-                &self.networks,
-                self.sessions.local,
-            );
-            if let Err(error) = &result {
-                tracing::error!(version, "cannot build the table: {error:#}");
-                self.error = Some(format!("cannot build the table of version {version}: {error:#}"));
-                self.sessions.broadcast_leave(version);
-            }
-            result.ok()
+        [self.active, self.prepared] = [(active, false), (prepared, true)].map(|(configuration, is_prepared)| {
+            let configuration = configuration?;
+            let version = configuration.version;
+            let bases = (tables.remove(&version), setup.as_deref());
+            let build_table = || VersionTable::build(bases, configuration, &blobs, &self.networks, self.sessions.local);
+            let result = match is_prepared {
+                true => catch_panic(build_table).unwrap_or_else(|error| Err(error.into())),
+                false => build_table(),
+            };
+            result.inspect_err(|error| self.report_table_error(version, error)).ok()
         });
         if let Some(table) = self.active.as_mut().filter(|table| table.stable.is_none()) {
             table.stable = stable;

@@ -255,3 +255,6 @@ impl VersionTable {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use metaroute_api::{ApiError, ApiResult};
+use metaroute_policy::catch_panic;
 use metaroute_protocol::{Blob, BlobPatch, Verdict, VerdictState};
 
 use super::attempt::Parent;
@@ -39,12 +40,13 @@ impl ResolveTask {
     /// Merges or proves, which may take seconds, and returns the leader's next input.
     pub fn resolve_edit(self, environment: &dyn Environment) -> Input {
         let history = HistoryReader { environment, state: &self.state };
-        let result = match self.merge.clone() {
+        let resolve = || match self.merge.clone() {
             Some(edit) => edit
                 .prove_rollout(history)
                 .map(|resolution| ResolveOutput::Proved(Arc::downgrade(&edit), resolution.into())),
             None => self.merge_edit(history).map(ResolveOutput::Merged),
         };
+        let result = catch_panic(resolve).unwrap_or_else(|error| Err(error.into()));
         Input::Resolved(Resolved { request_id: self.request_id, parent: self.parent, result })
     }
 

@@ -194,7 +194,7 @@ impl Scheduler {
         let merged = output.and_then(|mut output| {
             output.set_finish_time(now);
             let Some(mut merged) = job.output.take() else { return Ok(output) };
-            merged.merge(output).map(|()| merged).map_err(ApiError::internal)
+            metaroute_policy::catch_panic(|| merged.merge(output))?.map(|()| merged).map_err(ApiError::internal)
         });
         if merged.is_ok() && job.completed_indexes.len() < job.plan.slices.len() {
             job.output = merged.ok();

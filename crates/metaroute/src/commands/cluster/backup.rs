@@ -57,7 +57,7 @@ pub(crate) struct RestoreArguments {
 
 impl RestoreArguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
-        abort_on_panic(|panic| print_diagnostic(panic));
+        abort_on_panic(|panic| print_diagnostic(panic), || false);
         let config = ClusterConfig::load(self.config.as_ref().unwrap_or(&self.data_dir))?;
         let _lock = lock_cluster_directory(config.directory())?;
         let directories = self.lock_data_directories(&config)?;

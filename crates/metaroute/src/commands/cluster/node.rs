@@ -31,7 +31,7 @@ impl Arguments {
         config.get_node(self.id)?;
         initialize_logging(self.log_level);
         raise_open_file_limit();
-        abort_on_panic(|panic| tracing::error!("{panic}"));
+        abort_on_panic(|panic| tracing::error!("{panic}"), metaroute_policy::is_panic_caught);
         if self.exit_on_eof {
             std::thread::spawn(|| {
                 let result = io::copy(&mut io::stdin(), &mut io::sink());
