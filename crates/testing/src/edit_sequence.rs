@@ -138,33 +138,8 @@ impl EditSequence {
         self.events.push(event);
     }
 
-    /// Adds or removes a router, link or origination. An edit that leaves the files invalid is skipped.
     fn edit_inventory(&mut self) {
-        let [router, neighbor] = [(); 2].map(|()| self.choose_router());
-        let new_router = format!("n{}", self.rng.random_range(0..2 * self.shape.router_count));
-        let prefix =
-            if self.rng.random() { self.choose_prefix() } else { format!("10.{}.0.0/16", self.rng.random::<u8>()) };
-        let (mut files, rng) = (self.files.clone(), &mut self.rng);
-        match rng.random_range(0..6) {
-            0 => insert_row(rng, &mut files.links, &[&router, &neighbor]),
-            1 => insert_row(rng, &mut files.destinations, &[&prefix, &router]),
-            2 => {
-                insert_row(rng, &mut files.routers, &[&new_router]);
-                [router, neighbor].iter().for_each(|other| insert_row(rng, &mut files.links, &[&new_router, other]));
-            }
-            3 => {
-                for text in [&mut files.routers, &mut files.links, &mut files.destinations] {
-                    *text = text.lines().filter(|line| !line.split(',').contains(&router.as_str())).join("\n");
-                }
-            }
-            kind => {
-                let text = if kind == 4 { &mut files.links } else { &mut files.destinations };
-                let mut lines = text.lines().collect_vec();
-                lines.remove(rng.random_range(1..lines.len()));
-                *text = lines.join("\n");
-            }
-        }
-        if [&files.links, &files.destinations].iter().all(|text| text.lines().count() > 1) && files.parse().is_ok() {
+        if let Some(files) = edit_rows(&mut self.rng, &self.network, &self.files, self.shape.router_count) {
             self.files = files;
             self.load_inventory();
         }
@@ -267,8 +242,47 @@ impl EditSequence {
     }
 }
 
+/// Adds or removes a router, link or origination of `network`, which has `files`. Returns `None` if the result is invalid.
+pub(crate) fn edit_rows(
+    rng: &mut TestRng,
+    network: &Network,
+    files: &NetworkFiles,
+    router_count: usize,
+) -> Option<NetworkFiles> {
+    let [router, neighbor] =
+        [(); 2].map(|()| network.get_router_name(rng.random_range(0..network.router_count() as u32)).to_owned());
+    let new_router = format!("n{}", rng.random_range(0..2 * router_count));
+    let prefix = if rng.random() {
+        network.prefixes().choose(rng)?.to_string()
+    } else {
+        format!("10.{}.0.0/16", rng.random::<u8>())
+    };
+    let mut files = files.clone();
+    match rng.random_range(0..6) {
+        0 => insert_row(rng, &mut files.links, &[&router, &neighbor]),
+        1 => insert_row(rng, &mut files.destinations, &[&prefix, &router]),
+        2 => {
+            insert_row(rng, &mut files.routers, &[&new_router]);
+            [router, neighbor].iter().for_each(|other| insert_row(rng, &mut files.links, &[&new_router, other]));
+        }
+        3 => {
+            for text in [&mut files.routers, &mut files.links, &mut files.destinations] {
+                *text = text.lines().filter(|line| !line.split(',').contains(&router.as_str())).join("\n");
+            }
+        }
+        kind => {
+            let text = if kind == 4 { &mut files.links } else { &mut files.destinations };
+            let mut lines = text.lines().collect_vec();
+            lines.remove(rng.random_range(1..lines.len()));
+            *text = lines.join("\n");
+        }
+    }
+    ([&files.links, &files.destinations].iter().all(|text| text.lines().count() > 1) && files.parse().is_ok())
+        .then_some(files)
+}
+
 /// Inserts a copy of a random row of the CSV `text`, with `first_cells` replaced.
-fn insert_row(rng: &mut TestRng, text: &mut String, first_cells: &[&str]) {
+pub(crate) fn insert_row(rng: &mut TestRng, text: &mut String, first_cells: &[&str]) {
     let mut lines = text.lines().collect_vec();
     let other_cells = lines[rng.random_range(1..lines.len())].split(',').skip(first_cells.len());
     let row = first_cells.iter().copied().chain(other_cells).join(",");

@@ -5,6 +5,7 @@ mod canary;
 mod diff;
 mod dry_run;
 mod explain;
+mod history;
 mod packets;
 mod support;
 mod sweep;

@@ -3,17 +3,19 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use metaroute_engine::{Model, ShardSetup, Simulation};
+use metaroute_engine::{Model, ShardSetup, Simulation, Totals};
 use metaroute_network::Network;
-use metaroute_testing::compile_policy;
+use metaroute_testing::{VersionChain, compile_policy, for_each_seed};
+use rand::Rng;
 
+use crate::shard_driver::ShardDriver;
 use crate::{apply_model, assert_stable_state, converge_simulation, create_model, derive_model, list_destinations};
 
 fn compute_encoding_hash(model: &Arc<Model>) -> u64 {
     ShardSetup::new(model.clone(), &vec![0; model.network().router_count()], 0, None).compute_encoding_hash()
 }
 
-/// Asserts that each destination with different routes is listed as affected. Both networks have the same topology.
+/// Asserts that each destination with different routes is listed as affected.
 fn assert_affected_destinations(old: &Simulation, new: &Simulation) {
     let (old_network, network) = (old.model().network(), new.model().network());
     let affected = old.model().list_affected_destinations(new.model(), &list_destinations(network));
@@ -23,6 +25,46 @@ fn assert_affected_destinations(old: &Simulation, new: &Simulation) {
             assert_eq!(old.get_selection(router, old_destination), new.get_selection(router, destination));
         }
     }
+}
+
+/// A simulation and three shards follow each chain. A worker that restarts compiles the current version afresh.
+#[test]
+fn each_version_of_a_random_chain_equals_a_fresh_run() {
+    for_each_seed(120, |seed| {
+        let mut chain = VersionChain::new(seed);
+        let mut simulation = converge_simulation(&chain.policy, &chain.network);
+        let mut driver = ShardDriver::new(simulation.model().clone(), [].into(), 3);
+        driver.cost_factors = vec![0, 1];
+        for _ in 0..20 {
+            chain.apply_random_change();
+            let VersionChain { policy, network, rng, .. } = &mut chain;
+            assert!(policy.matches_sources(), "the program differs");
+            let expected = converge_simulation(policy, network);
+            assert_affected_destinations(&simulation, &expected);
+            simulation = apply_model(&simulation, derive_model(&simulation, policy, network));
+            assert_stable_state(&simulation);
+            let get_state = |simulation: &Simulation| Totals { route_change_count: 0, ..simulation.totals().clone() };
+            assert_eq!(get_state(&simulation), get_state(&expected));
+
+            driver.model = simulation.model().clone();
+            driver.owners = (0..network.router_count() as u32).map(|router| router % 3).collect();
+            assert_eq!(
+                compute_encoding_hash(&driver.model),
+                compute_encoding_hash(expected.model()),
+                "the layout differs"
+            );
+            match rng.random_range(0..8) {
+                0 | 1 => driver.restart_worker(rng.random_range(0..3), expected.model().clone()),
+                2 => {
+                    driver.abandon_run(rng, 0.6);
+                    continue;
+                }
+                _ => {}
+            }
+            driver.assert_convergence(rng);
+            assert!(driver.list_encoding_hashes().iter().all_equal(), "the encodings differ");
+        }
+    });
 }
 
 /// Derives each of `versions` from each other one, and compares the result with a fresh one.
@@ -76,7 +118,7 @@ fn edit_affects_a_tag_that_a_prefix_list_originates() {
         "tags(0..9, rank = none) { originate if prefix in [10.0.0.0/8 orlonger] then {1} else {}  extend keep }",
         create_network("north"),
     );
-    let denials = ["route.hops > 100", "route.marks has 1", "not route.marks has 1"];
+    let denials = ["false", "route.marks has 1", "not route.marks has 1"];
     assert_edits(&denials.map(|denial| (format_policy(tags, "add 1", denial), network.clone())));
 }
 
@@ -85,4 +127,28 @@ fn rule_without_effect_gives_the_layout_of_a_fresh_model() {
     let (tags, network) = ("tags(0..9, rank = none) { originate {2}  extend keep }", create_network("north"));
     let extensions = ["add 1", "if route.marks has 2 then add 1 else add 1"];
     assert_edits(&extensions.map(|extension| (format_policy(tags, extension, "false"), network.clone())));
+}
+
+/// With so many AS numbers, a route carries only those that a path can repeat, which depends on the links.
+#[test]
+fn edits_of_a_simple_sequence_of_many_members_give_the_layout_of_a_fresh_model() {
+    let networks = [(80, 7), (80, 9), (70, 7)].map(|(asn_count, step)| {
+        let routers = (0..80).map(|router| format!("n{router},{}", router % asn_count)).join("\n");
+        let links =
+            itertools::iproduct!(0..80, [1, step]).map(|(router, step)| format!("n{router},n{}", (router + step) % 80));
+        let [routers, links] = [format!("name,asn\n{routers}"), format!("router,neighbor\n{}", links.format("\n"))];
+        Network::from_csv(&routers, &links, "prefix,router\n10.0.0.0/8,n3").unwrap()
+    });
+    let extensions = [
+        "prepend router.asn",
+        "prepend neighbor.asn",
+        "if router.asn == 20 then prepend router.asn else prepend neighbor.asn",
+    ];
+    let policies = extensions.map(|extension| {
+        format!(
+            "attribute router.asn: 0..99
+            policy path = simple_sequence(router.asn, max_length = 63) {{ originate []  extend {extension} }}"
+        )
+    });
+    assert_edits(&itertools::iproduct!(policies, networks).collect_vec());
 }

@@ -13,6 +13,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 pub(crate) struct WorkerState {
+    /// The model of the driver when `setup` was created.
+    model: Arc<Model>,
     setup: Arc<ShardSetup>,
     owners: Arc<[WorkerIndex]>,
     stable: Option<Shard>,
@@ -77,6 +79,18 @@ impl ShardDriver {
         self.shards[worker as usize].as_ref()?.stable.as_ref()
     }
 
+    /// Returns the encoding hash of each worker that has run since its restart.
+    pub(crate) fn list_encoding_hashes(&self) -> Vec<u64> {
+        self.shards.iter().flatten().map(|state| state.setup.compute_encoding_hash()).collect()
+    }
+
+    /// Discards the routes of `worker`, which then runs `model` until [`Self::model`] is replaced.
+    pub(crate) fn restart_worker(&mut self, worker: WorkerIndex, model: Arc<Model>) {
+        let (setup, owners) = (ShardSetup::new(model, &self.owners, worker, None).into(), self.owners.clone());
+        self.shards[worker as usize] =
+            Some(WorkerState { model: self.model.clone(), setup, owners, stable: None, checkpoints: Vec::new() });
+    }
+
     /// Returns the plan of `worker`, and its base if that is a stable state with the same sessions.
     fn plan_run(
         &mut self,
@@ -85,11 +99,17 @@ impl ShardDriver {
     ) -> (ShardPlan, Option<CheckpointId>) {
         let (model, owners) = (&self.model, &self.owners);
         let create_setup = |previous: Option<&_>| Arc::new(ShardSetup::new(model.clone(), owners, worker, previous));
-        let create_state =
-            || WorkerState { setup: create_setup(None), owners: owners.clone(), stable: None, checkpoints: Vec::new() };
+        let create_state = || WorkerState {
+            model: model.clone(),
+            setup: create_setup(None),
+            owners: owners.clone(),
+            stable: None,
+            checkpoints: Vec::new(),
+        };
         let state = self.shards[worker as usize].get_or_insert_with(create_state);
-        if !Arc::ptr_eq(state.setup.model(), model) || state.owners != *owners {
-            (state.setup, state.owners) = (create_setup(Some(&state.setup)), owners.clone());
+        if !Arc::ptr_eq(&state.model, model) || state.owners != *owners {
+            (state.model, state.setup, state.owners) =
+                (model.clone(), create_setup(Some(&state.setup)), owners.clone());
         }
         let stable = state.stable.as_ref().map(Shard::checkpoint);
         let base =

@@ -279,3 +279,29 @@ fn interleaved_groups_match_a_simulation() {
         driver.model = create_model(&policy, &network);
     }
 }
+
+/// Both policies have weights of two words. Only the blocks of the second also have a table of sets.
+#[test]
+#[should_panic(expected = "known issue")]
+fn size_of_a_group_counts_the_tables_of_sets() {
+    let routers = (0..1200).map(|router| format!("n{router},{},{}\n", router % 8, router / 2));
+    let links = (1..1200).map(|router| format!("n{router},n{}\n", router / 3));
+    let destinations = (0..256).map(|router| format!("10.{router}.0.0/16,n{router}\n"));
+    let network = Network::from_csv(
+        &format!("name,region,asn\n{}", String::from_iter(routers)),
+        &format!("router,neighbor\n{}", String::from_iter(links)),
+        &format!("prefix,router\n{}", String::from_iter(destinations)),
+    );
+    let network = network.unwrap();
+    let [bitset_count, table_count] = ["region", "asn"].map(|column| {
+        let policy = compile_policy(&format!(
+            "attribute router.{column}: 0..999
+            let members = tags(router.{column}, rank = count) {{ originate {{}}  extend insert router.{column} }}
+            policy fewest = lex(members, distance(max = 99) {{ originate 0  extend add 1 }})"
+        ));
+        let mut driver = ShardDriver::new(create_model(&Arc::new(policy), &network), [0; 1200].into(), 1);
+        driver.converge_shards(&mut create_rng(0));
+        driver.group_count
+    });
+    assert!(table_count > bitset_count, "known issue: the memory limit of a group counts only weights");
+}

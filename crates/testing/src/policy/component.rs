@@ -33,6 +33,8 @@ pub(super) struct Component {
     /// The text before the clauses, such as `distance(max = 5)`.
     head: String,
     guarantee: Guarantee,
+    /// Whether `originate` always has a condition, and `extend` starts as `keep`.
+    is_set_by_origin: bool,
 }
 
 impl Generator {
@@ -56,15 +58,16 @@ impl Generator {
                 Sequence,
             ]),
         };
-        let (domain, head) = match kind {
+        let generate_head = |this: &mut Self| match kind {
             Ranked => (Domain::Enum(CLASSES), format!("ranked({})", CLASSES.join(", "))),
-            Tags => self.generate_tags_head(),
-            Sequence => self.generate_sequence_head(),
-            _ => self.generate_number_head(kind),
+            Tags => this.generate_tags_head(),
+            Sequence => this.generate_sequence_head(),
+            _ => this.generate_number_head(kind),
         };
+        let (domain, head) = self.generate_node(generate_head, |this, _| generate_head(this));
         let is_optional = !is_strict && self.rng.random_bool(0.2);
         let absent = is_optional.then(|| self.choose(&[AbsentRank::Best, AbsentRank::Worst]));
-        self.add_component(Component { kind, domain, absent, head, guarantee })
+        self.add_component(Component { kind, domain, absent, head, guarantee, is_set_by_origin: false })
     }
 
     /// Adds the selector of a union of `arms`, and returns the union's name.
@@ -73,7 +76,22 @@ impl Generator {
         let head = format!("union({})", names.iter().zip(arms).map(|(name, arm)| format!("{name} = {arm}")).join(", "));
         // A selector that ties leaves the decision to the active arm.
         let guarantee = if guarantee == Guarantee::None { guarantee } else { Guarantee::Monotonic };
-        self.add_component(Component { kind: Kind::Union, domain: Domain::Enum(names), absent: None, head, guarantee })
+        self.add_component(Component {
+            kind: Kind::Union,
+            domain: Domain::Enum(names),
+            absent: None,
+            head,
+            guarantee,
+            is_set_by_origin: false,
+        })
+    }
+
+    /// Adds a tag set that only informs conditions, and returns its name. `members` is the text of `domain`.
+    pub(super) fn plan_unranked_tags(&mut self, domain: Domain, members: &str) -> String {
+        let head = format!("tags({members}, rank = none)");
+        let guarantee = self.choose(&[Guarantee::None, Guarantee::Monotonic, Guarantee::Monotonic]);
+        let is_set_by_origin = self.rng.random();
+        self.add_component(Component { kind: Kind::Tags, domain, absent: None, head, guarantee, is_set_by_origin })
     }
 
     fn add_component(&mut self, component: Component) -> String {
@@ -104,7 +122,7 @@ impl Generator {
         (Domain::Integer { min: 0, max }, head)
     }
 
-    fn generate_member_domain(&mut self) -> (Domain, String) {
+    pub(super) fn generate_member_domain(&mut self) -> (Domain, String) {
         let is_small = self.scale == Scale::Small;
         let clause = if is_small || self.rng.random_bool(0.8) { Clause::Extend } else { Clause::Originate };
         let attribute = self.choose_attribute(clause, |attribute| {
@@ -155,10 +173,21 @@ impl Generator {
     }
 
     fn generate_action(&mut self, component: &Component, clause: Clause, depth: u32) -> String {
-        if component.kind == Kind::OriginPreference && clause == Clause::Extend {
+        self.generate_node(
+            |this| this.generate_unedited_action(component, clause, depth),
+            |this, action| this.wrap_action(component, clause, &action),
+        )
+    }
+
+    fn generate_unedited_action(&mut self, component: &Component, clause: Clause, depth: u32) -> String {
+        if (component.kind == Kind::OriginPreference || component.is_set_by_origin) && clause == Clause::Extend {
             return "keep".to_owned();
         }
         match self.rng.random_range(0..10) {
+            _ if component.is_set_by_origin && depth > 0 => {
+                let (condition, member) = (self.generate_condition(clause, 0), self.generate_literal(component.domain));
+                format!("if {condition} then {{{member}}} else {}", self.generate_action(component, clause, depth - 1))
+            }
             0..=2 if depth > 0 => {
                 let condition = self.generate_condition(clause, 2);
                 let then = self.generate_branch(component, clause, depth - 1);
@@ -177,7 +206,7 @@ impl Generator {
         }
     }
 
-    fn generate_branch(&mut self, component: &Component, clause: Clause, depth: u32) -> String {
+    pub(super) fn generate_branch(&mut self, component: &Component, clause: Clause, depth: u32) -> String {
         if self.rng.random_bool(0.05) { "prohibit".to_owned() } else { self.generate_action(component, clause, depth) }
     }
 

@@ -22,8 +22,15 @@ const PREFIX_RANGES: &[&str] = &[
 
 impl Generator {
     pub(super) fn generate_condition(&mut self, clause: Clause, depth: u32) -> String {
+        self.generate_node(
+            |this| this.generate_unedited_condition(clause, depth),
+            |this, condition| this.wrap_condition(clause, &condition),
+        )
+    }
+
+    fn generate_unedited_condition(&mut self, clause: Clause, depth: u32) -> String {
         if depth == 0 {
-            return self.generate_predicate(clause);
+            return self.generate_frequent_predicate(clause).unwrap_or_else(|| self.generate_predicate(clause));
         }
         let operand = self.generate_condition(clause, depth - 1);
         match self.rng.random_range(0..10) {
@@ -43,7 +50,7 @@ impl Generator {
         }
     }
 
-    fn generate_prefix_predicate(&mut self) -> String {
+    pub(super) fn generate_prefix_predicate(&mut self) -> String {
         let ranges: Vec<_> = (0..self.rng.random_range(1..=2)).map(|_| self.choose(PREFIX_RANGES)).collect();
         let mut list = format!("[{}]", ranges.join(", "));
         if self.rng.random_bool(0.3) {

@@ -4,6 +4,7 @@ mod algebra;
 mod attributes;
 mod component;
 mod condition;
+mod editable;
 mod operation;
 
 use metaroute_policy::{Policy, Sources};
@@ -15,6 +16,7 @@ use crate::{TestRng, create_rng};
 
 use attributes::{Attribute, Domain};
 use component::Component;
+pub(crate) use editable::EditablePolicy;
 
 /// The size of a random policy's domains.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,14 +42,7 @@ pub enum Safety {
 
 /// The source text of a random policy. Equal arguments give equal text.
 pub fn generate_policy(seed: u64, scale: Scale, safety: Safety) -> String {
-    let mut generator = Generator {
-        rng: create_rng(seed),
-        scale,
-        safety,
-        attributes: Vec::new(),
-        components: Vec::new(),
-        definitions: Vec::new(),
-    };
+    let mut generator = Generator::new(seed, scale, safety);
     let body = generator.generate_root();
     let declarations: String = generator.attributes.iter().map(Attribute::format_declaration).collect();
     format!("{declarations}{}\npolicy random = {body}\n", generator.definitions.join("\n"))
@@ -83,9 +78,16 @@ struct Generator {
     components: Vec<Component>,
     /// The `let` lines.
     definitions: Vec<String>,
+    /// Only an [`EditablePolicy`] has them.
+    nodes: Option<editable::Nodes>,
 }
 
 impl Generator {
+    fn new(seed: u64, scale: Scale, safety: Safety) -> Self {
+        let (attributes, components, definitions) = Default::default();
+        Self { rng: create_rng(seed), scale, safety, attributes, components, definitions, nodes: None }
+    }
+
     fn choose<T: Clone>(&mut self, items: &[T]) -> T {
         items.choose(&mut self.rng).expect("items is not empty").clone()
     }
@@ -122,6 +124,13 @@ impl Generator {
     }
 
     fn generate_literal(&mut self, domain: Domain) -> String {
+        self.generate_node(
+            |this| this.generate_unedited_literal(domain),
+            |this, _| this.generate_unedited_literal(domain),
+        )
+    }
+
+    fn generate_unedited_literal(&mut self, domain: Domain) -> String {
         match domain {
             Domain::Integer { min, max } => self.generate_integer(min, max).to_string(),
             Domain::Enum(values) => self.choose(values).to_owned(),
