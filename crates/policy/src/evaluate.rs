@@ -201,12 +201,14 @@ fn apply_operation(
         (Operation::Insert(operand), Set(members), _) => _ = members.insert(read(operand)),
         (Operation::Remove(operand), Set(members), _) => _ = members.remove(&read(operand)),
         (
-            Operation::Prepend { operand, count },
+            Operation::Prepend { operand, count, allows_repeat },
             Sequence(members),
             &ComponentKind::Sequence { max_length, is_simple, .. },
         ) => {
             let (member, count) = (read(operand), read(count));
-            if members.len() as u64 + count > max_length || (is_simple && count > 0 && members.contains(&member)) {
+            if members.len() as u64 + count > max_length
+                || (is_simple && !allows_repeat && count > 0 && members.contains(&member))
+            {
                 return None;
             }
             members.splice(0..0, std::iter::repeat_n(member, count as usize));

@@ -193,6 +193,8 @@ pub enum Operation {
     Prepend {
         operand: Operand,
         count: Operand,
+        /// Exempts it from the rule of a simple sequence. Only [`crate::Policy::mix_version`] sets it.
+        allows_repeat: bool,
     },
 }
 
@@ -265,7 +267,7 @@ impl Operation {
             | Multiply { operand, .. }
             | Insert(operand)
             | Remove(operand) => visit(operand, false),
-            Prepend { operand, count } => {
+            Prepend { operand, count, .. } => {
                 visit(operand, false);
                 visit(count, true);
             }

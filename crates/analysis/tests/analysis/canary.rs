@@ -2,12 +2,16 @@
 
 use crate::support::*;
 use metaroute_analysis::*;
-use metaroute_network::{Phase, ScriptLine, ScriptLineKind};
+use metaroute_network::{Network, Phase, ScriptLine, ScriptLineKind};
 use metaroute_policy::Sources;
 use std::sync::Arc;
 
 /// Returns the report of one phase for each (version, regions) pair.
 fn run_canaries(policy: &Arc<Sources>, canaries: &[(&Arc<Sources>, &str)]) -> DryRunReport {
+    run_canaries_on(&generate_files(2).files.parse().unwrap(), policy, canaries)
+}
+
+fn run_canaries_on(network: &Network, policy: &Arc<Sources>, canaries: &[(&Arc<Sources>, &str)]) -> DryRunReport {
     let mut job = create_dry_run(policy, Some(policy), "", "");
     let Task::DryRun { events, .. } = &mut job.task else { panic!("expected a dry run") };
     events.phases.extend(canaries.iter().map(|&(sources, regions)| {
@@ -15,7 +19,7 @@ fn run_canaries(policy: &Arc<Sources>, canaries: &[(&Arc<Sources>, &str)]) -> Dr
         let kind = ScriptLineKind::Canary { sources: Sources::clone(sources), attribute: "region".into(), values };
         Phase { steps: vec![ScriptLine { line: 1, kind }] }
     }));
-    run_dry_run(&generate_files(2).files.parse().unwrap(), &job, 2)
+    run_dry_run(network, &job, 2)
 }
 
 fn compute_digest(policy: &Arc<Sources>) -> String {
@@ -78,4 +82,58 @@ fn an_incompatible_canary_is_refused() {
     let report = run_canaries(&create_policy("delay, hops", ""), &[(&create_policy("hops, delay", ""), "r01")]);
     assert!(report.refused_rollouts[0].contains("not proved compatible"));
     assert_eq!(report.phases[1].forwarding_digest, report.phases[0].forwarding_digest);
+}
+
+/// The path to `c` repeats AS 1, and that to `d` AS 2.
+fn create_line() -> Network {
+    let routers = "name,region,asn\na,a,1\nb,b,2\nc,c,1\nd,d,2";
+    Network::from_csv(routers, "router,neighbor\na,b\nb,c\nc,d", "prefix,router\n10.0.0.0/8,a").unwrap()
+}
+
+#[test]
+fn only_the_routers_whose_sequence_is_simple_prohibit_a_repeat() {
+    let [ordinary, simple] = &["sequence", "simple_sequence"].map(|algebra| {
+        let text = format!(
+            "attribute router.asn: 1..9
+            policy path = {algebra}(router.asn, max_length = 9) {{ originate [router.asn]  extend prepend router.asn }}"
+        );
+        Arc::new(Sources::from_text("test.mr", text))
+    });
+    let count_changes = |policy, canary, regions| {
+        let report = run_canaries_on(&create_line(), policy, &[(canary, regions)]);
+        (report.comparisons[1].lost_count, report.comparisons[1].gained_count)
+    };
+    assert_eq!(count_changes(ordinary, simple, "d"), (1, 0));
+    assert_eq!(count_changes(simple, ordinary, "c"), (0, 1));
+}
+
+fn create_filter(asn_domain: &str, condition: &str) -> Arc<Sources> {
+    let text = format!(
+        "attribute router.asn: {asn_domain}
+        policy hops = filter(distance(max = 9) {{ originate 0  extend add 1 }}) {{ deny {condition} }}"
+    );
+    Arc::new(Sources::from_text("test.mr", text))
+}
+
+#[test]
+fn unknown_name_of_a_canary_is_reported() {
+    let canary = create_filter("1..9", r#"neighbor.name == "typo""#);
+    for condition in ["false", r#"neighbor.name == "d""#] {
+        let report = run_canaries_on(&create_line(), &create_filter("1..9", condition), &[(&canary, "c")]);
+        assert_eq!(report.unknown_names, [r#"router.name "typo""#]);
+    }
+}
+
+#[test]
+fn canary_may_read_a_column_as_another_type() {
+    let versions = [
+        (["9", "7"], ("1..9", "false"), ("symbol(9)", r#"router.asn == "7""#)),
+        (["Edge", "Core"], ("symbol(9)", "false"), ("enum(edge, core)", "router.asn == core")),
+    ];
+    for ([first, second], old, new) in versions {
+        let routers = format!("name,region,asn\na,a,{first}\nb,b,{second}");
+        let network = Network::from_csv(&routers, "router,neighbor\na,b", "prefix,router\n10.0.0.0/8,a").unwrap();
+        let [policy, canary] = &[old, new].map(|(domain, condition)| create_filter(domain, condition));
+        assert_eq!(run_canaries_on(&network, policy, &[(canary, "b")]).comparisons[1].lost_count, 1);
+    }
 }

@@ -210,7 +210,7 @@ impl<'a> Checker<'a> {
             }
             Verb::Prepend => {
                 let count = count.map_or(Some(Operand::Constant(1)), |count| check(count, any_integer));
-                Some(Operation::Prepend { operand: check(operand, own_type)?, count: count? })
+                Some(Operation::Prepend { operand: check(operand, own_type)?, count: count?, allows_repeat: false })
             }
         }
     }

@@ -277,9 +277,9 @@ impl Translator {
             (&Operation::Insert(tag), _) => vec![Update::Insert { member: get_member(tag), cost: get_cost(tag) }],
             (&Operation::Remove(tag), _) => vec![Update::Remove { member: get_member(tag), cost: get_cost(tag) }],
             (&Operation::Prepend { count, .. }, _) if read(count) == 0 => Vec::new(),
-            (&Operation::Prepend { operand, count }, kind) => {
+            (&Operation::Prepend { operand, count, allows_repeat }, kind) => {
                 let is_simple = matches!(kind, ComponentKind::Sequence { is_simple: true, .. });
-                let exclusion = is_simple.then(|| Update::Exclude(get_member(operand)));
+                let exclusion = (is_simple && !allows_repeat).then(|| Update::Exclude(get_member(operand)));
                 let insertion = Update::Insert { member: get_member(operand), cost: 0 };
                 exclusion
                     .into_iter()

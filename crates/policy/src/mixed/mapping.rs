@@ -44,7 +44,9 @@ impl Renumbering for Mapping<'_> {
 impl Mapping<'_> {
     pub(super) fn map_attribute(&self, attribute: &Attribute) -> Attribute {
         let (domain, span) = (self.map_domain(&attribute.domain), self.map_span(attribute.span));
-        Attribute { domain, span, quoted_symbols: Vec::new(), ..attribute.clone() }
+        let quoted =
+            attribute.quoted_symbols.iter().map(|&(symbol, span)| (self.map_symbol(symbol), self.map_span(span)));
+        Attribute { domain, span, quoted_symbols: quoted.collect(), ..attribute.clone() }
     }
 
     /// Returns the members that a set has if it has those of `own` and those of `added`, which is of `source`.

@@ -3,10 +3,11 @@
 mod mapping;
 
 use crate::renumbering::Renumbering;
-use crate::{Action, Attribute, ComponentKind, Condition, Denial, Domain, Operand, Policy, Scope, Value};
+use crate::{Action, Attribute, ComponentKind, Condition, Denial, Domain, Operand, Operation, Policy, Scope, Value};
 use itertools::Itertools;
 use mapping::Mapping;
 use std::collections::{HashMap, HashSet};
+use std::mem::discriminant;
 
 impl Policy {
     /// Returns the policy in which `routers` run `other` and the rest run this one. The two must be compatible, and the
@@ -41,25 +42,23 @@ impl Policy {
         // Equal sources stand for equal policies.
         files.insert(format!("{directory}~"), routers.join("\n").into());
 
-        let mut intern_attribute = |attribute| {
-            intern_item(&mut program.attributes, attribute, |left, right| {
-                (left.scope, &left.name) == (right.scope, &right.name)
-            })
-        };
         mapping.attributes = other
             .program
             .attributes
             .iter()
-            .map(|attribute| intern_attribute(mapping.map_attribute(attribute)))
+            .map(|attribute| intern_attribute(&mut program.attributes, mapping.map_attribute(attribute)))
             .collect();
-        let name_attribute = intern_attribute(Attribute {
-            scope: Scope::Router,
-            name: "name".to_owned(),
-            domain: Domain::Symbol { capacity: u32::MAX.into() },
-            is_optional: false,
-            span: self.body_span,
-            quoted_symbols: Vec::new(),
-        });
+        let name_attribute = intern_attribute(
+            &mut program.attributes,
+            Attribute {
+                scope: Scope::Router,
+                name: "name".to_owned(),
+                domain: Domain::Symbol { capacity: u32::MAX.into() },
+                is_optional: false,
+                span: self.body_span,
+                quoted_symbols: Vec::new(),
+            },
+        );
         let runs_other = Condition::In(Operand::Router(name_attribute), router_values);
         for (component, added) in program.components.iter_mut().zip(&other.program.components) {
             if let ComponentKind::Tags { members, .. } | ComponentKind::Sequence { members, .. } = &mut component.kind
@@ -70,8 +69,16 @@ impl Policy {
                     format!("the versions take the members of `{}` from different attributes", component.name)
                 })?;
             }
+            let mut added_extend = added.extend.clone();
+            if let ComponentKind::Sequence { is_simple, .. } = &mut component.kind
+                && let ComponentKind::Sequence { is_simple: is_added_simple, .. } = added.kind
+                && *is_simple != is_added_simple
+            {
+                let unrestricted = if is_added_simple { &mut component.extend } else { &mut added_extend };
+                (*unrestricted, *is_simple) = (allow_repeats(unrestricted), true);
+            }
             for (action, added_action) in
-                [(&mut component.originate, &added.originate), (&mut component.extend, &added.extend)]
+                [(&mut component.originate, &added.originate), (&mut component.extend, &added_extend)]
             {
                 let added_action = mapping.map_action(added_action, added.kind.has_symbols());
                 *action = Action::build_if(&runs_other, added_action, action.clone());
@@ -79,6 +86,37 @@ impl Policy {
         }
         program.denials = mix_denials(&self.program.denials, &mapping, runs_other);
         Ok(mixed)
+    }
+}
+
+/// A column that the versions read as different types stays two attributes.
+fn intern_attribute(attributes: &mut Vec<Attribute>, attribute: Attribute) -> usize {
+    let quoted_symbols = attribute.quoted_symbols.clone();
+    let id = intern_item(attributes, attribute, |left, right| {
+        (left.scope, &left.name, discriminant(&left.domain)) == (right.scope, &right.name, discriminant(&right.domain))
+    });
+    let known = &mut attributes[id].quoted_symbols;
+    *known = known.drain(..).chain(quoted_symbols).unique_by(|&(symbol, _)| symbol).collect();
+    id
+}
+
+/// Returns the action on a simple sequence that does what `action` does on an ordinary one.
+fn allow_repeats(action: &Action) -> Action {
+    match action {
+        Action::If { branches, otherwise } => Action::If {
+            branches: branches.iter().map(|(condition, action)| (condition.clone(), allow_repeats(action))).collect(),
+            otherwise: allow_repeats(otherwise).into(),
+        },
+        Action::Match { operand, arms, default } => Action::Match {
+            operand: *operand,
+            arms: arms.iter().map(|(value, action)| (*value, allow_repeats(action))).collect(),
+            default: default.as_deref().map(|action| allow_repeats(action).into()),
+        },
+        Action::Steps(steps) => Action::Steps(steps.iter().map(allow_repeats).collect()),
+        &Action::Apply(Operation::Prepend { operand, count, .. }, span) => {
+            Action::Apply(Operation::Prepend { operand, count, allows_repeat: true }, span)
+        }
+        Action::Apply(..) => action.clone(),
     }
 }
 

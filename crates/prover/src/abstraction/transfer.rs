@@ -93,7 +93,7 @@ impl OperationSite<'_, '_> {
                 let reasons = [self.test_route_absence(), self.test_mapping(pairs, |_, _| true)];
                 self.formulas.any(reasons)
             }
-            (&Operation::Prepend { operand, count }, ComponentKind::Sequence { is_simple: true, .. }) => {
+            (&Operation::Prepend { operand, count, .. }, ComponentKind::Sequence { is_simple: true, .. }) => {
                 let reasons = [!self.test_membership(operand), self.compare_operand(count, Equal, 0)];
                 self.formulas.any(reasons)
             }
