@@ -26,7 +26,7 @@ fn create_tables() -> Box<TableSet> {
     Box::new(TableSet { active, prepared: None, blobs })
 }
 
-/// Returns two configured workers with one router each. The first has a model with another layout.
+/// Returns two configured workers with one router each. The first has miscompiled its sources to another layout.
 fn create_workers(is_recompiled: bool) -> [Routing; 2] {
     let mut workers = [1, 2].map(|id| {
         let mut routing = Routing::new(id, 0, Arc::default());
@@ -35,7 +35,8 @@ fn create_workers(is_recompiled: bool) -> [Routing; 2] {
         routing.handle_input(RoutingInput::PeerState(3 - id, PeerState::Up { session: 1 }));
         routing
     });
-    let policy = compile(&create_sources("if route.marks has 2 then add 1 else add 1")).unwrap();
+    let mut policy = compile(&create_sources("if route.marks has 2 then add 1 else add 1")).unwrap();
+    policy.sources = create_sources("add 1");
     let table = workers[0].active.as_mut().unwrap();
     let model = Model::new(policy.into(), table.network.clone()).unwrap();
     let setup = ShardSetup::new(model.into(), &table.placement.owners, 1, None);
