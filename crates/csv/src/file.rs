@@ -146,11 +146,15 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
         let indexes = required.iter().map(|names| {
             names.split(" or ").map(normalize_header).find_map(|name| columns.iter().position(|column| *column == name))
         });
-        let required_indexes = indexes.collect::<Option<_>>()?;
+        let required_indexes: Vec<_> = indexes.collect::<Option<_>>()?;
         let length = Some(reader.position().byte() as usize).filter(|&length| length < MAX_HEADER_BYTES)?;
         let (source, text, header_line) = (&head[..length], &tail.text[length..], tail.first_line);
         let body = Chunk { text, first_line: header_line + source.matches('\n').count() as u32 };
-        if checks_quotes && let Err(problem) = check_quotes(source, record.as_byte_record(), delimiter, columns.len()) {
+        let texts = [&tail.text[..length], source];
+        if checks_quotes
+            && let Err(problem) =
+                check_quotes(texts, record.as_byte_record(), delimiter, columns.len(), &required_indexes)
+        {
             return Some(Err(P::from(problem).into_error(name, header_line)));
         }
         Some(Ok(Self {
@@ -220,13 +224,19 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
         let mut start = reader.position().clone();
         while reader.read_byte_record(&mut record).expect("a flexible reader accepts any bytes") {
             let end = reader.position().clone();
-            let source = &text[start.byte() as usize..end.byte() as usize];
+            let [original, source] = [chunk.text, &text].map(|text| &text[start.byte() as usize..end.byte() as usize]);
             // The position of a record precedes the empty lines that the reader skipped.
             let first_line = start.line() + source.bytes().take_while(|&byte| byte == b'\n').count() as u64;
             let row = Row::new(chunk.first_line + first_line as u32 - 1, &record, &self.required_indexes);
             let mut process_row = || {
                 if self.checks_quotes && (end.byte() as usize == chunk.text.len() || end.line() > first_line + 1) {
-                    check_quotes(source, &record, self.delimiter, self.columns.len())?;
+                    check_quotes(
+                        [original, source],
+                        &record,
+                        self.delimiter,
+                        self.columns.len(),
+                        &self.required_indexes,
+                    )?;
                 }
                 if self.is_ignored(&row)? {
                     return Ok(());

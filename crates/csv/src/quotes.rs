@@ -47,13 +47,16 @@ fn is_padding(byte: u8, delimiter: u8) -> bool {
     matches!(byte, b' ' | b'\t') && byte != delimiter
 }
 
-/// Checks the cells of `record` that span several lines. `source` is the text that `record` was parsed from.
+/// Checks the cells of `record` that span several lines. `original` is its text in the file, and `source` is that text
+/// after [`move_padding_into_quotes`].
 pub(super) fn check_quotes(
-    source: &str,
+    [original, source]: [&str; 2],
     record: &ByteRecord,
     delimiter: u8,
     column_count: usize,
+    required_indexes: &[usize],
 ) -> Result<(), CsvProblem> {
+    let mut raw_cells = list_raw_cells(source.trim_start_matches('\n').as_bytes(), delimiter);
     let delimiter = char::from(delimiter);
     let mut multiline_cells = record.iter().enumerate().filter(|(_, cell)| cell.contains(&b'\n')).peekable();
     let Some(&(first_index, _)) = multiline_cells.peek() else {
@@ -75,13 +78,26 @@ pub(super) fn check_quotes(
             return Err(CsvProblem::QuotedRows);
         }
     }
-    // In prose, a space follows each comma.
-    let count_cells = |line: &str| line.split(delimiter).filter(|cell| !cell.starts_with(' ')).count();
+    // A writer that quotes every cell leaves no stray quote.
+    if record.len() > 1 && raw_cells.all(|cell| cell.quote_offset.is_some()) {
+        return Ok(());
+    }
+    // In prose, a space follows each comma. A row with a padded quote has such spaces too.
+    let is_padded = original != source;
+    let count_cells = |line: &str| line.split(delimiter).filter(|cell| is_padded || !cell.starts_with(' ')).count();
+    let has_prose_key = |line: &str| {
+        let mut cells = line.split(delimiter).enumerate();
+        cells.any(|(index, cell)| required_indexes.contains(&index) && cell.trim().contains(' '))
+    };
     // A row may omit the empty cells after the column of the quote.
-    let is_row = |line: &str| ((first_index + 1).max(2)..=column_count).contains(&count_cells(line));
+    let is_row =
+        |line: &str| ((first_index + 1).max(2)..=column_count).contains(&count_cells(line)) && !has_prose_key(line);
+    let cell = String::from_utf8_lossy(&record[first_index]);
+    // The closing quote of a stray pair is in a row too.
+    let ends_in_row = first_index == 0 || cell.rsplit('\n').next().is_some_and(|line| count_cells(line) > 1);
+    let has_quoted_row = ends_in_row && (is_padded && first_index > 0 || cell.lines().skip(1).any(is_row));
     let mut lines = source.trim_start_matches('\n').lines();
     let is_full_row = |line: &str| column_count > 1 && count_cells(line) == column_count;
-    let has_quoted_row = String::from_utf8_lossy(&record[first_index]).lines().skip(1).any(is_row);
     if has_quoted_row || (lines.next().is_some_and(is_full_row) && lines.any(is_full_row)) {
         Err(CsvProblem::QuotedRows)
     } else {

@@ -145,3 +145,30 @@ fn padding_may_precede_a_quoted_cell() {
         assert_eq!(cells, [expected, "no", "yes"].map(Some));
     }
 }
+
+#[test]
+fn padded_stray_quotes_are_refused() {
+    for routers in [
+        "name, note\na, \"new\nb, x\nc, rack 19\"\n",
+        "name | note\na | \"\nb | 19\"\n",
+        "name, rack, note\na, 1, \"new\nb, 19\"\n",
+    ] {
+        assert!(parse_routers(routers).unwrap_err().contains(":2: a pair of quotes"), "{routers}");
+    }
+}
+
+#[test]
+fn multiline_prose_may_have_a_comma_without_a_space() {
+    for note in ["Main Street 1,\nOslo,\nNorway", "leased\nEUR 1,500 a month", "trunk\nVLANs 10,20,30"] {
+        let network = parse_routers(&format!("name,note,region\na,\"{note}\",eu\nb,x,eu")).unwrap();
+        assert_eq!(network.get_router_attribute(0, "note"), Some(note));
+    }
+}
+
+#[test]
+fn written_cell_may_have_lines_that_resemble_rows() {
+    for routers in ["name;vlans\na;\"10\n20,30\"", "name;vlans;region\na;\"10\n20,30\";eu"] {
+        let network = parse_routers(routers).unwrap().to_files().parse().unwrap();
+        assert_eq!(network.get_router_attribute(0, "vlans"), Some("10\n20,30"));
+    }
+}
