@@ -6,8 +6,20 @@ use itertools::Itertools;
 use metaroute_network::{list_content_lines, parse_integer, parse_prefix};
 
 /// Names in a header, in lower case and with only their letters.
-const ORIGIN_COLUMNS: [&str; 9] =
-    ["asn", "asns", "as", "asnumber", "origin", "origins", "originas", "originasn", "originasns"];
+const ORIGIN_COLUMNS: [&str; 12] = [
+    "asn",
+    "asns",
+    "as",
+    "asnum",
+    "asnumber",
+    "autnum",
+    "autonomoussystem",
+    "origin",
+    "origins",
+    "originas",
+    "originasn",
+    "originasns",
+];
 const FIELD_SEPARATORS: [char; 9] = [' ', '\t', ',', ';', '|', '_', '{', '}', '"'];
 
 /// A header with more than two columns.
@@ -15,45 +27,66 @@ struct Header {
     delimiter: char,
     column_count: usize,
     origin_index: usize,
+    /// The columns without a name, which result from alignment with several tabs.
+    unnamed_indexes: Vec<usize>,
 }
 
 impl Header {
     fn parse(line: u32, content: &str) -> Result<Option<Self>, ParseError> {
         let delimiter = ['\t', ';', '|', ','].into_iter().find(|&delimiter| content.contains(delimiter)).unwrap_or(' ');
-        let names = content.to_lowercase().replace("origin as", "origin_as");
+        let names = content.to_lowercase().replace("origin as", "origin_as").replace("autonomous system", "as");
         let columns = split_cells(names.trim_end_matches(delimiter), delimiter);
         if columns.len() <= 2 {
             return Ok(None);
         }
+        let unnamed_indexes = columns.iter().positions(|name| name.trim().is_empty()).collect();
         let names = columns.iter().map(|name| name.replace(|character: char| !character.is_alphabetic(), ""));
         // Beside an AS column, `origin` is the BGP attribute.
         let candidates = names.enumerate().filter(|(_, name)| ORIGIN_COLUMNS.contains(&name.as_str()));
         match candidates.min_set_by_key(|(_, name)| name == "origin")[..] {
-            [(origin_index, _)] => Ok(Some(Self { delimiter, column_count: columns.len(), origin_index })),
+            [(origin_index, _)] => {
+                Ok(Some(Self { delimiter, column_count: columns.len(), origin_index, unnamed_indexes }))
+            }
             _ => Err(ParseError::from_mismatch(line, "a header with one column named `asn`", content)),
+        }
+    }
+
+    /// Returns the cells of a row and the index of its origins. White space may align it otherwise than the header.
+    fn split_row<'a>(&self, content: &'a str) -> Option<(Vec<&'a str>, usize)> {
+        let delimiter = if self.delimiter == '\t' && !content.contains('\t') { ' ' } else { self.delimiter };
+        let cells = split_cells(content.trim_end_matches(delimiter), delimiter);
+        if self.delimiter != '\t' || delimiter == '\t' && cells.len() == self.column_count {
+            return Some((cells, self.origin_index));
+        }
+        let filled_cells = cells.iter().copied().filter(|cell| !cell.trim().is_empty()).collect_vec();
+        let unnamed_count = self.unnamed_indexes.partition_point(|&index| index < self.origin_index);
+        if filled_cells.len() + self.unnamed_indexes.len() == self.column_count {
+            Some((filled_cells, self.origin_index - unnamed_count))
+        } else {
+            (delimiter == '\t' && unnamed_count == 0).then_some((cells, self.origin_index))
         }
     }
 
     /// Returns the prefix and the origins of a row, or `None` if it does not fit the header.
     fn select_cells(&self, content: &str) -> Option<String> {
-        let cells = split_cells(content.trim_end_matches(self.delimiter), self.delimiter);
-        let origins = if self.delimiter == ',' && self.origin_index + 1 == self.column_count {
-            cells.get(self.origin_index..)?.join(",")
+        let (cells, origin_index) = self.split_row(content)?;
+        let origins = if self.delimiter == ',' && origin_index + 1 == self.column_count {
+            cells.get(origin_index..)?.join(",")
         } else {
-            cells.get(self.origin_index).filter(|_| cells.len() <= self.column_count)?.to_string()
+            cells.get(origin_index).filter(|_| cells.len() <= self.column_count)?.to_string()
         };
-        let prefix_cell_count = if cells[0].contains('/') { 1 } else { self.origin_index.min(2) };
+        let prefix_cell_count = if cells[0].contains('/') { 1 } else { origin_index.min(2) };
         Some(format!("{} {origins}", cells[..prefix_cell_count].join(" ")))
     }
 }
 
-/// Splits at each `delimiter` outside quotes and braces. A run of spaces is one delimiter.
+/// Splits at each `delimiter` outside quotes and braces. For `' '`, a run of spaces and tabs is one delimiter.
 fn split_cells(content: &str, delimiter: char) -> Vec<&str> {
     let (mut is_quoted, mut is_in_set) = (false, false);
     let cells = content.split(|character| {
         is_quoted ^= character == '"';
         is_in_set = character == '{' || is_in_set && character != '}';
-        character == delimiter && !is_quoted && !is_in_set
+        (character == delimiter || [character, delimiter] == ['\t', ' ']) && !is_quoted && !is_in_set
     });
     cells.filter(|cell| delimiter != ' ' || !cell.is_empty()).collect()
 }

@@ -176,3 +176,10 @@ fn containerlab_nodes_share_an_anchor_but_expansion_is_bounded() {
     let levels: String = (1..40).map(|level| format!("x{level}: &x{level} [*x{0}, *x{0}]\n", level - 1)).collect();
     assert_refused(&[("lab", &format!("{LAB}x0: &x0 [a]\n{levels}"))], "invalid YAML");
 }
+
+#[test]
+fn netbox_strands_of_one_interface_share_a_rear_port() {
+    for rows in ["a,x,p,\"1A,1B\"\np,Rear 1,b,x", "p,Rear 1,b,x\na,x,p,\"1A,1B\""] {
+        assert_eq!(list_netbox_links(rows).unwrap(), "ab", "{rows}");
+    }
+}

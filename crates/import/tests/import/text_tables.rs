@@ -36,3 +36,21 @@ fn the_prefix_of_a_demand_is_not_in_the_table() {
     assert_eq!(list_rows(&files.demands.unwrap()), ["a,10.0.3.0/24,5", "b,10.0.1.0/24,5"]);
     assert!(files.destinations.ends_with("\n10.0.3.0/24,b,customer,\n"), "{}", files.destinations);
 }
+
+#[test]
+fn white_space_may_align_the_header_and_the_rows_differently() {
+    for table in [
+        "prefix\t\tasn\n192.0.2.0/24\t2",
+        "prefix\t\tasn\tpeers\n192.0.2.0/24\t2\t3",
+        "prefix\tlength\tasn\n192.0.2.0\t\t24\t2",
+        "prefix\tlength\tas_num\n192.0.2.0 24 2",
+        "prefix length asn\n192.0.2.0\t24\t2",
+        "prefix\tpeers\tasn\tname\n192.0.2.0/24\t\t2",
+        "Prefix Autonomous System\n192.0.2.0/24 2",
+    ] {
+        let imported = import_files(&[("topology", TOPOLOGY), ("destinations", table)], false).unwrap();
+        assert_eq!(list_rows(&imported.files.destinations), ["192.0.2.0/24,AS2,customer,"], "{table}");
+    }
+    let table = "prefix\t\tasn\tpeers\tname\n192.0.2.0/24\t2\t3";
+    assert_refused(&[("topology", TOPOLOGY), ("destinations", table)], "expected a row with the columns");
+}

@@ -141,9 +141,12 @@ fn trace_chain<'a>(
         };
         let near_ends = list_ends(termination);
         let same_name_ends = near_ends.iter().copied().filter(has_same_name);
+        let get_port = |index: usize| (cables[index / 2].ends[index % 2], cables[index / 2].port_names[index % 2]);
+        // The strands of a duplex cable from one port may end at `1A` and `1B`.
+        let is_own_end = |&index: &usize| get_port(index).1 == port_name || get_port(index ^ 1) == get_port(end_index);
         let cross_panel = |far_ends: &[usize]| match far_ends {
             [] => Err(TraceError::NoRouter),
-            &[index] if near_ends.iter().all(|index| cables[index / 2].port_names[index % 2] == port_name) => Ok(index),
+            &[index] if near_ends.iter().all(is_own_end) => Ok(index),
             _ => Err(TraceError::AmbiguousPanel),
         };
         end_index = match termination {
