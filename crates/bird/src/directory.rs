@@ -47,7 +47,8 @@ impl ExportDirectory<'_> {
             Some(text) => serde_json::from_str(&text).map_err(|error| self.create_error(MANIFEST_FILE, error))?,
             None => Manifest::default(),
         };
-        manifest.upgrade_format(|router| self.read_file(&format_file_name(router)?))?;
+        let is_upgraded = manifest.upgrade_format(|router| self.read_file(&format_file_name(router)?))?;
+        let upgraded_manifest = is_upgraded.then(|| manifest.clone());
         // The key matches components by position, which is safe but would add delays to costs after a reordering.
         let names = policy.program.components.iter().map(|component| &component.name).join(" ");
         manifest.select_generation(&(metaroute_prover::compute_compatibility_key(policy) + &names), finish)?;
@@ -81,6 +82,8 @@ impl ExportDirectory<'_> {
         }
 
         fs::create_dir_all(self.path).map_err(|error| self.create_error("", error))?;
+        // The repeat of an interrupted export needs the section hashes of the files that it replaced.
+        upgraded_manifest.iter().try_for_each(|manifest| self.write_manifest(manifest))?;
         if is_library_outdated {
             self.write_file(LIBRARY_FILE, &library)?;
         }
@@ -103,8 +106,12 @@ impl ExportDirectory<'_> {
         // The manifest goes last, so that the repeat of an interrupted export lists every changed router.
         manifest.file_hashes = file_hashes;
         manifest.generation.section_hashes = section_hashes;
-        self.write_file(MANIFEST_FILE, &(serde_json::to_string_pretty(&manifest).expect("keys are strings") + "\n"))?;
+        self.write_manifest(&manifest)?;
         Ok(report)
+    }
+
+    fn write_manifest(&self, manifest: &Manifest) -> Result<(), ExportError> {
+        self.write_file(MANIFEST_FILE, &(serde_json::to_string_pretty(manifest).expect("keys are strings") + "\n"))
     }
 
     /// The old generation is copied from the router's file, because its policy need not fit the new inventory.

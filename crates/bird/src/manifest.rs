@@ -2,7 +2,8 @@
 
 use crate::ExportError;
 use crate::links::LinkRecords;
-use crate::router::format_session_start;
+use crate::old_generation::hash_section;
+use crate::router::{find_generation, format_session_start};
 use itertools::Itertools;
 use metaroute_network::{Network, RouterId, hash_text};
 use serde::{Deserialize, Serialize};
@@ -87,11 +88,22 @@ impl Manifest {
         names.map(|name| assign_number(&mut self.router_numbers, name.to_owned())).collect()
     }
 
-    /// Converts a manifest of format 1. `read_router_file` returns the last export's file of a router.
+    /// Converts a manifest of an earlier format, and returns whether it had one. `read_router_file` returns the last
+    /// export's file of a router.
     pub(crate) fn upgrade_format(
         &mut self,
         read_router_file: impl Fn(&str) -> Result<Option<String>, ExportError>,
-    ) -> Result<(), ExportError> {
+    ) -> Result<bool, ExportError> {
+        if matches!(self.format_version, FormatVersion::Third) {
+            return Ok(false);
+        }
+        for (router, hash) in &self.file_hashes {
+            let Some(text) = read_router_file(router)?.filter(|text| format_hash(text) == *hash) else { continue };
+            for generation in std::iter::once(&mut self.generation).chain(&mut self.old_generation) {
+                let section = find_generation(&text, generation.number);
+                generation.section_hashes.extend(section.map(|section| (router.clone(), hash_section(section))));
+            }
+        }
         let numbers = std::mem::take(&mut self.link_numbers);
         let entries = numbers
             .iter()
@@ -106,7 +118,7 @@ impl Manifest {
             }
         }
         self.format_version = FormatVersion::Third;
-        Ok(())
+        Ok(true)
     }
 }
 

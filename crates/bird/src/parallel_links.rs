@@ -67,7 +67,12 @@ impl ParallelLinks<'_> {
             (numbers.iter().positions(Option::is_none).collect_vec(), links.collect_vec())
         };
         for (column, row) in IDENTIFIER_COLUMNS.into_iter().cartesian_product(0..self.rows.len()) {
-            let link = self.find_link_by_value(row, column).map(|link| &self.exported[link]);
+            // A word such as `protect` or `TBD` moves between links, so it overrides only quantities.
+            let has_digit =
+                || self.rows[row][column].iter().flat_map(|value| value.bytes()).any(|byte| byte.is_ascii_digit());
+            let link =
+                self.find_link_by_value(row, column).filter(|&link| has_digit() || !self.is_contradicted(row, link));
+            let link = link.map(|link| &self.exported[link]);
             numbers[row] = numbers[row].or(link.filter(|link| is_free(&numbers, link)).map(|link| link.number));
         }
         for find_matches in [Self::match_equal_rows, Self::match_edited_rows, Self::match_edited_rows] {
@@ -96,6 +101,15 @@ impl ParallelLinks<'_> {
         let has_value = |cells: &Cells| cells.get(column) == Some(value);
         self.rows.iter().filter(|cells| has_value(cells)).exactly_one().ok()?;
         self.exported.iter().positions(|link| link.cells.as_ref().is_some_and(has_value)).exactly_one().ok()
+    }
+
+    /// Whether a distinctive value other than a quantity matches `row` with another link, or `link` with another row.
+    fn is_contradicted(&self, row: usize, link: usize) -> bool {
+        self.rows.iter().enumerate().any(|(other_row, cells)| {
+            let columns = cells.keys().filter(|column| !self.is_quantity(other_row, column));
+            let mut links = columns.filter_map(|column| self.find_link_by_value(other_row, column));
+            links.any(|other_link| (other_row == row) != (other_link == link))
+        })
     }
 
     /// Returns pairs of one of `rows` and one of `links` that have the same cells. Equal rows take their links in order.

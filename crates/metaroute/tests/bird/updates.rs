@@ -2,7 +2,7 @@
 
 use crate::common::{Arguments, CommandOutput, run_command, write_file};
 use serde_json::{Value, json};
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, process::Command};
 use tempfile::TempDir;
 
 struct Project(TempDir);
@@ -205,6 +205,8 @@ fn columns_that_indicate_different_links_are_refused() {
     for (columns, before, after) in [
         ("wave,role", "b,c,41,main b,c,42,spare", "b,c,41,spare b,c,42,main"),
         ("wave,metric", "b,c,41,10 b,c,42,20", "b,c,42,10 b,c,41,20"),
+        ("port,circuit", "b,c,e1,working b,c,e2,protect", "b,c,e1,protect b,c,e2,working"),
+        ("port,circuit", "b,c,e1,TBD", "b,c,e1,C9 b,c,e2,TBD"),
         ("delay_us,role", "b,c,5,main b,c,9,spare", "b,c,9,main"),
         ("delay_us,metric", "b,c,5,10 b,c,9,20", "b,c,8,20 b,c,6,10"),
     ] {
@@ -314,4 +316,20 @@ fn an_attribute_of_the_policy_does_not_move_a_row() {
         write_table(&project, "state,metric", rows);
         project.assert_refusal(2, "`link_number`");
     }
+}
+
+#[test]
+fn an_interrupted_export_over_format_2_can_be_repeated() {
+    let project = export_versions("metric", &[&format!("b,c,1{}", " d,e,1".repeat(100))]);
+    let mut manifest: Value = serde_json::from_str(&project.read_files()["export.json"]).unwrap();
+    manifest["format_version"] = json!("2");
+    manifest["generation"].as_object_mut().unwrap().remove("section_hashes");
+    write_file(&project.0, "out/export.json", manifest.to_string());
+    project.replace_text("policy.mr", "max = 20", "max = 30");
+    // The first file over the size limit is d.conf.
+    let script = "trap '' XFSZ; ulimit -f 64; exec \"$0\" export bird policy.mr --network . --out out";
+    let arguments = ["-c", script, env!("CARGO_BIN_EXE_metaroute")];
+    let output = Command::new("sh").args(arguments).current_dir(&project.0).output().unwrap();
+    assert!(!output.status.success() && project.read_files()["b.conf"].contains("g1_link0"), "{output:?}");
+    assert_eq!(project.run_export(0, &[]).parse_json()["changed_routers"], json!(["b", "c", "d", "e"]));
 }
