@@ -94,6 +94,9 @@ impl Placement {
         let previous_owners: Vec<_> = (0..topology.regions.len() as u32)
             .map(|router| get_previous_owner(router).filter(|owner| addresses.contains_key(owner)))
             .collect();
+        let has_evicted_owner =
+            |&router: &usize| previous_owners[router].is_none() && get_previous_owner(router as u32).is_some();
+        let evicted_routers = Vec::from_iter((0..previous_owners.len()).filter(has_evicted_owner));
         let previous_hosts: BTreeSet<_> = previous_owners.iter().flatten().collect();
         let mut workers: Vec<_> = addresses.keys().copied().collect();
         workers.sort_by_key(|worker| !previous_hosts.contains(worker));
@@ -109,10 +112,16 @@ impl Placement {
                     partition.assign_router(router, part);
                 }
             }
+            // The first standby worker replaces an evicted one.
+            if previous_hosts.len() < partition.loads.len() {
+                evicted_routers.iter().for_each(|&router| partition.assign_router(router, previous_hosts.len()));
+            }
             partition.distribute_unassigned_regions();
         }
         partition.distribute_unassigned_routers();
-        partition.fill_underloaded_parts();
+        if evicted_routers.is_empty() {
+            partition.fill_underloaded_parts(previous_hosts.len());
+        }
 
         let owners = partition.parts.iter().map(|part| workers[part.expect("every router is assigned")]).collect();
         let members = addresses
@@ -260,11 +269,12 @@ impl<'a> Partition<'a> {
         }
     }
 
-    /// Moves routers from parts above the mean load to parts below half of it, in whole regions if possible.
-    fn fill_underloaded_parts(&mut self) {
+    /// Moves routers from parts above the mean load to those from `first_new_part` on that are below half of it, in
+    /// whole regions if possible.
+    fn fill_underloaded_parts(&mut self, first_new_part: usize) {
         let mean_load = self.parts.len() / self.loads.len();
         self.donor_threshold = mean_load;
-        for part in 0..self.loads.len() {
+        for part in first_new_part..self.loads.len() {
             if self.loads[part] * 2 < mean_load {
                 while let Some(routers) = self.find_movable_region(part) {
                     routers.into_iter().for_each(|router| self.assign_router(router, part));

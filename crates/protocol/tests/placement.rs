@@ -105,3 +105,22 @@ fn regions_stay_whole_if_other_networks_attach_to_several() {
         assert_eq!(BTreeSet::from_iter(pairs).len(), region_count, "{worker_count} workers");
     }
 }
+
+#[test]
+fn uneven_loads_move_no_router_between_the_remaining_workers() {
+    // With 33 or more workers, the evicted host is replaced by one that stood by.
+    for (host_count, worker_count) in [(4, 4), (32, 33), (32, 34)] {
+        let count_routers = |worker| if worker == 1 { 40 * host_count as usize } else { 10 };
+        let owners = Vec::from_iter((1..=host_count).flat_map(|worker| vec![worker; count_routers(worker)]));
+        let topology = Topology { regions: owners.iter().map(|&owner| owner as usize).collect(), links: Vec::new() };
+        let change_workers = |before: &Placement, last_worker: WorkerId| {
+            let addresses = (1..=last_worker).filter(|&worker| worker != 2).map(|worker| (worker, String::new()));
+            Placement::compute(&topology, &addresses.collect(), |router| Some(before.owners[router as usize]))
+        };
+        let before = Placement { owners, ..Placement::default() };
+        let evicted = change_workers(&before, worker_count);
+        assert_eq!(BTreeSet::from_iter(list_moves(&before, &evicted).iter().map(|&(old, _)| old)), [2].into());
+        let added = change_workers(&evicted, worker_count + 1);
+        assert!(list_moves(&evicted, &added).iter().all(|&(_, new)| new == worker_count + 1));
+    }
+}
