@@ -19,7 +19,9 @@ fn run_rollout_job(cluster: &TestCluster, repository: &TempDir, policy: &Path, t
         .args(["--json", "--timeout", timeout])
         .current_dir(repository)
         .env("PATH", format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap()))
-        .env("METAROUTE_CLUSTER", cluster.directory.path().join("cluster.toml"))
+        .env_remove("METAROUTE_CLUSTER")
+        .arg("--cluster")
+        .arg(cluster.directory.path().join("cluster.toml"))
         .output();
     serde_json::from_slice(&output.unwrap().stdout).unwrap()
 }
