@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, BlobId, CHUNK_LENGTH, Chunk, ChunkRequest, Configuration, EncodedJob, Lane, LogPosition, Manifest,
-    NetworkReference, PatchReference, ReadError, ReadRequest, Relay, TableStatus, ViewReport,
+    NetworkReference, PatchReference, ReadError, ReadRequest, Relay, TableStatus, ViewReport, WorkerId,
 };
 
 /// A worker sends its status to every controller at this interval, and to the leader whenever it changes.
@@ -116,6 +116,8 @@ pub struct Directive {
     pub proposal: Option<Configuration>,
     /// The newest version that every worker that is not stopped has activated, for `status --node`.
     pub deployed_version: u64,
+    /// The workers that rollouts skip.
+    pub stopped_workers: Vec<WorkerId>,
     /// The named API tokens as of `confirmed`, for reads with `--node`: a `BTreeMap<String, Identity>` by hash.
     pub tokens: Option<BlobId>,
     /// Set after a failed recheck. For each new value, the worker discards its routes and converges from empty tables.

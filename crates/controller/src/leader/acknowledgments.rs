@@ -1,6 +1,6 @@
 //! The conditions under which a version is committed and counts as deployed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use metaroute_protocol::{Configuration, NodeState, TableStatus, Totals, WorkerId, WorkerStatus, merge_tables};
@@ -62,6 +62,20 @@ pub(super) fn check_health(workers: &[WorkerView]) -> Result<(), WaitReason> {
     Ok(())
 }
 
+/// Fails if a table that `get_table` selects has converged without a link between two workers that are not stopped.
+pub(super) fn check_connections(
+    workers: &[WorkerView],
+    get_table: fn(&WorkerStatus) -> Option<&TableStatus>,
+) -> Result<(), WaitReason> {
+    let required = || workers.iter().filter(|worker| worker.state != NodeState::Stopped);
+    let required_ids = BTreeSet::from_iter(required().map(|worker| worker.id));
+    let partitioned = required().filter(|worker| {
+        let convergence = worker.status.and_then(get_table).and_then(|table| table.convergence.as_ref());
+        convergence.is_some_and(|convergence| convergence.missing_peers.iter().any(|peer| required_ids.contains(peer)))
+    });
+    require_none(partitioned.map(|worker| worker.id), |names| format!("a partition separates {names}"))
+}
+
 /// Returns the totals of the running network, if every worker that is not stopped has converged `configuration` in the
 /// table that `get_table` selects, and no link between two such workers is down.
 pub(super) fn collect_acknowledgments(
@@ -78,14 +92,7 @@ pub(super) fn collect_acknowledgments(
         .collect();
     let pending = required().map(|worker| worker.id).filter(|id| !tables.contains_key(id));
     require_none(pending, |names| format!("version {version} lacks the acknowledgment of {names}"))?;
-    let partitioned = tables.iter().filter(|(_, table)| {
-        table
-            .convergence
-            .iter()
-            .flat_map(|convergence| &convergence.missing_peers)
-            .any(|peer| tables.contains_key(peer))
-    });
-    require_none(partitioned.map(|(&id, _)| id), |names| format!("a partition separates {names}"))?;
+    check_connections(workers, get_table)?;
     merge_tables(&tables, version, epoch).ok_or_else(|| WaitReason {
         message: "the workers do not agree on their connections".to_owned(),
         workers: Vec::new(),

@@ -48,11 +48,14 @@ impl Leader {
             self.state.clone().workers.keys().for_each(|&id| self.fence_if_unreachable(id));
         }
         self.directives.sent_count += 1;
+        let stopped = self.state.workers.iter().filter(|(_, record)| record.is_stopped);
+        let stopped_workers = Vec::from_iter(stopped.map(|(&id, _)| id));
         for worker in recipients {
             let directive = Directive {
                 sequence: self.options.first_number + self.directives.sent_count,
                 admitted: self.registry.get_admitted(&self.state, worker),
                 confirmed: self.position,
+                stopped_workers: stopped_workers.clone(),
                 blobs: inline_blobs.clone(),
                 relays: list_relays(&responsive, worker, |id| self.state.workers[&id].address.clone()),
                 last_job_id: self.scheduler.get_last_job_id(),

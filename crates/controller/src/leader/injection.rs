@@ -8,7 +8,7 @@ use metaroute_network::{Event, Network};
 use metaroute_protocol::{Blob, InjectReport, InjectRequest};
 use metaroute_transport::NodeId;
 
-use super::acknowledgments::check_health;
+use super::acknowledgments::{check_connections, check_health};
 use super::event_validation::{check_model, compile_policies, has_attributes};
 use super::writes::WriteAction;
 use super::{Leader, Response};
@@ -56,7 +56,11 @@ impl Leader {
 
     /// Returns true while the first rollout repeats its steps and can commit. Any event would restart it again.
     fn is_repeating_rollout(&self) -> bool {
-        self.rollouts.is_repeating(&self.state) && check_health(&self.list_workers()).is_ok()
+        if !self.rollouts.is_repeating(&self.state) || self.scheduler.get_running_mismatch().is_some() {
+            return false;
+        }
+        let workers = self.list_workers();
+        check_health(&workers).is_ok() && check_connections(&workers, |status| status.active.as_ref()).is_ok()
     }
 
     /// Validates `request` after those in `batch`, and adds it unless it must wait for the next batch.

@@ -4,6 +4,7 @@ mod batches;
 mod churn;
 mod long_jobs;
 mod mixed_versions;
+mod partitions;
 mod random_faults;
 mod reads;
 mod rechecks;

@@ -201,6 +201,12 @@ impl Worker {
     fn handle_payload(&mut self, peer: WorkerId, payload: Payload) -> bool {
         match payload {
             Payload::Heartbeat(heartbeat) => {
+                if !self.has_quorum() {
+                    self.replica.handle_deployment(heartbeat.deployment);
+                    if heartbeat.is_receiver_stopped {
+                        self.revoke_admission();
+                    }
+                }
                 self.relay_api_tokens(peer, heartbeat.api_tokens);
                 return heartbeat.manifest.is_some_and(|manifest| self.replica.handle_manifest(self.now, *manifest));
             }
@@ -269,8 +275,10 @@ impl Worker {
         self.replica.set_proposal(directive.proposal);
         self.requested_rebuild_id = directive.rebuild_id.or(self.requested_rebuild_id);
         self.replica.must_store_confirmed = directive.must_store_confirmed;
+        self.peers.stopped_workers = directive.stopped_workers;
         let desired = &mut self.replica.desired;
         if directive.confirmed >= desired.confirmed {
+            self.replica.deployment_position = directive.confirmed;
             (desired.confirmed, desired.tokens) = (directive.confirmed, directive.tokens);
             desired.deployed_version = directive.deployed_version;
             (desired.history_id, desired.replaced_confirmed) = (directive.history_id, None);
@@ -305,6 +313,7 @@ impl Worker {
             let clears_stopped_mark = snapshot.state.admitted_boot_id == Some(self.options.boot_id);
             self.outputs.push_back(Output::Store { snapshot: Box::new(snapshot), clears_stopped_mark });
         }
+        self.peers.deployment = self.replica.get_deployment();
         self.update_serving();
         self.configure_routing();
         self.update_status();

@@ -56,6 +56,10 @@ pub(super) struct Peers {
     pub(super) is_version_confirmed: bool,
     /// The list of API tokens that heartbeats name.
     pub(super) api_tokens: Option<(LogPosition, BlobId)>,
+    /// The deployed version that heartbeats name.
+    pub(super) deployment: (LogPosition, u64),
+    /// The workers that rollouts skip. Empty without a quorum.
+    pub(super) stopped_workers: Vec<WorkerId>,
     /// The number of state changes passed to routing.
     pub(super) change_count: u64,
     pub(super) outputs: VecDeque<Output>,
@@ -74,6 +78,8 @@ impl Peers {
             sponsor_depth: None,
             is_version_confirmed: false,
             api_tokens: None,
+            deployment: Default::default(),
+            stopped_workers: Vec::new(),
             change_count: 0,
             outputs: VecDeque::new(),
         }
@@ -250,6 +256,8 @@ impl Peers {
         Heartbeat {
             address: peer.is_neighbor.then(|| self.address.clone()),
             api_tokens: self.api_tokens,
+            deployment: self.deployment,
+            is_receiver_stopped: self.stopped_workers.contains(&id),
             stored,
             is_version_confirmed: self.is_version_confirmed,
             sponsor_depth: self.sponsor_depth,

@@ -72,6 +72,8 @@ pub(super) struct Replica {
     pub(super) stored: DurableState,
     pub(super) desired: DurableState,
     pub(super) must_store_confirmed: bool,
+    /// The log position at which `desired.deployed_version` was current.
+    pub(super) deployment_position: LogPosition,
     /// The state of the write in progress.
     writing: Option<DurableState>,
     /// The error of the last write, and when to retry.
@@ -87,6 +89,7 @@ impl Replica {
         state.retain_highest_version(&loaded);
         Self {
             blobs,
+            deployment_position: state.confirmed,
             desired: state.clone(),
             stored: state,
             must_store_confirmed: false,
@@ -137,6 +140,15 @@ impl Replica {
     /// Returns the newest list of API tokens with the position at which it was current, once its blob has arrived.
     pub(super) fn get_api_tokens(&self) -> Option<(LogPosition, Blob)> {
         Some((self.desired.confirmed, self.blobs.get(self.desired.tokens?)?))
+    }
+
+    pub(super) fn get_deployment(&self) -> (LogPosition, u64) {
+        (self.deployment_position, self.desired.deployed_version)
+    }
+
+    /// Adopts a peer's deployed version if it is newer.
+    pub(super) fn handle_deployment(&mut self, deployment: (LogPosition, u64)) {
+        (self.deployment_position, self.desired.deployed_version) = deployment.max(self.get_deployment());
     }
 
     /// Adopts a peer's list of API tokens if it is newer.

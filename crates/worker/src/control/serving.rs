@@ -1,7 +1,8 @@
 //! When a worker may host routes.
 //!
 //! No version is deployed without a registered worker, so such a worker always has the deployed version. Rollouts may
-//! skip a worker whose disk is empty or marked as stopped. Until a quorum admits it, it hosts routes only while a chain
+//! skip a worker whose disk is empty or marked as stopped, or that a peer reports as stopped.
+//! Until a quorum admits it, it hosts routes only while a chain
 //! of sessions connects it to a registered worker. The next worker in that chain is its *sponsor*, and the length of the
 //! chain its *sponsor depth*: 0 for a registered worker. The depth never grows while a worker serves, so that workers
 //! cannot sponsor each other in a cycle.
@@ -31,10 +32,21 @@ impl Worker {
             && (self.peers.is_version_confirmed || self.peers.has_confirmation(position)))
             || self.admission.as_ref().is_some_and(|admission| position >= admission.required_position);
         self.peers.sponsor_depth = self.sponsor_depth.filter(|_| self.can_sponsor());
+        if !self.has_quorum() {
+            self.peers.stopped_workers.clear();
+        }
         match (previous, self.sponsor_depth) {
             (Some(1..), None) => self.start_recovery(),
             (Some(0), None) | (None, Some(_)) => self.restart_sessions(),
             _ => {}
+        }
+    }
+
+    /// Makes this worker need a sponsor until a quorum admits it again, because a peer has reported it as stopped.
+    pub(super) fn revoke_admission(&mut self) {
+        (self.admission, self.replica.desired.admitted_boot_id) = (None, None);
+        if self.sponsor_depth == Some(0) {
+            self.start_recovery();
         }
     }
 
@@ -59,6 +71,7 @@ impl Worker {
         }
         let mut sponsors = self.peers.list_sponsors(self.now);
         let is_disk_usable = |boot_id| boot_id == self.options.boot_id || !self.options.is_marked_stopped;
+        let admitted_boot_id = self.replica.desired.admitted_boot_id.and(stored.admitted_boot_id);
         let has_caught_up = stored.manifest.is_some() && stored.manifest == self.replica.desired.manifest;
         match (self.sponsor_depth, &self.admission) {
             (Some(0), _) => Some(0),
@@ -66,7 +79,7 @@ impl Worker {
             (Some(depth), _) => sponsors.any(|(other, _)| other < depth).then_some(depth),
             (None, Some(_)) => None,
             _ if self.now < self.recovery_deadline || !has_caught_up => None,
-            _ if stored.admitted_boot_id.is_some_and(is_disk_usable) => Some(0),
+            _ if admitted_boot_id.is_some_and(is_disk_usable) => Some(0),
             _ => sponsors.filter(|&(_, position)| position == stored.get_position()).map(|(depth, _)| depth + 1).min(),
         }
     }

@@ -64,6 +64,10 @@ pub(super) struct Heartbeat {
     pub(super) address: Option<String>,
     pub(super) stored: Option<LogPosition>,
     pub(super) is_version_confirmed: bool,
+    /// The deployed version, after the log position at which it was current.
+    pub(super) deployment: (LogPosition, u64),
+    /// Whether the sender has a quorum, whose rollouts skip the receiver.
+    pub(super) is_receiver_stopped: bool,
     /// The sender's list of API tokens, and the log position at which it was current.
     pub(super) api_tokens: Option<(LogPosition, BlobId)>,
     /// The sender's sponsor depth, if the receiver may host routes on its authority.

@@ -76,7 +76,8 @@ impl Reader {
             for (router, owner) in (0..).zip(placement.owners) {
                 nodes.entry(owner).and_modify(|node| node.routers.push(network.get_router_name(router).to_owned()));
             }
-            (status.committed_version, status.deployed_version) = (active.version, state.deployed_version);
+            (status.committed_version, status.deployed_version) =
+                (active.version, state.deployed_version.min(active.version));
             status.policy_name =
                 compile(&blobs.decode_shared(active.sources)?).map_err(|error| anyhow!("{error}"))?.name;
             status.router_count = network.router_count();

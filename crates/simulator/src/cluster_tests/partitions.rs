@@ -1,0 +1,50 @@
+//! Rollouts and events while some nodes cannot reach each other.
+
+use metaroute_controller::leader::AdminAction;
+use metaroute_network::Event;
+use metaroute_protocol::{VerdictState, WorkerAction, WorkerRequest};
+use metaroute_transport::NodeId;
+
+use crate::cluster::ControlModel;
+use crate::controllers::{Cluster, Controllers};
+use crate::fixtures::{create_network, load_policy};
+
+#[test]
+fn a_rollout_that_waits_for_a_partition_delays_no_event() {
+    let network = create_network(80, 60);
+    let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &network, 2);
+    cluster.partition_nodes(&[1], &[2]);
+    cluster.run_seconds(10);
+    cluster.start_rollout(&load_policy("delay-first"), None, 600.0);
+    for router in 0..3 {
+        cluster.run_seconds(2);
+        cluster.start_injection(false, vec![Event::RouterCrash { router: network.get_router_name(router).to_owned() }]);
+        cluster.run_seconds(6);
+        assert!(!cluster.leader.history.is_injecting, "the crash of router {router} is not stored");
+    }
+    assert_eq!(cluster.leader.state.rollouts.len(), 1);
+}
+
+#[test]
+fn a_rollout_skips_a_marked_worker_that_reaches_only_its_peers() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 3);
+        cluster.partition_nodes(&[3], Controllers::CONTROLLERS);
+        cluster.run_seconds(8);
+        cluster.leader.history.exempt_workers.insert(3);
+        let (action, timeout) = (WorkerAction::MarkStopped, Default::default());
+        cluster.start_admin_write(AdminAction::ChangeWorker(WorkerRequest { id: NodeId::worker(3), action, timeout }));
+        cluster.wait_for_clients();
+        if restarts {
+            cluster.start_worker(3);
+        }
+        cluster.run_seconds(8);
+        assert!(!cluster.get_status(3).is_recovering, "its peers sponsor it");
+        cluster.start_rollout(&load_policy("delay-first"), None, 20.0);
+        cluster.wait_for_clients();
+        let verdict = &cluster.leader.history.verdicts[1].1;
+        assert_eq!(verdict.state, VerdictState::Deployed, "{:?}", verdict.reason);
+        cluster.run_seconds(8);
+        assert_eq!(cluster.get_status(3).active.as_ref().map(|table| table.version), Some(2));
+    }
+}
