@@ -1,9 +1,23 @@
-//! The time limit of a request that runs jobs on the workers.
+//! The time limits that a node enforces.
 
 use crate::{ApiError, ApiResult};
 use futures_util::{Stream, TryStreamExt, stream};
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
+
+/// How long after its timeout a request may take to end, such as a rollout whose refusal must be committed.
+pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(7);
+
+/// Stops waiting for `write` at the end of the grace period after `timeout`. A proposed write may still take effect.
+pub async fn limit_write<T>(timeout: Duration, write: impl Future<Output = ApiResult<T>>) -> ApiResult<T> {
+    tokio::time::timeout(timeout + GRACE_PERIOD, write).await.map_err(|_| create_expiry_error(timeout))?
+}
+
+pub(crate) fn create_expiry_error(timeout: Duration) -> ApiError {
+    ApiError::timeout(format!(
+        "the request did not finish within the timeout of {timeout:?}; a change may still take effect; see `status`"
+    ))
+}
 
 /// One limit for all the steps of a request.
 #[derive(Clone, Copy)]

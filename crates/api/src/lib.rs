@@ -16,10 +16,10 @@ mod validation;
 
 pub use async_trait::async_trait;
 pub use check::{SourceReport, check_policy, check_stored_policy};
-pub use client::Client;
+pub use client::{Client, CommandTimer};
 pub use compatibility::describe_incompatibility;
 pub use computation::run_computation;
-pub use deadline::Deadline;
+pub use deadline::{Deadline, limit_write};
 pub use error::{ApiError, ApiResult, ErrorKind};
 pub use metaroute_protocol::types::*;
 pub use read_conversion::{format_routes, to_audit_report};

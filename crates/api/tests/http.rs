@@ -386,3 +386,53 @@ fn region_graph_counts_live_routers_and_links() {
     });
     assert_eq!(fetch_json(&MockCluster::start(false), 1, "/v1/regions"), expected);
 }
+
+#[test]
+fn client_ends_a_request_that_a_responsive_leader_never_answers() {
+    let cluster = MockCluster::start(false);
+    cluster.lock_state().stalled = Some(FIRST);
+    let client = cluster.create_client(Duration::from_secs(3));
+    let rollout = thread::spawn(move || client.roll_out(&create_rollout()));
+    wait_until(|| rollout.is_finished());
+    let error = rollout.join().unwrap().unwrap_err();
+    assert!(error.kind == ErrorKind::Timeout && error.message.contains("within the timeout of 3s"), "{error}");
+}
+
+#[test]
+fn client_that_cannot_reach_the_leader_uses_a_follower() {
+    let cluster = MockCluster::start(false);
+    let (mut config, silent_listener) = (cluster.config.clone(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    config.nodes[0].api_address = silent_listener.local_addr().unwrap().to_string();
+    let client = Client::new(&config, &cluster.read_admin_token(), None, TIMEOUT).unwrap();
+    assert_eq!(client.roll_out(&create_rollout()).unwrap().state, VerdictState::Deployed);
+    assert_eq!(cluster.lock_state().rollouts, [(FIRST, "change-1".to_owned())]);
+}
+
+/// Answers a request for a backup with 100 bytes in 10 s, and any other request at once.
+fn serve_slow_backup(mut stream: TcpStream) -> std::io::Result<()> {
+    let lines = BufReader::new(&stream).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+    let length = 100 * lines.filter(|line| line.starts_with("GET /v1/backup")).count();
+    write!(stream, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n")?;
+    (0..length).try_for_each(|_| stream.write_all(b"x").map(|()| thread::sleep(Duration::from_millis(100))))
+}
+
+#[test]
+fn slow_backup_outlasts_only_a_timeout_that_restarts_on_progress() {
+    let cluster = MockCluster::start(false);
+    let (mut config, listener) = (cluster.config.clone(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    config.nodes[0].api_address = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        listener.incoming().flatten().for_each(|stream| _ = thread::spawn(|| serve_slow_backup(stream)))
+    });
+    let transfers = [false, true].map(|restarts_on_progress| {
+        let timer = CommandTimer::start(Duration::from_secs(1), restarts_on_progress);
+        let client = Client::new(&config, &cluster.read_admin_token(), Some(FIRST), timer).unwrap();
+        let file = tempfile::tempfile().unwrap();
+        thread::spawn(move || client.write_backup(&file).map(|()| file.metadata().unwrap().len()))
+    });
+    let get_kind = |error: anyhow::Error| error.downcast::<ApiError>().unwrap().kind;
+    assert_eq!(
+        transfers.map(|transfer| transfer.join().unwrap().map_err(get_kind)),
+        [Err(ErrorKind::Timeout), Ok(100)]
+    );
+}

@@ -42,6 +42,16 @@ impl Output {
         Ok(writeln!(anstream::stdout(), "{}", text.trim_end())?)
     }
 
+    /// As [`Self::print_report`], after a change of the cluster that had `outcome`.
+    pub(crate) fn print_change_report(
+        self,
+        report: &impl Serialize,
+        outcome: &str,
+        render_text: impl FnOnce() -> String,
+    ) {
+        warn_if_unreported(self.print_report(report, render_text), outcome);
+    }
+
     /// Prints `error` on standard error, and with `--json` on standard output too. Returns its exit status.
     pub(crate) fn print_error(self, error: &anyhow::Error) -> ExitStatus {
         let message = replace_controls(&format!("{error:#}").lines().map(abbreviate_line).join("\n"));
@@ -57,6 +67,13 @@ impl Output {
             }
             _ => error.downcast_ref::<StatusError>().map_or(ExitStatus::BadInput, |error| error.status),
         }
+    }
+}
+
+/// A failure to write the report of a change is no error, because the exit status must give the `outcome` of that change.
+pub(crate) fn warn_if_unreported(result: anyhow::Result<()>, outcome: &str) {
+    if let Err(error) = result {
+        print_diagnostic(format_args!("warning: {outcome}, but the report is incomplete: {error:#}"));
     }
 }
 

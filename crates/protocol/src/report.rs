@@ -174,9 +174,14 @@ impl LocalReport {
         self.report.connectivity.describe_outage(&self.network, &self.placement)
     }
 
-    /// Fails if the report covers no worker.
+    /// Fails if the report covers no worker that hosts a router.
     pub fn require_members(&self) -> Result<(), ReadError> {
-        if self.report.connectivity.members.is_empty() { Err(ReadError::NoWorkers) } else { Ok(()) }
+        let members = &self.report.connectivity.members;
+        if self.placement.owners.iter().any(|owner| members.contains(owner)) {
+            Ok(())
+        } else {
+            Err(ReadError::NoWorkers)
+        }
     }
 }
 
@@ -187,7 +192,9 @@ pub enum ReadError {
     Recovering,
     #[error("worker-{0} hosts no routers: it was evicted, or has not been added to the cluster")]
     NotMember(WorkerId),
-    #[error("no worker hosts routes, so every router is down; `status` shows the state of each worker")]
+    #[error(
+        "no worker hosts routes, or the answering node reaches none that does; `status` shows the state of each worker"
+    )]
     NoWorkers,
     #[error("version {version} did not converge before the timeout")]
     NotConverged { version: u64 },

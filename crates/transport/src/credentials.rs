@@ -78,6 +78,13 @@ impl Credentials {
     /// Copies the authority's certificate, and the keys of `ids` only, to `destination`.
     pub(crate) fn copy_identities(&self, ids: &[NodeId], destination: &Self) -> anyhow::Result<()> {
         destination.write_file(AUTHORITY_CERTIFICATE, &self.read_file(AUTHORITY_CERTIFICATE)?, PUBLIC_MODE)?;
+        for entry in std::fs::read_dir(&destination.directory)? {
+            let path = entry?.path();
+            let owner = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".pem")?.parse::<NodeId>().ok());
+            if owner.is_some_and(|id| !ids.contains(&id)) {
+                std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+            }
+        }
         let mut file_names = ids.iter().map(|&id| get_identity_file_name(id));
         file_names.try_for_each(|name| destination.write_file(&name, &self.read_file(&name)?, SECRET_MODE))
     }

@@ -47,7 +47,7 @@ pub fn add_node(config: &mut ClusterConfig, node: NodeConfig) -> anyhow::Result<
 }
 
 /// Writes to `output_directory` what a machine that runs `ids` needs: the configuration, the authority's certificate
-/// and those nodes' keys. With no `ids` it is a client's bundle and holds no secret.
+/// and no keys but those nodes'. With no `ids` it is a client's bundle and holds no secret.
 pub fn write_bundle(config: &ClusterConfig, ids: &[NodeId], output_directory: &Path) -> anyhow::Result<()> {
     let mut copy = ClusterConfig { path: absolute(output_directory.join(CONFIG_FILE_NAME))?, ..config.clone() };
     copy.nodes.iter_mut().for_each(|node| node.data_directory = None);

@@ -1,7 +1,8 @@
 //! Finding the leader, and noticing that it was replaced.
 //!
 //! Every controller is polled independently, so one that is paused delays nothing. A request is abandoned on evidence
-//! of a newer leader, not on a short silence, which a busy leader would also cause.
+//! of a newer leader, not on a short silence, which a busy leader would also cause. A client that cannot reach the
+//! leader uses a follower, which forwards its requests.
 
 use super::request_timer::{RequestTimer, WATCH_INTERVAL};
 use super::response::{check_status, read_result};
@@ -12,6 +13,8 @@ use std::{collections::BTreeMap, future::ready, time::Duration};
 use tokio::time::{Instant, sleep, timeout_at};
 
 const SEARCH_INTERVAL: Duration = Duration::from_millis(25);
+/// How long the search lasts before a follower may stand in for the leader.
+const FORWARDING_DELAY: Duration = Duration::from_secs(1);
 /// How long every controller may refuse connections before the cluster counts as down. It covers a quick restart.
 pub(super) const RESTART_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -22,11 +25,12 @@ pub(super) struct Server {
     pub(super) url: String,
 }
 
-/// A controller that claims the leadership of `term`.
+/// A controller that claims the leadership of `term`, or that forwards requests to that leader.
 #[derive(Clone)]
 pub(super) struct Leader {
     pub(super) server: Server,
     term: u64,
+    is_forwarding: bool,
 }
 
 pub(super) struct Discovery {
@@ -39,15 +43,42 @@ pub(super) struct Discovery {
 /// One controller's answer to a probe.
 enum Probe {
     Leader(Leader),
-    Follower,
+    /// It has the route through that follower, if the follower knows a leader.
+    Follower(Option<Leader>),
     Unavailable(ApiError),
     Silent,
     Failed(ApiError),
 }
 
 impl Discovery {
-    /// Returns the first controller that claims the leadership.
+    /// Returns the leader, or a follower that reaches it if this client does not.
     pub(super) async fn find_leader(&self, deadline: Instant) -> ApiResult<Leader> {
+        let mut followers: stream::FuturesUnordered<_> =
+            self.controllers.iter().map(|server| self.wait_for_forwarding(server)).collect();
+        tokio::select! {
+            biased;
+            result = self.find_direct_leader(deadline) => result,
+            Some(follower) = followers.next() => Ok(follower),
+        }
+    }
+
+    /// Completes when `server` has forwarded a read. That it names a leader is not enough, since that one may have failed.
+    async fn wait_for_forwarding(&self, server: &Server) -> Leader {
+        loop {
+            sleep(FORWARDING_DELAY).await;
+            let probe = async {
+                let Ok(Probe::Follower(Some(follower))) = self.probe_controller(server).await else { return None };
+                let request = self.http.get(format!("{}/v1/assertions", server.url)).bearer_auth(&self.token);
+                request.send().await.ok()?.status().is_success().then_some(follower)
+            };
+            if let Ok(Some(follower)) = tokio::time::timeout(self.probe_timeout, probe).await {
+                return follower;
+            }
+        }
+    }
+
+    /// Returns the first controller that claims the leadership.
+    async fn find_direct_leader(&self, deadline: Instant) -> ApiResult<Leader> {
         let start = Instant::now();
         let mut probes = self.poll_controllers(SEARCH_INTERVAL, |_| true);
         let mut answers: BTreeMap<_, _> = self.controllers.iter().map(|server| (server.id, Probe::Silent)).collect();
@@ -77,7 +108,13 @@ impl Discovery {
         let id = leader.server.id;
         let list_claims = |is_own: bool| {
             let probes = self.poll_controllers(WATCH_INTERVAL, move |other| (other == id) == is_own);
-            probes.filter_map(|(_, probe)| ready(if let Probe::Leader(leader) = probe { Some(leader) } else { None }))
+            probes.filter_map(move |(_, probe)| {
+                ready(match probe {
+                    Probe::Leader(claim) => Some(claim),
+                    Probe::Follower(claim) if is_own && leader.is_forwarding => claim,
+                    _ => None,
+                })
+            })
         };
         let mut successors = list_claims(false).filter(|other| ready(other.term > leader.term));
         tokio::select! {
@@ -113,10 +150,9 @@ impl Discovery {
             result => result?,
         };
         let Leadership { leader, term } = read_result(response, |_| ()).await?;
-        Ok(if leader == Some(server.id) {
-            Probe::Leader(Leader { server: server.clone(), term })
-        } else {
-            Probe::Follower
+        Ok(match leader.map(|id| Leader { server: server.clone(), term, is_forwarding: id != server.id }) {
+            Some(leader) if !leader.is_forwarding => Probe::Leader(leader),
+            follower => Probe::Follower(follower),
         })
     }
 }
@@ -125,7 +161,7 @@ fn create_no_leader_error(answers: &BTreeMap<NodeId, Probe>) -> ApiError {
     let describe_answer = |(id, probe): (_, &Probe)| match probe {
         Probe::Failed(error) | Probe::Unavailable(error) => format!("\n  {id}: {error}"),
         Probe::Silent => format!("\n  {id}: no answer"),
-        Probe::Leader(_) | Probe::Follower => format!("\n  {id}: running, but not the leader"),
+        Probe::Leader(_) | Probe::Follower(_) => format!("\n  {id}: running, but not the leader"),
     };
     let details: String = answers.iter().map(describe_answer).collect();
     ApiError::unavailable(format!("the cluster is unreachable: no controller is the leader{details}"))

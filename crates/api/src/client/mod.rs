@@ -1,5 +1,6 @@
 //! A blocking client that finds the leader and retries by itself.
 
+mod command_timer;
 mod discovery;
 mod request_timer;
 mod response;
@@ -8,6 +9,7 @@ mod session;
 use crate::uploads::{Upload, shorten_request};
 use crate::{ApiError, ApiResult, ErrorKind, http};
 use bytes::Bytes;
+pub use command_timer::CommandTimer;
 use metaroute_analysis::{Explanation, SweepReport};
 use metaroute_network::EventScript;
 use metaroute_protocol::types::*;
@@ -29,22 +31,37 @@ const MAX_PATCH_COUNT: usize = 3;
 pub struct Client {
     runtime: tokio::runtime::Runtime,
     session: Session,
-    timeout: Duration,
+    timer: CommandTimer,
     on_progress: Box<dyn Fn(&ProgressUpdate) + Send + Sync>,
 }
 
 impl Client {
     /// A client of the leader among the controllers of `config`, or of worker `node` alone.
     ///
-    /// `timeout` limits each request with all its retries. It should equal the `timeout` field of the requests that have one.
-    pub fn new(config: &ClusterConfig, token: &str, node: Option<NodeId>, timeout: Duration) -> anyhow::Result<Self> {
+    /// `timer` limits all requests together. Its timeout should equal the `timeout` field of the requests that have one.
+    pub fn new(
+        config: &ClusterConfig,
+        token: &str,
+        node: Option<NodeId>,
+        timer: impl Into<CommandTimer>,
+    ) -> anyhow::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok(Self { runtime, session: Session::new(config, token, node)?, timeout, on_progress: Box::new(|_| ()) })
+        Ok(Self {
+            runtime,
+            session: Session::new(config, token, node)?,
+            timer: timer.into(),
+            on_progress: Box::new(|_| ()),
+        })
     }
 
     /// Calls `on_progress` about ten times a second during a long operation.
     pub fn with_progress(self, on_progress: impl Fn(&ProgressUpdate) + Send + Sync + 'static) -> Self {
         Self { on_progress: Box::new(on_progress), ..self }
+    }
+
+    /// Returns the timer that limits the requests.
+    pub fn get_timer(&self) -> &CommandTimer {
+        &self.timer
     }
 
     /// Returns the state of the cluster.
@@ -77,7 +94,7 @@ impl Client {
     /// Does a dry run.
     pub fn verify_policy(&self, request: &VerifyRequest) -> ApiResult<Verdict> {
         let phase_count = 1 + request.events.phases.len() as u32;
-        self.post_upload("/v1/verify", &RequestTimer::start(self.timeout * phase_count, true), phase_count, request)
+        self.post_upload("/v1/verify", &RequestTimer::start(&self.timer, phase_count, true), phase_count, request)
     }
 
     /// Verifies and deploys a version.
@@ -112,7 +129,7 @@ impl Client {
 
     /// Simulates every single failure.
     pub fn sweep_failures(&self, request: &SweepRequest) -> ApiResult<SweepReport> {
-        self.post_upload("/v1/sweep", &RequestTimer::start(self.timeout, request.timeout.is_some()), 1, request)
+        self.post_upload("/v1/sweep", &RequestTimer::start(&self.timer, 1, request.timeout.is_some()), 1, request)
     }
 
     /// Writes the full diff to `output` as CSV. A transfer that breaks after its first byte is an error.
@@ -124,11 +141,11 @@ impl Client {
             }
             let write_chunk = |chunk: &[u8]| {
                 has_written.set(true);
-                output.write_all(chunk)
+                self.timer.exclude_time(|| output.write_all(chunk))
             };
             response::copy_body(response, write_chunk).await
         };
-        let timer = RequestTimer::start(self.timeout, request.timeout.is_some());
+        let timer = RequestTimer::start(&self.timer, 1, request.timeout.is_some());
         self.send_upload(&timer, request, |request| {
             let encode_request = |elapsed| encode_timed_request("/v1/diff", request.clone(), elapsed);
             self.runtime.block_on(self.session.send_request(Method::POST, &timer, encode_request, &mut copy_body))
@@ -164,7 +181,10 @@ impl Client {
     /// Replaces the contents of `file` with a backup. A transfer that breaks starts again.
     pub fn write_backup(&self, mut file: &File) -> anyhow::Result<()> {
         let read_body = async |response| match file.set_len(0).and_then(|()| file.rewind()) {
-            Ok(()) => response::copy_body(response, |chunk| file.write_all(chunk)).await,
+            Ok(()) => {
+                response::copy_body(response, |chunk| file.write_all(chunk).map(|()| self.timer.record_progress()))
+                    .await
+            }
             error => Ok(error),
         };
         let (timer, encode_request) = (self.start_timer(), |_| Ok(("/v1/backup".to_owned(), Bytes::new())));
@@ -268,7 +288,7 @@ impl Client {
     }
 
     fn start_timer(&self) -> RequestTimer {
-        RequestTimer::start(self.timeout, true)
+        RequestTimer::start(&self.timer, 1, true)
     }
 }
 

@@ -1,39 +1,63 @@
-//! The one timeout of a request, which covers the search for the leader, every attempt and the pauses between them.
+//! How a request uses the timeout of its command, which covers the search for the leader, every attempt and the pauses
+//! between them.
 //!
 //! Each attempt gives the node the remaining time, and the node answers when that has passed: a rollout is refused, or an
-//! audit reports no convergence. The client waits for that answer after its deadline only while the node answers probes.
+//! audit reports no convergence. The client waits for that answer after its deadline only while the node answers probes,
+//! and for at most [`GRACE_PERIOD`].
 
+use super::CommandTimer;
+use crate::ApiError;
+use crate::deadline::{GRACE_PERIOD, create_expiry_error};
 use futures_util::{Stream, StreamExt};
 use metaroute_protocol::types::*;
 use std::{cell::OnceCell, time::Duration};
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 pub(super) const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// The least time for the attempts of a request, since earlier requests may have used all of the timeout.
+const MIN_ATTEMPT_TIME: Duration = Duration::from_secs(1);
 
 pub(super) struct RequestTimer {
+    command: CommandTimer,
     start: Instant,
     timeout: Duration,
     /// A request with no time limit has no deadline until its first failure.
-    deadline: OnceCell<Instant>,
+    has_time_limit: bool,
+    first_failure: OnceCell<Instant>,
 }
 
 impl RequestTimer {
-    pub(super) fn start(timeout: Duration, has_time_limit: bool) -> Self {
-        let start = Instant::now();
-        Self { start, timeout, deadline: if has_time_limit { (start + timeout).into() } else { OnceCell::new() } }
+    /// Each of `phase_count` phases has the timeout of `command`.
+    pub(super) fn start(command: &CommandTimer, phase_count: u32, has_time_limit: bool) -> Self {
+        let (command, timeout) = (command.clone(), command.timeout * phase_count);
+        Self { command, start: Instant::now(), timeout, has_time_limit, first_failure: OnceCell::new() }
     }
 
     pub(super) fn elapsed(&self) -> Duration {
-        self.start.elapsed()
+        self.command.get_start().elapsed()
     }
 
     /// Returns the time after which no attempt starts.
     pub(super) fn get_deadline(&self) -> Instant {
-        self.deadline.get().copied().unwrap_or_else(|| Instant::now() + self.timeout)
+        let failure_time = self.first_failure.get().copied().unwrap_or_else(Instant::now);
+        let start = if self.has_time_limit { failure_time.min(self.command.get_start()) } else { failure_time };
+        (start + self.timeout).max(self.start + MIN_ATTEMPT_TIME.min(self.timeout))
     }
 
     pub(super) fn record_failure(&self) {
-        self.deadline.get_or_init(|| Instant::now() + self.timeout);
+        self.first_failure.get_or_init(Instant::now);
+    }
+
+    /// Completes at the end of the grace period, whatever the node does.
+    pub(super) async fn wait_for_expiry(&self) -> ApiError {
+        if !self.has_time_limit {
+            return std::future::pending().await;
+        }
+        let get_expiry_time = || self.command.get_start() + self.timeout + GRACE_PERIOD;
+        while Instant::now() < get_expiry_time() {
+            sleep_until(get_expiry_time()).await;
+        }
+        create_expiry_error(self.timeout)
     }
 
     /// Completes when the deadline has passed and `answers` has had no item for `min_silence`. Returns the silence.

@@ -55,6 +55,20 @@ impl Session {
         method: Method,
         timer: &RequestTimer,
         encode_request: impl Fn(Duration) -> ApiResult<(String, Bytes)>,
+        read_body: impl AsyncFnMut(Response) -> ApiResult<T>,
+    ) -> ApiResult<T> {
+        tokio::select! {
+            biased;
+            error = timer.wait_for_expiry() => Err(error),
+            result = self.retry_request(method, timer, encode_request, read_body) => result,
+        }
+    }
+
+    async fn retry_request<T>(
+        &self,
+        method: Method,
+        timer: &RequestTimer,
+        encode_request: impl Fn(Duration) -> ApiResult<(String, Bytes)>,
         mut read_body: impl AsyncFnMut(Response) -> ApiResult<T>,
     ) -> ApiResult<T> {
         let mut exchange = async |server: &Server| {

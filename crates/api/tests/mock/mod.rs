@@ -268,7 +268,7 @@ impl ControlPlane for MockController {
     }
 
     async fn get_assertions(&self) -> ApiResult<AssertionsFile> {
-        refuse_operation()
+        Ok(AssertionsFile::default())
     }
 
     async fn set_assertions(&self, _: Caller, _: AssertionsFile) -> ApiResult<()> {

@@ -120,6 +120,10 @@ impl Leader {
         if is_overdue && read.query.accepts_previous_state() && serving.values().any(has_routes) {
             serving.retain(|_, table| has_routes(table));
         }
+        // Standby workers alone have no routes to report.
+        if !intent.placement.owners.iter().any(|owner| serving.contains_key(owner)) {
+            serving.clear();
+        }
         let is_any_recovering = || self.list_workers().iter().any(|worker| worker.state == NodeState::Recovering);
         if serving.is_empty() && self.has_all_worker_statuses() && (self.now >= read.deadline || !is_any_recovering()) {
             let intent = self.get_intent()?;

@@ -69,6 +69,7 @@ impl Leader {
             prohibited_count: totals.as_ref().map(|totals| totals.prohibited_count),
             router_count: self.intent.as_ref().map_or(0, |intent| intent.network.router_count()),
             nodes: nodes.into_values().collect(),
+            evicted_workers: self.state.evicted_workers.iter().copied().map(NodeId::worker).collect(),
             events: self.intent.as_ref().map(|intent| intent.format_events()).unwrap_or_default(),
             rollouts: self.state.rollouts.iter().map(|rollout| self.describe_rollout(rollout)).collect(),
         }

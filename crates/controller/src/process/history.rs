@@ -3,7 +3,9 @@
 use super::Controller;
 use crate::history::{HistoryReader, StoredVersion, decode_blob};
 use crate::resolution::{CheckoutBases, Part};
-use crate::state::{decode_json, decompress_verdict, format_dry_run_key, format_rollout_key, format_version_key};
+use crate::state::{
+    decode_json, decompress_verdict, format_bad_input_key, format_dry_run_key, format_rollout_key, format_version_key,
+};
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::Network;
 use metaroute_policy::{Sources, poll_cancellation};
@@ -24,7 +26,11 @@ impl Controller {
             return decompress_verdict(&record);
         }
         if let Some(record) = read_record(format_rollout_key(request_id))? {
-            return decode_json(&record);
+            let verdict: Verdict = decode_json(&record)?;
+            return match read_record(format_bad_input_key(request_id))? {
+                Some(_) => Err(ApiError::bad_input(verdict.reason.unwrap_or_default())),
+                None => Ok(verdict),
+            };
         }
         match state.find_rollout(request_id).map(|rollout| &rollout.record) {
             Some(Some(record)) => Ok(Verdict {

@@ -105,7 +105,7 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
         data_directory: directory.path().to_owned(),
         consensus,
         change_index: Default::default(),
-        rollout_ages: Default::default(),
+        rollout_ages: rollout_ages::RolloutAges::new(directory.path()),
         workers: Default::default(),
         driver: Default::default(),
     });

@@ -1,32 +1,130 @@
-//! Every controller times the rollouts on its own monotonic clock, so a new leader continues their timeouts without
-//! comparing the clocks of two machines.
+//! Every controller times the rollouts on its own clocks, so a new leader continues their timeouts without comparing the
+//! clocks of two machines. A file carries the ages across a restart.
 
 use crate::{consensus::Applied, state::State};
+use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
-    time::{Duration, Instant},
+    fs,
+    path::{Path, PathBuf},
+    time::{Duration, Instant, SystemTime},
 };
 use tokio::sync::watch;
 
-/// When this process first saw each rollout in progress, by request ID.
-#[derive(Default)]
-pub(super) struct RolloutAges(watch::Sender<BTreeMap<String, Instant>>);
+const FILE_NAME: &str = "rollout-ages.json";
+
+/// The age of each rollout in progress, by request ID.
+pub(super) struct RolloutAges {
+    path: PathBuf,
+    /// Each age, and when it was measured.
+    ages: watch::Sender<BTreeMap<String, (RolloutAge, Instant)>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct RolloutAge {
+    /// `Rollout::time`, which distinguishes two uses of a request ID across a restore.
+    submission_time: Option<String>,
+    age: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredAges {
+    clocks: ClockReading,
+    ages: BTreeMap<String, RolloutAge>,
+}
+
+/// A time that another process on this machine can compare with its own.
+#[derive(Serialize, Deserialize)]
+struct ClockReading {
+    /// The boot ID of the kernel, and the time since that boot. `None` on a system without `/proc`.
+    uptime: Option<(String, Duration)>,
+    wall_time: SystemTime,
+}
+
+impl ClockReading {
+    fn read_clocks() -> Self {
+        let read_uptime = || {
+            let seconds = fs::read_to_string("/proc/uptime").ok()?.split_whitespace().next()?.parse().ok()?;
+            fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().zip(Duration::try_from_secs_f64(seconds).ok())
+        };
+        Self { uptime: read_uptime(), wall_time: SystemTime::now() }
+    }
+
+    /// Uses the wall clock, which may jump, only across a reboot.
+    fn compute_time_since(&self, earlier: &Self) -> Duration {
+        match (&self.uptime, &earlier.uptime) {
+            (Some((boot_id, uptime)), Some((earlier_id, earlier_uptime))) if boot_id == earlier_id => {
+                uptime.saturating_sub(*earlier_uptime)
+            }
+            _ => self.wall_time.duration_since(earlier.wall_time).unwrap_or_default(),
+        }
+    }
+}
 
 impl RolloutAges {
-    pub(super) async fn track_rollouts(&self, mut applied: watch::Receiver<Applied<State>>) -> anyhow::Result<()> {
+    pub(super) fn new(data_directory: &Path) -> Self {
+        Self { path: data_directory.join(FILE_NAME), ages: Default::default() }
+    }
+
+    pub(super) async fn track_rollouts(&self, applied: watch::Receiver<Applied<State>>) -> anyhow::Result<()> {
+        tokio::try_join!(self.save_changes(self.ages.subscribe()), self.observe_rollouts(applied)).map(drop)
+    }
+
+    pub(super) fn list_ages(&self) -> BTreeMap<String, Duration> {
+        self.measure_ages().into_iter().map(|(request_id, entry)| (request_id, entry.age)).collect()
+    }
+
+    async fn observe_rollouts(&self, mut applied: watch::Receiver<Applied<State>>) -> anyhow::Result<()> {
+        // A stored rollout may appear only after the catch-up.
+        let (mut stored, load_time) = (self.load_ages().unwrap_or_default(), Instant::now());
         loop {
             let state = applied.borrow_and_update().state.clone();
-            self.0.send_modify(move |times| {
-                times.retain(|request_id, _| state.find_rollout(request_id).is_some());
+            self.ages.send_if_modified(|ages| {
+                ages.retain(|request_id, _| state.find_rollout(request_id).is_some());
+                let mut has_new_rollout = false;
                 for rollout in &state.rollouts {
-                    times.entry(rollout.request_id.clone()).or_insert_with(Instant::now);
+                    ages.entry(rollout.request_id.clone()).or_insert_with(|| {
+                        match stored.remove(&rollout.request_id) {
+                            Some(entry) if entry.submission_time == rollout.time => (entry, load_time),
+                            _ => {
+                                has_new_rollout = true;
+                                let submission_time = rollout.time.clone();
+                                (RolloutAge { submission_time, age: Duration::ZERO }, Instant::now())
+                            }
+                        }
+                    });
                 }
+                has_new_rollout
             });
+            drop(state);
             applied.changed().await?;
         }
     }
 
-    pub(super) fn list_ages(&self) -> BTreeMap<String, Duration> {
-        self.0.borrow().iter().map(|(request_id, time)| (request_id.clone(), time.elapsed())).collect()
+    /// A lost write only extends a timeout, so the file is not synced.
+    async fn save_changes<T>(&self, mut changes: watch::Receiver<T>) -> anyhow::Result<()> {
+        loop {
+            changes.changed().await?;
+            let stored = StoredAges { clocks: ClockReading::read_clocks(), ages: self.measure_ages() };
+            let (bytes, path) = (serde_json::to_vec(&stored)?, self.path.clone());
+            let new_path = path.with_extension("new");
+            let write_file = move || fs::write(&new_path, bytes).and_then(|()| fs::rename(&new_path, path));
+            if let Err(error) = tokio::task::spawn_blocking(write_file).await? {
+                tracing::warn!(%error, "cannot write {}", self.path.display());
+            }
+        }
+    }
+
+    fn load_ages(&self) -> Option<BTreeMap<String, RolloutAge>> {
+        let StoredAges { clocks, mut ages } = serde_json::from_slice(&fs::read(&self.path).ok()?).ok()?;
+        let elapsed = ClockReading::read_clocks().compute_time_since(&clocks);
+        ages.values_mut().for_each(|entry| entry.age = entry.age.saturating_add(elapsed));
+        Some(ages)
+    }
+
+    fn measure_ages(&self) -> BTreeMap<String, RolloutAge> {
+        let ages = self.ages.borrow().clone().into_iter();
+        ages.map(|(id, (entry, time))| (id, RolloutAge { age: entry.age.saturating_add(time.elapsed()), ..entry }))
+            .collect()
     }
 }

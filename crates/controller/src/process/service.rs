@@ -11,7 +11,7 @@ use metaroute_analysis::{Explanation, JobReport, LinkLoad, SweepReport, Task, pa
 use metaroute_api::*;
 use metaroute_network::{EventScript, Network};
 use metaroute_protocol::Query;
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 /// Unwraps the variant of a response that the request's kind determines.
 macro_rules! expect_variant {
@@ -34,8 +34,20 @@ impl Service {
     async fn write_state(&self, caller: &Caller, write: Write) -> ApiResult<Response> {
         caller.check_token(self)?;
         self.0.consensus.check_witnesses(|worker| self.0.is_worker_reachable(worker))?;
-        let response = self.0.call_leader(caller, Request::Write(write)).await?;
-        self.0.confirm_durability().await.map(|()| response)
+        let timeout = match &write {
+            Write::RollOut(submission) => Some(submission.request.timeout),
+            Write::Inject(request) => Some(request.timeout),
+            Write::Administer { action: AdminAction::ChangeWorker(request), .. } => Some(request.timeout),
+            Write::Administer { .. } => None,
+        };
+        let commit = async {
+            let response = self.0.call_leader(caller, Request::Write(write)).await?;
+            self.0.confirm_durability().await.map(|()| response)
+        };
+        match timeout {
+            Some(timeout) => limit_write(timeout.to_duration(), commit).await,
+            None => commit.await,
+        }
     }
 
     async fn apply_action(&self, caller: &Caller, action: AdminAction) -> ApiResult<()> {
@@ -124,8 +136,10 @@ impl ControlPlane for Service {
 
     async fn roll_out(&self, caller: Caller, request: RolloutRequest) -> ApiResult<Verdict> {
         let (author, committed) = (caller.name.clone(), self.0.get_state().get_committed_policy());
+        let start = Instant::now();
         let mut submission = run_computation(|| Submission::prepare(author, request, committed)).await?;
         submission.is_admin = caller.is_admin;
+        submission.request.timeout = submission.request.timeout.subtract(start.elapsed());
         let write = Write::RollOut(submission.into());
         expect_variant!(Response::Verdict, self.write_state(&caller, write).await?)
     }

@@ -8,13 +8,16 @@ mod churn;
 mod clocks;
 #[path = "../common/mod.rs"]
 mod common;
+mod deadlines;
 mod demo;
 mod fixture;
 mod gate;
 mod lifecycle;
+mod membership;
 mod merges;
 mod operations;
 mod outages;
+mod outcomes;
 mod overload;
 mod retries;
 mod rollouts;

@@ -38,6 +38,10 @@ pub struct Status {
     /// The routers in the inventory, whichever nodes are listed; 0 if the node has no inventory yet.
     pub router_count: usize,
     pub nodes: Vec<NodeStatus>,
+    /// The workers whose IDs cannot be used again. Empty in the answer of a worker.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub evicted_workers: Vec<NodeId>,
     /// The injected events in force.
     pub events: Vec<String>,
     /// The rollouts that are neither deployed nor refused yet, oldest first.

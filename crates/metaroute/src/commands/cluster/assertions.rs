@@ -34,11 +34,15 @@ impl Command {
             Self::Set { file, cluster } => {
                 let file = AssertionsFile { text: read_assertions(&file)? };
                 let report = store_assertions(&cluster, file)?;
-                output.print_report(&report, || replace_controls(&report.render_text()))?;
+                output.print_change_report(&report, "the assertions are stored", || {
+                    replace_controls(&report.render_text())
+                });
             }
             Self::Clear(cluster) => {
                 cluster.connect("Removing the assertions")?.clear_assertions()?;
-                output.print_report(&AssertionsFile::default(), || "Removed all assertions.".to_owned())?;
+                output.print_change_report(&AssertionsFile::default(), "the assertions are removed", || {
+                    "Removed all assertions.".to_owned()
+                });
             }
         }
         Ok(ExitStatus::Success)

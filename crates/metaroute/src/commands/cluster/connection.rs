@@ -3,10 +3,13 @@
 use crate::output::start_progress;
 use anyhow::Context;
 use clap::{ArgMatches, parser::ValueSource};
-use metaroute_api::{Client, ProgressUpdate, Timeout};
+use metaroute_api::{Client, CommandTimer, ProgressUpdate, Timeout};
 use metaroute_network::read_text;
 use metaroute_transport::{ClusterConfig, NodeId};
-use std::{path::PathBuf, sync::Mutex};
+use std::{
+    path::PathBuf,
+    sync::{Mutex, OnceLock},
+};
 
 const TOKEN_VARIABLE: &str = "METAROUTE_TOKEN";
 
@@ -21,10 +24,12 @@ pub(crate) struct ClusterArguments {
     // It precedes `timeout`, whose parsing removes the match.
     #[command(flatten)]
     timeout_source: TimeoutSource,
-    /// How long to wait for each phase; for a rollout, the deadline to commit or refuse; `sweep` and `diff` have a
-    /// deadline only if this is given
+    /// How long to wait for each phase; for a rollout, the deadline to commit or refuse; `sweep`, `diff` and a
+    /// transfer that makes progress have a deadline only if this is given
     #[arg(long, value_name = "SECONDS", default_value = "90")]
     pub(crate) timeout: Timeout,
+    #[arg(skip)]
+    timer: OnceLock<CommandTimer>,
 }
 
 /// Where the value of `--timeout` came from.
@@ -56,9 +61,15 @@ impl ClusterArguments {
         (self.timeout_source.0 == Some(ValueSource::CommandLine)).then_some(self.timeout)
     }
 
+    /// Returns the timer that all clients and waits of this command share. The first call starts it.
+    pub(super) fn get_timer(&self) -> &CommandTimer {
+        self.timer
+            .get_or_init(|| CommandTimer::start(self.timeout.to_duration(), self.get_explicit_timeout().is_none()))
+    }
+
     /// Opens a client that shows `activity`, then the cluster's progress, until it is dropped.
     pub(crate) fn connect(&self, activity: &str) -> anyhow::Result<Client> {
-        self.connect_to_node(None, self.timeout, activity)
+        self.connect_to_node(None, activity)
     }
 
     pub(super) fn load_config(&self) -> anyhow::Result<ClusterConfig> {
@@ -66,14 +77,9 @@ impl ClusterArguments {
         ClusterConfig::load(path)
     }
 
-    pub(super) fn connect_to_node(
-        &self,
-        node: Option<NodeId>,
-        timeout: Timeout,
-        activity: &str,
-    ) -> anyhow::Result<Client> {
+    fn connect_to_node(&self, node: Option<NodeId>, activity: &str) -> anyhow::Result<Client> {
         let config = self.load_config()?;
-        let client = Client::new(&config, &self.read_token(&config)?, node, timeout.to_duration())?;
+        let client = Client::new(&config, &self.read_token(&config)?, node, self.get_timer().clone())?;
         Ok(attach_progress(client, activity))
     }
 
@@ -101,7 +107,7 @@ pub(super) struct ReadArguments {
 
 impl ReadArguments {
     pub(super) fn connect(&self, activity: &str) -> anyhow::Result<Client> {
-        self.cluster.connect_to_node(self.node, self.cluster.timeout, activity)
+        self.cluster.connect_to_node(self.node, activity)
     }
 }
 

@@ -44,6 +44,7 @@ fn read_pages(client: &Client, mut query: HistoryQuery, keeps_sources: bool) -> 
     let mut versions = Vec::new();
     while query.limit > 0 && query.max_version != Some(0) {
         let mut page = client.get_history(query)?.versions;
+        client.get_timer().record_progress();
         page.iter_mut().filter(|_| !keeps_sources).for_each(|record| record.source.files.clear());
         let max_version = Some(page.last().map_or(0, |oldest| oldest.verdict.base_version));
         query = HistoryQuery { limit: query.limit - page.len(), max_version };

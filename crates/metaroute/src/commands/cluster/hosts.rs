@@ -90,7 +90,13 @@ impl SetHostArguments {
             }
         };
         let node = host.allocate_node(id, layout.port, &config.nodes)?;
+        let old_host = config.get_node(id).ok().map(|node| node.get_api_host().to_owned());
         add_node(&mut config, node)?;
+        if let Some(host) = old_host.filter(|host| config.nodes.iter().all(|node| node.get_api_host() != host.as_str()))
+        {
+            // The bundle of a host that has lost its last node keeps no key.
+            write_bundle(&config, &[], &config.directory().join("hosts").join(host))?;
+        }
         write_bundles(&config, &next_step, output)
     }
 }

@@ -42,10 +42,10 @@ struct Report {
 impl Arguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         let report = self.apply_events()?;
-        output.print_report(&report, || {
+        output.print_change_report(&report, "the events are stored", || {
             report.rollouts.iter().map(render_outcome).collect::<String>()
                 + &render_phases(&report.phases, Format::Text)
-        })?;
+        });
         if let Some(error) = &report.error {
             print_diagnostic(format_args!("error: {}", replace_controls(error)));
         }
@@ -77,6 +77,9 @@ impl Arguments {
         client.validate_events(&script)?;
         let phase_count = script.phases.len();
         for (index, phase) in script.phases.into_iter().enumerate() {
+            if index > 0 {
+                client.get_timer().start_phase();
+            }
             let Err(error) = self.apply_phase(&client, phase, &script.file, &mut report) else { continue };
             let summary = format!("{} stopped after {index} of {phase_count} phases", script.file);
             // Validation cannot predict a refusal for lost routes, an assertion or an unreachable worker.

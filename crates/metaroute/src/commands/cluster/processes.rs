@@ -12,7 +12,7 @@ use rustix::{
 };
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -71,6 +71,7 @@ impl Launcher {
         loop {
             // Repeated, because a node that was just killed may have held its lock at the first attempt.
             nodes.iter().try_for_each(|node| self.start_node(node))?;
+            client.get_timer().start_phase();
             let result = client.get_status();
             self.check_processes()?;
             let cause = match result {
@@ -204,6 +205,23 @@ pub(super) fn lock_cluster_directory(directory: &Path) -> anyhow::Result<File> {
         file.lock().map(|()| file)
     };
     acquire_lock().with_context(|| format!("cannot use directory {}", directory.display()))
+}
+
+/// As [`lock_cluster_directory`] for an existing `directory`, but waits for at most `timeout`.
+pub(super) fn try_lock_cluster_directory(directory: &Path, timeout: Duration) -> anyhow::Result<File> {
+    let describe_error = || format!("cannot use directory {}", directory.display());
+    let (file, deadline) = (File::open(directory).with_context(describe_error)?, Instant::now() + timeout);
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(POLL_INTERVAL),
+            Err(TryLockError::WouldBlock) => {
+                let error = ApiError::timeout("another command held its lock until the timeout");
+                return Err(error).with_context(describe_error);
+            }
+            Err(TryLockError::Error(error)) => return Err(error).with_context(describe_error),
+        }
+    }
 }
 
 #[cfg(all(test, target_os = "linux"))]

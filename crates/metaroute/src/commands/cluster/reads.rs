@@ -6,6 +6,7 @@ use super::{
     text::summarize_list,
 };
 use crate::output::{ExitStatus, Output, print_diagnostic};
+use anyhow::Context;
 use itertools::Itertools;
 use metaroute_analysis::{DryRunReport, Format, Lookup, RouteRow, parse_lookups, parse_routes_csv, render_dry_run};
 use metaroute_api::{ApiError, AuditReport, RoutesRequest};
@@ -13,7 +14,6 @@ use metaroute_network::read_text;
 use std::{
     io::{BufRead, Write},
     path::PathBuf,
-    time::Instant,
 };
 
 /// The rows in one request, which bounds the memory of the answering node.
@@ -117,25 +117,25 @@ impl RoutesArguments {
     /// is confirmed.
     fn write_routes(&self, lookups: &[Lookup], mut output: impl Write) -> anyhow::Result<bool> {
         // Each client is dropped before its result is written, which clears its spinner.
-        let connect = |timeout| self.source.cluster.connect_to_node(self.source.node, timeout, "Reading routes");
-        let read_batch = |batch: &[Lookup], timeout| {
-            let request = RoutesRequest { prefixes: batch.iter().join("\n"), timeout };
-            anyhow::Ok(connect(timeout)?.read_routes(&request)?)
+        let connect = || self.source.connect("Reading routes");
+        let read_batch = |batch: &[Lookup]| {
+            let request = RoutesRequest { prefixes: batch.iter().join("\n"), timeout: self.source.cluster.timeout };
+            anyhow::Ok(connect()?.read_routes(&request)?)
         };
-        // The requests up to the first rows share the timeout.
-        let start = Instant::now();
-        let get_remaining_time = || self.source.cluster.timeout.subtract(start.elapsed());
-        let mut router_count = connect(get_remaining_time())?.get_status()?.router_count;
+        let timer = self.source.cluster.get_timer();
+        let mut write_rows =
+            |rows: &[u8]| timer.exclude_time(|| output.write_all(rows)).map(|()| timer.record_progress());
+        let mut router_count = connect()?.get_status()?.router_count;
         if router_count == 0 {
             // An empty read waits until a recovering node has the inventory.
-            read_batch(&[], get_remaining_time())?;
-            router_count = connect(get_remaining_time())?.get_status()?.router_count;
+            read_batch(&[])?;
+            router_count = connect()?.get_status()?.router_count;
         }
         let mut batches = lookups.chunks(BATCH_ROW_COUNT.div_ceil(router_count.max(1)));
-        let first = read_batch(batches.next().unwrap_or_default(), get_remaining_time())?;
-        output.write_all(&first.csv)?;
+        let first = read_batch(batches.next().unwrap_or_default())?;
+        write_rows(&first.csv)?;
         for batch in batches {
-            let routes = read_batch(batch, self.source.cluster.timeout)?;
+            let routes = read_batch(batch).context("the output is incomplete")?;
             if routes.state_id != first.state_id {
                 return Err(
                     ApiError::unavailable("the network changed during the read; the output is incomplete").into()
@@ -143,7 +143,7 @@ impl RoutesArguments {
             }
             let mut rows = &*routes.csv;
             rows.skip_until(b'\n')?;
-            output.write_all(rows)?;
+            write_rows(rows)?;
         }
         Ok(first.is_version_confirmed)
     }

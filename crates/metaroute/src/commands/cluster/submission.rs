@@ -201,7 +201,7 @@ impl LocalFiles {
     /// Locks the directories of `paths` in a fixed order, and reads their records.
     fn lock_records(&mut self, cluster: &ClusterArguments) -> anyhow::Result<()> {
         for directory in BTreeSet::from_iter(self.paths.iter().map(|path| &path.directory)) {
-            self.locks.push(lock_directory(directory, cluster.timeout.to_duration())?);
+            self.locks.push(lock_directory(directory, cluster.get_timer().get_remaining_time())?);
             self.records.insert(directory.clone(), BaseRecord::read_complete(directory)?);
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use super::ClusterArguments;
 use crate::commands::overrides::OverrideArguments;
-use crate::output::{ExitStatus, Output, replace_controls};
+use crate::output::{ExitStatus, Output, replace_controls, warn_if_unreported};
 use crate::output_files::MarkdownFile;
 use anyhow::Context;
 use metaroute_analysis::{Format, render_verdict};
@@ -53,14 +53,23 @@ impl ReportArguments {
         self.markdown.clear_report()?;
         let verdict = request_verdict()?;
         let render = || render_verdict(&verdict, Format::Markdown);
-        self.markdown.write_report(render).with_context(|| format!("the verdict is `{}`", verdict.state))?;
+        check_report_write(&verdict, self.markdown.write_report(render))?;
         print_verdict(&verdict, output)
     }
 }
 
 pub(super) fn print_verdict(verdict: &Verdict, output: Output) -> anyhow::Result<ExitStatus> {
-    output.print_report(verdict, || render_verdict_text(verdict))?;
+    check_report_write(verdict, output.print_report(verdict, || render_verdict_text(verdict)))?;
     Ok(get_exit_status(verdict.state))
+}
+
+/// Returns the error of `result`, unless `verdict` has created a version.
+fn check_report_write(verdict: &Verdict, result: anyhow::Result<()>) -> anyhow::Result<()> {
+    let Some(version) = verdict.version else {
+        return result.with_context(|| format!("the verdict is `{}`", verdict.state));
+    };
+    warn_if_unreported(result, &format!("version {version} is {}", verdict.state));
+    Ok(())
 }
 
 pub(super) fn get_exit_status(state: VerdictState) -> ExitStatus {

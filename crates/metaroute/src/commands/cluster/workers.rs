@@ -2,18 +2,28 @@
 
 use super::{
     ClusterArguments,
-    processes::{Launcher, lock_cluster_directory, stop_nodes},
+    processes::{Launcher, stop_nodes, try_lock_cluster_directory},
 };
 use crate::output::{ExitStatus, Output};
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use metaroute_api::{ApiError, Client, NodeState, Status, WorkerAction, WorkerRequest};
 use metaroute_transport::{
     ClusterConfig, NodeConfig, NodeId, Role, add_node, allocate_local_nodes, choose_loopback_address,
 };
 use serde_json::json;
-use std::time::{Duration, Instant};
+use std::{fs::File, time::Duration};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl ClusterArguments {
+    /// Locks the cluster directory if `cluster up` manages the worker `id`, or if `id` is yet to be chosen.
+    fn lock_local_worker(&self, id: Option<NodeId>) -> anyhow::Result<Option<File>> {
+        let config = self.load_config()?;
+        let is_local = id.is_none_or(|id| config.get_node(id).is_ok_and(|node| node.data_directory.is_some()));
+        let timeout = self.get_timer().get_remaining_time();
+        is_local.then(|| try_lock_cluster_directory(config.directory(), timeout)).transpose()
+    }
+}
 
 #[derive(clap::Args)]
 pub(crate) struct AddArguments {
@@ -26,7 +36,7 @@ pub(crate) struct AddArguments {
 impl AddArguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         let client = self.cluster.connect("Adding the worker")?;
-        let _lock = lock_cluster_directory(self.cluster.load_config()?.directory())?;
+        let _lock = self.cluster.lock_local_worker(self.id)?;
         let mut config = self.cluster.load_config()?;
         let node = match self.id {
             Some(id) => config.get_node(id)?.clone(),
@@ -39,7 +49,9 @@ impl AddArguments {
         launcher.detach_nodes();
         let (id, router_count) = (node.id, result?);
         let report = json!({ "id": id, "router_count": router_count });
-        output.print_report(&report, || format!("Added {id}, which hosts {router_count} routers."))?;
+        output.print_change_report(&report, "the worker is added", || {
+            format!("Added {id}, which hosts {router_count} routers.")
+        });
         Ok(ExitStatus::Success)
     }
 
@@ -48,12 +60,14 @@ impl AddArguments {
         let (id, timeout) = (node.id, self.cluster.timeout);
         let action = WorkerAction::Add { address: node.address.clone(), api_address: node.api_address.clone() };
         client.change_worker(&WorkerRequest { id, action, timeout })?;
-        let deadline = Instant::now() + timeout.to_duration();
-        while Instant::now() < deadline {
+        loop {
             launcher.check_processes()?;
             let nodes = client.get_status()?.nodes;
             if let Some(worker) = nodes.iter().find(|node| node.id == id && node.state == NodeState::Up) {
                 return Ok(worker.routers.len());
+            }
+            if client.get_timer().get_remaining_time().is_zero() {
+                break;
             }
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -68,11 +82,13 @@ fn create_local_worker(config: &mut ClusterConfig, status: &Status) -> anyhow::R
         config.nodes.iter().any(|node| is_local(&node)),
         "the cluster runs on other machines: run `cluster set-host ID HOST`, start the worker, then `cluster add-worker ID`"
     );
-    let is_member = |id| status.nodes.iter().any(|member| member.id == id);
-    if let Some(node) = config.get_nodes(Role::Worker).filter(is_local).find(|node| !is_member(node.id)) {
+    let members = status.nodes.iter().map(|node| node.id).filter(|id| id.role == Role::Worker);
+    let used_ids = Vec::from_iter(members.chain(status.evicted_workers.iter().copied()));
+    if let Some(node) = config.get_nodes(Role::Worker).filter(is_local).find(|node| !used_ids.contains(&node.id)) {
         return Ok(node.clone());
     }
-    let id = NodeId::worker(config.get_nodes(Role::Worker).map(|node| node.id.number).max().unwrap_or(0) + 1);
+    let ids = config.get_nodes(Role::Worker).map(|node| node.id).chain(used_ids);
+    let id = NodeId::worker(ids.map(|id| id.number).max().unwrap_or(0) + 1);
     let node = allocate_local_nodes(choose_loopback_address(), &[id], &config.nodes)?.remove(0);
     add_node(config, node.clone())?;
     Ok(node)
@@ -89,17 +105,22 @@ pub(crate) struct Arguments {
 impl Arguments {
     pub(super) fn evict_worker(self, output: Output) -> anyhow::Result<ExitStatus> {
         self.send_action(WorkerAction::Evict, "Evicting the worker")?;
-        self.retire_local_worker()?;
+        self.retire_local_worker().with_context(|| {
+            format!("{} is evicted, but this machine still manages it; repeat the command", self.id)
+        })?;
         let report = json!({ "id": self.id, "state": "evicted" });
-        output.print_report(&report, || format!("Evicted {}; its routers moved to the other workers.", self.id))?;
+        output.print_change_report(&report, "the worker is evicted", || {
+            format!("Evicted {}; its routers moved to the other workers.", self.id)
+        });
         Ok(ExitStatus::Success)
     }
 
     pub(super) fn mark_stopped(self, output: Output) -> anyhow::Result<ExitStatus> {
         self.send_action(WorkerAction::MarkStopped, "Marking the worker")?;
         let report = json!({ "id": self.id, "state": NodeState::Stopped });
-        output
-            .print_report(&report, || format!("Marked {} as stopped; rollouts skip it until it returns.", self.id))?;
+        output.print_change_report(&report, "the worker is marked", || {
+            format!("Marked {} as stopped; rollouts skip it until it returns.", self.id)
+        });
         Ok(ExitStatus::Success)
     }
 
@@ -110,7 +131,7 @@ impl Arguments {
 
     /// Stops the worker if `cluster up` manages it. Its entry stays, without `data_dir`, so that its ID is not reused.
     fn retire_local_worker(&self) -> anyhow::Result<()> {
-        let _lock = lock_cluster_directory(self.cluster.load_config()?.directory())?;
+        let Some(_lock) = self.cluster.lock_local_worker(Some(self.id))? else { return Ok(()) };
         let mut config = self.cluster.load_config()?;
         stop_nodes(&config, config.get_node(self.id))?;
         let node = config.nodes.iter_mut().find(|node| node.id == self.id);

@@ -59,7 +59,7 @@ impl Arguments {
             );
             let files = self.fetch_files(record.as_ref())?;
             fs::create_dir_all(&self.out).with_context(|| format!("cannot create {}", self.out.display()))?;
-            let lock = lock_directory(&self.out, self.cluster.timeout.to_duration())?;
+            let lock = lock_directory(&self.out, self.cluster.get_timer().get_remaining_time())?;
             // Otherwise another command has changed the base since the request.
             if BaseRecord::read(&self.out)? == record {
                 break (record, files, lock);
