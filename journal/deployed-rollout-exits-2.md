@@ -8,5 +8,6 @@ Found by an independent test of 0.5.0.
 
 **Fix.** After a change has taken effect, that error is a warning that names the outcome. This also covers `--markdown`,
 `inject`, `assertions` and the changes of workers.
+`token revoke` and `confirm` do the same. `token create` exits with 3, because its secret is lost.
 
-**Test.** `a_change_succeeds_even_if_its_report_cannot_be_written` in `crates/metaroute/tests/cluster/outcomes.rs`.
+**Test.** `a_change_whose_report_cannot_be_written_is_not_bad_input` in `crates/metaroute/tests/cluster/outcomes.rs`.

@@ -9,8 +9,11 @@ Found by an independent test of 0.5.0.
 **Fix.** It also writes them to `rollout-ages.json`, with a reading of its own clocks. The next process adds the kernel's
 uptime since then, or the wall time after a reboot. The submission time in the log was not used, because it compares the
 clocks of two machines. Nor was the remaining time of a retry, because a short join would then refuse the rollout.
+A controller that was down at the submission has no entry in its file, so controllers also copy greater ages from each other.
 
-**Cost.** One small write without fsync for each rollout, on each controller.
+**Cost.** On each controller, one small write without fsync for each rollout, and a request to each peer every second while
+a rollout is in progress.
 
-**Test.** `the_timeout_of_a_rollout_continues_while_all_controllers_restart` in
+**Tests.** `a_controller_that_missed_a_submission_adopts_its_age` and
+`the_timeout_of_a_rollout_continues_while_all_controllers_restart` in
 `crates/metaroute/tests/cluster/deadlines.rs`.

@@ -21,6 +21,7 @@ mod read_barrier;
 mod restart_gate;
 mod restore;
 mod samples;
+mod shared_ages;
 mod snapshot;
 mod startup;
 mod state_machine;
@@ -36,6 +37,7 @@ pub(crate) use database::FILE_NAME as DATABASE_FILE_NAME;
 pub use integrity::{BackupOrigin, verify_backup};
 pub(crate) use restore::HistorySummary;
 pub(crate) use samples::SAMPLE_POLL_INTERVAL;
+pub(crate) use shared_ages::RolloutAge;
 pub(crate) use stored_history::StoredHistory;
 pub(crate) use types::{Applied, Record, ReplicatedState};
 pub(crate) use witnesses::NO_WITNESSES;
@@ -76,6 +78,7 @@ pub(crate) struct Consensus<S: ReplicatedState> {
     peers: watch::Sender<BTreeMap<NodeId, peers::PeerHealth>>,
     /// The convergence history, oldest first.
     samples: watch::Sender<Vec<ConvergenceSample>>,
+    pub(crate) rollout_ages: watch::Sender<shared_ages::AgeTable>,
     read_barrier: tokio::sync::Mutex<read_barrier::ReadBarrier>,
     /// Held exclusively while the fragments of a command are proposed, which keeps them consecutive.
     proposal_lock: tokio::sync::RwLock<()>,
@@ -152,6 +155,7 @@ impl<S: ReplicatedState> Consensus<S> {
             gate: watch::Sender::new(gate),
             peers: watch::Sender::default(),
             samples: watch::Sender::default(),
+            rollout_ages: watch::Sender::default(),
             read_barrier: Default::default(),
             proposal_lock: Default::default(),
             last_acknowledgment: watch::Sender::default(),

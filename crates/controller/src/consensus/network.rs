@@ -5,6 +5,7 @@ use super::{
     fragments::MAX_FRAGMENT_BYTES,
     restart_gate::PeerReport,
     samples::SampleDigest,
+    shared_ages::RolloutAge,
     snapshot::{Snapshot, SnapshotData},
     types::{RaftTypes, Record, SnapshotMeta, Vote, to_position},
     witness_sets::WitnessSets,
@@ -21,7 +22,7 @@ use openraft::{
     },
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 use tokio::{sync::watch, task::spawn_blocking};
 
 /// A request's timeout grows with its size, at this rate.
@@ -55,6 +56,8 @@ pub(super) enum Request {
     /// Answered by the [`Counters`] of the state with the whole log applied.
     ReadCounters,
     TransferLeader(TransferLeaderRequest<RaftTypes>),
+    /// Answered by the age of each rollout in progress, by request ID.
+    ListAges,
 }
 
 #[derive(Clone)]
@@ -120,6 +123,10 @@ impl PeerClient {
 
     pub(super) async fn contains_position(mut self, position: LogPosition) -> io::Result<bool> {
         self.exchange_messages(Request::ContainsPosition(position)).await
+    }
+
+    pub(super) async fn fetch_ages(&mut self) -> io::Result<BTreeMap<String, RolloutAge>> {
+        self.exchange_messages(Request::ListAges).await
     }
 
     pub(super) async fn fetch_samples(&mut self, digest: SampleDigest) -> io::Result<Vec<ConvergenceSample>> {

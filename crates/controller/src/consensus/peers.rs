@@ -171,6 +171,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 encode_message(&tokio::task::block_in_place(|| self.state_machine.compute_counters(&self.log_store))?)
             }
             Request::TransferLeader(request) => encode_message(&raft?.handle_transfer_leader(request).await?),
+            Request::ListAges => encode_message(&self.measure_ages()),
             Request::ListSamples(digest) => encode_message(&self.list_samples_for_peer(&digest)),
         }?)
     }

@@ -119,7 +119,7 @@ impl Driver {
             config: controller.config.clone(),
             term,
             first_number,
-            rollout_ages: controller.rollout_ages.list_ages(),
+            rollout_ages: controller.list_rollout_ages(),
             environment: Arc::new(controller.clone()),
         };
         let mut leader = Leader::new(Duration::ZERO, options, position, state);

@@ -46,7 +46,6 @@ struct Controller {
     data_directory: PathBuf,
     consensus: Consensus<State>,
     change_index: Arc<ChangeIndex>,
-    rollout_ages: rollout_ages::RolloutAges,
     workers: workers::WorkerLinks,
     /// The queue of the leader's driver. It is absent or closed while this controller does not lead.
     driver: watch::Sender<Option<mpsc::Sender<driver::Message>>>,
@@ -105,7 +104,6 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
         data_directory: directory.path().to_owned(),
         consensus,
         change_index: Default::default(),
-        rollout_ages: rollout_ages::RolloutAges::new(directory.path()),
         workers: Default::default(),
         driver: Default::default(),
     });
@@ -125,7 +123,7 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
         tokio::select! {
             result = wait_for_termination() => Ok(result?),
             result = consensus_task => result?,
-            result = controller.rollout_ages.track_rollouts(controller.consensus.watch_state()) => result,
+            result = controller.track_rollouts() => result,
             result = controller.replace_damaged_database() => result,
             () = controller.report_reachable_workers() => Ok(()),
             () = controller.replicate_samples() => Ok(()),

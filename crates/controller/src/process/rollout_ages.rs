@@ -1,31 +1,19 @@
 //! Every controller times the rollouts on its own clocks, so a new leader continues their timeouts without comparing the
 //! clocks of two machines. A file carries the ages across a restart.
 
-use crate::{consensus::Applied, state::State};
+use super::Controller;
+use crate::consensus::RolloutAge;
+use futures_util::{FutureExt, future::join_all};
+use metaroute_transport::Role;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
     fs,
-    path::{Path, PathBuf},
     time::{Duration, Instant, SystemTime},
 };
 use tokio::sync::watch;
 
 const FILE_NAME: &str = "rollout-ages.json";
-
-/// The age of each rollout in progress, by request ID.
-pub(super) struct RolloutAges {
-    path: PathBuf,
-    /// Each age, and when it was measured.
-    ages: watch::Sender<BTreeMap<String, (RolloutAge, Instant)>>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct RolloutAge {
-    /// `Rollout::time`, which distinguishes two uses of a request ID across a restore.
-    submission_time: Option<String>,
-    age: Duration,
-}
 
 #[derive(Serialize, Deserialize)]
 struct StoredAges {
@@ -61,25 +49,26 @@ impl ClockReading {
     }
 }
 
-impl RolloutAges {
-    pub(super) fn new(data_directory: &Path) -> Self {
-        Self { path: data_directory.join(FILE_NAME), ages: Default::default() }
+impl Controller {
+    /// Runs until the future is dropped.
+    pub(super) async fn track_rollouts(&self) -> anyhow::Result<()> {
+        let peers = self.config.get_nodes(Role::Controller).filter(|node| node.id != self.id);
+        let polls = join_all(peers.map(|node| self.consensus.poll_ages(node.id))).map(Ok);
+        tokio::try_join!(self.save_ages(self.consensus.rollout_ages.subscribe()), polls, self.observe_rollouts())
+            .map(drop)
     }
 
-    pub(super) async fn track_rollouts(&self, applied: watch::Receiver<Applied<State>>) -> anyhow::Result<()> {
-        tokio::try_join!(self.save_changes(self.ages.subscribe()), self.observe_rollouts(applied)).map(drop)
+    pub(super) fn list_rollout_ages(&self) -> BTreeMap<String, Duration> {
+        self.consensus.measure_ages().into_iter().map(|(request_id, entry)| (request_id, entry.age)).collect()
     }
 
-    pub(super) fn list_ages(&self) -> BTreeMap<String, Duration> {
-        self.measure_ages().into_iter().map(|(request_id, entry)| (request_id, entry.age)).collect()
-    }
-
-    async fn observe_rollouts(&self, mut applied: watch::Receiver<Applied<State>>) -> anyhow::Result<()> {
+    async fn observe_rollouts(&self) -> anyhow::Result<()> {
+        let mut applied = self.consensus.watch_state();
         // A stored rollout may appear only after the catch-up.
         let (mut stored, load_time) = (self.load_ages().unwrap_or_default(), Instant::now());
         loop {
             let state = applied.borrow_and_update().state.clone();
-            self.ages.send_if_modified(|ages| {
+            self.consensus.rollout_ages.send_if_modified(|ages| {
                 ages.retain(|request_id, _| state.find_rollout(request_id).is_some());
                 let mut has_new_rollout = false;
                 for rollout in &state.rollouts {
@@ -102,29 +91,24 @@ impl RolloutAges {
     }
 
     /// A lost write only extends a timeout, so the file is not synced.
-    async fn save_changes<T>(&self, mut changes: watch::Receiver<T>) -> anyhow::Result<()> {
+    async fn save_ages<T>(&self, mut changes: watch::Receiver<T>) -> anyhow::Result<()> {
         loop {
             changes.changed().await?;
-            let stored = StoredAges { clocks: ClockReading::read_clocks(), ages: self.measure_ages() };
-            let (bytes, path) = (serde_json::to_vec(&stored)?, self.path.clone());
+            let stored = StoredAges { clocks: ClockReading::read_clocks(), ages: self.consensus.measure_ages() };
+            let (bytes, path) = (serde_json::to_vec(&stored)?, self.data_directory.join(FILE_NAME));
             let new_path = path.with_extension("new");
             let write_file = move || fs::write(&new_path, bytes).and_then(|()| fs::rename(&new_path, path));
             if let Err(error) = tokio::task::spawn_blocking(write_file).await? {
-                tracing::warn!(%error, "cannot write {}", self.path.display());
+                tracing::warn!(%error, "cannot write {FILE_NAME}");
             }
         }
     }
 
     fn load_ages(&self) -> Option<BTreeMap<String, RolloutAge>> {
-        let StoredAges { clocks, mut ages } = serde_json::from_slice(&fs::read(&self.path).ok()?).ok()?;
+        let StoredAges { clocks, mut ages } =
+            serde_json::from_slice(&fs::read(self.data_directory.join(FILE_NAME)).ok()?).ok()?;
         let elapsed = ClockReading::read_clocks().compute_time_since(&clocks);
         ages.values_mut().for_each(|entry| entry.age = entry.age.saturating_add(elapsed));
         Some(ages)
-    }
-
-    fn measure_ages(&self) -> BTreeMap<String, RolloutAge> {
-        let ages = self.ages.borrow().clone().into_iter();
-        ages.map(|(id, (entry, time))| (id, RolloutAge { age: entry.age.saturating_add(time.elapsed()), ..entry }))
-            .collect()
     }
 }

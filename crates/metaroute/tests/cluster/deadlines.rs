@@ -52,6 +52,22 @@ fn the_timeout_of_a_rollout_continues_while_all_controllers_restart() {
 }
 
 #[test]
+fn a_controller_that_missed_a_submission_adopts_its_age() {
+    // With a controller down, a write needs a running worker as its witness. The paused one delays the rollout.
+    let cluster = TestCluster::start();
+    signal_node(&cluster.get_node("worker-3"), Signal::STOP);
+    kill_nodes(&[cluster.get_node("controller-3")]);
+    submit_rollout(&cluster, "--timeout=600");
+    thread::sleep(Duration::from_secs(4));
+    let _controller = cluster.start_nodes(&["controller-3"]);
+    let read_age = || {
+        let bytes = std::fs::read(cluster.directory.path().join("nodes/controller-3/rollout-ages.json")).ok()?;
+        serde_json::from_slice::<serde_json::Value>(&bytes).ok()?["ages"]["job-1"]["age"]["secs"].as_u64()
+    };
+    wait_until(|| read_age() >= Some(3));
+}
+
+#[test]
 fn the_requests_of_a_command_share_its_timeout() {
     let cluster = start_without_workers();
     let assertions = cluster.write_file("intent.txt", "max hops 99\n");

@@ -4,18 +4,20 @@ use crate::{common::*, fixture::*};
 use std::fs::File;
 
 #[test]
-fn a_change_succeeds_even_if_its_report_cannot_be_written() {
+fn a_change_whose_report_cannot_be_written_is_not_bad_input() {
     let cluster = TestCluster::start_with(generate_small_network(), 1);
-    let commands: [(Arguments, &str); 3] = [
-        (&[&"rollout", &get_policy("delay-first"), &"--markdown=/dev/full"], "version 2 is deployed"),
-        (&[&"inject", &"--reset"], "the events are stored"),
-        (&[&"assertions", &"clear"], "the assertions are removed"),
+    let commands: [(Arguments, i32, &str); 5] = [
+        (&[&"rollout", &get_policy("delay-first"), &"--markdown=/dev/full"], 0, "version 2 is deployed"),
+        (&[&"inject", &"--reset"], 0, "the events are stored"),
+        (&[&"assertions", &"clear"], 0, "the assertions are removed"),
+        (&[&"token", &"create", &"ada"], 3, "the token ada is created"),
+        (&[&"token", &"revoke", &"ada"], 0, "the token is revoked"),
     ];
-    for (arguments, expected) in commands {
+    for (arguments, expected_status, expected) in commands {
         let mut command = create_command(arguments);
         command.arg("--cluster").arg(cluster.directory.path());
         let output = command.stdout(File::options().write(true).open("/dev/full").unwrap()).output().unwrap();
-        assert_eq!(output.status.code(), Some(0), "{output:?}");
+        assert_eq!(output.status.code(), Some(expected_status), "{output:?}");
         assert_contains(String::from_utf8_lossy(&output.stderr), expected);
     }
 }

@@ -1,7 +1,7 @@
 //! `metaroute token`.
 
 use super::{ClusterArguments, text::render_table};
-use crate::output::{ExitStatus, Output};
+use crate::output::{ExitStatus, Output, StatusError};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use itertools::Itertools;
 use metaroute_api::Right;
@@ -47,7 +47,14 @@ impl Command {
         match self {
             Self::Create { name, right, cluster } => {
                 let token = cluster.connect("Creating the token")?.create_token(&name, right)?;
-                output.print_report(&json!({ "name": name, "right": right, "token": token }), || token.clone())?;
+                output
+                    .print_report(&json!({ "name": name, "right": right, "token": token }), || token.clone())
+                    .map_err(|error| {
+                        let message = format!(
+                            "the token {name} is created, but its secret cannot be written; revoke it: {error}"
+                        );
+                        StatusError { status: ExitStatus::Unavailable, message }
+                    })?;
             }
             Self::List(cluster) => {
                 let list = cluster.connect("Listing the tokens")?.list_tokens()?;
@@ -59,11 +66,15 @@ impl Command {
             Self::Confirm { names, cluster } => {
                 let client = cluster.connect("Confirming the tokens")?;
                 names.iter().try_for_each(move |name| client.confirm_token(name))?;
-                output.print_report(&json!({ "confirmed": names }), || format!("Confirmed {}.", names.join(", ")))?;
+                output.print_change_report(&json!({ "confirmed": names }), "the tokens are confirmed", || {
+                    format!("Confirmed {}.", names.join(", "))
+                });
             }
             Self::Revoke { name, cluster } => {
                 cluster.connect("Revoking the token")?.revoke_token(&name)?;
-                output.print_report(&json!({ "revoked": name }), || format!("Revoked the token {name}."))?;
+                output.print_change_report(&json!({ "revoked": name }), "the token is revoked", || {
+                    format!("Revoked the token {name}.")
+                });
             }
         }
         Ok(ExitStatus::Success)
