@@ -69,8 +69,10 @@ fn build_explanation(
         forwarding_matches: forwarding_matches.collect(),
         prohibited_longer_matches: found.prohibited_longer_matches,
         origins: Vec::new(),
+        crashed_origins: Vec::new(),
         candidates: Vec::new(),
         stops: Vec::new(),
+        path_without_failures: Vec::new(),
     };
     if let Some(destination) = found.destination {
         let routes = Routes {
@@ -79,13 +81,19 @@ fn build_explanation(
             destination,
             table: get_table(&simulation, destination),
         };
-        let origins = list_origin_routers(network, destination).filter(|&origin| network.is_router_live(origin));
-        explanation.origins = origins.map(get_name).collect();
+        [explanation.origins, explanation.crashed_origins] = [true, false].map(|is_live| {
+            let origins = list_origin_routers(network, destination);
+            origins.filter(|&origin| network.is_router_live(origin) == is_live).map(get_name).collect()
+        });
         explanation.path = list_names(routes.trace_path(router).as_ref(), network);
         explanation.candidates = routes.rank_candidates(router);
         match is_routed(destination) {
             true => explanation.status = RouteStatus::Routed,
-            false => explanation.stops = routes.find_stops(router),
+            false => {
+                explanation.stops = routes.find_stops(router);
+                let path = routes.find_path_without_failures(router);
+                explanation.path_without_failures = list_names(path.as_ref(), network);
+            }
         }
     }
     Ok(explanation)
@@ -192,6 +200,36 @@ impl Routes<'_> {
         candidate.reason = format!("lost on {}: {value} ranks worse than {best_value}", component.name);
         candidate.component = Some(component.name.clone());
         candidate.source = Some(locate_source(self.model, component.span));
+    }
+
+    /// Returns a best path of `target` as if every link and router were up, or `None` if it has none or nothing is down.
+    /// The relaxation ends because the policy is monotonic.
+    fn find_path_without_failures(&self, target: RouterId) -> Option<Path> {
+        let network = self.model.network();
+        let (arcs, routers) = (0..network.arc_count() as ArcId, 0..network.router_count() as RouterId);
+        if arcs.clone().all(|arc| network.is_arc_up(arc)) && routers.clone().all(|id| network.is_router_live(id)) {
+            return None;
+        }
+        let outgoing_arcs = arcs.into_group_map_by(|&arc| network.get_sender(arc));
+        let mut routes: Vec<Option<(Selection, Weight)>> = vec![None; routers.len()];
+        let mut queue = VecDeque::from_iter(list_origin_routers(network, self.destination));
+        for &router in &queue {
+            let weight = self.evaluator.evaluate_path(self.destination, &Path { router, arcs: Vec::new() });
+            routes[router as usize] = weight.ok().map(|weight| (Selection::Originated, weight));
+        }
+        while let Some(sender) = queue.pop_front() {
+            let Some((_, weight)) = routes[sender as usize].clone() else { continue };
+            for &arc in outgoing_arcs.get(&sender).into_iter().flatten() {
+                let route = &mut routes[network.get_receiver(arc) as usize];
+                if let Ok(offer) = self.evaluator.extend_weight(self.destination, &weight, arc)
+                    && route.as_ref().is_none_or(|(_, best)| self.model.policy().program.compare(&offer, best).is_lt())
+                {
+                    *route = Some((Selection::Learned(arc), offer));
+                    queue.push_back(network.get_receiver(arc));
+                }
+            }
+        }
+        Path::trace(network, target, |id| routes[id as usize].as_ref().map_or(Selection::Prohibited, |route| route.0))
     }
 
     /// Searches breadth-first through the routers that have no route, for offers that they cannot use.

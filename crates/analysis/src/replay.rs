@@ -56,5 +56,6 @@ impl<'a> PathEvaluator<'a> {
 
 pub(crate) fn locate_source(model: &Model, span: Span) -> SourceLine {
     let location = model.policy().sources.locate_span(span);
-    SourceLine { file: location.file, line: location.line as u32, text: abbreviate_text(&location.text) }
+    let [line, end_line] = [location.line, location.end_line].map(|number| number as u32);
+    SourceLine { file: location.file, line, end_line, text: abbreviate_text(&location.text) }
 }

@@ -1,7 +1,7 @@
 //! The first step of every verdict: compiling a policy and proving it safe.
 
 use crate::{ApiError, ApiResult, Verdict, VerdictState};
-use metaroute_policy::{DiagnosticReport, Policy, Sources, compile, compile_submission, time_stage};
+use metaroute_policy::{DiagnosticReport, Policy, Severity, Sources, compile, compile_submission, time_stage};
 use metaroute_prover::{CheckReport, check, check_root};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -13,15 +13,22 @@ pub struct SourceReport {
     pub diagnostics: Vec<DiagnosticReport>,
     /// Absent if the policy does not compile.
     pub check: Option<CheckReport>,
+    /// The files that a policy which compiles does not refer to, directly or through its imports.
+    #[serde(default)]
+    pub unused_files: Vec<String>,
 }
 
 impl SourceReport {
     pub(crate) fn from_sources(sources: &Sources) -> ApiResult<Self> {
         let report = match compile_submission(sources) {
             Ok(policy) => check(&policy),
-            Err(diagnostics) => return Ok(Self { diagnostics: diagnostics.to_reports(), check: None }),
+            Err(diagnostics) => {
+                return Ok(Self { diagnostics: diagnostics.to_reports(), check: None, unused_files: Vec::new() });
+            }
         };
-        Ok(Self { diagnostics: report.diagnostics.clone(), check: Some(report) })
+        let unused_files = sources.list_unused_files(sources.files.keys().map(String::as_str).collect());
+        let unused_files = unused_files.into_iter().map(str::to_owned).collect();
+        Ok(Self { diagnostics: report.diagnostics.clone(), check: Some(report), unused_files })
     }
 }
 
@@ -38,9 +45,11 @@ pub fn check_stored_policy(sources: &Sources) -> ApiResult<(Policy, Verdict)> {
 }
 
 fn prove_policy(policy: Policy) -> ApiResult<(Policy, Verdict)> {
-    let (report, compatibility_key) = check_root(&policy);
+    let (mut report, compatibility_key) = check_root(&policy);
     compatibility_key.into_iter().for_each(|key| crate::compatibility::cache_signature(&policy, key));
     let properties = report.properties.list_verdicts().map(|(name, value)| (name.replace(' ', "_"), value.to_string()));
+    // The list of refusals has only the first line of a reason.
+    report.diagnostics.sort_by_key(|diagnostic| diagnostic.severity != Severity::Error);
     let diagnostics: Vec<_> = report.diagnostics.into_iter().map(|diagnostic| diagnostic.rendered).collect();
     let verdict = Verdict {
         state: if report.accepted { VerdictState::Passed } else { VerdictState::Rejected },

@@ -2,7 +2,7 @@
 
 use crate::{ApiError, ApiResult};
 use metaroute_analysis::{Lookup, PhaseReport, write_routes_csv};
-use metaroute_protocol::{AuditReport, Blob, LocalReport, ReadError, RoutesResponse, ViewReport};
+use metaroute_protocol::{AuditReport, LocalReport, ReadError, RoutesResponse, ViewReport};
 use metaroute_transport::NodeId;
 
 impl From<ReadError> for ApiError {
@@ -45,7 +45,7 @@ pub fn to_audit_report(result: Result<LocalReport, ReadError>, has_quorum: bool)
 pub async fn format_routes(local: LocalReport, lookups: Vec<Lookup>) -> ApiResult<RoutesResponse> {
     local.require_members()?;
     let ViewReport { version, epoch, connectivity, .. } = &local.report;
-    let state_id = format!("{version}-{epoch}-{:016x}", Blob::encode(connectivity).id().get_hash() as u64);
+    let state_id = connectivity.format_state_id(*version, *epoch);
     let task = tokio::task::spawn_blocking(move || {
         let mut csv = Vec::new();
         write_routes_csv(local.report.list_routes(&local.network, &lookups), &mut csv).map(|()| RoutesResponse {

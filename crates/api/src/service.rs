@@ -141,8 +141,9 @@ pub trait ControlPlane: NetworkReader {
     /// Returns the intended network, from which the server derives the region graph.
     async fn get_network(&self) -> ApiResult<Network>;
 
-    /// Waits for convergence, then lists the link directions that carry traffic; none if the network has no demands.
-    async fn list_link_loads(&self, caller: Caller, request: AuditRequest) -> ApiResult<Vec<LinkLoad>>;
+    /// Waits for convergence, then returns the ID of that state and its link directions that carry traffic; none if the
+    /// network has no demands.
+    async fn list_link_loads(&self, caller: Caller, request: AuditRequest) -> ApiResult<(String, Vec<LinkLoad>)>;
 
     /// Lists the last few hundred convergences that any leader observed, oldest first.
     async fn list_convergence_samples(&self) -> ApiResult<Vec<ConvergenceSample>>;

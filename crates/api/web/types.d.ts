@@ -41,6 +41,7 @@ type Status = {
   mismatch: string | null;
   converged: boolean;
   is_quiescent: boolean;
+  state_id: string | null;
   outage: Outage;
   routed_count: number | null;
   prohibited_count: number | null;
@@ -93,6 +94,7 @@ type LatencyChange = {
     mbps: number | null;
   }[];
   mean_change_us: number;
+  unknown_path_count: number;
   worst_increases: {
     from_region: string;
     to_region: string;
@@ -147,7 +149,13 @@ type AssertionResult = {
   measured_value: number | null;
   example: RouteExample | null;
 };
-type SourceDiff = { added_line_count: number; removed_line_count: number; text: string; is_truncated: boolean };
+type SourceDiff = {
+  changed_file_count: number;
+  added_line_count: number;
+  removed_line_count: number;
+  text: string;
+  is_truncated: boolean;
+};
 type TableDiff = { added_count: number; removed_count: number; changed_count: number; samples: string[] };
 type InventoryDiff = Record<string, TableDiff>;
 type Finding = { kind: string; is_allowed: boolean; description: string; allowance: string | null };
@@ -186,12 +194,13 @@ type Verdict = {
 type VersionSource = { version: number; source: Sources; verdict?: Verdict };
 type VersionRecord = VersionSource & { author: string; message: string; time: string; verdict: Verdict };
 
+type SourceLine = { file: string; line: number; end_line: number; text: string };
 type Candidate = {
   router: string;
   next_hop: string;
   outcome: string;
   weight: string | null;
-  source: { text: string } | null;
+  source: SourceLine | null;
   path: string[];
   reason: string;
 };
@@ -205,6 +214,8 @@ type Explanation = {
   forwarding_matches: { router: string; prefix: string }[];
   prohibited_longer_matches: string[];
   origins: string[];
+  crashed_origins: string[];
+  path_without_failures: string[];
   candidates: Candidate[];
   stops: Candidate[];
 };
@@ -215,10 +226,11 @@ type LinkCounts = { upCount: number; count: number };
 /** `internal` counts the links within the region, and `external` those to other regions. */
 type RegionHealth = Region & { internal: LinkCounts; external: LinkCounts; tone: string; state: string };
 
-/** The links that carry traffic in the state `key`, busiest first. `notice` says why they may be outdated. */
-type Loads = { links: LinkLoad[]; overloads: LinkLoad[]; key?: string; notice: string };
-/** The lines that a version or the draft added, without whitespace. */
-type Addition = { label: string; text: string };
+/** The links that carry traffic in the current state, busiest first. If they are unknown, `notice` says why. */
+type Loads = { links: LinkLoad[]; overloads: LinkLoad[]; notice: string };
+/** The last edit of a rule. That of a draft counts as the version after its base. */
+type RuleEdit = { label: string; version: number };
+type RuleEditFinder = (rule: SourceLine) => RuleEdit | undefined;
 
 /** The state of a verify or rollout request; empty if there is none. `rollout` has the fields that repeat a rollout. */
 type Submission = {
@@ -226,16 +238,20 @@ type Submission = {
   verdict?: Verdict;
   error?: Error;
   mayComplete?: boolean;
-  rollout?: object;
+  rollout?: RequestFields;
+  /** The overrides of the request, and the text of the stored assertions before it. */
+  overrides?: Overrides;
+  assertions?: string;
 };
-/** `sources` is an edit of `base`. `overrides` and `submission` are for exactly these sources. */
-type Draft = {
-  base: VersionSource;
-  sources: Sources;
+type RequestFields = { expect_version?: number; [name: string]: unknown };
+/** `sources` is an edit of `base`. */
+type SourceEdit = { base: VersionSource; sources: Sources };
+/** `overrides` and `submission` are for exactly these sources. */
+type Draft = SourceEdit & {
   message: string;
   overrides: Overrides;
   submission: Submission;
-  beforeMerge?: Draft;
+  beforeMerge?: SourceEdit;
 };
 
 /** The content of an element. A string is always text, and a falsy value other than 0 is omitted. */

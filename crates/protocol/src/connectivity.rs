@@ -6,7 +6,7 @@ use metaroute_network::Network;
 use metaroute_transport::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Outage, Placement, WorkerId};
+use crate::{Blob, Outage, Placement, WorkerId};
 
 /// The workers of a state of the running network, and the sessions that it lacks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,11 @@ impl Connectivity {
     pub fn add_member(&mut self, worker: WorkerId, missing_peers: &[WorkerId]) {
         self.members.insert(worker);
         self.missing_sessions.extend(missing_peers.iter().map(|&peer| (worker.min(peer), worker.max(peer))));
+    }
+
+    /// Identifies the stable state that these workers reach in `version` and `epoch`.
+    pub fn format_state_id(&self, version: u64, epoch: u64) -> String {
+        format!("{version}-{epoch}-{:016x}", Blob::encode(self).id().get_hash() as u64)
     }
 
     pub(crate) fn merge(&mut self, other: Self) {

@@ -54,10 +54,16 @@ pub struct Explanation {
     pub prohibited_longer_matches: Vec<IpNet>,
     /// The routers that originate `prefix`.
     pub origins: Vec<String>,
+    /// The routers that would originate `prefix`, but have crashed or have no worker.
+    #[serde(default)]
+    pub crashed_origins: Vec<String>,
     /// The router's origination and one entry for each link, best first.
     pub candidates: Vec<Candidate>,
     /// If the destination is prohibited: where routes were stopped, nearest to `router` first.
     pub stops: Vec<Candidate>,
+    /// If only failures leave `router` without a route: a best path with every link and router up.
+    #[serde(default)]
+    pub path_without_failures: Vec<String>,
 }
 
 /// The longest destination that contains a packet's address and that `router` has a route to.
@@ -109,5 +115,8 @@ pub enum CandidateOutcome {
 pub struct SourceLine {
     pub file: String,
     pub line: u32,
+    /// The last line of the text, which `text` may abbreviate.
+    #[serde(default)]
+    pub end_line: u32,
     pub text: String,
 }

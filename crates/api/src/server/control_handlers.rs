@@ -268,11 +268,13 @@ pub(super) async fn get_region(plane: Plane, query: QueryInput<RegionQuery>) -> 
 }
 
 /// Wait for convergence, then compute the load of each link direction that carries traffic
-#[utoipa::path(get, path = "/v1/loads", params(AuditRequest), responses((status = OK, body = Vec<LinkLoad>)))]
+#[utoipa::path(get, path = "/v1/loads", params(AuditRequest), responses((status = OK, body = Vec<LinkLoad>,
+    headers(("Metaroute-State-Id" = String, description = "The stable state that has these loads")))))]
 pub(super) async fn list_link_loads(
     plane: Plane,
     caller: Extension<Caller>,
     query: QueryInput<AuditRequest>,
-) -> ApiResult<Json<Vec<LinkLoad>>> {
-    plane.list_link_loads(caller.0, query?.0).await.map(Json)
+) -> ApiResult<Response> {
+    let (state_id, links) = plane.list_link_loads(caller.0, query?.0).await?;
+    Ok(([(crate::http::STATE_ID_HEADER, state_id)], Json(links)).into_response())
 }

@@ -287,7 +287,7 @@ impl ControlPlane for MockController {
         Vec::new()
     }
 
-    async fn list_link_loads(&self, _: Caller, _: AuditRequest) -> ApiResult<Vec<LinkLoad>> {
+    async fn list_link_loads(&self, _: Caller, _: AuditRequest) -> ApiResult<(String, Vec<LinkLoad>)> {
         refuse_operation()
     }
 

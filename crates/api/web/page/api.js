@@ -7,6 +7,9 @@ const RETRY_DELAY_MS = 500;
 const RETRY_TIMEOUT_MS = 90_000;
 /** Longer than the server's own timeout, whose error names the cause. */
 const REQUEST_TIMEOUT_MS = 200_000;
+/** A controller that runs sends a line of progress every 100 ms. */
+const IDLE_TIMEOUT_MS = 15_000;
+const MIN_UPLOAD_BYTES_PER_MS = 20;
 const NO_LEADER_MESSAGE =
   "The controller that serves this page has no contact with a leader. " +
   "An election is in progress, or a majority of the controllers is stopped or unreachable.";
@@ -62,6 +65,12 @@ export async function requestJson(path, body, signal = AbortSignal.timeout(REQUE
   return (await sendRequest(path, body, "application/json", signal)).json().catch(throwUnavailable);
 }
 
+/** @returns {Promise<{ links: LinkLoad[], stateId: string | null }>} */
+export async function fetchLinkLoads() {
+  const response = await sendRequest("loads", undefined, "application/json", AbortSignal.timeout(REQUEST_TIMEOUT_MS));
+  return { links: await response.json().catch(throwUnavailable), stateId: response.headers.get("Metaroute-State-Id") };
+}
+
 /**
  * Fetches the state of each controller, as the serving one sees it. It needs no quorum.
  * @returns {Promise<Record<string, string> | undefined>} Nothing if the serving controller does not answer.
@@ -82,20 +91,57 @@ export async function fetchVersion(version) {
 }
 
 /**
- * Runs a verify or rollout request. Repeats it while the cluster is busy or has no leader.
- * @type {(path: string, body: object, onProgress: (update: ProgressUpdate) => void) => Promise<Verdict>}
+ * Runs a verify or rollout request, with the retries of `retryRequest`.
+ * @type {(path: string, body: object, onProgress: (update: ProgressUpdate) => void, signal: AbortSignal) => Promise<Verdict>}
  */
-export const requestVerdict = async (path, body, onProgress) => {
+export const requestVerdict = (path, body, onProgress, signal) =>
+  retryRequest(() => streamVerdict(path, body, onProgress, signal), onProgress, signal);
+
+/**
+ * As `requestJson`, with the retries of `retryRequest`.
+ * @type {(path: string, body: object | undefined, onProgress: (update: ProgressUpdate) => void, signal: AbortSignal) => ReturnType<typeof requestJson>}
+ */
+export const requestRepeatedly = (path, body, onProgress, signal) =>
+  retryRequest(() => requestJson(path, body, AbortSignal.timeout(getResponseTimeout(body))), onProgress, signal);
+
+/** Returns the milliseconds within which the response to `body` must start. */
+const getResponseTimeout = (body = {}) =>
+  IDLE_TIMEOUT_MS + Math.ceil(JSON.stringify(body).length / MIN_UPLOAD_BYTES_PER_MS);
+
+/**
+ * Repeats `send` while the cluster is busy, silent or without a leader, until `signal` aborts.
+ * @type {<T>(send: () => Promise<T>, onProgress: (update: ProgressUpdate) => void, signal: AbortSignal) => Promise<T>}
+ */
+const retryRequest = async (send, onProgress, signal) => {
   const deadline = Date.now() + RETRY_TIMEOUT_MS;
   for (;;) {
     try {
-      return await readResult(await sendRequest(path, body, "application/x-ndjson"), onProgress);
+      return await send();
     } catch (error) {
       const isTransient = error instanceof ApiError && ["busy", "unavailable"].includes(error.kind);
-      if (!isTransient || Date.now() > deadline) throw error;
+      if (!isTransient || signal.aborted || Date.now() > deadline) throw error;
       onProgress({ stage: `retrying: ${error.message}`, completed_count: 0, total_count: 0 });
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
     }
+  }
+};
+
+/** Makes one attempt, which fails if the controller goes silent. @type {typeof requestVerdict} */
+const streamVerdict = async (path, body, onProgress, signal) => {
+  const timeout = new AbortController();
+  let timer = setTimeout(
+    () => timeout.abort(),
+    IDLE_TIMEOUT_MS + JSON.stringify(body).length / MIN_UPLOAD_BYTES_PER_MS,
+  );
+  try {
+    const response = await sendRequest(path, body, "application/x-ndjson", AbortSignal.any([signal, timeout.signal]));
+    return await readResult(response, (progress) => {
+      clearTimeout(timer);
+      timer = setTimeout(() => timeout.abort(), IDLE_TIMEOUT_MS);
+      onProgress(progress);
+    });
+  } finally {
+    clearTimeout(timer);
   }
 };
 

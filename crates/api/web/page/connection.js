@@ -2,6 +2,7 @@
 
 import { fetchControllerStates } from "./api.js";
 import { createBadge, createElement, createLink, describeError, getElement, setContent } from "./dom.js";
+import { isEdited } from "./draft.js";
 
 /** @typedef {Pick<NodeStatus, "id" | "state" | "api_url">} Controller */
 
@@ -22,17 +23,35 @@ export function showConnected({ nodes }) {
   setContent(getElement("alert"));
 }
 
-/** Returns the controllers as the serving one sees them. If that does not answer, the others keep their last state. */
-async function fetchControllers() {
+/** Describes the controllers as the serving one sees them. If that does not answer, no state is known. */
+async function describeControllers() {
   /** @type {Controller[]} */
   const known = JSON.parse(sessionStorage.getItem(CONTROLLERS_KEY) ?? "[]");
   const states = await fetchControllerStates();
-  if (!states)
-    return known.map((node) => (node.api_url === location.origin ? { ...node, state: "unreachable" } : node));
+  if (!states) {
+    const serving = known.find((node) => node.api_url === location.origin);
+    return [
+      serving && `${serving.id} is down or cut off. `,
+      known.length > 1 && "The state of the other controllers is unknown. ",
+      createControllerLinks(known),
+    ];
+  }
   const findUrl = (/** @type {string} */ id) => known.find((node) => node.id === id)?.api_url ?? null;
   const controllers = Object.entries(states).map(([id, state]) => ({ id, state, api_url: findUrl(id) }));
   saveControllers(controllers);
-  return controllers;
+  return describeRemedy(controllers);
+}
+
+/** Each controller is another origin, with its own storage, so the links leave this tab open. @param {Controller[]} controllers */
+function createControllerLinks(controllers) {
+  const links = controllers
+    .filter(({ api_url }) => api_url && api_url !== location.origin)
+    .map(({ api_url }) => [
+      " ",
+      Object.assign(createLink(`${api_url}/${location.hash}`, api_url ?? ""), { target: "_blank" }),
+    ]);
+  const notice = isEdited() && ". Your draft stays in this tab; copy your edits to use them there.";
+  return links.length > 0 && ["Other controllers:", links, notice];
 }
 
 /** Links to other controllers only if they are up and can have a majority. @param {Controller[]} controllers */
@@ -49,21 +68,18 @@ function describeRemedy(controllers) {
       "Until then, routers keep forwarding by the deployed version, and no change is possible.",
     ];
   }
-  const links = controllers
-    .filter(({ state, api_url }) => state === "up" && api_url && api_url !== location.origin)
-    .map(({ api_url }) => [" ", createLink(`${api_url}/${location.hash}`, api_url ?? "")]);
-  return [count, links.length > 0 && ["Other controllers:", links]];
+  return [count, createControllerLinks(controllers.filter((node) => node.state === "up"))];
 }
 
 /** @param {unknown} error Why a refresh failed. */
 export async function showDisconnected(error) {
   document.body.classList.add("stale");
   setContent(getElement("summary"), createBadge("unknown"));
-  const controllers = await fetchControllers();
+  const remedy = await describeControllers();
   setContent(
     getElement("alert"),
     createElement("p", describeError(error)),
-    createElement("p", describeRemedy(controllers)),
+    createElement("p", remedy),
     refreshTime &&
       createElement(
         "p",

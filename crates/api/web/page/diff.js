@@ -16,22 +16,30 @@ const UNCHANGED_TITLE = "The source is unchanged";
 /** The class of a line of a unified diff, by its first character. @type {Record<string, string>} */
 const LINE_TONES = { "+": "good", "-": "bad", "@": "active" };
 
-/** Returns one card for each file. @param {SourceDiff} diff */
-export function createSourceDiff({ text, added_line_count, removed_line_count, is_truncated }) {
-  if (!text && !is_truncated) return createCard(UNCHANGED_TITLE);
-  const cards = text
+/** Returns the name and the lines of each file in a unified diff. @param {string} text */
+export const splitSourceDiff = (text) =>
+  text
     .split(/^(?=--- .*\n\+\+\+ .*\n@@)/m)
     .filter(Boolean)
     .map((file) => {
       const [oldHeader, newHeader, ...lines] = file.trimEnd().split("\n");
-      const name = (newHeader === "+++ /dev/null" ? oldHeader : newHeader).slice("+++ ".length);
-      const countLines = (/** @type {string} */ sign) => lines.filter((line) => line[0] === sign).length;
-      const rows = lines.map((line) => createElement(`div.${LINE_TONES[line[0]] ?? ""}`, line));
-      return createCard(
-        [`${name}: `, countLines("+"), " added, ", countLines("-"), " removed"],
-        createScrollArea(`Diff of ${name}`, createElement("pre.source-diff", rows)),
-      );
+      return { name: (newHeader === "+++ /dev/null" ? oldHeader : newHeader).slice("+++ ".length), lines };
     });
+
+/** Returns one card for each file. @param {SourceDiff} diff */
+export function createSourceDiff({ text, changed_file_count, added_line_count, removed_line_count, is_truncated }) {
+  if (!text && !is_truncated) return createCard(UNCHANGED_TITLE);
+  const cards = splitSourceDiff(text).map(({ name, lines }, index, files) => {
+    const countLines = (/** @type {string} */ sign) => lines.filter((line) => line[0] === sign).length;
+    const rows = lines.map((line) => createElement(`div.${LINE_TONES[line[0]] ?? ""}`, line));
+    const [addedCount, removedCount] =
+      changed_file_count === 1 ? [added_line_count, removed_line_count] : ["+", "-"].map(countLines);
+    const qualifier = is_truncated && changed_file_count !== 1 && index === files.length - 1 && "at least ";
+    return createCard(
+      [`${name}: `, qualifier, addedCount, " added, ", qualifier, removedCount, " removed"],
+      createScrollArea(`Diff of ${name}`, createElement("pre.source-diff", rows)),
+    );
+  });
   const totals = [added_line_count, " added and ", removed_line_count, " removed lines."];
   return [
     cards,

@@ -1,6 +1,6 @@
 // The change that is being prepared. Its base, overrides and verdict belong to its sources, and change with them.
 
-import { NO_OVERRIDES } from "./overrides.js";
+import { NO_OVERRIDES, formatOverrides } from "./overrides.js";
 
 /** @type {(base: VersionSource) => Draft} */
 const createDraft = (base) => ({ base, sources: base.source, message: "", overrides: NO_OVERRIDES, submission: {} });
@@ -10,6 +10,8 @@ let newest = { version: 0, source: { root: "", files: { "": "" } } };
 let draft = createDraft(newest);
 /** @type {string[]} */
 let eventsInForce = [];
+/** @type {string | undefined} */
+let storedAssertions;
 /** @type {Set<() => void>} */
 const listeners = new Set();
 
@@ -22,8 +24,8 @@ export const isEdited = () =>
 /** Returns whether the draft has become a version whose source, which may be a merge, is not loaded yet. */
 const isCommitted = () => (draft.submission.verdict?.version ?? 0) > draft.base.version;
 
-/** Returns whether the draft must not change, because the outcome of a request is outstanding. */
-export const isLocked = () => Boolean(draft.submission.progress) || isCommitted();
+/** Returns whether the draft must not change, because the outcome of a rollout is outstanding. */
+export const isLocked = () => Boolean(draft.submission.progress && draft.submission.rollout) || isCommitted();
 
 /** @param {() => void} listener Called after each change of the draft, the newest version or the events. */
 export const addDraftListener = (listener) => void listeners.add(listener);
@@ -37,7 +39,7 @@ function setDraft(value) {
   for (const listener of listeners) listener();
 }
 
-/** @param {Partial<Pick<Draft, "message" | "overrides" | "submission">>} fields */
+/** @param {Partial<Pick<Draft, "message" | "overrides" | "submission" | "beforeMerge">>} fields */
 export const updateDraft = (fields) => setDraft({ ...draft, ...fields });
 
 /** Replaces the draft by one with `sources`, which is an edit of `base`. @param {VersionSource} base */
@@ -46,7 +48,12 @@ export const startDraft = (base, sources = base.source, message = "") =>
 
 /** Replaces the draft by its merge into `base`. @type {(base: VersionSource, sources: Sources) => void} */
 export const applyMerge = (base, sources) =>
-  setDraft({ ...createDraft(base), sources, message: draft.message, beforeMerge: draft });
+  setDraft({
+    ...createDraft(base),
+    sources,
+    message: draft.message,
+    beforeMerge: { base: draft.base, sources: draft.sources },
+  });
 
 /**
  * Undoes the draft's last change if that was a merge, and returns whether it was. It also restores the old base: the
@@ -72,14 +79,18 @@ export const editFile = (name, text) => {
 export function setNewestVersion(version) {
   const isFollowing = draft.base.version === newest.version && !isEdited() && !isLocked();
   newest = version;
-  setDraft(isFollowing ? { ...createDraft(newest), message: draft.message } : { ...draft, overrides: NO_OVERRIDES });
+  const { message, beforeMerge } = draft;
+  setDraft(isFollowing ? { ...createDraft(newest), message, beforeMerge } : { ...draft, overrides: NO_OVERRIDES });
 }
 
-/** @param {string[]} events */
-export function setEventsInForce(events) {
-  eventsInForce = events;
+/** @type {(events: string[], assertions: string) => void} */
+export const setGateInputs = (events, assertions) => {
+  [eventsInForce, storedAssertions] = [events, assertions];
   setDraft(draft);
-}
+};
+
+/** @param {string} text */
+export const setStoredAssertions = (text) => setGateInputs(eventsInForce, text);
 
 /** Returns why a `passed` verdict no longer applies, if it does not. @param {Verdict | undefined} verdict */
 export function describeOutdatedVerdict(verdict) {
@@ -89,3 +100,19 @@ export function describeOutdatedVerdict(verdict) {
   if (verdict.events.join("\n") !== eventsInForce.join("\n"))
     return "The events in force changed after the verdict. Verify again.";
 }
+
+/** Returns why the draft's `passed` verdict does not describe a rollout of the draft, if it does not. */
+export function describeOutdatedSubmission() {
+  const { verdict, assertions, overrides = NO_OVERRIDES } = draft.submission;
+  if (verdict?.state !== "passed") return;
+  if (!isEdited() && verdict.base_version !== draft.base.version) return describeMissingEdit();
+  const reason = describeOutdatedVerdict(verdict);
+  if (reason) return reason;
+  if (assertions !== storedAssertions) return "The stored assertions changed after the verdict. Verify again.";
+  if (formatOverrides(overrides) !== formatOverrides(draft.overrides))
+    return "The overrides changed after the verdict. Verify again.";
+}
+
+export const describeMissingEdit = () =>
+  `The draft has no edit of version ${draft.base.version}, so there is no change to verify. ` +
+  "To check and deploy that version's source, select Roll back in History.";

@@ -46,14 +46,24 @@ function createForwarding({ path, forwarding_address, forwarding_path, forwardin
   );
 }
 
-/** @type {(explanation: Explanation, map: RegionMap, status: Status, additions: Addition[]) => Content} */
-export const createExplanation = (explanation, map, status, additions) => {
-  const { prefix, router, path, origins } = explanation;
+/** @type {(explanation: Explanation, map: RegionMap, status: Status, findEdit: RuleEditFinder) => Content} */
+export const createExplanation = (explanation, map, status, findEdit) => {
+  const { prefix, router, path, origins, path_without_failures } = explanation;
   const missingParts = listMissingParts(path, status.outage).join(", ");
   const absence = findAbsence(explanation, status);
-  const causes = absence ? [] : rankStops(explanation.stops, additions);
-  const stop = causes.at(0)?.stop;
-  const failure = absence?.[0] ?? (stop?.outcome === "down" && "unreachable");
+  const causes = absence ? [] : rankStops(explanation, findEdit);
+  // Behind a crashed router or a second failure, no stop is the cause.
+  const stop = causes.find(
+    ({ stop, isProbable }) => !path_without_failures.length || (isProbable && stop.outcome === "down"),
+  )?.stop;
+  const intactPath =
+    path_without_failures.length > 0 &&
+    createElement(
+      "p.notice.bad",
+      "With every link and router up, the path would be ",
+      createPath(path_without_failures),
+    );
+  const failure = absence?.[0] ?? (path_without_failures.length > 0 && "unreachable");
   viewport.showDrawing(map.drawRoute(explanation, stop));
   const summary = createCard(
     [
@@ -61,13 +71,15 @@ export const createExplanation = (explanation, map, status, additions) => {
       failure ? createBadge("error", failure) : createBadge(missingParts ? "down" : explanation.status),
     ],
     absence && createElement("p.notice.bad", absence[1]),
+    !stop && intactPath,
     causes.map(({ stop, label, isProbable }, index) =>
       createElement(
-        `p.notice.${isProbable || !index ? "bad" : ""}`,
+        `p.notice.${isProbable || !(index || intactPath) ? "bad" : ""}`,
         `${stop.router} from ${stop.next_hop}: ${stop.reason}`,
         label && [" ", createElement("strong", `(${label})`)],
       ),
     ),
+    stop && intactPath,
     missingParts &&
       createElement("p.notice.bad", `These parts of the path are down in the running network: ${missingParts}.`),
     explanation.prohibited_longer_matches.map((match) =>

@@ -1,9 +1,9 @@
 // The route explorer: its form, and the lookup that the URL names.
 
 import { requestJson } from "./api.js";
-import { getDraftAddition, listVersionAdditions } from "./causes.js";
+import { findRuleEdit } from "./causes.js";
 import { createCard, createElement, createErrorNotice, getControl, getElement, setContent } from "./dom.js";
-import { getDraft } from "./draft.js";
+import { getDraft, getNewestVersion } from "./draft.js";
 import { createExplanation } from "./explanation.js";
 import { hasWorkers } from "./incidents.js";
 import { formatUrl, parseLocation } from "./location.js";
@@ -20,7 +20,14 @@ let shownLookup;
 /** Newest first. @type {VersionRecord[]} */
 let recentVersions = [];
 
-const getPolicy = () => (getControl("use-draft").checked ? getDraft().sources : null);
+const usesDraft = () => parseLocation().parameters.policy === "draft";
+const getPolicy = () => (usesDraft() ? getDraft().sources : null);
+
+/** Puts a lookup and the selected policy in the URL. @param {{ router?: string, destination?: string }} query */
+function setLocation({ router, destination }) {
+  const parameters = Object.entries({ router, destination, policy: getControl("use-draft").checked && "draft" });
+  location.hash = formatUrl("#routes", Object.fromEntries(parameters.filter(([, value]) => value)));
+}
 
 /** @param {VersionRecord[]} records */
 export const setRecentVersions = (records) => void (recentVersions = records);
@@ -49,10 +56,10 @@ export function initializeExplorer() {
     const text = input.value.trim();
     const matches = listRouters().filter((name) => name.toLowerCase() === text.toLowerCase());
     const router = matches.length === 1 ? matches[0] : text;
-    location.hash = formatUrl("#routes", { router, destination: getControl("destination").value.trim() });
+    setLocation({ router, destination: getControl("destination").value.trim() });
     repeatLookup();
   };
-  getElement("use-draft").onchange = refreshLookup;
+  getElement("use-draft").onchange = () => setLocation(parseLocation().parameters);
   addEventListener("hashchange", showLocation);
   showLocation();
 }
@@ -62,6 +69,7 @@ function showLocation() {
   const { view, parameters } = parseLocation();
   if (view !== "routes") return;
   for (const name of ["router", "destination"]) getControl(name).value = parameters[name] ?? getControl(name).value;
+  getControl("use-draft").checked = usesDraft();
   getElement("routes-link").setAttribute("href", location.hash);
   refreshLookup();
 }
@@ -98,9 +106,10 @@ async function showLookup(query) {
   const output = getElement("explanation");
   if (!hasWorkers(status)) return void setContent(output, createElement("p.notice.bad", NO_WORKERS_MESSAGE));
   setContent(output, createCard("Explaining…", createElement("progress")));
-  const additions = [...(policy ? [getDraftAddition(getDraft())] : []), ...listVersionAdditions(recentVersions)];
+  const [newest, records] = [getNewestVersion(), recentVersions];
+  const edit = policy ? getDraft() : { base: newest, sources: newest.source };
   const content = await requestJson("explain", { query, policy }).then(
-    (explanation) => createExplanation(explanation, map, status, additions),
+    (explanation) => createExplanation(explanation, map, status, (rule) => findRuleEdit(rule, edit, records)),
     (error) => createErrorNotice(error, repeatLookup),
   );
   const subject = policy ? "The policy in the editor, simulated with every worker up." : "The running network.";

@@ -54,17 +54,18 @@ const listIncidents = (status, overloads) => {
   return incidents.filter((incident) => Array.isArray(incident));
 };
 
-/** `overloads` has the busiest link first. @type {(status: Status, overloads: LinkLoad[]) => void} */
-export const showIncidents = (status, overloads) => {
+/** @type {(status: Status, loads: Loads) => void} */
+export const showIncidents = (status, { overloads, notice }) => {
   const incidents = listIncidents(status, overloads);
   setContent(
     getElement("summary"),
     [
       `${status.policy_name} v${status.committed_version}`,
-      // During an incident, no color may suggest health.
-      status.converged && createBadge(incidents.length ? "" : "converged", "converged"),
+      // During an incident, or while one may be hidden by unknown loads, no color may suggest health.
+      status.converged && createBadge(incidents.length || notice ? "" : "converged", "converged"),
       !status.is_quiescent && hasWorkers(status) && createBadge("converging"),
       ...incidents.map(([state, label]) => createBadge(state, label)),
+      notice && createBadge("", "loads unknown"),
       status.committed_version > status.deployed_version &&
         createBadge("committed", `committed, v${status.deployed_version} deployed`),
       status.events.length > 0 && createLink("#network", `events in force: ${formatCount(status.events.length)}`),

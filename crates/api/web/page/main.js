@@ -3,7 +3,7 @@
 import { ApiError, POLL_TIMEOUT_MS, fetchVersion, getToken, requestJson, setToken } from "./api.js";
 import { showConnected, showDisconnected } from "./connection.js";
 import { getControl, getElement, retryFailedRequests, setContent } from "./dom.js";
-import { getNewestVersion, isEdited, setEventsInForce, setNewestVersion, startDraft } from "./draft.js";
+import { getNewestVersion, isEdited, setGateInputs, setNewestVersion, startDraft } from "./draft.js";
 import { initializeEditor } from "./editor.js";
 import { initializeExplorer, setExploredNetwork, setRecentVersions } from "./explorer.js";
 import { initializeHistory, loadHistory } from "./history.js";
@@ -18,6 +18,7 @@ import { initializeRegions, showRegions } from "./region.js";
 import { initializeReview } from "./review.js";
 import { showRefusals, showRollouts } from "./rollouts.js";
 import { closeDraft, initializeStorage, restoreDraft } from "./storage.js";
+import { refreshAges } from "./verdict.js";
 import { showHistoryDetail } from "./version.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -49,23 +50,24 @@ const fetchState = (path) => requestJson(path, undefined, AbortSignal.timeout(PO
  * @param {Identity} identity
  */
 async function refreshState(identity) {
-  /** @type {[Status, ConvergenceSample[], Refusal[]]} */
-  const [status, samples, refusals] = await Promise.all([
+  /** @type {[Status, ConvergenceSample[], Refusal[], { text: string }]} */
+  const [status, samples, refusals, assertions] = await Promise.all([
     fetchState("status"),
     fetchState("convergence"),
     fetchState("refusals"),
+    fetchState("assertions"),
   ]);
   const versions = `${status.committed_version} ${status.deployed_version}`;
-  const routesKey = JSON.stringify([versions, status.events, status.outage, hasWorkers(status)]);
-  const loads = pollLoads(routesKey, hasWorkers(status));
-  const state = JSON.stringify([status, samples, refusals, loads.key, loads.notice]);
+  const routesKey = JSON.stringify([versions, status.state_id, status.events, status.outage, hasWorkers(status)]);
+  const loads = pollLoads(status, hasWorkers(status));
+  const state = JSON.stringify([status, samples, refusals, assertions, loads.notice]);
   if (state !== shownState) {
-    showIncidents(status, loads.overloads);
+    showIncidents(status, loads);
     showStatus(status);
     showRollouts(status.rollouts);
     showRefusals(refusals);
     showConvergence(samples);
-    setEventsInForce(status.events);
+    setGateInputs(status.events, assertions.text);
     const [graph, newest] = await Promise.all([
       fetchState("regions"),
       status.committed_version !== getNewestVersion().version && fetchVersion(),
@@ -96,8 +98,7 @@ async function startSession() {
 
 /** Reloads the page, so that the next user of the tab gets nothing of this session. @param {string} reason */
 function endSession(reason) {
-  closeDraft();
-  sessionStorage.setItem(END_REASON_KEY, reason);
+  sessionStorage.setItem(END_REASON_KEY, [reason, closeDraft()].filter(Boolean).join(". "));
   location.reload();
 }
 
@@ -125,6 +126,7 @@ async function runSession() {
       }
       await showDisconnected(error);
     }
+    refreshAges();
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
 }

@@ -6,6 +6,9 @@ import { addDraftListener, applyMerge, getDraft, getNewestVersion, isEdited, isL
 import { focusEditor, openVersion } from "./editor.js";
 import { fetchComparison } from "./version.js";
 
+/** Matches a conflict that has no position, with the name of its file. */
+const FILE_CONFLICT_PATTERN = /^ +yours: +(.*): edited$/m;
+
 const conflictOutput = getElement("conflicts");
 let missingRight = "";
 /** The base and the newest version of the comparison on the page. */
@@ -38,7 +41,8 @@ async function showNewerVersions() {
   shownRange = range;
   const output = setContent(getElement("newer-changes"));
   if (!range) return;
-  const restoredVersion = newest.verdict?.rollback_version;
+  // A rollback that was merged differs from the version that it names.
+  const restoredVersion = !newest.verdict?.merge_base_version && newest.verdict?.rollback_version;
   setContent(
     getElement("load-newest"),
     restoredVersion ? `Load the restored source of version ${restoredVersion}` : `Load version ${newest.version}`,
@@ -77,6 +81,16 @@ async function mergeDraft() {
   setContent(
     conflictOutput,
     createElement("pre.notice.bad", "These edits conflict (at most 10 are listed):\n\n", merge.conflicts.join("\n\n")),
+    merge.conflicts.map((conflict) => {
+      const name = conflict.match(FILE_CONFLICT_PATTERN)?.[1];
+      return (
+        name &&
+        createElement(
+          "p.notice.warning",
+          `All of ${name} is one conflict. Either choice drops every edit of that file by the other side.`,
+        )
+      );
+    }),
     createElement(
       "div.row",
       createButton("Keep mine at each conflict", () => acceptMerge(policy)),

@@ -44,6 +44,6 @@ export const showTotals = (status, { regions, links }) => {
       links.map((link) => [link.up_count, link.link_count]),
     ),
     createTile("Routes", status.routed_count ?? "–"),
-    createTile("Prohibited", status.prohibited_count ?? "–"),
+    createTile("Without a route", status.prohibited_count ?? "–"),
   );
 };

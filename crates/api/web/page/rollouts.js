@@ -13,6 +13,7 @@ import {
 } from "./dom.js";
 import { formatUrl } from "./location.js";
 import { FilteredTable } from "./table.js";
+import { replacePullAdvice } from "./verdict.js";
 
 const DISMISSED_KEY = "metaroute-dismissed-refusals";
 /** An older refusal is listed only in the history. */
@@ -46,7 +47,7 @@ const createRefusal = ({ request_id, state, author, time, message, reason }) =>
       createElement("span.message", message),
       createLink(formatUrl("#history", { verdict: request_id }), "Verdict"),
     ),
-    createElement("p.message", reason),
+    createElement("p.message", replacePullAdvice(reason)),
   );
 
 /** Lists `refusals` in the history, and the recent ones on every view until they are dismissed. @param {Refusal[]} refusals */

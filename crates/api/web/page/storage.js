@@ -15,9 +15,13 @@ import {
 
 /**
  * A file is null if it equals that of the base. `rollout` is that of a submission whose outcome is outstanding.
- * @typedef {{ version: number, root: string, files: [string, string | null][], message: string, rollout?: object }} StoredDraft
+ * @typedef {{ version: number, root: string, files: [string, string | null][] }} StoredEdit
+ * @typedef {StoredEdit & { message: string, rollout?: RequestFields, beforeMerge?: StoredEdit }} StoredDraft
  */
 
+/** Is stored instead of a draft that exceeds the quota. */
+const OVERFLOW_MARKER = "overflow";
+const OVERFLOW_NOTICE = "The last draft was too large for the tab's storage, and is lost.";
 const SAVE_DELAY_MS = 1000;
 
 let storageKey = "";
@@ -34,47 +38,79 @@ export function initializeStorage() {
   });
 }
 
+/** @type {(edit: SourceEdit) => StoredEdit} */
+const encodeEdit = ({ base, sources }) => ({
+  version: base.version,
+  root: sources.root,
+  files: Object.entries(sources.files).map(([name, text]) => [name, text === base.source.files[name] ? null : text]),
+});
+
+/** @type {(stored: StoredEdit, newest: VersionSource) => Promise<SourceEdit>} */
+const decodeEdit = async (stored, newest) => {
+  // A cluster that was restored from a backup may lack the base.
+  const base = (stored.version !== newest.version && (await fetchVersion(stored.version))) || newest;
+  const files = Object.fromEntries(stored.files.map(([name, text]) => [name, text ?? base.source.files[name] ?? ""]));
+  return { base, sources: { root: stored.root, files } };
+};
+
 /** Replaces the draft by the stored one of `identity`, or else by the newest version. @param {Identity} identity */
 export async function restoreDraft(identity) {
   const key = `metaroute-draft:${identity.name}`;
+  const text = sessionStorage.getItem(key);
   /** @type {StoredDraft | null} */
-  const stored = JSON.parse(sessionStorage.getItem(key) ?? "null");
-  const [newest, storedBase] = await Promise.all([fetchVersion(), stored && fetchVersion(stored.version)]);
+  const stored = text && text !== OVERFLOW_MARKER ? JSON.parse(text) : null;
+  const newest = await fetchVersion();
+  const [edit, beforeMerge] = await Promise.all(
+    [stored, stored?.beforeMerge].map((edit) => (edit && newest ? decodeEdit(edit, newest) : undefined)),
+  );
   storageKey = key;
+  Object.assign(getElement("lost-draft"), { hidden: text !== OVERFLOW_MARKER, textContent: OVERFLOW_NOTICE });
   if (!newest) return;
   setNewestVersion(newest);
-  if (!stored) return startDraft(newest);
-  // A cluster that was restored from a backup may lack the base.
-  const base = storedBase ?? newest;
-  const files = Object.fromEntries(stored.files.map(([name, text]) => [name, text ?? base.source.files[name] ?? ""]));
-  startDraft(base, { root: stored.root, files }, stored.message);
-  updateDraft({ submission: { rollout: stored.rollout } });
+  if (!stored || !edit) return startDraft(newest);
+  startDraft(edit.base, edit.sources, stored.message);
+  updateDraft({ submission: { rollout: stored.rollout }, beforeMerge });
 }
 
-/** Stores the draft for its user's next session, and removes it from the page. */
+/** Stores the draft for its user's next session, and removes it from the page. Returns a notice if it had edits. */
 export function closeDraft() {
   updateDraft({ submission: {} });
-  saveDraft();
+  const notice = saveDraft()
+    ? "Your draft stays in this tab, and returns when you sign in with a token of the same name."
+    : OVERFLOW_NOTICE;
+  const hadEdits = isEdited();
   storageKey = "";
   startDraft(getNewestVersion());
+  return hadEdits ? notice : "";
 }
 
+/** Returns false if the draft exceeds the quota. */
 function saveDraft() {
-  if (!storageKey) return;
-  const { base, sources, message, submission } = getDraft();
-  const rollout = isLocked() ? submission.rollout : undefined;
+  if (!storageKey) return true;
+  const draft = getDraft();
+  const { base, message, submission, beforeMerge } = draft;
   getElement("storage-warning").hidden = true;
-  if (!isEdited() && !message) return sessionStorage.removeItem(storageKey);
-  const files = Object.entries(sources.files).map(([name, text]) => [
-    name,
-    text === base.source.files[name] ? null : text,
-  ]);
+  getElement("lost-draft").hidden ||= isEdited();
+  sessionStorage.removeItem(storageKey);
+  if (!isEdited() && !message && !beforeMerge && base.version === getNewestVersion().version) return true;
+  /** @type {StoredDraft} */
+  const stored = { ...encodeEdit(draft), message, rollout: isLocked() ? submission.rollout : undefined };
+  if (
+    (beforeMerge && storeText(JSON.stringify({ ...stored, beforeMerge: encodeEdit(beforeMerge) }))) ||
+    storeText(JSON.stringify(stored))
+  )
+    return true;
+  storeText(OVERFLOW_MARKER);
+  getElement("storage-warning").hidden = false;
+  return false;
+}
+
+/** Returns false if `text` exceeds the quota. @param {string} text */
+function storeText(text) {
   try {
-    sessionStorage.setItem(
-      storageKey,
-      JSON.stringify({ version: base.version, root: sources.root, files, message, rollout }),
-    );
+    sessionStorage.setItem(storageKey, text);
+    return true;
   } catch {
-    getElement("storage-warning").hidden = false;
+    return false;
   }
 }

@@ -7,12 +7,13 @@ import { createVerdict } from "./verdict.js";
 
 /**
  * @param {"verify" | "rollouts"} path
- * @param {object} body That of a rollout has a `request_id`.
+ * @param {object | Promise<object>} body That of a rollout has a `request_id`.
  * @param {(submission: Submission) => void} onUpdate Receives each progress update, and then the outcome.
  */
-export async function submitChange(path, body, onUpdate) {
+export async function submitChange(path, body, onUpdate, signal = new AbortController().signal) {
   onUpdate({ progress: { stage: "submitting", completed_count: 0, total_count: 0 } });
-  await requestVerdict(path, body, (progress) => onUpdate({ progress })).then(
+  const sendChange = async () => requestVerdict(path, await body, (progress) => onUpdate({ progress }), signal);
+  await sendChange().then(
     (verdict) => onUpdate({ verdict }),
     (error) => {
       const isRefused = error instanceof ApiError && !["unavailable", "timeout", "internal"].includes(error.kind);

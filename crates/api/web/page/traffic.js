@@ -58,8 +58,20 @@ export const createTrafficChange = (change, maxUtilization) => {
 };
 
 /** @param {LatencyChange} change */
-export function describeLatency({ distribution, mean_change_us }) {
+export function describeLatency(change) {
+  if (!change.unknown_path_count) return describeKnownLatency(change);
+  const suffix = `is unknown on ${formatCount(change.unknown_path_count)} of the changed paths, which cross a link without a delay`;
+  return change.distribution.length ? `${describeKnownLatency(change)}. It ${suffix}` : `Latency ${suffix}`;
+}
+
+/** @param {LatencyChange} change */
+function describeKnownLatency({ distribution, mean_change_us }) {
   if (!distribution.length) return "Latency is unchanged";
+  // With demands, `mean_change_us` is weighted by traffic.
+  if (distribution.every(({ mbps }) => mbps === 0)) {
+    const directions = new Set(distribution.map(({ min_change_us }) => ((min_change_us ?? 0) > 0 ? "rises" : "falls")));
+    return `Latency ${[...directions].join(" or ")} on some paths, which carry no traffic`;
+  }
   if (!mean_change_us) return "Latency changes on some paths, but not on average";
   const direction = mean_change_us < 0 ? "falls" : "rises";
   return `Latency ${direction} by ${formatDelay(Math.abs(mean_change_us))} on average, on the paths where it changes`;

@@ -32,6 +32,14 @@ const AGE_UNITS = [
   ["minute", 60],
 ];
 
+export const MERGE_ADVICE = 'Select "Merge into the draft" to resolve the conflicts.';
+
+/** Replaces the server's advice for users of the command line. @param {string} reason */
+export const replacePullAdvice = (reason, advice = "") =>
+  reason
+    .replace(/Run `pull --out DIR` and repeat the edit on version \d+\./, advice)
+    .replace("; `pull` writes the merged files", "");
+
 /** With `onAllow`, each refused finding has a button that enters its override. @type {(verdict: Verdict, onAllow?: AllowanceHandler) => Content} */
 export const createVerdict = (verdict, onAllow) => [
   createSummary(verdict, onAllow),
@@ -61,6 +69,20 @@ function formatAge(time) {
     : "under a minute ago";
 }
 
+/** @param {string} time */
+function createAge(time) {
+  const element = createElement("span", formatAge(time));
+  element.dataset.ageOf = time;
+  return [" (", element, ")"];
+}
+
+export function refreshAges() {
+  for (const element of document.querySelectorAll("[data-age-of]")) {
+    const age = formatAge(element.getAttribute("data-age-of") ?? "");
+    if (age !== element.textContent) element.textContent = age;
+  }
+}
+
 /**
  * @param {Verdict} verdict
  * @param {AllowanceHandler} [onAllow]
@@ -82,7 +104,7 @@ function createSummary(verdict, onAllow) {
         "p",
         `By ${verdict.author}, `,
         createTime(verdict.time),
-        ` (${formatAge(verdict.time)})`,
+        createAge(verdict.time),
         verdict.message && `: ${verdict.message}`,
       ),
     outdatedReason && createElement("p", createElement("strong", outdatedReason)),
@@ -92,8 +114,10 @@ function createSummary(verdict, onAllow) {
         "p",
         `The edits of version ${verdict.merge_base_version} were merged into version ${verdict.base_version}.`,
       ),
-    verdict.reversals.map((reversal) => createElement("p", createElement("strong", `It undoes ${reversal}`))),
-    verdict.reason && createDiagnostic(verdict.reason),
+    verdict.reversals.map((reversal) =>
+      createElement("p", createElement("strong", reversal.replace(/^(?=version )/, "It undoes "))),
+    ),
+    verdict.reason && createDiagnostic(replacePullAdvice(verdict.reason, onAllow && MERGE_ADVICE)),
     verdict.findings.map((finding) => createFinding(finding, onAllow)),
     verdict.sweep && createElement("p", createElement("strong", describeFailures(verdict.sweep))),
     verdict.diff?.latency && createElement("p", `${describeLatency(verdict.diff.latency)}.`),

@@ -125,11 +125,14 @@ test("a region that has lost most of its external links is degraded", async () =
 });
 
 test("the summary of a lookup names a withdrawal, a crash and a failed link", async () => {
-  await cluster.injectEvents("withdraw 10.0.2.0/24 edge1\nrouter-crash edge2\nlink-down core0 core3");
+  await cluster.injectEvents(
+    "withdraw 10.0.2.0/24 edge1\nrouter-crash edge2\nlink-down core0 core3\nlink-down core3 edge3",
+  );
   for (const [router, prefix, state, cause] of [
     ["edge0", "10.0.2.0/24", "withdrawn", "withdraw 10.0.2.0/24 edge1"],
     ["edge2", "10.0.3.0/24", "router crashed", "edge2 has crashed"],
-    ["edge3", "10.0.1.0/24", "unreachable", "core3 from core0: the link is down"],
+    ["edge3", "10.0.4.0/24", "unreachable", "edge3 from core3: the link is down"],
+    ["core3", "10.0.1.0/24", "prohibited", "core3 from core2: prohibited by"],
   ]) {
     await explainRoute(router, prefix);
     await waitForText("#explanation h2", `${prefix} at ${router} ${state}`);
@@ -211,11 +214,11 @@ test("a lookup and a check that fail in an outage are repeated after it", async 
   assert.equal(await page.locator("#diagnostics .bad").count(), 0);
 });
 
-test("without the serving controller, the page links only to controllers that can answer", async () => {
+test("without the serving controller, the page links only to the others", async () => {
   const serving = (await listNodes()).find((node) => node.api_url === controllerUrls[0])?.id ?? "";
   cluster.signalNode(serving, "SIGSTOP");
   try {
-    await waitForText("#alert", `1 of 3 controllers are down or cut off: ${serving}`);
+    await waitForText("#alert", `${serving} is down or cut off. The state of the other controllers is unknown`);
     assert.deepEqual((await page.locator("#alert a").allTextContents()).sort(), controllerUrls.slice(1).sort());
   } finally {
     cluster.signalNode(serving, "SIGCONT");
@@ -263,6 +266,8 @@ test("without a quorum or the serving controller, the page gives the cause, the 
   await saveScreenshot("no-quorum");
   cluster.signalNode(controllers.find(isServing)?.id ?? "", "SIGKILL");
   await waitForText("#alert", /serves this page does not answer.*\d+ s ago/);
-  await waitForText("#alert", /3 of 3 controllers.*at least 2/);
-  assert.equal(await page.locator("#alert a").count(), 0);
+  // The page cannot see whether the others have restarted.
+  await waitForText("#alert", "The state of the other controllers is unknown");
+  assert.doesNotMatch(await page.innerText("#alert"), /no change is possible/);
+  assert.equal(await page.locator("#alert a").count(), 2);
 });

@@ -6,7 +6,8 @@ use std::time::Duration;
 use itertools::Itertools;
 use metaroute_analysis::PhaseReport;
 use metaroute_protocol::{
-    Configuration, Connectivity, ConvergenceCause, ConvergenceSample, Incarnation, Totals, WorkerId, merge_tables,
+    Configuration, Connectivity, ConvergenceCause, ConvergenceSample, Incarnation, NodeState, Totals, WorkerId,
+    merge_tables,
 };
 
 use super::Leader;
@@ -60,6 +61,8 @@ impl Leader {
     pub(super) fn observe_convergence(&mut self) {
         let version = self.state.get_committed_version();
         let serving = self.registry.list_serving(self.now, &self.state);
+        let is_outage =
+            serving.is_empty() && self.list_workers().iter().all(|worker| worker.state != NodeState::Recovering);
         let tables: Option<BTreeMap<_, _>> = serving.into_iter().map(|(id, table)| Some((id, table?))).collect();
         self.monitor.totals = tables
             .filter(|tables| !tables.is_empty())
@@ -70,6 +73,8 @@ impl Leader {
         }
         match self.monitor.totals.clone().zip(self.published.state.get_active().cloned()) {
             Some((totals, active)) if self.has_all_worker_statuses() => self.record_quiescence(&totals, active),
+            // Nothing converges while no worker runs.
+            _ if is_outage => self.monitor.disturbance_time = None,
             _ => _ = self.monitor.disturbance_time.get_or_insert(self.now),
         }
     }

@@ -64,6 +64,8 @@ impl Leader {
             mismatch: self.scheduler.get_stored_mismatch().map(str::to_owned),
             converged: is_quiescent && outage.is_empty(),
             is_quiescent,
+            state_id: (self.published.state.get_active().filter(|_| is_quiescent))
+                .map(|active| connectivity.format_state_id(active.version, active.epoch)),
             outage,
             routed_count: totals.as_ref().map(|totals| totals.routed_count),
             prohibited_count: totals.as_ref().map(|totals| totals.prohibited_count),

@@ -267,9 +267,11 @@ impl ControlPlane for Service {
         &self,
         caller: Caller,
         AuditRequest { timeout }: AuditRequest,
-    ) -> ApiResult<Vec<LinkLoad>> {
+    ) -> ApiResult<(String, Vec<LinkLoad>)> {
         let deadline = start_deadline(timeout);
         let state = self.0.read_network(Query::Totals, timeout).await??;
-        deadline.limit_job(self.0.compute_link_loads(&caller, state)).await
+        let report = &state.local.report;
+        let state_id = report.connectivity.format_state_id(report.version, report.epoch);
+        Ok((state_id, deadline.limit_job(self.0.compute_link_loads(&caller, state)).await?))
     }
 }

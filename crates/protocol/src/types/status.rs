@@ -31,6 +31,8 @@ pub struct Status {
     pub converged: bool,
     /// Whether the workers that host routes have finished exchanging them.
     pub is_quiescent: bool,
+    /// The `Metaroute-State-Id` of the running network. Null unless it is quiescent and a controller answers.
+    pub state_id: Option<String>,
     pub outage: Outage,
     /// The (prefix, live router) pairs of the running network. Both are null while they are changing.
     pub routed_count: Option<u64>,
