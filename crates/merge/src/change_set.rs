@@ -44,6 +44,12 @@ impl ChangeSet {
         }
     }
 
+    /// Returns this change without the elements that it only moves.
+    pub fn subtract_moves(&self) -> Self {
+        let positions = [1, 0].map(|side| self.positions[side].clone());
+        self.subtract_changes(&Self { added: self.removed.clone(), removed: self.added.clone(), positions, ..*self })
+    }
+
     /// Whether this change removes everything that `earlier` added and restores what it removed, and adds nothing else.
     pub fn reverses_all(&self, earlier: &Self) -> bool {
         self.removed.is_superset(&earlier.added) && self.added == earlier.removed && self.reverses_part(earlier)

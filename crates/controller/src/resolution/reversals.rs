@@ -122,7 +122,7 @@ pub(super) fn describe_rolled_back_edits<P: Part>(
         if omitted_changes.reverses_part(&edit.changes) {
             undone = P::compare_versions(local, &decode_blob(&history.read_content(submitted)?)?).to_change_set();
         }
-        let lines = comparison.take_reversals(&edit.changes.subtract_changes(&undone), false);
+        let lines = comparison.take_reversals(&edit.changes.subtract_changes(&undone.subtract_moves()), false);
         if has_queued_parent && !lines.is_empty() {
             // The history lacks a queued rollback. This refusal is not final: the merge is repeated after the commit.
             return Ok(Some(format!("a queued rollout may undo the edit of version {version}")));

@@ -319,6 +319,18 @@ fn a_rolled_back_edit_that_the_directory_no_longer_has_refuses_nothing() {
 }
 
 #[test]
+fn a_rolled_back_edit_is_refused_after_its_line_moved() {
+    let (cluster, rule) = (start_cluster(), "  deny prefix in [a::/16]\n");
+    let ada = Engineer::new(&cluster, "ada");
+    ada.roll_out_edit(0, "{\n", "{\n  deny prefix in [b::/16]\n  deny prefix in [c::/16]\n");
+    ada.roll_out_edit(0, "false\n", &format!("false\n{rule}"));
+    cluster.run_json(0, &[&"rollback", &"3"]);
+    edit_file(&ada.policy, rule, "");
+    edit_file(&ada.policy, "{\n", &format!("{{\n{rule}"));
+    assert_contains(&ada.roll_out_edit(1, "add 1", "add 2")["reason"], "an edit that version 5 by admin undid");
+}
+
+#[test]
 fn a_merge_needs_valid_syntax_and_keeps_the_new_name_of_the_root() {
     let cluster = start_cluster();
     let ada = Engineer::new(&cluster, "ada");
