@@ -222,3 +222,53 @@ fn a_syntax_error_is_attributed_to_its_side() {
     assert!(conflicts[0].local.as_ref().unwrap().text.contains("syntax error"), "{conflicts:?}");
     assert_eq!([1, 2].map(|side| find_invalid_file(&create_policy(parts[side]), &conflicts)), [Some("a.mr"), None]);
 }
+
+#[test]
+fn additions_to_two_lists_are_compared_through_arguments_and_nested_actions() {
+    let lists = "let a = [9::/16<] let b = [8::/16>]";
+    for rules in [
+        "let x = if f(1, a) then add 5 else if f(1, b) then add 7 else keep let f(v, l) = n.a == v and prefix in l",
+        "let x = if f(l = a exact) then add 5 else if prefix in b then add 7 else keep let f(l) = prefix in l",
+        "let x = if prefix in a then add 5 else if n.a == 1 then (if prefix in b then add 2 else keep) else keep",
+        "let x = if prefix in a then add 5 else if n.a == 1 then y else keep let y = if prefix in b then add 2 else keep",
+        "let x = if prefix in a then add 5 else if n.a == 1 then do { add 1, f(prefix in b) } else keep \
+         let f(c) = if not c then add 2 else keep",
+    ] {
+        let template = format!("{rules} {lists}");
+        assert_eq!(merge_insertions(&template, [", 1::/16", ", 2:5::/32"]).conflicts, [], "{rules}");
+        assert_ne!(merge_insertions(&template, [", 1::/16", ", 1:5::/32"]).conflicts, [], "{rules}");
+    }
+}
+
+#[test]
+fn an_edit_of_a_definition_or_file_merges_with_a_new_action_for_other_routes() {
+    let calls = "let x = if f(1, a) then add 5 else if f(2, b) then add 7> else keep \
+                 let f(v, l) = n.a == v and prefix in l let a = [9::/16<] let b = [::/0]";
+    let components = "let x = if f(c, 1) and prefix in a then add 5 else if f(d, 2) then add 7> else keep \
+                      let f(p, v) = route.p == v let a = [9::/16<]";
+    let files = "let x = if prefix in prefixes(\"a/l.txt\") then add 5 else if prefix in prefixes(\"./b/l.txt\") \
+                 then add 7> else keep|a/l.txt|9::/16<|b/l.txt|8::/16";
+    let operands = "let x = if a then add 5 else if n.b == 1 then add 7> else keep let a = n.a == 1<";
+    for (template, insertion, is_conflict) in [
+        (calls, ", 1::/16", false),
+        (&calls.replace("f(2", "f(1"), ", 1::/16", true),
+        (components, ", 1::/16", true),
+        (files, "\n1::/16", false),
+        (files, "\n8:1::/32", true),
+        (operands, " and n.c == 1", false),
+        (operands, " or n.c == 1", true),
+    ] {
+        let conflicts = merge_insertions(template, [insertion, "0"]).conflicts;
+        assert_eq!(!conflicts.is_empty(), is_conflict, "{template} with {insertion}: {conflicts:?}");
+    }
+}
+
+#[test]
+fn a_removed_use_of_a_file_conflicts_with_its_move_to_another_directory() {
+    let parts = [
+        "deny prefix in prefixes(\"d/l.txt\") }|d/l.txt|1::/16|d/b.mr|let b = [2::/16]",
+        "}|d/b.mr|let b = [2::/16]",
+        "}|d/l.txt|1::/16|d/b.mr|let b = [2::/16, prefixes(\"l.txt\")]",
+    ];
+    assert_ne!(merge_template("import \"d/b.mr\" policy p = filter(h) { deny prefix in b @", parts).conflicts, []);
+}

@@ -1,10 +1,10 @@
 //! Which routes an edit adds to a condition, through definitions and prefix files too. A doubt enlarges the answer.
 
-use super::policy_index::{Expression, PolicyIndex, list_code};
+use super::policy_index::{Expression, ParsedExpression, PolicyIndex, list_code};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_policy::DataFile;
-use metaroute_policy::syntax::ast::{Call, ExprKind};
+use metaroute_policy::syntax::ast::ExprKind;
 use metaroute_policy::syntax::parse_prefix_file;
 use std::cell::Cell;
 
@@ -30,7 +30,7 @@ impl<'a> PolicyChange<'a> {
             let is_equal = old.find_body(name).is_some_and(|old_body| has_equal_code(old_body, body));
             pending.extend((!is_equal || old.list_parameters(name) != new.list_parameters(name)).then_some(name));
         }
-        pending.extend(users.keys().filter(|name| old.find_files(name) != new.find_files(name)));
+        pending.extend(users.keys().filter(|name| old.find_files(name).ne(new.find_files(name))));
         let mut changed_names = HashSet::default();
         while let Some(name) = pending.pop() {
             changed_names.insert(name);
@@ -66,18 +66,28 @@ impl<'a> PolicyChange<'a> {
             (ExprKind::Name(old_name), ExprKind::Name(name)) if old_name == name => {
                 self.list_additions(old.policy.find_body(name)?, new.policy.find_body(name)?, depth)
             }
-            (ExprKind::Call(_), ExprKind::Call(call)) if has_equal_code(old, new) => {
-                self.compare_calls(old, new, call, depth)?
+            (ExprKind::Call(_), ExprKind::Call(_)) => {
+                compare_calls([old, new], |old, new| Some(self.list_additions(old, new, depth)))?
             }
             (ExprKind::Not(old_operand), ExprKind::Not(operand)) => {
                 self.list_additions(new.with_node(operand), old.with_node(old_operand), depth)
             }
-            (ExprKind::And(old_operands), ExprKind::And(operands)) if old_operands.len() == operands.len() => {
-                let additions = old_operands.iter().zip(operands.iter()).flat_map(|(old, new)| compare_nodes(old, new));
-                let additions = Some(additions.collect_vec()).filter(|additions| !additions.is_empty());
-                Vec::from_iter(
-                    additions.map(|additions| format!("(({})) and {}", additions.join(") or ("), new.get_text())),
-                )
+            (_, ExprKind::And(operands)) => {
+                let old_operands = match &old.node.kind {
+                    ExprKind::And(old_operands) => old_operands.iter().collect(),
+                    _ => vec![old.node],
+                };
+                let mut additions = Vec::new();
+                for (index, &old_operand) in old_operands.iter().enumerate() {
+                    // An added operand adds no route.
+                    let is_equal = |operand: &&'e _| has_equal_code(old.with_node(old_operand), new.with_node(operand));
+                    let operand = match operands.len() == old_operands.len() {
+                        true => &operands[index],
+                        false => self.take_step(depth).and_then(|()| operands.iter().find(is_equal))?,
+                    };
+                    additions.extend(compare_nodes(old_operand, operand));
+                }
+                restrict_conditions(&additions, new)
             }
             (ExprKind::In(old_subject, old_list), ExprKind::In(subject, list))
                 if has_equal_code(old.with_node(old_subject), new.with_node(subject))
@@ -116,36 +126,50 @@ impl<'a> PolicyChange<'a> {
         new.iter().flat_map(compare_operand).collect()
     }
 
-    /// Compares the bodies of the callee, and substitutes the arguments of `call`, which is in `new`.
-    fn compare_calls<'e>(
+    /// Returns conditions that together hold for every route on which the actions `old` and `new` differ, or `None` if
+    /// that may be any route.
+    pub(super) fn compare_actions<'e>(
         &self,
-        old: Expression,
+        old: Expression<'e>,
         new: Expression<'e>,
-        call: &'e Call,
         depth: usize,
     ) -> Option<Vec<String>> {
-        let (name, arguments) =
-            (&call.callee.text, call.positional.iter().map(|node| new.with_node(node)).collect_vec());
-        let parameters = new.policy.list_parameters(name);
-        (parameters.len() == arguments.len()
-            && parameters == old.policy.list_parameters(name)
-            && !arguments.iter().any(|&argument| self.has_changed_reference(argument)))
-        .then_some(())?;
-        // An argument of several tokens could double the text at each level. It becomes an unknown value.
-        let arguments =
-            arguments.iter().map(|argument| list_code(argument.get_text()).exactly_one().ok()).collect_vec();
-        let substitute_arguments = |condition: String| {
-            let tokens = [""].into_iter().chain(list_code(&condition)).chain([""]).tuple_windows();
-            let mut tokens = tokens.map(|(previous, token, next)| {
-                match parameters.iter().position(|parameter| parameter.eq_ignore_ascii_case(token)) {
-                    Some(index) if previous != "." && next != "." => arguments[index].unwrap_or("unknown()"),
-                    _ => token,
+        if has_equal_code(old, new) && !self.has_changed_reference(new) {
+            return Some(Vec::new());
+        }
+        self.take_step(depth)?;
+        let depth = depth + 1;
+        let compare_nodes =
+            |old_node, new_node| self.compare_actions(old.with_node(old_node), new.with_node(new_node), depth);
+        match (&old.node.kind, &new.node.kind) {
+            (ExprKind::Name(old_name), ExprKind::Name(name)) if old_name == name => {
+                self.compare_actions(old.policy.find_body(name)?, new.policy.find_body(name)?, depth)
+            }
+            (ExprKind::Call(_), ExprKind::Call(_)) => {
+                compare_calls([old, new], |old, new| self.compare_actions(old, new, depth))
+            }
+            (ExprKind::Do(old_actions), ExprKind::Do(actions)) if old_actions.len() == actions.len() => {
+                let changes = old_actions.iter().zip(actions.iter()).map(|(old, new)| compare_nodes(old, new));
+                changes.collect::<Option<Vec<_>>>().map(itertools::concat)
+            }
+            (
+                ExprKind::If { branches: old_branches, otherwise: old_otherwise },
+                ExprKind::If { branches, otherwise },
+            ) if old_branches.len() == branches.len() => {
+                let mut changes = compare_nodes(old_otherwise, otherwise)?;
+                for (old_branch, branch) in old_branches.iter().zip(branches.iter()) {
+                    let (old_condition, condition) = (old.with_node(&old_branch.0), new.with_node(&branch.0));
+                    changes.extend(self.list_additions(old_condition, condition, depth));
+                    changes.extend(self.list_additions(condition, old_condition, depth));
+                    match compare_nodes(&old_branch.1, &branch.1) {
+                        Some(action_changes) => changes.extend(restrict_conditions(&action_changes, condition)),
+                        None => changes.push(condition.get_text().to_owned()),
+                    }
                 }
-            });
-            tokens.join(" ")
-        };
-        let additions = self.list_additions(old.policy.find_body(name)?, new.policy.find_body(name)?, depth);
-        Some(additions.into_iter().map(substitute_arguments).collect())
+                Some(changes)
+            }
+            _ => None,
+        }
     }
 
     /// Expands the changed definitions and files in `list`.
@@ -169,12 +193,27 @@ impl<'a> PolicyChange<'a> {
             _ if !self.has_changed_reference(list) => Some(vec![(list.format_code(), String::new())]),
             ExprKind::Name(name) => expand_list(list.policy.find_body(name)?),
             ExprKind::PrefixFile(path) => {
-                let files = list.policy.find_files(path).iter().map(|(name, text)| read_entries(name, text));
+                let files = list.policy.find_files(path).map(|(name, text)| read_entries(name, text));
                 files.collect::<Option<Vec<_>>>().map(itertools::concat)
             }
             _ => None,
         }
     }
+}
+
+/// Applies `compare` to the inlined `calls`.
+fn compare_calls(
+    calls: [Expression; 2],
+    compare: impl FnOnce(Expression, Expression) -> Option<Vec<String>>,
+) -> Option<Vec<String>> {
+    let [old, new] = calls.map(|call| ParsedExpression::parse(&call.inline_call()?));
+    compare(old?.to_expression(calls[0].policy), new?.to_expression(calls[1].policy))
+}
+
+/// Returns at most one condition, for the routes that satisfy `restriction` and any of `conditions`.
+pub(super) fn restrict_conditions(conditions: &[String], restriction: Expression) -> Vec<String> {
+    let format_condition = || format!("(({})) and ({})", conditions.join(") or ("), restriction.get_text());
+    Vec::from_iter((!conditions.is_empty()).then(format_condition))
 }
 
 pub(super) fn has_equal_code(left: Expression, right: Expression) -> bool {

@@ -1,6 +1,7 @@
 //! Whether two conditions exclude each other. Where that is not evident, the answer is no.
 
 use super::blocks::Blocks;
+use super::policy_index::can_name_same_file;
 use super::{FileKind, classify_file};
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
@@ -171,9 +172,9 @@ impl<'a> Search<'a> {
                 self.concatenate_lists(self.find_bodies(name).filter(|bodies| !bodies.is_empty())?, Self::list_prefixes)
             }
             ExprKind::PrefixFile(path) => {
-                // The path is relative to an unknown module, so every file with its name counts.
+                // The path is relative to an unknown module, so every file that it can name counts.
                 let files = self.definitions?.policies.iter().flat_map(|policy| &policy.files);
-                let files = files.filter(|(name, _)| name.rsplit('/').next() == path.rsplit('/').next());
+                let files = files.filter(|(name, _)| can_name_same_file(name, path));
                 files
                     .map(|(name, text)| read_prefixes(name, text))
                     .reduce(|left, right| Some([left?, right?].concat()))?

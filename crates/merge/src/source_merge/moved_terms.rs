@@ -7,7 +7,7 @@ use super::blocks::Blocks;
 use super::exclusion::read_prefixes;
 use super::list_conflicts::is_keyword;
 use super::merger::{BASE, DEPLOYED, LOCAL, MERGED, SIDE_PAIRS};
-use super::policy_index::{Modules, PolicyIndex};
+use super::policy_index::{Modules, PolicyIndex, can_name_same_file};
 use super::tree::{Kind, ListKind, Node, Tree};
 use super::{FileKind, classify_file, parse_file};
 use crate::conflict::MAX_CONFLICT_COUNT;
@@ -228,11 +228,17 @@ impl<'a> TermIndex<'a> {
     /// Returns a conflict for each of the first lines in which `mover` adds one of `removed`, or an overlapping prefix.
     fn list_conflicts(&self, [remover, mover]: [usize; 2], removed: &HashMap<Term, usize>) -> Vec<Conflict> {
         let blocks = Blocks::from_iter(removed.keys().filter_map(Term::to_prefix));
+        let paths = removed.keys().filter_map(Term::to_path).collect_vec();
+        let is_removed = |term: &Term| match (term.to_prefix(), term.to_path()) {
+            (Some(prefix), _) => blocks.overlaps(&prefix),
+            (_, Some(path)) => paths.iter().any(|other| can_name_same_file(path, other)),
+            _ => removed.contains_key(term),
+        };
         let added = self.usages.iter().filter(|((file_index, _, term), usage)| {
             // A file that `mover` did not change is in the merge because it has a new use.
             usage.counts[MERGED] > usage.counts[remover]
                 && self.files[*file_index].texts[mover] != self.files[*file_index].texts[BASE]
-                && term.to_prefix().map_or_else(|| removed.contains_key(term), |prefix| blocks.overlaps(&prefix))
+                && is_removed(term)
         });
         let added =
             added.map(|((file_index, _, term), usage)| (*file_index, usage.offsets[mover], term)).sorted_unstable();
@@ -287,7 +293,7 @@ fn expand_references(policy: &PolicyIndex, terms: Vec<(&Term, usize)>) -> Vec<(T
         if !visited.insert(name) {
             continue;
         }
-        let files = policy.find_files(name).iter().filter(|(name, _)| classify_file(name) != FileKind::Module);
+        let files = policy.find_files(name).filter(|(name, _)| classify_file(name) != FileKind::Module);
         let mut terms =
             files.filter_map(|(name, text)| read_prefixes(name, text)).flatten().map(Term::Prefix).collect_vec();
         if let Some(body) = policy.find_body(name) {
@@ -320,7 +326,16 @@ impl Term {
         if let Self::Prefix(prefix) = self { Some(*prefix) } else { None }
     }
 
+    /// Returns the path, if the term is a string that can name a data file.
+    fn to_path(&self) -> Option<&str> {
+        let Self::Text(text) = self else { return None };
+        text.strip_prefix('"')?.strip_suffix('"').filter(|path| classify_file(path) != FileKind::Module)
+    }
+
     fn overlaps(&self, other: &Self) -> bool {
+        if let Some((left, right)) = self.to_path().zip(other.to_path()) {
+            return can_name_same_file(left, right);
+        }
         self.to_prefix()
             .zip(other.to_prefix())
             .map_or(self == other, |(left, right)| left.contains(&right) || right.contains(&left))

@@ -7,6 +7,10 @@ use metaroute_policy::syntax::ast::{Block, Definition, Expr, ExprKind, Module};
 use metaroute_policy::syntax::{TokenKind, list_tokens, parse_module};
 use metaroute_policy::{SourceText, Sources};
 
+/// Bounds what inlining adds to a text, which could otherwise double at each level of calls.
+const MAX_INLINED_BYTES: usize = 16 << 10;
+const MAX_INLINING_DEPTH: usize = 4;
+
 /// The distinct modules of several policies, each with its file name and text. One with a syntax error is absent.
 pub(super) struct Modules<'a>(Vec<(&'a str, &'a SourceText, Module)>);
 
@@ -55,7 +59,50 @@ fn get_file_name(path: &str) -> &str {
     path.rsplit('/').next().unwrap_or(path)
 }
 
+/// Whether two paths can name one file, if each is relative to any module.
+pub(super) fn can_name_same_file(left: &str, right: &str) -> bool {
+    let [left, right] = [left, right].map(|path| {
+        path.rsplit('/').filter(|segment| !["", "."].contains(segment)).take_while(|segment| *segment != "..")
+    });
+    left.zip(right).all(|(left, right)| left == right)
+}
+
+/// An expression that is in no file of a policy.
+pub(super) struct ParsedExpression {
+    module_text: String,
+    node: Expr,
+}
+
+impl ParsedExpression {
+    pub(super) fn parse(text: &str) -> Option<Self> {
+        let module_text = format!("let expression = {text}");
+        Some(Self { node: parse_module(&module_text)?.definitions.into_iter().next()?.body, module_text })
+    }
+
+    pub(super) fn to_expression<'a>(&'a self, policy: &'a PolicyIndex<'a>) -> Expression<'a> {
+        Expression { node: &self.node, file: "", module_text: &self.module_text, policy }
+    }
+}
+
 impl<'a> PolicyIndex<'a> {
+    /// Returns `condition` with its calls of definitions inlined, or `None` if it has none or grows too long.
+    pub(super) fn inline_calls(&self, condition: &str) -> Option<String> {
+        let inline_outer_calls = |text: &str| {
+            let parsed = (text.len() <= MAX_INLINED_BYTES).then(|| ParsedExpression::parse(text))??;
+            let (mut result, mut offset) = (String::new(), parsed.module_text.len() - text.len());
+            for call in parsed.to_expression(self).list_descendants().sorted_by_key(|call| call.node.span.start) {
+                let range = call.node.span.range();
+                if let Some(body) = (range.start >= offset).then(|| call.inline_call()).flatten() {
+                    result += &format!("{}({body})", &parsed.module_text[offset..range.start]);
+                    offset = (result.len() <= MAX_INLINED_BYTES).then_some(range.end)?;
+                }
+            }
+            (!result.is_empty()).then(|| result + &parsed.module_text[offset..])
+        };
+        let results = std::iter::successors(inline_outer_calls(condition), |text| inline_outer_calls(text));
+        results.take(MAX_INLINING_DEPTH).last()
+    }
+
     pub(super) fn list_names(&self) -> impl Iterator<Item = &str> {
         self.definitions.keys().map(String::as_str).sorted_unstable()
     }
@@ -70,9 +117,10 @@ impl<'a> PolicyIndex<'a> {
         parameters.map(|parameter| parameter.text.as_str()).collect()
     }
 
-    /// Returns the name and text of every file that `path` can name, relative to any module.
-    pub(super) fn find_files(&self, path: &str) -> &[(&'a str, &'a SourceText)] {
-        self.files.get(get_file_name(path)).map_or(&[], Vec::as_slice)
+    /// Yields the name and text of every file that `path` can name, relative to any module.
+    pub(super) fn find_files(&self, path: &str) -> impl Iterator<Item = (&'a str, &'a SourceText)> {
+        let files = self.files.get(get_file_name(path)).into_iter().flatten().copied();
+        files.filter(move |(name, _)| can_name_same_file(name, path))
     }
 }
 
@@ -88,6 +136,29 @@ impl<'a> Expression<'a> {
     /// Returns the text without comments and layout.
     pub(super) fn format_code(self) -> String {
         list_code(self.get_text()).join(" ")
+    }
+
+    /// Returns the code of the callee with its arguments substituted, if the expression is a call of a definition.
+    pub(super) fn inline_call(self) -> Option<String> {
+        let ExprKind::Call(call) = &self.node.kind else { return None };
+        let body = self.policy.find_body(&call.callee.text).filter(|_| call.block.is_none())?;
+        let parameters = self.policy.list_parameters(&call.callee.text);
+        let named = call.named.iter().map(|(name, value)| (name.text.as_str(), value));
+        let arguments = parameters.iter().copied().zip(&call.positional).chain(named).collect_vec();
+        (arguments.len() == parameters.len()).then_some(())?;
+        let (mut code, mut added_bytes) = (String::new(), 0);
+        let tokens = ["", ""].into_iter().chain(list_code(body.get_text())).chain([""]);
+        for (scope, previous, token, next) in tokens.tuple_windows() {
+            // `route.NAME` is the only field whose name can be a parameter.
+            let is_value = (previous != "." || scope.eq_ignore_ascii_case("route")) && ![".", "="].contains(&next);
+            let argument = arguments.iter().find(|(name, _)| is_value && name.eq_ignore_ascii_case(token));
+            let text = argument.map_or(token, |(_, node)| self.with_node(node).get_text());
+            added_bytes += text.len().saturating_sub(token.len());
+            (added_bytes <= MAX_INLINED_BYTES).then_some(())?;
+            let needs_parentheses = argument.is_some() && list_code(text).nth(1).is_some();
+            code.extend(if needs_parentheses { ["(", text, ") "] } else { ["", text, " "] });
+        }
+        Some(code)
     }
 
     /// Yields the name of each definition and prefix file that the expression may refer to directly.

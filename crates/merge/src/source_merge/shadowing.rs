@@ -1,6 +1,6 @@
 //! Finds an `if` branch that takes the routes of the other side's edit, where one of the edits is outside that `if`.
 
-use super::condition_changes::{PolicyChange, has_equal_code};
+use super::condition_changes::{PolicyChange, has_equal_code, restrict_conditions};
 use super::exclusion::Definitions;
 use super::list_conflicts::MAX_PAIR_COUNT;
 use super::policy_index::{Expression, Modules, PolicyIndex};
@@ -95,6 +95,15 @@ fn find_conflict<'a>(chain: &[Branch<'a>], sides: &[Side<'a>; 2], definitions: &
         || sides.iter().cartesian_product(chain).any(|(side, branch)| side.has_indirect_edit(branch));
     (chain.len() > 1 && (!chain.iter().map(|branch| branch.owner).all_equal() || has_indirect_edit())).then_some(())?;
     let [local_edits, deployed_edits] = sides.each_ref().map(|side| side.list_edits(chain));
+    // A condition may come from either side, so a call is inlined only if both agree on its meaning.
+    let inline_calls = |condition: &String| {
+        let [local, deployed] = sides.each_ref().map(|side| side.own.inline_calls(condition));
+        local.filter(|local| Some(local) == deployed.as_ref()).unwrap_or_else(|| condition.clone())
+    };
+    let are_exclusive = |conditions: [&String; 2]| {
+        definitions.are_exclusive(conditions.map(String::clone))
+            || definitions.are_exclusive(conditions.map(inline_calls))
+    };
     let mut pair_count = 0;
     let (local, deployed) = local_edits.iter().cartesian_product(&deployed_edits).find(|&(local, deployed)| {
         metaroute_policy::poll_cancellation();
@@ -104,7 +113,7 @@ fn find_conflict<'a>(chain: &[Branch<'a>], sides: &[Side<'a>; 2], definitions: &
             && !has_equal_code(earlier.branch.action, later.branch.action)
             && earlier.additions.iter().cartesian_product(&later.targets).any(|(addition, target)| {
                 pair_count += 1;
-                pair_count > MAX_PAIR_COUNT || !definitions.are_exclusive([addition.clone(), target.clone()])
+                pair_count > MAX_PAIR_COUNT || !are_exclusive([addition, target])
             })
     })?;
     let file = local.branch.condition.file;
@@ -128,15 +137,20 @@ impl<'a> Side<'a> {
         let find_edit = |(index, &branch): (usize, &Branch<'a>)| {
             let Branch { condition, action, .. } = branch;
             let equal_conditions = old_by_condition.get(&condition.format_code());
-            let (old, has_old_action) = match (equal_conditions, replaced_by_action.get(&action.format_code())) {
-                (Some(old), _) => (Some(&old[0]), old.iter().any(|old| has_equal_code(old.action, action))),
-                (None, Some(old)) if old.len() == 1 => (Some(old[0]), true),
-                _ => (None, false),
+            let old_branches = match (equal_conditions, replaced_by_action.get(&action.format_code())) {
+                (Some(old), _) => &old[..],
+                (None, Some(old)) if old.len() == 1 => std::slice::from_ref(old[0]),
+                _ => &[],
             };
             let list_all = || vec![condition.get_text().to_owned()];
-            let additions = old.map_or_else(list_all, |old| self.change.list_additions(old.condition, condition, 0));
-            let has_new_action = !has_old_action || self.change.has_changed_reference(action);
-            let targets = if has_new_action { list_all() } else { additions.clone() };
+            let additions = old_branches
+                .first()
+                .map_or_else(list_all, |old| self.change.list_additions(old.condition, condition, 0));
+            let action_changes = (old_branches.iter().find(|old| has_equal_code(old.action, action)))
+                .and_then(|old| self.change.compare_actions(old.action, action, 0));
+            let targets = action_changes.map_or_else(list_all, |changes| {
+                [additions.clone(), restrict_conditions(&changes, condition)].concat()
+            });
             let is_indirect = self.has_indirect_edit(&branch);
             (!targets.is_empty()).then_some(BranchEdit { index, branch, additions, targets, is_indirect })
         };
