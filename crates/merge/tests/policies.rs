@@ -272,3 +272,33 @@ fn a_removed_use_of_a_file_conflicts_with_its_move_to_another_directory() {
     ];
     assert_ne!(merge_template("import \"d/b.mr\" policy p = filter(h) { deny prefix in b @", parts).conflicts, []);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_list_that_moves_into_a_file_merges_with_a_later_new_action() {
+    let parts = [
+        "7 else keep let a = [1::/16]",
+        "8 else keep let a = [1::/16]",
+        "7 else keep let a = prefixes(\"l.txt\")|l.txt|1::/16",
+    ];
+    let merge = merge_template("let x = if prefix in a then add 5 else if n.a == 1 then add @", parts);
+    assert_eq!(merge.conflicts, [], "known issue: the moved entries count as added");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn additions_to_two_lists_are_compared_through_a_nested_match() {
+    let template = "let x = if prefix in a then add 5 else if n.a == 1 then y else keep let a = [9::/16@] \
+                    let y = match n.b { 1 => keep, _ => if prefix in b then add 2 else keep }";
+    let parts = ["] let b = [8::/16", ", 1::/16] let b = [8::/16", "] let b = [8::/16, 2::/16"];
+    assert_eq!(merge_template(template, parts).conflicts, [], "known issue: the whole branch counts as edited");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn equal_relative_paths_in_two_directories_name_different_files() {
+    let template = "import \"a/m.mr\" import \"b/m.mr\" let x = if prefix in a then add 5 else if prefix in b then add 7> else keep\
+                    |a/m.mr|let a = prefixes(\"l.txt\")|b/m.mr|let b = prefixes(\"l.txt\")|a/l.txt|9::/16<|b/l.txt|8::/16";
+    let merge = merge_insertions(template, ["\n1::/16", "0"]);
+    assert_eq!(merge.conflicts, [], "known issue: each path stands for both files");
+}
