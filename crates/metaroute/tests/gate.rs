@@ -850,3 +850,48 @@ fn failure_that_restores_an_overload_of_the_base_is_not_worse() {
         assert_eq!(output.stdout.contains("makes 1 worse"), is_worse, "{output:?}");
     }
 }
+
+#[test]
+fn adding_an_origin_keeps_the_outages_of_the_base() {
+    let (base, assertion) = (create_star("10.0.0.0/24,source,1"), "survives router from name=far");
+    assert_findings([&base, &base.add_destinations("10.0.0.0/24,near,1")], assertion, &[], &[]);
+    let moved = create_star("10.0.0.0/24,near,1");
+    assert_findings([&base, &moved], assertion, &[], &["assertion"]);
+}
+
+#[test]
+fn filtering_an_announced_default_route_is_no_diversion() {
+    let (directory, open) =
+        (TempDir::new().unwrap(), create_star("0.0.0.0/0,far,1").replace_text("far,1,900", "far,5,900"));
+    let events = write_file(&directory, "events.txt", "announce 0.0.0.0/0 near origin_as=666");
+    let (filtered, flags) = (open.add_rule(r#"deny neighbor.name == "near""#), ["--events", events.to_str().unwrap()]);
+    assert_findings([&open, &filtered], "", &flags, &[]);
+    assert_findings([&filtered, &open], "", &flags, &["diversion"]);
+}
+
+#[test]
+fn parallel_link_that_is_no_slower_does_not_increase_an_unknown_sum() {
+    let base =
+        parse_version("name a b c", "router,neighbor,cost,delay_us a,b,1, b,c,1,10", "prefix,router 10.0.0.0/24,c");
+    for (delay_us, expected) in [(10, &[][..]), (900, &["assertion"])] {
+        let changed = base.replace_text("a,b,1,", &format!("a,b,1,10\nb,c,1,{delay_us}"));
+        assert_findings_in_any_order([&base, &changed], "max-increase delay_us 5 from name=a", expected);
+        sweep_change([&base, &changed], "max-increase delay_us 5 from name=a").assert_status(expected.len() as i32);
+    }
+}
+
+#[test]
+fn sweep_accepts_an_assertion_that_names_a_removed_prefix() {
+    let changed = create_star("10.0.0.0/24,near");
+    let versions = [&changed.add_destinations("10.0.1.0/24,near"), &changed];
+    sweep_change(versions, "max hops 9 to 10.0.1.0/24").assert_status(0);
+    sweep_change(versions, "reachable to 10.0.1.0/24").assert_status(1);
+    sweep_change(versions, "max hops 9 to 10.0.2.0/24").assert_status(2);
+}
+
+#[test]
+fn survives_judges_the_routers_that_a_declaration_selects() {
+    let base = parse_version("name,role a,Edge b,edge", "router,neighbor,cost a,b,1", "prefix,router 10.0.0.0/24,b");
+    let changed = Version { declarations: "attribute router.role: enum(edge, core)", ..base.clone() };
+    assert_findings([&base, &changed], "survives link from role=edge", &[], &["assertion"]);
+}

@@ -55,7 +55,9 @@ impl Group {
 /// Keeps the `destinations` of the change whose packets may, under some failure, be forwarded otherwise than in the base.
 pub(super) fn retain_affected_destinations(versions: &[Version], destinations: &mut Vec<DestinationId>) {
     let (model, tree) = (versions[CHANGE].0.model(), &versions[CHANGE].1.tree);
-    let base = versions.get(BASE).map(|(base, _)| base.model()).filter(|_| !destinations.is_empty());
+    // A declaration of a column can change which routers a check selects, and which fail as one region.
+    let base = versions.get(BASE).filter(|(_, checks)| checks.column_types == versions[CHANGE].1.column_types);
+    let base = base.map(|(base, _)| base.model()).filter(|_| !destinations.is_empty());
     if let Some(base) = base.filter(|base| base.network().shares_state_with(model.network())) {
         let matches = destinations.iter().flat_map(|&id| tree.list_matches(id)).sorted_unstable().dedup().collect_vec();
         let affected = base.list_affected_destinations(model, &matches);

@@ -5,7 +5,7 @@ use super::failed_side::FailedSide;
 use super::groups::Group;
 use super::output::FailureOutput;
 use super::side::{BASE, CHANGE};
-use crate::assertions::{UNKNOWN_SUM, Violation};
+use crate::assertions::{Checks, UNKNOWN_SUM, Violation};
 use crate::correspondence::match_arc;
 use crate::forwarding::Forwarding;
 use crate::path::list_names;
@@ -50,7 +50,17 @@ pub(super) fn check_increases(
             let [arcs, base_arcs] = [CHANGE, BASE].map(|index| {
                 paths[index].arcs.iter().flat_map(|&arc| forwardings[index].list_members(arc)).collect_vec()
             });
-            let is_new = |&arc: &_| match_arc(network, arc, base_network).is_none_or(|arc| !base_arcs.contains(&arc));
+            let locate_arc = |index: usize, arc| (&*sides[index].intact.checks, sides[index].intact.network(), arc);
+            let is_new = |&arc: &_| {
+                match_arc(network, arc, base_network).is_none_or(|arc| !base_arcs.contains(&arc))
+                    && !base_arcs.iter().any(|&old| {
+                        Checks::is_bounded_by_parallel_arc(
+                            measure_index,
+                            locate_arc(BASE, old),
+                            locate_arc(CHANGE, arc),
+                        )
+                    })
+            };
             (old < UNKNOWN_SUM || arcs.iter().any(is_new)).then_some(UNKNOWN_SUM)
         };
         let is_router_checked = &side.intact.checks.items[check_index].is_router_checked;

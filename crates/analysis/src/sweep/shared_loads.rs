@@ -76,7 +76,7 @@ struct Difference {
     failures: HashMap<usize, Vec<ArcId>>,
 }
 
-/// The failures at `indexes` in a comparison .
+/// The failures at `indexes` in a comparison.
 #[derive(Clone, Copy)]
 pub(super) struct LoadSweep<'a> {
     pub(super) plan: &'a Plan<'a>,

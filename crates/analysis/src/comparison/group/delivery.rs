@@ -7,6 +7,8 @@ use crate::comparison::paths::PathCounts;
 use crate::diff::{NEW, OLD, RouterPair};
 use crate::forwarding::{Origin, PathForest};
 use foldhash::{HashMap, HashSet};
+use ipnet::IpNet;
+use itertools::Itertools;
 use metaroute_network::RouterId;
 
 /// From where a change takes the packets that it sends to another owner.
@@ -123,7 +125,9 @@ impl GroupComparison<'_> {
             if is_default_route { OwnerChange::FromDefaultRoute } else { OwnerChange::FromOtherPrefix }
         };
         if old.delivers_at(old_endpoint) {
-            let is_diverted = new.delivers_at(endpoint) && !origin.has_owner_of(old_origin, old.owner);
+            let is_diverted = new.delivers_at(endpoint)
+                && !origin.has_owner_of(old_origin, old.owner)
+                && !self.restores_default_route([old_origin, origin]);
             return is_diverted.then(|| classify_change(!old.is_assigned));
         }
         // The base filters a longer destination, and the packets end at the owner of a covering one. Under events, that
@@ -145,6 +149,24 @@ impl GroupComparison<'_> {
             }
         };
         is_diverted.then(|| classify_change(old_match.is_default_route))
+    }
+
+    /// Returns whether packets that an event took from the default route return to its origins in the inventory.
+    /// `origins` has their end in the base, then that in the change, both in the ids of the base.
+    fn restores_default_route(&self, origins: [Origin; 2]) -> bool {
+        if !self.context.has_events || self.forwardings[OLD].is_assigned {
+            return false;
+        }
+        let inventory = self.context.pair.networks[OLD].without_events();
+        // A group may have prefixes of both address families.
+        self.members.iter().dedup_by(|left, right| left.prefix.addr().is_ipv4() == right.prefix.addr().is_ipv4()).all(
+            |member| {
+                let default_route = inventory.find_destination(&IpNet::new_assert(member.prefix.addr(), 0).trunc());
+                let originations = default_route.into_iter().flat_map(|id| inventory.get_originations(id));
+                let owner = originations.map(|&origination| Origin::new(&inventory, origination)).collect_vec();
+                origins.map(|origin| origin.belongs_to(&owner)) == [false, true]
+            },
+        )
     }
 
     /// Returns `origin` of `side` in the ids of the other side. A router that is missing there equals no router.

@@ -1,7 +1,7 @@
 //! Compares the sums of link columns over the old and the new paths of one group.
 
 use super::GroupComparison;
-use crate::assertions::{UNKNOWN_SUM, Violation};
+use crate::assertions::{Checks, UNKNOWN_SUM, Violation};
 use crate::comparison::latency::get_region;
 use crate::comparison::paths::PathCounts;
 use crate::diff::{NEW, OLD, RouterPair};
@@ -16,10 +16,11 @@ impl GroupComparison<'_> {
     #[inline]
     fn list_changed_sums(
         &self,
+        measure_index: usize,
         router_pairs: &[RouterPair],
         forests: &[PathForest; 2],
     ) -> impl Iterator<Item = (RouterId, [u64; 2])> {
-        router_pairs.iter().filter_map(|&[old, new]| {
+        router_pairs.iter().filter_map(move |&[old, new]| {
             let (old, new) = (old?, new?);
             let sums = [forests[OLD].get_value(old), forests[NEW].get_value(new)];
             let has_other_path = || {
@@ -29,8 +30,18 @@ impl GroupComparison<'_> {
                         .flat_map(|arc| self.forwardings[side].list_members(arc))
                         .collect_vec()
                 });
-                arcs.into_iter()
-                    .any(|arc| self.context.pair.match_link(NEW, arc).is_none_or(|arc| !old_arcs.contains(&arc)))
+                let (pair, sides) = (self.context.pair, self.context.sides);
+                let locate_arc = |side: usize, arc| (&*sides[side].state.checks, pair.networks[side], arc);
+                arcs.into_iter().any(|arc| {
+                    pair.match_link(NEW, arc).is_none_or(|arc| !old_arcs.contains(&arc))
+                        && !old_arcs.iter().any(|&old| {
+                            Checks::is_bounded_by_parallel_arc(
+                                measure_index,
+                                locate_arc(OLD, old),
+                                locate_arc(NEW, arc),
+                            )
+                        })
+                })
             };
             let may_differ = sums[OLD] != sums[NEW] || (sums[NEW] == UNKNOWN_SUM && has_other_path());
             // Filling in the cells of a path does not change its sum.
@@ -66,28 +77,36 @@ impl GroupComparison<'_> {
             }
             measure_paths(forests, measure_index);
             let is_router_checked = &checks[NEW].items[check_index].is_router_checked;
-            let violations = self.list_changed_sums(router_pairs, forests).filter_map(|(router, sums @ [old, new])| {
-                let increase = if sums.contains(&UNKNOWN_SUM) {
-                    UNKNOWN_SUM
-                } else {
-                    limit.is_exceeded(sums).then(|| new - old)?
-                };
-                is_router_checked[router as usize].then_some(Violation { value: Reverse(increase), router })
-            });
+            let violations = self.list_changed_sums(measure_index, router_pairs, forests).filter_map(
+                |(router, sums @ [old, new])| {
+                    let increase = if sums.contains(&UNKNOWN_SUM) {
+                        UNKNOWN_SUM
+                    } else {
+                        limit.is_exceeded(sums).then(|| new - old)?
+                    };
+                    is_router_checked[router as usize].then_some(Violation { value: Reverse(increase), router })
+                },
+            );
             self.count_new_violations(check_index, &prefixes, &violations.collect_vec(), counts);
         }
         if let Some(delay_index) = self.context.delay_index {
             measure_paths(forests, delay_index);
-            self.count_delay_changes(router_pairs, forests, counts);
+            self.count_delay_changes(delay_index, router_pairs, forests, counts);
         }
     }
 
-    fn count_delay_changes(&self, router_pairs: &[RouterPair], forests: &[PathForest; 2], counts: &mut PathCounts) {
+    fn count_delay_changes(
+        &self,
+        delay_index: usize,
+        router_pairs: &[RouterPair],
+        forests: &[PathForest; 2],
+        counts: &mut PathCounts,
+    ) {
         let prefixes = self.select_members(|member| self.context.prefixes.has_packets(member));
         let Some(&prefix) = prefixes.first() else { return };
         let (network, region_ids) = (self.context.pair.networks[NEW], &self.context.sides[NEW].state.region_ids);
         let mut threshold = counts.latency.get_threshold();
-        for (router, delays @ [old_delay_us, delay_us]) in self.list_changed_sums(router_pairs, forests) {
+        for (router, delays @ [old_delay_us, delay_us]) in self.list_changed_sums(delay_index, router_pairs, forests) {
             if delays.contains(&UNKNOWN_SUM) {
                 counts.latency.unknown_path_count += prefixes.len() as u64;
                 continue;

@@ -63,10 +63,15 @@ fn is_diverted([old, new]: [&Walker; 2], address: IpAddr, router: &str) -> bool 
     // The default route is the only random prefix that fills a block.
     let counts_under_default_route = longest == Some(Default::default())
         || demands.any(|(target, sender, _)| (target.addr(), sender) == (address, router));
+    let default_origins = list_origins(&old.network.without_events(), Default::default());
+    let restores_default_route = old.find_assignment(address).is_none()
+        && origin.belongs_to(&default_origins)
+        && !old_origin.belongs_to(&default_origins);
     match (old.is_delivered(address, router), new.is_delivered(address, router)) {
         (true, is_delivered) => {
             is_delivered
                 && !keeps_owner(&old_origin, &old_owner)
+                && !restores_default_route
                 && (counts_under_default_route || old.find_assignment(address).is_some())
         }
         _ if old.network.has_events_in_force() || keeps_owner(&old_origin, &old_origins) => false,
@@ -104,7 +109,8 @@ fn is_more_fragile([old, new]: [&Walker; 2], policies: &[Arc<Sources>; 2]) -> bo
             let has_live_owner = owner.iter().any(|origin| failed.list_routers().contains(&&*origin.0));
             let counts_in_base = old.network.has_events_in_force()
                 || (old.is_delivered(address, "n02")
-                    && base_owner.iter().any(|origin| old_failed.list_routers().contains(&&*origin.0)));
+                    && (base_owner.iter().any(|origin| old_failed.list_routers().contains(&&*origin.0))
+                        || base_owner.iter().all(|origin| owner.iter().any(|other| other.0 == origin.0))));
             let is_new = !counts_in_base || (is_added && old_match.is_none_or(|prefix| prefix.prefix_len() == 0));
             (removes_origins || has_live_owner)
                 && new.is_delivered(address, "n02")

@@ -65,13 +65,14 @@ impl Arguments {
                 if let Some(directory) = &self.base_network {
                     runner.base_network = self.target.load_network(directory)?;
                 }
-                assertions.validate((runner.network(), &policy), None)?;
                 ensure!(
                     compare || !assertions.needs_base(),
                     "an `only-change` or `max-increase` assertion requires --base"
                 );
                 let base = self.base.as_deref().map(load_base_policy).transpose()?;
                 let base = base.map(|base| base.sources.clone().into()).or(compare.then(|| policy.clone()));
+                assertions
+                    .validate((runner.network(), &policy), base.as_deref().map(|base| (&runner.base_network, base)))?;
                 let job = Job { policy, task: Task::Sweep { query, base, assertions } };
                 let JobReport::Sweep(report) = runner.run_job(&job, &progress_bar)? else {
                     unreachable!("a report has the kind of its job")
