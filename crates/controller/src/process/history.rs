@@ -21,7 +21,8 @@ impl Controller {
     pub(super) fn read_verdict(&self, request_id: &str) -> ApiResult<Verdict> {
         // The state is read first: a rollout leaves it in the entry that archives its verdict.
         let state = self.get_state();
-        let read_record = |key: String| self.consensus.read_record(&key).map_err(ApiError::internal);
+        let read_record =
+            |key: String| self.consensus.read_record(&key).map_err(|error| self.convert_read_error(error));
         if let Some(record) = read_record(format_dry_run_key(request_id))? {
             return decompress_verdict(&record);
         }
@@ -52,7 +53,7 @@ impl Controller {
         let (mut versions, mut byte_count) = (Vec::new(), 0);
         let mut records = self.consensus.read_records(keys).map_err(ApiError::internal)?.take(limit);
         while byte_count < MAX_HISTORY_BYTES
-            && let Some(bytes) = records.next().transpose().map_err(ApiError::internal)?
+            && let Some(bytes) = records.next().transpose().map_err(|error| self.convert_read_error(error))?
         {
             poll_cancellation();
             let record = history.complete_record(decode_json(&bytes)?)?;

@@ -290,6 +290,15 @@ fn three_old_controllers_serve_nothing_if_one_worker_has_seen_a_later_write() {
 
 #[test]
 fn leader_with_a_damaged_record_hands_over_and_replaces_its_database() {
+    check_recovery_from_damage(false);
+}
+
+#[test]
+fn verdict_that_is_damaged_on_the_leader_is_read_from_its_successor() {
+    check_recovery_from_damage(true);
+}
+
+fn check_recovery_from_damage(is_verdict_read_first: bool) {
     const MESSAGE: &str = "approved in ticket 1111";
     let cluster = TestCluster::start();
     let backup = cluster.directory.path().join("backup");
@@ -310,6 +319,9 @@ fn leader_with_a_damaged_record_hands_over_and_replaces_its_database() {
     let (file, bytes) = (fs::File::options().write(true).open(&path).unwrap(), fs::read(&path).unwrap());
     for (offset, _) in bytes.windows(MESSAGE.len()).enumerate().filter(|(_, window)| *window == MESSAGE.as_bytes()) {
         file.write_all_at(b"A", offset as u64).unwrap();
+    }
+    if is_verdict_read_first {
+        assert_eq!(cluster.run_json(0, &[&"verdict", &"edit"])["message"], MESSAGE);
     }
     cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
     assert!(!fs::read(&backup).unwrap().windows(11).any(|window| window == b"Approved in"));
