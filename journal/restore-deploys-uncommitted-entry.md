@@ -22,7 +22,7 @@ so it would drop confirmed writes. Any other uncommitted write had an unknown ou
 ## Cost
 
 One more write for each version, which nothing waits for. In a `controller.redb` of an earlier release, a rollout that was
-`committed` but not yet `deployed` may lack the proof.
+`committed` but not yet `deployed` may lack the proof; see [restore-refuses-committed-rollout](restore-refuses-committed-rollout.md).
 
 ## Test
 

@@ -87,9 +87,9 @@ pub fn find_running_pid(path: &Path) -> Option<u32> {
     is_locked.then(|| read_owner(&file))?.map(|owner| owner.pid)
 }
 
-/// Returns the ID of the cluster whose node last used the data directory `path`.
-pub fn find_cluster_id(path: &Path) -> Option<String> {
-    read_owner(&File::open(path.join(LOCK_FILE)).ok()?).map(|owner| owner.cluster_id)
+/// Returns the cluster ID and the ID of the node that last used the data directory `path`.
+pub fn find_owner(path: &Path) -> Option<(String, NodeId)> {
+    read_owner(&File::open(path.join(LOCK_FILE)).ok()?).map(|owner| (owner.cluster_id, owner.id))
 }
 
 /// Proves that process `boot_id` of a node on this machine has ended, and leaves the stopped mark in its data directory

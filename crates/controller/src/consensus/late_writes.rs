@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, io};
 pub(super) const ABSENT_PEERS_KEY: &str = "absent_peers";
 pub(super) const RESTORE_BLOCKED_KEY: &str = "is_restore_blocked";
 
-/// The controllers that were not heard between a start of this one and a client's write, nor since.
+/// The controllers that may have had a pending restore when a client wrote, and have not reported otherwise since.
 pub(super) type AbsentPeers = BTreeSet<ControllerId>;
 
 impl<S: ReplicatedState> Consensus<S> {
@@ -19,16 +19,38 @@ impl<S: ReplicatedState> Consensus<S> {
         self.start_position.get().is_some_and(|&start| self.state_machine.get_last_write_position() > start)
     }
 
-    /// Keeps the evidence of [`Self::has_new_write`] across restarts. `last_report` is `None` if this process has never
-    /// heard `peer`.
-    pub(super) fn track_absence(&self, peer: ControllerId, last_report: Option<&PeerReport>) {
+    /// Records absences as soon as an entry is applied, because a request to a silent peer takes seconds to fail.
+    pub(super) async fn watch_for_late_writes(&self) {
+        let mut applied = self.watch_state();
+        while applied.changed().await.is_ok() {
+            self.track_absences();
+        }
+    }
+
+    /// Returns once the evidence of every applied write is durable.
+    pub(super) async fn store_absences(&self) -> io::Result<()> {
+        self.track_absences();
+        if self.absent_peers.borrow().is_empty() {
+            return Ok(());
+        }
+        // Writes are ordered.
+        self.database.commit_edit(|_| Ok(())).await
+    }
+
+    /// Keeps the evidence of [`Self::has_new_write`] across restarts.
+    pub(super) fn track_absences(&self) {
+        let peers = self.peers.borrow();
+        for id in self.list_controller_ids().filter(|&id| id != self.id) {
+            self.track_absence(id.number, peers.get(&id).map(|health| &health.report));
+        }
+    }
+
+    /// `last_report` is `None` if this process has never heard `peer`.
+    fn track_absence(&self, peer: ControllerId, last_report: Option<&PeerReport>) {
         self.absent_peers.send_if_modified(|peers| {
-            let is_changed = match last_report {
-                None => self.has_new_write() && peers.insert(peer),
-                Some(report) => {
-                    (report.pending_history_id.is_none() || report.is_restore_blocked) && peers.remove(&peer)
-                }
-            };
+            let may_restore =
+                last_report.is_none_or(|report| report.pending_history_id.is_some() && !report.is_restore_blocked);
+            let is_changed = if may_restore { self.has_new_write() && peers.insert(peer) } else { peers.remove(&peer) };
             if is_changed {
                 let peers = peers.clone();
                 // A failure stops the controller.

@@ -182,6 +182,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 futures_util::future::join_all(peers),
                 self.watch_for_missing_entries(),
                 self.watch_for_lost_entries(),
+                self.watch_for_late_writes(),
                 self.maintain_witnesses()
             ))
         };

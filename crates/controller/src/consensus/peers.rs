@@ -21,7 +21,7 @@ const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// The last report of another controller.
 pub(super) struct PeerHealth {
-    report: PeerReport,
+    pub(super) report: PeerReport,
     /// `None` if a later request failed.
     received_at: Option<Instant>,
 }
@@ -91,7 +91,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 peers.entry(peer).and_modify(|health| health.received_at = None);
                 peers.extend(report.map(|report| (peer, PeerHealth { report, received_at: Some(Instant::now()) })));
             });
-            self.track_absence(peer.number, self.peers.borrow().get(&peer).map(|health| &health.report));
+            self.track_absences();
             tokio::time::sleep(interval).await;
         }
     }

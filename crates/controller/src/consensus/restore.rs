@@ -97,8 +97,9 @@ impl<S: ReplicatedState> Consensus<S> {
         let message = match own.or(peer) {
             Some((id, false)) => format!("{id} has a restored backup, and waits until all controllers run"),
             Some((id, true)) => format!(
-                "{id} has a restored backup, but the other controllers have confirmed writes since: to discard those, stop \
-                 all controllers and repeat `cluster restore`; to keep them, start {id} with an empty data directory"
+                "{id} has a restored backup, but the other controllers may have confirmed writes since the restore: \
+                 to discard those, stop all controllers and repeat `cluster restore`; to keep them, start {id} with an \
+                 empty data directory"
             ),
             None => return Ok(()),
         };

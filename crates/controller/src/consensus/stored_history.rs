@@ -7,10 +7,10 @@ use super::{
     log_store::LogStore,
     restore::{HistoryStart, PENDING_HISTORY_KEY},
     state_machine::{COMMITTED_KEY, StateMachine},
-    types::to_position,
+    types::{Vote, to_position},
     witnesses::WITNESSED_KEY,
 };
-use metaroute_protocol::{Bytes, HistoryId, LogPosition};
+use metaroute_protocol::{Bytes, ControllerId, HistoryId, LogPosition};
 use std::path::Path;
 
 /// The contents of a backup, or of a stopped controller's database.
@@ -44,6 +44,15 @@ impl<S: ReplicatedState> StoredHistory<S> {
             counters: positions.into_iter().flatten().map(Counters::from).fold(counters, Counters::merge),
             ids: self.machine.list_history_ids().into_iter().chain(pending_id).collect(),
         })
+    }
+
+    /// Whether controller `owner` got its last entry from the leader that created it. Those two are a quorum.
+    pub(crate) fn is_log_replicated(&self, owner: ControllerId) -> bool {
+        let (Some(vote), Some(log_id)) = (self.log_store.get_vote(), self.log_store.get_last_log_id()) else {
+            return false;
+        };
+        let term = log_id.leader_id.term;
+        vote.committed && vote.leader_id.term == term && vote != Vote::new_committed(term, owner.into())
     }
 
     /// Applies the log, any entry of which may have been confirmed. Unless `is_log_committed`, an entry may also have been

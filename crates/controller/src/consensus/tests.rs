@@ -80,17 +80,10 @@ impl Controllers {
 
     fn start_node(&mut self, number: u32) {
         let consensus = Arc::new(self.open_node(number).unwrap());
-        let endpoint = consensus.network.endpoint.clone();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-        let mut listener = runtime.block_on(endpoint.listen()).unwrap();
-        let (runner, server) = (consensus.clone(), consensus.clone());
+        serve_peers(&runtime, consensus.clone());
+        let runner = consensus.clone();
         runtime.spawn(async move { runner.run().await });
-        runtime.spawn(async move {
-            loop {
-                let (connection, server) = (listener.accept().await, server.clone());
-                tokio::spawn(async move { server.serve_peer(connection).await });
-            }
-        });
         self.nodes.insert(number, (runtime, consensus));
     }
 
@@ -122,6 +115,16 @@ impl Controllers {
             itertools::assert_equal(records.map(|record| record.unwrap().len()), expected.iter().copied().rev());
         }
     }
+}
+
+fn serve_peers(runtime: &Runtime, server: Arc<Consensus<Lengths>>) {
+    let mut listener = runtime.block_on(server.network.endpoint.listen()).unwrap();
+    runtime.spawn(async move {
+        loop {
+            let (connection, server) = (listener.accept().await, server.clone());
+            tokio::spawn(async move { server.serve_peer(connection).await });
+        }
+    });
 }
 
 #[track_caller]
@@ -452,4 +455,29 @@ fn leader_with_a_long_round_trip_keeps_its_term_and_refuses_nothing() {
         assert_eq!(runtime.block_on(node.confirm_leadership()), Ok(term));
     }
     controllers.wait_for_state(&[1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn each_position_of_a_worker_must_be_in_the_log() {
+    let controllers = Controllers::create();
+    let (node, position) = (controllers.open_node(1).unwrap(), LogPosition { term: 2, index: 3 });
+    for (status, expected) in [
+        (WorkerStatus::default(), false),
+        (WorkerStatus { confirmed: position, ..WorkerStatus::default() }, true),
+        (WorkerStatus { replaced_confirmed: Some(position), ..WorkerStatus::default() }, true),
+    ] {
+        node.observe_worker(1, &status);
+        assert_eq!(node.has_seen_lost_entry(1), expected);
+    }
+
+    // The manifest's entry is missing, although the log has the later entry at `confirmed`.
+    for (term, index) in [(2, 2), (3, 3)] {
+        let log_id = LogId::new(openraft::vote::leader_id_std::CommittedLeaderId::new(term), index);
+        node.state_machine.apply_entry(types::Entry { log_id, payload: openraft::EntryPayload::Blank }).unwrap();
+    }
+    for stored in [None, Some(position)] {
+        let confirmed = LogPosition { term: 3, index: 3 };
+        node.observe_worker(1, &WorkerStatus { confirmed, stored, ..WorkerStatus::default() });
+        assert_eq!(node.has_seen_lost_entry(1), stored.is_some());
+    }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_api::{ApiError, ApiResult, run_computation};
 use metaroute_protocol::{Bytes, Timestamp, Verdict, VerdictState};
-use metaroute_transport::{DataDirectory, catch_database_panic, find_cluster_id};
+use metaroute_transport::{DataDirectory, NodeId, catch_database_panic, find_owner};
 use std::{
     fs::{self, File},
     io::{self, Seek},
@@ -67,13 +67,17 @@ impl<'a> StagedRestore<'a> {
         }
         let staging_directory = stage_file(backup_path, directory)?;
         let origin = verify_backup(&staging_directory.path().join(DATABASE_FILE_NAME), cluster_id)?;
-        let owner_id = find_database_owner(backup_path);
+        let (owner_id, node_id) = find_database_owner(backup_path).unzip();
         if let Some(owner_id) = owner_id.as_ref().filter(|_| origin == BackupOrigin::Unidentified) {
             ensure!(owner_id == cluster_id, "it is a database of cluster_id {owner_id}, expected {cluster_id}");
         }
         let history = StoredHistory::<State>::load(staging_directory.path(), cluster_id)?;
         superseded.merge(history.summarize_history()?);
-        history.apply_log(origin == BackupOrigin::LegacyBackup && owner_id.is_none())?;
+        history.apply_log(match node_id {
+            None => origin == BackupOrigin::LegacyBackup,
+            // Formats 1 to 6 do not record which versions are committed.
+            Some(id) => origin != BackupOrigin::Current && history.is_log_replicated(id.number),
+        })?;
         let (mut state, mut summary) = (history.get_state(), RestoreSummary::default());
         summary.version = state.get_committed_version();
         // Without a manifest, nothing would replace those of the workers.
@@ -128,10 +132,10 @@ fn summarize_database(directory: &DataDirectory, cluster_id: &str) -> anyhow::Re
     Ok(catch_database_panic(summarize_copy).unwrap_or_default())
 }
 
-/// Returns the cluster ID of the data directory that has the database at `path`, if it is in one.
-fn find_database_owner(path: &Path) -> Option<String> {
+/// Returns the cluster ID and the node ID of the data directory that has the database at `path`, if it is in one.
+fn find_database_owner(path: &Path) -> Option<(String, NodeId)> {
     let path = path.canonicalize().ok().filter(|path| path.extension() == Path::new(DATABASE_FILE_NAME).extension())?;
-    find_cluster_id(path.parent()?)
+    find_owner(path.parent()?)
 }
 
 /// The lost history may have refused any of them, and a refusal is final. Returns the records of their verdicts.

@@ -32,6 +32,19 @@ impl Controllers {
         self.nodes[&wait_for(|| self.find_leader()).0].1.watch_state().borrow().position
     }
 
+    /// Confirms a write without controller 1, then kills and restarts the other two.
+    fn confirm_write_and_restart(&mut self) {
+        let stored_confirmed = self.commit_command(3);
+        wait_for(|| {
+            let (runtime, node) = &self.nodes[&self.find_leader()?.0];
+            node.observe_worker(1, &WorkerStatus { stored_confirmed, ..WorkerStatus::default() });
+            runtime.block_on(node.wait_for_witnesses(stored_confirmed)).ok()
+        });
+        (2..=3).for_each(|number| self.kill_node(number));
+        (2..=3).for_each(|number| self.start_node(number));
+        assert!(self.nodes.values().any(|(_, node)| node.absent_peers.borrow().contains(&1)));
+    }
+
     /// Restores `backup` as on a machine whose clock gives at least `min_term`.
     fn restore_backup(&mut self, number: u32, backup: &[u8], min_term: u64) {
         fs::write(self.get_database_path(number), backup).unwrap();
@@ -149,7 +162,9 @@ fn restore_discards_a_later_write_only_if_it_is_repeated() {
         }
         controllers.start_node(1);
         for (_, node) in controllers.nodes.values() {
-            wait_for(|| node.check_log().err().filter(|error| error.to_string().contains("confirmed writes since")));
+            wait_for(|| {
+                node.check_log().err().filter(|error| error.to_string().contains("may have confirmed writes since"))
+            });
         }
         wait_for_absent_peers(&controllers, &[]);
         (1..=3).for_each(|number| controllers.kill_node(number));
@@ -161,5 +176,56 @@ fn restore_discards_a_later_write_only_if_it_is_repeated() {
         wait_for(|| controllers.find_leader());
         controllers.wait_for_state(expected);
         (1..=3).for_each(|number| controllers.kill_node(number));
+    }
+}
+
+#[test]
+fn write_blocks_a_restore_whose_controller_crashed_before_it_took_effect() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    controllers.restore_backup(1, &backup, 0);
+    controllers.start_without_first();
+    {
+        // It answers requests, but never starts the second step of the restore.
+        let (runtime, node) = (Runtime::new().unwrap(), Arc::new(controllers.open_node(1).unwrap()));
+        serve_peers(&runtime, node);
+        for (_, peer) in controllers.nodes.values() {
+            wait_for(|| peer.list_current_reports().get(&1)?.pending_history_id);
+        }
+    }
+    controllers.kill_node(1);
+    controllers.nodes.values().for_each(|(_, node)| wait_for(|| node.check_restore().ok()));
+    controllers.confirm_write_and_restart();
+    controllers.start_node(1);
+    wait_for(|| controllers.nodes[&1].1.is_restore_blocked.borrow().then_some(()));
+}
+
+#[test]
+fn write_blocks_a_restore_although_no_request_to_its_controller_has_timed_out() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    controllers.restore_backup(1, &backup, 0);
+    Arc::make_mut(&mut controllers.config).settings.connect_timeout_ms = 60_000;
+    let address = &controllers.config.get_node(NodeId::controller(1)).unwrap().address;
+    let silent_listener = std::net::TcpListener::bind(address).unwrap();
+    controllers.start_without_first();
+    controllers.confirm_write_and_restart();
+    drop(silent_listener);
+    controllers.start_node(1);
+    wait_for(|| controllers.nodes[&1].1.is_restore_blocked.borrow().then_some(()));
+}
+
+#[test]
+fn log_counts_as_replicated_only_on_a_follower_of_its_last_term() {
+    let (mut controllers, _) = Controllers::create_with_backup();
+    let term = controllers.open_node(1).unwrap().log_store.get_last_log_id().unwrap().leader_id.term;
+    for (vote, expected) in [
+        (Vote::new_committed(term, 2), true),
+        (Vote::new_committed(term, 1), false),
+        (Vote::new(term, 2), false),
+        (Vote::new_committed(term + 1, 2), false),
+    ] {
+        controllers.kill_node(1);
+        Runtime::new().unwrap().block_on(controllers.open_node(1).unwrap().log_store.save_vote(&vote)).unwrap();
+        controllers.kill_node(1);
+        assert_eq!(controllers.load_history(1).is_log_replicated(1), expected, "vote is {vote:?}");
     }
 }
