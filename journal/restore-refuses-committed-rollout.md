@@ -25,3 +25,4 @@ can deploy a refused rollout, as in 0.5.0.
 ## Test
 
 `log_counts_as_replicated_only_on_a_follower_of_its_last_term` in `consensus/tests/restores.rs`.
+The open case is the expected failure `committed_entry_of_a_legacy_leader_is_restored_if_the_other_controllers_have_it`.

@@ -229,3 +229,51 @@ fn log_counts_as_replicated_only_on_a_follower_of_its_last_term() {
         assert_eq!(controllers.load_history(1).is_log_replicated(1), expected, "vote is {vote:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn write_that_the_backup_has_does_not_block_its_restore() {
+    let (mut controllers, _) = Controllers::create_with_backup();
+    controllers.start_without_first();
+    controllers.commit_command(3);
+    controllers.wait_for_state(&[1, 2, 3]);
+    let ((runtime, node), file) = (&controllers.nodes[&2], tempfile::NamedTempFile::new().unwrap());
+    runtime.block_on(node.store_absences()).unwrap();
+    runtime.block_on(node.prepare_backup()).unwrap()(file.reopen().unwrap()).unwrap();
+    (2..=3).for_each(|number| controllers.kill_node(number));
+    controllers.restore_backup(1, &fs::read(file).unwrap(), 0);
+    (1..=3).for_each(|number| controllers.start_node(number));
+    let is_blocked = || *controllers.nodes[&1].1.is_restore_blocked.borrow();
+    wait_for(|| (is_blocked() || controllers.nodes[&1].1.get_history_id().is_some()).then_some(()));
+    assert!(!is_blocked(), "known issue: a write before the backup blocks the restore");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn committed_entry_of_a_legacy_leader_is_restored_if_the_other_controllers_have_it() {
+    let mut controllers = Controllers::start();
+    controllers.commit_command(UNPROVEN_LENGTH);
+    controllers.wait_for_state(&[UNPROVEN_LENGTH]);
+    (1..=3).for_each(|number| controllers.kill_node(number));
+    let (leader, history) = (1..=3)
+        .map(|number| (number, controllers.load_history(number)))
+        .find(|(number, history)| !history.is_log_replicated(*number))
+        .unwrap();
+    drop(history);
+    controllers.kill_node(leader);
+    let remove_proofs = |transaction: &redb::WriteTransaction| {
+        let mut values = TableWriter::open(transaction, database::VALUES)?;
+        [state_machine::COMMITTED_KEY, witnesses::WITNESSED_KEY].into_iter().try_for_each(|key| values.remove_row(key))
+    };
+    controllers.open_node(leader).unwrap().database.submit_edit(remove_proofs, drop).unwrap();
+    controllers.kill_node(leader);
+
+    let history = controllers.load_history(leader);
+    history.apply_log(history.is_log_replicated(leader)).unwrap();
+    let (state, superseded) = (history.get_state(), history.summarize_history().unwrap());
+    history.store_state(state, Vec::new(), superseded).unwrap();
+    controllers.kill_node(leader);
+    (1..=3).for_each(|number| controllers.start_node(number));
+    let state = controllers.nodes[&wait_for(|| controllers.find_leader()).0].1.watch_state().borrow().state.clone();
+    assert_eq!(*state, [UNPROVEN_LENGTH], "known issue: the restore discards a committed entry");
+}
