@@ -68,10 +68,28 @@ impl Controller {
         let history = HistoryReader { environment: self, state: &self.get_state() };
         let newest = history.state.get_committed_version();
         let version = request.version.unwrap_or(newest);
-        let policy = PulledPart::read(history, version, request.policy_checkout.as_ref(), |policy: Sources| policy)?;
-        let network = PulledPart::read(history, version, request.network_checkout.as_ref(), |network: Network| {
-            network.to_files()
-        })?;
+        let policy = PulledPart::read(
+            history,
+            version,
+            request.policy_checkout.as_ref(),
+            request.base_version,
+            |policy: Sources| policy,
+        )?;
+        let network = PulledPart::read(
+            history,
+            version,
+            request.network_checkout.as_ref(),
+            request.base_version,
+            |network: Network| network.to_files(),
+        )?;
+        if let Some(base_version) = request.base_version
+            && !(policy.has_base(base_version) || network.has_base(base_version))
+        {
+            return Err(ApiError::bad_input(format!(
+                "base version {base_version} is no known rollout of this directory or a copy; if the files are an edit \
+                 of that version, deploy them with `rollout --base-version {base_version}`"
+            )));
+        }
         let (sources, policy_hash) = policy.content.ok_or_else(|| ApiError::internal("no policy"))?;
         let (network_files, network_hash) = network.content.unzip();
         Ok(VersionFiles {
@@ -96,16 +114,23 @@ struct PulledPart<T> {
     /// The files and their content hash.
     content: Option<(T, String)>,
     base: Option<T>,
+    base_version: u64,
     other_bases: BTreeMap<u64, T>,
     uncommitted_ids: Vec<String>,
     pending_request_id: Option<String>,
 }
 
 impl<T: Default> PulledPart<T> {
+    /// Whether `base` or one of `other_bases` has the edit of `version`.
+    fn has_base(&self, version: u64) -> bool {
+        version <= self.base_version || self.other_bases.contains_key(&version)
+    }
+
     fn read<P: Part>(
         history: HistoryReader,
         version: u64,
         checkout: Option<&Checkout>,
+        selected_base_version: Option<u64>,
         to_files: fn(P) -> T,
     ) -> ApiResult<Self> {
         let (mut part, decode_files) = (Self::default(), |blob| decode_blob(&blob).map(to_files));
@@ -114,8 +139,14 @@ impl<T: Default> PulledPart<T> {
         }
         if let Some(checkout) = checkout {
             let bases = CheckoutBases::<P>::find(history, history.state.get_committed_version(), checkout)?;
-            part.base = Some(decode_files(bases.read_base(history)?.1)?);
-            for &(version, id) in bases.list_other_bases() {
+            let (base_version, base) = bases.read_base(history)?;
+            (part.base_version, part.base) = (base_version, Some(decode_files(base)?));
+            // `bases` has only the newest submission from each source.
+            let earlier_bases = selected_base_version
+                .map(|version| CheckoutBases::<P>::find(history, version, checkout))
+                .transpose()?;
+            let other_bases = earlier_bases.iter().chain([&bases]).flat_map(CheckoutBases::list_other_bases);
+            for &(version, id) in other_bases.filter(|(version, _)| *version > base_version) {
                 part.other_bases.insert(version, decode_files(history.read_content(id)?)?);
             }
             part.pending_request_id = bases.find_pending_request(history);

@@ -59,6 +59,9 @@ impl Edit {
             self.rebase_part::<Sources>(history, newest, submitted_policy.as_ref(), old_policy.as_ref())?;
         let mut inventory =
             self.rebase_part::<Network>(history, newest, submitted_inventory.as_ref(), old_inventory.as_ref())?;
+        if let (None, Some(deployed)) = (&submitted_inventory, &old_inventory) {
+            inventory.refusal = self.check_omitted_inventory(history, newest, deployed)?;
+        }
         if policy.refusal.is_none() && inventory.refusal.is_none() {
             let reason = self.check_unedited_parts(history, newest, &policy, &inventory, old_inventory.as_ref())?;
             let field = if self.is_dry_run { &mut policy.warning } else { &mut policy.refusal };
@@ -117,6 +120,22 @@ impl Edit {
             },
             edit: self,
         })
+    }
+
+    /// A client omits an inventory that equals its recorded base. Returns the reason for a refusal if the record may be older
+    /// than the files, because that inventory may then be the reversal of a deployed edit.
+    fn check_omitted_inventory(
+        &self,
+        history: HistoryReader,
+        newest: u64,
+        deployed: &Content<Network>,
+    ) -> ApiResult<Option<String>> {
+        let Some(checkout) = &self.base.network_checkout else { return Ok(None) };
+        let bases = CheckoutBases::<Network>::find(history, newest, checkout)?;
+        if !bases.has_unlisted_base() {
+            return Ok(None);
+        }
+        bases.describe_ambiguity(history, [&bases.read_base(history)?.1.into(), deployed, deployed])
     }
 
     /// Returns the reason for a refusal if a part has no edit and is older than version `newest`, and either the other part

@@ -120,9 +120,13 @@ pub fn merge_policies(base: &Sources, local: &Sources, deployed: &Sources) -> Me
 }
 
 /// Returns a file of `conflicts` that cannot be parsed in `local`. Keeping either side of such a conflict would drop
-/// every edit of that file by the other side.
-pub fn find_invalid_file<'a>(local: &Sources, conflicts: &'a [Conflict]) -> Option<&'a str> {
-    conflicts.iter().map(|conflict| conflict.file.as_str()).dedup().find(|&name| {
+/// every edit of that file by the other side. If `local` lacks a file of `conflicts`, a syntax error in any module may
+/// hide its use, so the result can also be that module.
+pub fn find_invalid_file<'a>(local: &'a Sources, conflicts: &'a [Conflict]) -> Option<&'a str> {
+    let has_missing_file = conflicts.iter().any(|conflict| !local.files.contains_key(&conflict.file));
+    let modules = (local.files.keys())
+        .filter(|name| has_missing_file && (**name == local.root || classify_file(name) == FileKind::Module));
+    conflicts.iter().map(|conflict| &conflict.file).chain(modules).map(String::as_str).unique().find(|&name| {
         local.files.get(name).is_some_and(|text| match classify_file(if name == local.root { "" } else { name }) {
             FileKind::Module => parse_module(text).is_none(),
             FileKind::PrefixFile => parse_prefix_file(text).is_none(),

@@ -53,7 +53,7 @@ impl Checkout {
         format!(
             "the base of the {part_name} is ambiguous: a rollout deployed version {version} from another copy of these files. \
              Run `pull --out DIR --base-version {version}` if they had that edit, or `pull --out DIR --base-version {}` if \
-             they never had it.",
+             they never had it. If they had only an earlier edit of a copy, pass its version.",
             self.version
         )
     }

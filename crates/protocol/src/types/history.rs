@@ -76,6 +76,8 @@ pub struct PullRequest {
     pub version: Option<u64>,
     pub policy_checkout: Option<Checkout>,
     pub network_checkout: Option<Checkout>,
+    /// If the base of the checkouts is ambiguous, the newest version whose edit their files had. The other bases include it.
+    pub base_version: Option<u64>,
 }
 
 /// The policy and the inventory of one version.

@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 /// A command holds the lock only while it reads, merges and writes files, and never while it waits for the cluster.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// How many earlier rollouts of one draft stay in the record, so that `pull --base-version` can select them.
+const MAX_EARLIER_DRAFT_COUNT: usize = 16;
 
 #[derive(clap::Args, Default)]
 pub(super) struct BaseArguments {
@@ -119,9 +121,12 @@ pub(super) fn confirm_submission(checkout: &mut Checkout, id: &str, version: u64
         return false;
     }
     submissions[index].version = Some(version);
-    let is_replaced = |earlier: &mut CheckoutSubmission| {
+    let is_replaced = |earlier: &CheckoutSubmission| {
         earlier.version < Some(version) && (source.is_none() || earlier.ambiguous_source == source)
     };
-    submissions.extract_if(..index, is_replaced).for_each(drop);
+    let kept_count = if source.is_some() { MAX_EARLIER_DRAFT_COUNT } else { 0 };
+    let replaced_count = submissions[..index].iter().filter(|earlier| is_replaced(earlier)).count();
+    let replaced = submissions.extract_if(..index, |earlier| is_replaced(earlier));
+    replaced.take(replaced_count.saturating_sub(kept_count)).for_each(drop);
     true
 }

@@ -14,6 +14,7 @@ use metaroute_network::{NetworkFiles, hash_text};
 use metaroute_policy::{SourceText, Sources, read_source_file};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -44,6 +45,8 @@ pub(super) struct RecordedRollout {
     paths: Vec<PulledPath>,
     /// The `file_hashes` of the submitted policy.
     file_hashes: BTreeMap<String, u64>,
+    /// The keys of `file_hashes` that were new to the record.
+    added_files: Vec<String>,
     is_retry: bool,
 }
 
@@ -111,6 +114,11 @@ fn load_policy(path: &Path) -> anyhow::Result<Sources> {
     Ok(policy)
 }
 
+fn is_read_only(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem))
+}
+
 fn get_root_path(policy: &Sources) -> PathBuf {
     policy.get_file_name(policy.get_root_span()).into()
 }
@@ -121,7 +129,7 @@ impl ClusterArguments {
     pub(crate) fn find_recorded_base(&self, policy: &Sources) -> anyhow::Result<Base> {
         let Submission { network, base, .. } = self.complete_policy(policy.clone())?.into_submission();
         if let Some(network) = network {
-            let request = PullRequest { version: None, policy_checkout: None, network_checkout: base.network_checkout };
+            let request = PullRequest { network_checkout: base.network_checkout, ..PullRequest::default() };
             let submitted = self
                 .connect("Pull")?
                 .pull_version(&request)?
@@ -213,7 +221,7 @@ impl LocalFiles {
             return Ok(false);
         };
         let version = self.base.base_version.is_none().then_some(checkout.version);
-        let request = PullRequest { version, policy_checkout: None, network_checkout: Some(checkout) };
+        let request = PullRequest { version, network_checkout: Some(checkout), ..PullRequest::default() };
         let files = match cluster.connect("Pull")?.pull_version(&request) {
             // A restore has discarded the base.
             Err(error) if error.kind == ErrorKind::BadInput => return Ok(true),
@@ -242,7 +250,7 @@ impl LocalFiles {
     }
 
     fn record_rollout(mut self, request_id: &str) -> anyhow::Result<RecordedRollout> {
-        let (mut file_hashes, mut is_retry) = (BTreeMap::new(), false);
+        let (mut file_hashes, mut added_files, mut is_retry) = (BTreeMap::new(), Vec::new(), false);
         self.base.submission_id = (!self.paths.is_empty()).then(|| self.compute_submission_id(request_id));
         for (directory, record) in &mut self.records {
             let paths = self.paths.iter().filter(|path| path.directory == *directory);
@@ -250,19 +258,34 @@ impl LocalFiles {
                 if let Some(checkout) = record.get_checkout_mut(path.part) {
                     is_retry |= !add_submission(checkout, id, path.draft_name.clone());
                 }
-                if let (Part::Policy, None, Some(sources)) = (path.part, &path.draft_name, &self.policy) {
+                // A draft beside the root file can use the same files.
+                if let (Part::Policy, Some(sources)) = (path.part, &self.policy)
+                    && path.draft_name.as_ref().is_none_or(|name| Path::new(name).parent() == record.policy.parent())
+                {
                     file_hashes = record.hash_files(directory, sources)?;
+                    file_hashes.retain(|name, _| path.draft_name.is_none() || record.file_hashes.contains_key(name));
                     // A known file keeps its hash until the rollout is confirmed.
-                    file_hashes
-                        .iter()
-                        .for_each(|(name, hash)| _ = record.file_hashes.entry(name.clone()).or_insert(*hash));
+                    added_files
+                        .extend(file_hashes.keys().filter(|name| !record.file_hashes.contains_key(*name)).cloned());
+                    record.file_hashes.extend(added_files.iter().map(|name| (name.clone(), file_hashes[name])));
                 }
             }
             record.last_submission_id.clone_from(&self.base.submission_id);
-            record.write(directory).context("a rollout from a pulled directory must update its record")?;
+            match record.write(directory) {
+                // The cluster treats an unlisted rollout as a possible base, but cannot relate a draft to the record.
+                Err(error) if is_read_only(&error) && self.paths.iter().all(|path| path.draft_name.is_none()) => {}
+                result => result.context("a rollout from a pulled directory must update its record")?,
+            }
         }
         let (request_id, paths) = (request_id.to_owned(), self.paths.clone());
-        Ok(RecordedRollout { request_id, submission: self.into_submission(), paths, file_hashes, is_retry })
+        Ok(RecordedRollout {
+            request_id,
+            submission: self.into_submission(),
+            paths,
+            file_hashes,
+            added_files,
+            is_retry,
+        })
     }
 
     /// Releases the locks.
@@ -301,6 +324,9 @@ impl RecordedRollout {
                 let Some(checkout) = record.get_checkout_mut(path.part) else { continue };
                 let Some(version) = version else {
                     checkout.submissions.retain(|submission| submission.id != *id || submission.version.is_some());
+                    if path.part == Part::Policy && record.last_submission_id.as_ref() == Some(id) {
+                        record.file_hashes.retain(|name, _| !self.added_files.contains(name));
+                    }
                     continue;
                 };
                 if confirm_submission(checkout, id, version) && path.part == Part::Policy {

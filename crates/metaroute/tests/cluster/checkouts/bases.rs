@@ -236,3 +236,62 @@ fn a_record_that_is_older_than_its_files_drops_no_removal() {
     ada.roll_out(0, &[]);
     assert_eq!(list_deployed_edits(&cluster), ["2::/16"]);
 }
+
+#[test]
+fn a_record_that_is_older_than_its_files_drops_no_reversal_in_the_inventory() {
+    let cluster = start_cluster();
+    let ada = PulledDirectory::new(&cluster, "ada");
+    ada.run_shell("cp .metaroute-base saved");
+    ada.edit_file("network/links.csv", "a,b,10", "a,b,99").roll_out(0, &[]);
+    ada.run_shell("mv saved .metaroute-base");
+    let refusal = ada.edit_file("network/links.csv", "a,b,99", "a,b,10").add_rule("1::/16").roll_out(1, &[]);
+    assert_contains(&refusal["reason"], "the base of the inventory is ambiguous");
+    ada.run_pull(0, &[&"--base-version=2"]);
+    ada.roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["1::/16"]);
+}
+
+#[test]
+fn a_read_only_directory_deploys_and_drops_no_later_removal() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    bob.add_rule("1::/16").roll_out(0, &[]);
+    // File modes apply to root only without this capability.
+    let prefix = if rustix::process::geteuid().is_root() { "setpriv --bounding-set=-dac_override" } else { "" };
+    let (binary, record) = (env!("CARGO_BIN_EXE_metaroute"), ada.read_record());
+    ada.add_rule("2::/16").run_shell(&format!(
+        "chmod a-w .; trap 'chmod u+w .' EXIT; {prefix} '{binary}' rollout p.mr --cluster ../cluster.toml >/dev/null"
+    ));
+    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "2::/16"]);
+    assert_eq!(ada.read_record(), record);
+    assert_contains(&ada.edit_file("p.mr", "2::", "3::").roll_out(1, &[])["reason"], "is ambiguous");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_file_that_was_deployed_from_outside_and_copied_in_drops_no_removal() {
+    let cluster = start_cluster();
+    let ada = PulledDirectory::new(&cluster, "ada");
+    ada.run_shell("mkdir ../outside; cp p.mr list.txt ../outside");
+    ada.edit_file("../outside/p.mr", "\n}", "\n  deny prefix in [1::/16]\n}");
+    ada.run_json(0, &[&"rollout", &cluster.directory.path().join("outside/p.mr")], &[]);
+    ada.run_shell("sed s/1::/2::/ ../outside/p.mr > p.mr");
+    let status = cluster.run_command(&[&"rollout", &ada.path.join("p.mr"), &"--token-file", &ada.token]).status;
+    let edits = list_deployed_edits(&cluster);
+    assert!(status != 0 || edits == ["2::/16"], "known issue: the rollout succeeds, and deploys {edits:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_rollout_drops_no_exact_reversal_of_a_draft_inventory() {
+    let cluster = start_cluster();
+    let ada = PulledDirectory::new(&cluster, "ada");
+    ada.run_shell("cp -r network draft");
+    ada.edit_file("draft/links.csv", "a,b,10", "a,b,99");
+    ada.run_json(0, &[&"network", &"update", &ada.path.join("draft")], &[]);
+    ada.run_shell("sed s/99/10/ draft/links.csv > network/links.csv");
+    ada.add_rule("1::/16");
+    let status = cluster.run_command(&[&"rollout", &ada.path.join("p.mr"), &"--token-file", &ada.token]).status;
+    let edits = list_deployed_edits(&cluster);
+    assert!(status != 0 || edits == ["1::/16"], "known issue: the rollout succeeds, and deploys {edits:?}");
+}

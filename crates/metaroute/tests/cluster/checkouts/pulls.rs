@@ -99,3 +99,86 @@ fn a_pull_keeps_modes_and_follows_no_link_out_of_its_directory() {
     assert!(ada.path.join("list.txt").is_symlink());
     assert_eq!(ada.path.join("p.mr").metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
+
+#[test]
+fn a_base_version_selects_an_earlier_rollout_of_a_draft() {
+    let cluster = start_cluster();
+    let ada = PulledDirectory::new(&cluster, "ada");
+    let deploy_draft = || ada.run_json(0, &[&"rollout", &ada.path.join("draft.mr")], &[]);
+    ada.add_rule("1::/16").run_shell("cp p.mr draft.mr");
+    deploy_draft();
+    ada.edit_file("draft.mr", "\n}", "\n  deny prefix in [2::/16]\n}");
+    deploy_draft();
+    cluster.run_json(0, &[&"rollback", &"3"]);
+    ada.edit_file("p.mr", "  deny prefix in [1::/16]\n", "");
+    assert_contains(ada.run_pull(2, &[&"--base-version=4"]), "base version 4 is no known rollout of this directory");
+    ada.run_pull(0, &[&"--base-version=2"]);
+    assert_eq!(list_edits(&ada.path), ["2::/16"]);
+}
+
+#[test]
+fn a_pull_revives_no_entry_that_a_draft_deployed_from_a_pulled_file() {
+    let cluster = start_cluster();
+    let ada = PulledDirectory::new(&cluster, "ada");
+    ada.edit_file("list.txt", "\n", "\n1::/16\n").run_shell("cp p.mr draft.mr");
+    ada.run_json(0, &[&"rollout", &ada.path.join("draft.mr")], &[]);
+    assert_contains(ada.edit_file("list.txt", "1::/16\n", "").run_pull(1, &[]), "ambiguous");
+    ada.run_pull(0, &[&"--base-version=2"]);
+    assert_eq!(list_edits(&ada.path), [""; 0]);
+}
+
+#[test]
+fn a_pull_keeps_a_file_whose_rollout_never_committed() {
+    let cluster = start_cluster();
+    let [ada, bob, cleo] = ["ada", "bob", "cleo"].map(|name| PulledDirectory::new(&cluster, name));
+    for directory in [&ada, &bob, &cleo] {
+        directory.edit_file("p.mr", "list.txt", "new.txt").run_shell("echo 10.0.0.0/24 > new.txt");
+    }
+    ada.roll_out(1, &[]);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    bob.roll_out(3, &[&"--timeout=1"]);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    cleo.edit_file("new.txt", "10.0.0.0/24", "1::/16").roll_out(0, &[]);
+
+    assert_contains(ada.edit_file("p.mr", "new.txt", "list.txt").run_pull(1, &[]), "new.txt");
+    assert_eq!(ada.read_file("new.txt"), "10.0.0.0/24\n");
+    bob.edit_file("p.mr", "new.txt", "list.txt").run_pull(0, &[]);
+    assert_eq!(bob.read_file("new.txt.orig"), "10.0.0.0/24\n");
+}
+
+#[test]
+fn a_syntax_error_in_the_use_of_a_file_is_no_removal_of_it() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    bob.edit_file("list.txt", "\n", "\n1::/16\n").roll_out(0, &[]);
+    ada.edit_file("p.mr", "prefixes(", "prefixes ");
+    assert_contains(ada.run_pull(1, &[&"--keep-local"]), "p.mr has a syntax error");
+    ada.edit_file("p.mr", "prefixes ", "prefixes(").add_rule("2::/16").roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "2::/16"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_pull_keeps_the_exact_reversal_of_an_edit_that_the_record_does_not_list() {
+    let cluster = start_cluster();
+    let ada = PulledDirectory::new(&cluster, "ada");
+    ada.run_shell("mkdir ../saved; cp p.mr .metaroute-base ../saved");
+    ada.add_rule("1::/16").roll_out(0, &[]);
+    ada.run_shell("cp ../saved/p.mr ../saved/.metaroute-base .");
+    cluster.run_command(&[&"pull", &"--out", &ada.path]);
+    assert_eq!(list_edits(&ada.path), [""; 0], "known issue: `pull` restores the removed rule");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_rollout_after_a_pull_keeps_the_new_name_of_the_root() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    bob.add_rule("1::/16").run_shell("mv p.mr q.mr");
+    bob.run_json(0, &[&"rollout", &bob.path.join("q.mr")], &[]);
+    let root = PathBuf::from(ada.add_rule("2::/16").run_pull(0, &[])["policy"].as_str().unwrap());
+    ada.run_json(0, &[&"rollout", &root], &[]);
+    let history = cluster.run_json(0, &[&"history"]);
+    let name = history["versions"][0]["source"]["root"].as_str().unwrap();
+    assert_eq!(name, "q.mr", "known issue: the rollout restores the old name");
+}

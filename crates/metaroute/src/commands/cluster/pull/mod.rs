@@ -76,9 +76,13 @@ impl Arguments {
             version: self.selected_version,
             policy_checkout: record.map(|record| record.policy_checkout.clone()),
             network_checkout: record.and_then(|record| record.network_checkout.clone()),
+            base_version: self.base_version,
         };
         let files = self.cluster.connect("Pull")?.pull_version(&request).map_err(|mut error| {
-            if error.kind == ErrorKind::BadInput && record.is_some() && self.selected_version.is_none() {
+            if error.kind == ErrorKind::BadInput
+                && record.is_some()
+                && self.selected_version.or(self.base_version).is_none()
+            {
                 error.message +=
                     "; if the cluster was restored from a backup, pull into a new directory and copy your edits there";
             }
@@ -109,12 +113,15 @@ impl Arguments {
         file_hashes.retain(|name, _| self.out.join(&root).with_file_name(name).exists());
 
         let bases = (files.base_policy.as_ref(), &files.other_base_policies);
-        let mut plan = self.plan_part("policy", policy_checkout, bases, &policy, |plan, base, target| {
-            plan.add_policy(&root, base, target, &file_hashes)
-        })?;
+        let mut plan =
+            self.plan_part("policy", policy_checkout, bases, &policy, &file_hashes, |plan, base, target| {
+                plan.add_policy(&root, base, target, &file_hashes)
+            })?;
         if let Some(network) = &files.network {
             let bases = (files.base_network.as_ref(), &files.other_base_networks);
-            plan.add_plan(self.plan_part("inventory", network_checkout, bases, network, Plan::add_inventory)?)?;
+            let network_plan =
+                self.plan_part("inventory", network_checkout, bases, network, &file_hashes, Plan::add_inventory)?;
+            plan.add_plan(network_plan)?;
         }
         if !plan.conflicts.is_empty() && !self.keep_local {
             let message = format!(
@@ -163,6 +170,7 @@ impl Arguments {
         checkout: Option<&Checkout>,
         (base, other_bases): (Option<&T>, &BTreeMap<u64, T>),
         target: &T,
+        file_hashes: &BTreeMap<String, u64>,
         add_part: impl Fn(&mut Plan, Option<&T>, &T) -> anyhow::Result<()>,
     ) -> anyhow::Result<Plan> {
         let create_plan = |base, target| {
@@ -174,8 +182,12 @@ impl Arguments {
         }
         let plan = create_plan(base, target)?;
         let Some((checkout, base)) = checkout.zip(base).filter(|_| !other_bases.is_empty()) else { return Ok(plan) };
-        // Files that equal their recorded base have not been replaced by a draft.
-        if create_plan(None, base).is_ok_and(|plan| plan.writes.is_empty() && plan.conflicts.is_empty()) {
+        // Files that equal their recorded base have not been replaced by a draft, unless a draft deployed other `file_hashes`.
+        let is_unedited = |plan: Plan| {
+            let has_recorded_hash = |(name, hash)| file_hashes.get(name).is_none_or(|recorded| recorded == hash);
+            plan.writes.is_empty() && plan.conflicts.is_empty() && plan.file_hashes.iter().all(has_recorded_hash)
+        };
+        if create_plan(None, base).is_ok_and(is_unedited) {
             return Ok(plan);
         }
         for (version, other) in other_bases {

@@ -105,10 +105,12 @@ impl Plan {
                     old
                 }
                 _ => {
-                    // An export loses its format, and the fields that the policy does not read.
-                    let is_converted =
-                        local.files.get(name).zip(old_text.as_ref()).is_some_and(|(local, old)| local != old);
-                    self.backups.extend(is_converted.then(|| path.clone()));
+                    // An export loses its format, and the fields that the policy does not read. The hash of an unused file
+                    // may come from a rollout that never committed.
+                    let needs_backup = old_text
+                        .as_ref()
+                        .is_some_and(|old| local.files.get(name).or(base.files.get(name)) != Some(old));
+                    self.backups.extend(needs_backup.then(|| path.clone()));
                     self.add_write(&path, Some(text))?;
                     text
                 }
