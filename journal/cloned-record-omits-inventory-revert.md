@@ -8,8 +8,7 @@ added a rule. Its rollout exited with 0, and the metric stayed. 0.5.0 refused it
 **Cause.** The client omits an inventory that has its pulled hash, and the leader looked for other possible bases only of
 submitted parts.
 
-**Fix.** `check_omitted_inventory` refuses the rollout as ambiguous if the result depends on a rollout that the record does
-not list. Inventory drafts are exempt, because they would refuse every later edit of the policy.
+**Fix.** `check_omitted_inventory` refuses the rollout as ambiguous if the result depends on another possible base.
 
 **Cost.** One more search of the edit records since the pull (not measured). After a copy deploys an inventory, its original
 needs a `pull`.

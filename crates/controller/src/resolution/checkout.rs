@@ -100,13 +100,6 @@ impl<'a, P: Part> CheckoutBases<'a, P> {
         self.other_bases.values()
     }
 
-    /// Whether one of [`Self::list_other_bases`] is a rollout that the record does not list.
-    pub(super) fn has_unlisted_base(&self) -> bool {
-        self.other_bases.keys().any(|source| {
-            self.checkout.submissions.iter().all(|submission| submission.ambiguous_source.as_ref() != Some(source))
-        })
-    }
-
     /// Returns the version that came from later files of the directory than `submission_id` did.
     pub(super) fn find_superseding_version(&self, submission_id: &str) -> Option<u64> {
         // A request that lists the superseding submission is a new attempt, which read the files again.

@@ -122,8 +122,8 @@ impl Edit {
         })
     }
 
-    /// A client omits an inventory that equals its recorded base. Returns the reason for a refusal if the record may be older
-    /// than the files, because that inventory may then be the reversal of a deployed edit.
+    /// A client omits an inventory that equals its recorded base. Returns the reason for a refusal if it has another
+    /// possible base, because that inventory may then be the reversal of a deployed edit.
     fn check_omitted_inventory(
         &self,
         history: HistoryReader,
@@ -132,7 +132,7 @@ impl Edit {
     ) -> ApiResult<Option<String>> {
         let Some(checkout) = &self.base.network_checkout else { return Ok(None) };
         let bases = CheckoutBases::<Network>::find(history, newest, checkout)?;
-        if !bases.has_unlisted_base() {
+        if bases.list_other_bases().next().is_none() {
             return Ok(None);
         }
         bases.describe_ambiguity(history, [&bases.read_base(history)?.1.into(), deployed, deployed])

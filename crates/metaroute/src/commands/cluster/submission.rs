@@ -216,6 +216,7 @@ impl LocalFiles {
     }
 
     /// Asks the cluster whether `network` may differ from its base or, without `base_version`, from the pulled version.
+    /// The cluster refuses an omitted inventory if the result depends on another possible base.
     fn has_inventory_edit(&self, cluster: &ClusterArguments) -> anyhow::Result<bool> {
         let Some((network, checkout)) = self.network.as_ref().zip(self.base.network_checkout.clone()) else {
             return Ok(false);
@@ -228,7 +229,7 @@ impl LocalFiles {
             result => result?,
         };
         let (local, pulled) = (network.parse()?, version.and(files.network));
-        for base in files.other_base_networks.into_values().chain(files.base_network).chain(pulled).dedup() {
+        for base in files.base_network.into_iter().chain(pulled).dedup() {
             if !InventoryDiff::compute(&base.parse()?, &local).is_empty() {
                 return Ok(true);
             }

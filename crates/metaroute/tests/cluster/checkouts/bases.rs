@@ -282,16 +282,15 @@ fn a_file_that_was_deployed_from_outside_and_copied_in_drops_no_removal() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_rollout_drops_no_exact_reversal_of_a_draft_inventory() {
+fn a_base_version_does_not_undo_a_draft_inventory() {
     let cluster = start_cluster();
     let ada = PulledDirectory::new(&cluster, "ada");
     ada.run_shell("cp -r network draft");
     ada.edit_file("draft/links.csv", "a,b,10", "a,b,99");
     ada.run_json(0, &[&"network", &"update", &ada.path.join("draft")], &[]);
-    ada.run_shell("sed s/99/10/ draft/links.csv > network/links.csv");
-    ada.add_rule("1::/16");
-    let status = cluster.run_command(&[&"rollout", &ada.path.join("p.mr"), &"--token-file", &ada.token]).status;
-    let edits = list_deployed_edits(&cluster);
-    assert!(status != 0 || edits == ["1::/16"], "known issue: the rollout succeeds, and deploys {edits:?}");
+    let refusal = ada.add_rule("1::/16").roll_out(1, &[&"--base-version=2"]);
+    assert_contains(&refusal["reason"], "the base of the inventory is ambiguous");
+    ada.run_pull(0, &[]);
+    ada.roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "a,b"]);
 }
