@@ -220,7 +220,8 @@ fn a_syntax_error_is_attributed_to_its_side() {
     let parts = ["let a = 1", "let a = [1", "let a = 1 let b = 2"];
     let conflicts = merge_template("@", parts).conflicts;
     assert!(conflicts[0].local.as_ref().unwrap().text.contains("syntax error"), "{conflicts:?}");
-    assert_eq!([1, 2].map(|side| find_invalid_file(&create_policy(parts[side]), &conflicts)), [Some("a.mr"), None]);
+    let policies = [1, 2].map(|side| create_policy(parts[side]));
+    assert_eq!(policies.each_ref().map(|policy| find_invalid_file(policy, &conflicts)), [Some("a.mr"), None]);
 }
 
 #[test]
