@@ -88,6 +88,9 @@ test("a failure is the cause only if the route would exist without it", async ()
   await assertSummary("edge", "192.0.2.0/24", "prohibited", "edge from core: prohibited by");
   await replaceEvents("link-down stub core");
   await assertSummary("stub", "192.0.2.0/24", "unreachable", "stub from core: the link is down");
+  await replaceEvents("link-down core owner");
+  await cluster.injectEvents("link-down edge owner");
+  await assertSummary("stub", "203.0.113.0/24", "unreachable", "core from owner: the link is down");
   await replaceEvents("router-crash core");
   await assertSummary("stub", "198.51.100.0/24", "unreachable", "No path of live links");
   await waitForText("#explanation .notice", /the path would be stubcoreowner$/);

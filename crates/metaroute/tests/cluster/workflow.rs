@@ -12,18 +12,33 @@ fn create_commit(repository: &TempDir) {
     assert!(Command::new("sh").args(["-c", script]).current_dir(repository).status().unwrap().success());
 }
 
-fn run_rollout_job(cluster: &TestCluster, repository: &TempDir, policy: &Path, timeout: &str) -> Value {
+/// How a job is given its `cluster.toml`.
+#[derive(Clone, Copy)]
+enum ClusterSource {
+    Variable,
+    Flag,
+}
+
+fn run_rollout_job(
+    cluster: &TestCluster,
+    source: ClusterSource,
+    repository: &TempDir,
+    policy: &Path,
+    timeout: &str,
+) -> Value {
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_metaroute")).parent().unwrap();
-    let output = Command::new(get_repository_path("deploy/ci/roll-out"))
+    let config_path = cluster.directory.path().join("cluster.toml");
+    let mut command = Command::new(get_repository_path("deploy/ci/roll-out"));
+    command
         .arg(policy)
         .args(["--json", "--timeout", timeout])
         .current_dir(repository)
-        .env("PATH", format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap()))
-        .env_remove("METAROUTE_CLUSTER")
-        .arg("--cluster")
-        .arg(cluster.directory.path().join("cluster.toml"))
-        .output();
-    serde_json::from_slice(&output.unwrap().stdout).unwrap()
+        .env("PATH", format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap()));
+    match source {
+        ClusterSource::Variable => command.env("METAROUTE_CLUSTER", config_path),
+        ClusterSource::Flag => command.env_remove("METAROUTE_CLUSTER").arg("--cluster").arg(config_path),
+    };
+    serde_json::from_slice(&command.output().unwrap().stdout).unwrap()
 }
 
 #[test]
@@ -37,10 +52,8 @@ fn a_commit_deploys_its_inventory_and_a_review_names_only_changes_from_outside_t
     fs::write(&destinations, format!("{rows}a::/16,{cells}\n")).unwrap();
     fs::write(&policy, format!("{original}# Committed\n")).unwrap();
     create_commit(&repository);
-    assert_eq!(
-        run_rollout_job(&cluster, &repository, &policy, "90")["inventory_diff"]["destinations"]["added_count"],
-        1
-    );
+    let verdict = run_rollout_job(&cluster, ClusterSource::Variable, &repository, &policy, "90");
+    assert_eq!(verdict["inventory_diff"]["destinations"]["added_count"], 1);
 
     let token = cluster.run_command(&[&"token", &"create", &"review", &"--right=verify"]).stdout;
     let token = cluster.write_file("review", &token);
@@ -52,10 +65,15 @@ fn a_commit_deploys_its_inventory_and_a_review_names_only_changes_from_outside_t
 
 #[test]
 fn a_rerun_retries_a_refusal_and_joins_a_deployment() {
+    check_reruns(ClusterSource::Variable);
+    check_reruns(ClusterSource::Flag);
+}
+
+fn check_reruns(source: ClusterSource) {
     let (cluster, repository) = (TestCluster::start(), TempDir::new().unwrap());
     create_commit(&repository);
     let run_job = |timeout: &str| {
-        let verdict = run_rollout_job(&cluster, &repository, &get_policy("delay-first"), timeout);
+        let verdict = run_rollout_job(&cluster, source, &repository, &get_policy("delay-first"), timeout);
         json!([verdict["state"], verdict["version"]])
     };
 
