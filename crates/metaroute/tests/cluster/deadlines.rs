@@ -83,6 +83,19 @@ fn the_requests_of_a_command_share_its_timeout() {
 }
 
 #[test]
+fn a_phase_converges_after_its_rollout_times_out() {
+    let cluster = TestCluster::start_with(generate_small_network(), 2);
+    let router = cluster.get_node("worker-1")["routers"][0].as_str().unwrap().to_owned();
+    let events = format!("rollout {}\nrouter-crash {router}\n", get_policy("delay-first").display());
+    signal_node(&cluster.get_node("worker-2"), Signal::STOP);
+    wait_until(|| cluster.get_node("worker-2")["state"] == "unreachable");
+    let report = cluster.run_json(3, &[&"inject", &cluster.write_file("events.txt", &events), &"--timeout=5"]);
+    assert_eq!(report["rollouts"][0]["state"], "refused");
+    assert_eq!(report["phases"][0]["converged"], true);
+    assert_eq!(report["pending_workers"], serde_json::json!(["worker-2"]));
+}
+
+#[test]
 fn the_timeout_covers_the_wait_for_the_cluster_directory() {
     let cluster = TestCluster::start_with(generate_small_network(), 2);
     let commands: [Arguments; 2] = [&[&"cluster", &"add-worker"], &[&"cluster", &"evict", &"worker-2"]];

@@ -115,6 +115,8 @@ impl Arguments {
                             ..RolloutRequest::default()
                         },
                     )?);
+                    // A rollout may use its whole timeout, which would leave none for the rest of the phase.
+                    client.get_timer().start_phase();
                 }
             }
         }
