@@ -32,6 +32,22 @@ pub struct Program {
     pub denials: Vec<Denial>,
 }
 
+impl Program {
+    /// Returns [`Self::symbols`] in the Unicode form of a network's cells. They stay distinct: of several spellings of one
+    /// text, only the one that a cell matches gets that form. That is the normalized one, or else the last.
+    pub fn list_normalized_symbols(&self) -> Vec<String> {
+        let mut symbols = self.symbols.clone();
+        let mut spellings: foldhash::HashSet<_> = symbols.iter().cloned().collect();
+        for symbol in symbols.iter_mut().rev().filter(|symbol| !symbol.is_ascii()) {
+            let normalized = metaroute_csv::normalize_unicode(symbol).into_owned();
+            if spellings.insert(normalized.clone()) {
+                *symbol = normalized;
+            }
+        }
+        symbols
+    }
+}
+
 /// The table that an attribute is a column of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -24,6 +24,8 @@ fn list_unknown_names(model: &Model) -> BTreeSet<String> {
     if bindings.warnings().is_empty() {
         return names;
     }
+    // The policy of a canary has these spellings, and its names are compared with those of the base.
+    let symbols = program.list_normalized_symbols();
     for (id, attribute) in program.attributes.iter().enumerate() {
         let values: foldhash::HashSet<_> = match attribute.scope {
             _ if attribute.quoted_symbols.is_empty() => continue,
@@ -36,7 +38,7 @@ fn list_unknown_names(model: &Model) -> BTreeSet<String> {
             }
         };
         let unknown = attribute.quoted_symbols.iter().filter(|(symbol, _)| !values.contains(symbol));
-        names.extend(unknown.map(|&(symbol, _)| format!("{attribute} {:?}", program.symbols[symbol as usize])));
+        names.extend(unknown.map(|&(symbol, _)| format!("{attribute} {:?}", symbols[symbol as usize])));
     }
     names
 }

@@ -137,3 +137,36 @@ fn canary_may_read_a_column_as_another_type() {
         assert_eq!(run_canaries_on(&network, policy, &[(canary, "b")]).comparisons[1].lost_count, 1);
     }
 }
+
+const SPELLINGS: [&str; 2] = ["Z\u{fc}rich", "Zu\u{308}rich"];
+
+fn create_accented_network() -> Network {
+    let [routers, links] = ["name,region\na,a\nZ\u{fc}rich,b", "router,neighbor\na,Z\u{fc}rich"];
+    Network::from_csv(routers, links, "prefix,router\n10.0.0.0/8,a").unwrap()
+}
+
+#[test]
+fn symbol_of_each_version_matches_in_either_unicode_form() {
+    // The network lacks the second name. Both versions have it, so the gate must not report it.
+    let filters = SPELLINGS
+        .map(|name| create_filter("optional 1..9", &format!("router.name in [\"{name}\", \"Gene\u{300}ve\"]")));
+    let permissive_filters = SPELLINGS
+        .map(|name| create_filter("optional 1..9", &format!("neighbor.name in [\"{name}\", \"Gene\u{300}ve\"]")));
+    for (filter, permissive) in itertools::iproduct!(&filters, &permissive_filters) {
+        for (policy, canary, region, lost_count) in [(permissive, filter, "b", 1), (filter, permissive, "a", 0)] {
+            let report = run_canaries_on(&create_accented_network(), policy, &[(canary, region)]);
+            assert_eq!((report.comparisons[1].lost_count, report.comparisons[1].gained_count), (lost_count, 0));
+            assert_eq!(report.unknown_names, [""; 0]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn one_policy_may_spell_a_symbol_in_two_unicode_forms() {
+    let [composed, decomposed] = SPELLINGS;
+    let policy =
+        create_filter("optional 1..9", &format!("neighbor.name == \"{composed}\" or router.name == \"{decomposed}\""));
+    let report = run_canaries_on(&create_accented_network(), &policy, &[]);
+    assert_eq!(report.phases[0].routed_count, 1, "known issue: only one spelling of a symbol matches");
+}

@@ -15,7 +15,8 @@ impl Policy {
     pub fn mix_version(&self, other: &Self, routers: &[&str]) -> Result<Self, String> {
         let mut mixed = self.clone();
         let (program, files) = (std::sync::Arc::make_mut(&mut mixed.program), &mut mixed.sources.files);
-        let mut symbol_ids: HashMap<_, _> = self.program.symbols.iter().cloned().zip(0..).collect();
+        program.symbols = program.list_normalized_symbols();
+        let mut symbol_ids: HashMap<_, _> = program.symbols.iter().cloned().zip(0..).collect();
         let mut intern_symbol = |text: &str| {
             *symbol_ids.entry(text.to_owned()).or_insert_with(|| {
                 program.symbols.push(text.to_owned());
@@ -25,7 +26,7 @@ impl Policy {
         let router_values = routers.iter().map(|name| intern_symbol(name)).sorted().dedup().collect();
         let mut mapping = Mapping {
             source: &other.program,
-            symbols: other.program.symbols.iter().map(|text| intern_symbol(text)).collect(),
+            symbols: other.program.list_normalized_symbols().iter().map(|text| intern_symbol(text)).collect(),
             attributes: Vec::new(),
             prefix_lists: other
                 .program
