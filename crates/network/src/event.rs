@@ -125,6 +125,16 @@ impl<'a> Arguments<'a> {
     }
 }
 
+impl Event {
+    /// Returns one `link-set` for each attribute of a `link-set`, and any other event unchanged.
+    pub fn split_assignments(self) -> Vec<Self> {
+        let Self::LinkSet { router, neighbor, attributes } = self else { return vec![self] };
+        let create_event =
+            |pair| Self::LinkSet { router: router.clone(), neighbor: neighbor.clone(), attributes: vec![pair] };
+        attributes.into_iter().map(create_event).collect()
+    }
+}
+
 impl FromStr for Event {
     type Err = Problem;
 

@@ -135,7 +135,35 @@ impl Sources {
     /// Reads the policy at `path` with its imports and prefix-list files. If one of those cannot be read,
     /// [`crate::compile`] reports it at the line that names it.
     pub fn load(path: &Path) -> Result<Self, LoadError> {
-        Self::load_with(path, read_source_file)
+        let mut sources = Self::load_with(path, read_source_file)?;
+        for name in sources.list_misresolved_files() {
+            let cause = "`..` leaves a directory that is a symbolic link; import this file by its real path";
+            sources.files.remove(&name);
+            sources.read_errors.insert(name, cause.to_owned());
+        }
+        Ok(sources)
+    }
+
+    /// Lists the keys in which [`join_path`] has resolved `..` to another directory than the file system does.
+    fn list_misresolved_files(&self) -> Vec<String> {
+        let find_real_path = |path: &Path| self.directory.join(".").join(path).canonicalize().ok();
+        let is_link = |path: &Path| !path.as_os_str().is_empty() && self.directory.join(path).is_symlink();
+        let mut names = Vec::new();
+        for (module, text) in self.files.iter().filter(|(name, _)| FileKind::Module.allows_path(name)) {
+            let Some(directory) = Path::new(module).parent().filter(|path| path.ancestors().any(is_link)) else {
+                continue;
+            };
+            for (name, _) in find_dependencies(module, text) {
+                let (mut real_parent, mut key_parent) = (directory.to_owned(), directory.to_owned());
+                while !Path::new(&name).starts_with(&key_parent) && key_parent.pop() {
+                    real_parent.push("..");
+                }
+                if name != self.root && find_real_path(&real_parent) != find_real_path(&key_parent) {
+                    names.push(name);
+                }
+            }
+        }
+        names
     }
 
     /// As [`Sources::load`], but through `read_file`. An editor supplies unsaved text this way.

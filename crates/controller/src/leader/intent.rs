@@ -7,7 +7,7 @@ use metaroute_analysis::{
     Assertions, Job, JobOutput, JobReport, Overrides, Slice, SweepQuery, Task, validate_new_assertions,
 };
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_network::{EventScript, Network};
+use metaroute_network::{Event, EventScript, Network};
 use metaroute_policy::Sources;
 use metaroute_protocol::{
     Blob, BlobId, BlobStore, EncodedJob, NetworkCache, NetworkReference, Placement, Topology, Verdict, WorkerId,
@@ -74,7 +74,8 @@ impl Intent {
     pub(crate) fn replace_inventory(current: Option<&Self>, state: &State, inventory: Blob) -> ApiResult<Self> {
         let mut network: Network = inventory.decode_shared().map_err(ApiError::internal)?;
         let events = current.map(|current| current.network.list_events_in_force()).unwrap_or_default();
-        let (kept, dropped): (Vec<_>, Vec<_>) = events.into_iter().partition(|event| network.apply(event).is_ok());
+        let (kept, dropped): (Vec<_>, Vec<_>) =
+            events.into_iter().flat_map(Event::split_assignments).partition(|event| network.apply(event).is_ok());
         let warning = dropped.first().map(|first| {
             format!("{} events in force do not apply to the new inventory and end, such as `{first}`", dropped.len())
         });

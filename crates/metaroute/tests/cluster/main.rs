@@ -22,6 +22,7 @@ mod overload;
 mod retries;
 mod rollouts;
 mod snapshots;
+mod submissions;
 mod teamwork;
 mod tokens;
 mod traffic;

@@ -172,3 +172,13 @@ fn written_cell_may_have_lines_that_resemble_rows() {
         assert_eq!(network.get_router_attribute(0, "vlans"), Some("10\n20,30"));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_split_number_before_an_empty_column_is_not_silently_misread() {
+    let program = compile_declarations("attribute link.delay_us: 0..9999");
+    let is_misread = parse_links("delay_us,metric\na,b,1,500\na,b,400,").is_ok_and(|network| {
+        network.get_link_attribute(0, "delay_us") == Some("1") && network.bind(&program).unwrap().warnings().is_empty()
+    });
+    assert!(!is_misread, "known issue: 1,500 is read as two cells");
+}

@@ -151,8 +151,12 @@ impl Parser<'_> {
 
     fn parse_length_range(&mut self, prefix: IpNet, start: Span) -> Option<PrefixRange> {
         let (shortest, longest) = (u64::from(prefix.prefix_len()), u64::from(prefix.max_prefix_len()));
+        let leading_max = if self.consume_if("le") { Some(self.parse_integer()?) } else { None };
         let min_length = if self.consume_if("ge") { self.parse_integer()? } else { shortest };
-        let max_length = if self.consume_if("le") { self.parse_integer()? } else { longest };
+        let max_length = match leading_max {
+            None if self.consume_if("le") => self.parse_integer()?,
+            _ => leading_max.unwrap_or(longest),
+        };
         if ![shortest, min_length, max_length, longest].is_sorted() {
             let message = format!("invalid length range {min_length}..{max_length} for `{prefix}`");
             let label = format!("expected {shortest} <= ge <= le <= {longest}");

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
-use metaroute_policy::{Sources, compile};
+use metaroute_policy::{Sources, compile, compile_submission};
 use tempfile::TempDir;
 
 use crate::support::{HOPS, assert_error, build_filter};
@@ -99,4 +99,63 @@ fn conflicts_between_files_are_errors() {
     ] {
         assert_error(&load_files(&[("main.mr", &root), ("a.mr", library)], |text| text.into()), expected);
     }
+}
+
+#[test]
+fn parent_of_a_linked_directory_is_not_taken_for_another() {
+    let directory = TempDir::new().unwrap();
+    let write_file = |name: &str, text: &str| {
+        let path = directory.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, text).unwrap();
+    };
+    write_file("team/main.mr", &build_filter("import \"library/lists.mr\"", "deny prefix in listed"));
+    for name in ["team/list.txt", "common/list.txt", "common/library/list.txt"] {
+        write_file(name, "10.0.0.0/8");
+    }
+    std::os::unix::fs::symlink("../common/library", directory.path().join("team/library")).unwrap();
+    let load_with_list = |path: &str| {
+        write_file("common/library/lists.mr", &format!("let listed = prefixes(\"{path}\")"));
+        Sources::load(&directory.path().join("team/main.mr")).unwrap()
+    };
+    compile(&load_with_list("list.txt")).unwrap();
+    assert_error(&load_with_list("../list.txt"), "symbolic link");
+}
+
+#[test]
+fn length_bounds_may_have_either_order() {
+    let list_ranges =
+        |text| compile(&load_project(text, |text| text.into())).unwrap().program.prefix_lists[0].ranges().to_vec();
+    assert_eq!(list_ranges("10.0.0.0/8 le 24 ge 16"), list_ranges("10.0.0.0/8 ge 16 le 24"));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn file_imported_through_the_parent_directory_is_read_once() {
+    let files = [
+        ("edge/main.mr", "import \"hops.mr\"\nimport \"../lib/a.mr\"\npolicy p = hops"),
+        ("edge/hops.mr", &format!("let hops = {HOPS}")),
+        ("lib/a.mr", "import \"../edge/hops.mr\""),
+    ];
+    assert!(compile(&load_files(&files, |text| text.into())).is_ok(), "known issue: `hops` is defined twice");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn prefix_after_a_leading_semicolon_is_not_silently_active() {
+    let result = compile_submission(&load_project("10.0.0.0/8\n; 11.0.0.0/8", |text| text.into()));
+    let range_count = result.map_or(1, |policy| policy.program.prefix_lists[0].ranges().len());
+    assert_eq!(range_count, 1, "known issue: the second prefix is in the list");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn rpki_export_that_ends_inside_a_row_is_refused() {
+    let policy = build_filter("attribute router.asn: 1..9", "deny rpki_invalid(\"vrps.csv\", router.asn)");
+    let is_accepted = |last_row: &str| {
+        let export = format!("ASN,IP Prefix,Max Length,Trust Anchor,Expires\nAS1,10.0.0.0/8,8,ripe,17\n{last_row}");
+        compile_submission(&load_files(&[("main.mr", &policy), ("vrps.csv", &export)], |text| text.into())).is_ok()
+    };
+    assert!(is_accepted("AS2,11.0.0.0/8,8,ripe,17\n"));
+    assert!(!is_accepted("AS2,11.0.0.0/8,8,ri"), "known issue: the truncated export is accepted");
 }
