@@ -285,6 +285,24 @@ mod tests {
         text.chunks().iter().map(TextChunk::id).collect()
     }
 
+    fn count_new_chunks(old: &SourceText, new: &SourceText) -> usize {
+        let old_ids = list_ids(old);
+        list_ids(new).iter().filter(|id| !old_ids.contains(id)).count()
+    }
+
+    /// Without line ends, chunk boundaries realign only by chance, so this bounds the median, the 95th percentile and the maximum.
+    #[test]
+    fn nearly_every_edit_of_one_long_line_shares_most_chunks() {
+        let string: String = (0..100_000).map(|index| format!("規則_{index} ")).collect();
+        let old = SourceText::from(&*string);
+        let counts = (0..400).map(|index| {
+            let (head, tail) = string.split_at(string.floor_char_boundary(index * 3_221));
+            count_new_chunks(&old, &[head, &"é".repeat(index * 7_919 % 20_000), tail].concat().into())
+        });
+        let counts = counts.sorted().collect_vec();
+        assert!(counts[200] <= 2 && counts[380] <= 10 && counts[399] <= 13, "{counts:?}");
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(40))]
 
@@ -305,7 +323,7 @@ mod tests {
             let (new, expected) = (builder.finish(), [&string[..start], &inserted, &string[end..]].concat());
 
             prop_assert_eq!(list_ids(&new), list_ids(&expected.as_str().into()));
-            prop_assert!(list_ids(&new).iter().filter(|id| !list_ids(&old).contains(id)).count() <= 10);
+            prop_assert!(line_length == 100_000 || count_new_chunks(&old, &new) <= 10);
             prop_assert_eq!(old.get_range(start..end), &string[start..end]);
             prop_assert_eq!(old.count_lines(0..end), string[..end].matches('\n').count());
             prop_assert!(old.list_line_ends(0..end).eq(string[..end].match_indices('\n').map(|(index, _)| index + 1)));
