@@ -95,7 +95,10 @@ pub(super) fn check_quotes(
     let cell = String::from_utf8_lossy(&record[first_index]);
     // The closing quote of a stray pair is in a row too.
     let ends_in_row = first_index == 0 || cell.rsplit('\n').next().is_some_and(|line| count_cells(line) > 1);
-    let has_quoted_row = ends_in_row && (is_padded && first_index > 0 || cell.lines().skip(1).any(is_row));
+    let mut inner_lines = cell.rsplit_once('\n').unwrap_or_default().0.lines().skip(1);
+    let has_inner_row = inner_lines.any(|line| is_row(line) && !line.ends_with(delimiter));
+    let has_quoted_row =
+        has_inner_row || ends_in_row && (is_padded && first_index > 0 || cell.lines().skip(1).any(is_row));
     let mut lines = source.trim_start_matches('\n').lines();
     let is_full_row = |line: &str| column_count > 1 && count_cells(line) == column_count;
     if has_quoted_row || (lines.next().is_some_and(is_full_row) && lines.any(is_full_row)) {

@@ -55,7 +55,9 @@ impl Header {
     fn split_row<'a>(&self, content: &'a str) -> Option<(Vec<&'a str>, usize)> {
         let delimiter = if self.delimiter == '\t' && !content.contains('\t') { ' ' } else { self.delimiter };
         let cells = split_cells(content.trim_end_matches(delimiter), delimiter);
-        if self.delimiter != '\t' || delimiter == '\t' && cells.len() == self.column_count {
+        let is_aligned = cells.len() == self.column_count
+            && self.unnamed_indexes.iter().all(|&index| cells[index].trim().is_empty());
+        if self.delimiter != '\t' || delimiter == '\t' && is_aligned {
             return Some((cells, self.origin_index));
         }
         let filled_cells = cells.iter().copied().filter(|cell| !cell.trim().is_empty()).collect_vec();

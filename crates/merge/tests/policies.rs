@@ -303,3 +303,12 @@ fn equal_relative_paths_in_two_directories_name_different_files() {
     let merge = merge_insertions(template, ["\n1::/16", "0"]);
     assert_eq!(merge.conflicts, [], "known issue: each path stands for both files");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn overlapping_additions_conflict_if_a_definition_takes_both_lists() {
+    let template = "let rank(x, y) = if prefix in x then add 5 else if prefix in y then add 1 else keep \
+                    let z = rank(a, b) let a = [9::/16<] let b = [8::/16>]";
+    let merge = merge_insertions(template, [", 1::/16", ", 1::/32"]);
+    assert_ne!(merge.conflicts, [], "known issue: the first addition takes the routes of the second");
+}

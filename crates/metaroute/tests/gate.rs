@@ -895,3 +895,10 @@ fn survives_judges_the_routers_that_a_declaration_selects() {
     let changed = Version { declarations: "attribute router.role: enum(edge, core)", ..base.clone() };
     assert_findings([&base, &changed], "survives link from role=edge", &[], &["assertion"]);
 }
+
+#[test]
+fn moving_the_origin_out_of_a_transit_region_is_a_new_violation() {
+    let base =
+        parse_version("name,region a,x t,y b,y", "router,neighbor,cost a,t,1 t,b,1", "prefix,router 10.0.0.0/24,b");
+    assert_findings([&base, &base.replace_text("b,y", "b,z")], "survives region from name=a", &[], &["assertion"]);
+}

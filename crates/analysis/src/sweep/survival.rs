@@ -195,7 +195,13 @@ impl<'a> SurvivalChecker<'a> {
                     let stopped = counterpart.filter(|(forwarding, router)| !forwarding.delivers_from(*router));
                     if stopped.is_none() || counts_if_preexisting {
                         let is_preexisting = stopped.zip(base.as_ref()).is_some_and(|((_, router), base)| {
-                            counts_in_base(&self.sides[CHANGE], base, &batch[group_index], router)
+                            counts_in_base(
+                                &self.sides[CHANGE],
+                                &self.cases[case_index].failure,
+                                base,
+                                &batch[group_index],
+                                router,
+                            )
                         });
                         let outage = Outage { is_preexisting, case_index };
                         outages[group_index]
@@ -315,11 +321,14 @@ impl<'a> SurvivalChecker<'a> {
 }
 
 /// Returns whether the packets from `router`, which `base` does not deliver under its failure, are a violation there.
-/// So are those that stop with all of their origins if `side`, the change, keeps those: another origin makes nothing worse.
-fn counts_in_base(side: &Side, base: &FailedSide, group: &Group, router: RouterId) -> bool {
+/// So are those that stop with all of their origins if `side`, the change, keeps those and its `failure` stops them too:
+/// another origin makes nothing worse.
+fn counts_in_base(side: &Side, failure: &Failure, base: &FailedSide, group: &Group, router: RouterId) -> bool {
     let Some(intact) = group.base_class.map(|class| base.intact.get_forwarding(class)) else { return false };
     let owner = side.get_forwarding(group.class).owner;
-    let is_kept = |old: &Origin| owner.iter().any(|origin| side.find_counterpart(origin.router) == Some(old.router));
+    let failed_origins = owner.iter().filter(|origin| failure.routers.contains(&origin.router));
+    let is_kept =
+        |old: &Origin| failed_origins.clone().any(|origin| side.find_counterpart(origin.router) == Some(old.router));
     let is_live = |old: &Origin| base.is_router_live(old.router);
     // A change may repair what an event broke. The state with no events shows whether it adds a violation.
     base.intact.network().has_events_in_force()

@@ -46,6 +46,7 @@ fn white_space_may_align_the_header_and_the_rows_differently() {
         "prefix\tlength\tas_num\n192.0.2.0 24 2",
         "prefix length asn\n192.0.2.0\t24\t2",
         "prefix\tpeers\tasn\tname\n192.0.2.0/24\t\t2",
+        "prefix\t\tasn\tpeers\tname\n192.0.2.0/24\t2\t3\t\tx",
         "Prefix Autonomous System\n192.0.2.0/24 2",
     ] {
         let imported = import_files(&[("topology", TOPOLOGY), ("destinations", table)], false).unwrap();

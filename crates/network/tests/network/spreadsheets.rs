@@ -150,6 +150,7 @@ fn padding_may_precede_a_quoted_cell() {
 fn padded_stray_quotes_are_refused() {
     for routers in [
         "name, note\na, \"new\nb, x\nc, rack 19\"\n",
+        "name,note,site\na,\"new\nb,x\nc, 19\"\n",
         "name | note\na | \"\nb | 19\"\n",
         "name, rack, note\na, 1, \"new\nb, 19\"\n",
     ] {
