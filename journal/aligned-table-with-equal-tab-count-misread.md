@@ -1,6 +1,6 @@
 # A tab-aligned prefix table gave the wrong origin
 
-Found by an independent test of the latest fixes. A row with as many tabs as the header, in other positions, was read by
+Found by an independent test of the fixes after 0.5.0. A row with as many tabs as the header, in other positions, was read by
 position.
 
 **Cause.** An equal number of cells counted as equal alignment.

@@ -11,5 +11,6 @@ realign only by chance. The text was always right.
 deterministic test bounds the median at 2, the 95th percentile at 10 and the maximum at 13, which is weaker for the
 worst edit. Cutting long lines earlier might meet the old bound, but it moves the boundaries of stored chunks and only
 saves space. It was not tried.
+The new test only inserts, so none bounds a deletion in one long line.
 
 **Test.** `nearly_every_edit_of_one_long_line_shares_most_chunks`.

@@ -1,6 +1,6 @@
 # The read that found a damaged verdict was not retried
 
-Found by the author of the checksums.
+Found while adding the checksums.
 
 ## How it showed
 

@@ -327,7 +327,7 @@ mod tests {
             prop_assert_eq!(old.get_range(start..end), &string[start..end]);
             prop_assert_eq!(old.count_lines(0..end), string[..end].matches('\n').count());
             prop_assert!(old.list_line_ends(0..end).eq(string[..end].match_indices('\n').map(|(index, _)| index + 1)));
-            prop_assert!(new != old && new.0.text.get().or(old.0.text.get()).is_none());
+            prop_assert!((new != old) == (expected != string) && new.0.text.get().or(old.0.text.get()).is_none());
             prop_assert!(new == SourceText::from_chunks([expected.clone().into()]) && *new == expected);
         }
     }

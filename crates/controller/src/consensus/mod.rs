@@ -40,7 +40,7 @@ pub(crate) use samples::SAMPLE_POLL_INTERVAL;
 pub(crate) use shared_ages::RolloutAge;
 pub(crate) use stored_history::StoredHistory;
 pub(crate) use types::{Applied, Record, ReplicatedState};
-pub(crate) use witnesses::NO_WITNESSES;
+pub(crate) use witnesses::{NO_WITNESSES, create_witness_timeout_error};
 
 use database::{Database, read_value, write_value};
 use fragments::{MAX_FRAGMENT_BYTES, split_command};

@@ -15,6 +15,10 @@ pub(super) const WITNESS_SETS_KEY: &str = "witness_sets";
 pub(crate) const NO_WITNESSES: &str =
     "a controller does not answer, nor do most of the workers that the cluster had when all controllers were last up";
 
+pub(crate) fn create_witness_timeout_error() -> ApiError {
+    ApiError::timeout(format!("the outcome is not confirmed yet: {NO_WITNESSES}"))
+}
+
 impl<S: ReplicatedState> Consensus<S> {
     /// Returns whether the applied entry at `position` is witnessed. If not, other nodes are asked to store `position`.
     pub(crate) fn request_witnesses(&self, position: LogPosition) -> bool {
@@ -49,7 +53,7 @@ impl<S: ReplicatedState> Consensus<S> {
             () = wait_for_quorum => self.check_restore(),
             () = self.wait_for_leadership_loss() => Err(self.create_not_leader_error()),
             () = tokio::time::sleep(2 * self.network.config.settings.failure_timeout()) => {
-                Err(ApiError::timeout(format!("the outcome is not confirmed yet: {NO_WITNESSES}")))
+                Err(create_witness_timeout_error())
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Maps each operation of the HTTP API to requests for the leader.
 
 use super::Controller;
+use crate::consensus::create_witness_timeout_error;
 use crate::{
     history::HistoryReader,
     leader::{AdminAction, Request, Response, Submission, Write},
@@ -11,7 +12,13 @@ use metaroute_analysis::{Explanation, JobReport, LinkLoad, SweepReport, Task, pa
 use metaroute_api::*;
 use metaroute_network::{EventScript, Network};
 use metaroute_protocol::Query;
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// The wait for witnesses after the timeout of a write. It ends before the client gives up, so that the error names the cause.
+const WITNESS_GRACE_PERIOD: Duration = Duration::from_secs(4);
 
 /// Unwraps the variant of a response that the request's kind determines.
 macro_rules! expect_variant {
@@ -40,9 +47,14 @@ impl Service {
             Write::Administer { action: AdminAction::ChangeWorker(request), .. } => Some(request.timeout),
             Write::Administer { .. } => None,
         };
+        let start_time = Instant::now();
         let commit = async {
             let response = self.0.call_leader(caller, Request::Write(write)).await?;
-            self.0.confirm_durability().await.map(|()| response)
+            let witness_timeout = timeout.map_or(Duration::MAX, |timeout| {
+                timeout.to_duration().saturating_sub(start_time.elapsed()) + WITNESS_GRACE_PERIOD
+            });
+            let result = tokio::time::timeout(witness_timeout, self.0.confirm_durability()).await;
+            result.unwrap_or_else(|_| Err(create_witness_timeout_error())).map(|()| response)
         };
         match timeout {
             Some(timeout) => limit_write(timeout.to_duration(), commit).await,

@@ -78,7 +78,7 @@ fn the_requests_of_a_command_share_its_timeout() {
         thread::sleep(Duration::from_secs(10));
         let _controllers = cluster.start_nodes(&CONTROLLERS[..2]);
         let output = client.join().unwrap();
-        assert!(start.elapsed() < Duration::from_secs(30), "{:?}: {output:?}", start.elapsed());
+        assert!((15..30).contains(&start.elapsed().as_secs()), "{:?}: {output:?}", start.elapsed());
     });
 }
 
