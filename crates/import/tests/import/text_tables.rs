@@ -55,3 +55,12 @@ fn white_space_may_align_the_header_and_the_rows_differently() {
     let table = "prefix\t\tasn\tpeers\tname\n192.0.2.0/24\t2\t3";
     assert_refused(&[("topology", TOPOLOGY), ("destinations", table)], "expected a row with the columns");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn column_name_of_two_words_does_not_shift_the_origin() {
+    let table = "Prefix  Next Hop  ASN  Peers\n192.0.2.0/24  10.0.0.1  2  1";
+    let result = import_files(&[("topology", TOPOLOGY), ("destinations", table)], false);
+    let is_misread = result.is_ok_and(|imported| !imported.files.destinations.contains(",AS2,"));
+    assert!(!is_misread, "known issue: the column after ASN is the origin");
+}

@@ -183,3 +183,17 @@ fn a_split_number_before_an_empty_column_is_not_silently_misread() {
     });
     assert!(!is_misread, "known issue: 1,500 is read as two cells");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn middle_line_of_a_note_may_have_a_comma() {
+    let result = parse_routers("name,note,site\na,\"ports\n1,2\nspare\",x\nb,y,x");
+    assert!(result.is_ok(), "known issue: the line counts as a row");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn stray_quotes_around_a_row_with_an_empty_last_cell_are_refused() {
+    let result = parse_routers("name,note,site\na,\"new\nb,x,\nc, 19\"\n");
+    assert!(result.is_err(), "known issue: three rows are read as one");
+}

@@ -159,3 +159,38 @@ fn rpki_export_that_ends_inside_a_row_is_refused() {
     assert!(is_accepted("AS2,11.0.0.0/8,8,ripe,17\n"));
     assert!(!is_accepted("AS2,11.0.0.0/8,8,ri"), "known issue: the truncated export is accepted");
 }
+
+/// Returns the first prefix of `listed`, which `root_text` defines in `team`. That links to `linked_directories` of `common`.
+fn read_linked_list(linked_directories: &[&str], root_text: &str) -> Option<String> {
+    let directory = TempDir::new().unwrap();
+    for (name, text) in [
+        ("team/main.mr", &*build_filter(root_text, "deny prefix in listed")),
+        ("team/list.txt", "11.0.0.0/8"),
+        ("common/list.txt", "10.0.0.0/8"),
+        ("common/lists/list.txt", "10.0.0.0/8"),
+        ("common/library/lists.mr", "let listed = prefixes(\"../lists/list.txt\")"),
+    ] {
+        let path = directory.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, text).unwrap();
+    }
+    for name in linked_directories {
+        std::os::unix::fs::symlink(format!("../common/{name}"), directory.path().join("team").join(name)).unwrap();
+    }
+    let policy = compile(&Sources::load(&directory.path().join("team/main.mr")).unwrap()).ok()?;
+    Some(policy.program.prefix_lists[0].ranges()[0].prefix.to_string())
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn path_between_two_linked_directories_is_read() {
+    let prefix = read_linked_list(&["library", "lists"], "import \"library/lists.mr\"");
+    assert_eq!(prefix.as_deref(), Some("10.0.0.0/8"), "known issue: the path is refused");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn path_through_a_linked_directory_reads_no_other_file() {
+    let prefix = read_linked_list(&["library"], "let listed = prefixes(\"library/../list.txt\")");
+    assert_ne!(prefix.as_deref(), Some("11.0.0.0/8"), "known issue: the file beside the link is read");
+}
