@@ -11,7 +11,7 @@ use metaroute_api::{ApiError, ApiResult, ErrorKind};
 use metaroute_controller::leader::{
     Environment, Input, Leader, LeaderOptions, Output, Request, RequestId, Response, Write,
 };
-use metaroute_controller::state::{Change, Command, State};
+use metaroute_controller::state::{Change, Command, Rollout, State};
 use metaroute_protocol::{
     Bytes, Configuration, ControllerId, ControllerMessage, JobRequest, LogPosition, Timestamp, WorkerId, WorkerMessage,
 };
@@ -26,11 +26,19 @@ use crate::route_checks::Intent;
 pub(crate) type Cluster = crate::cluster::Cluster<Controllers>;
 
 #[derive(Clone, Default)]
-struct Archive(Arc<Mutex<BTreeMap<String, Bytes>>>);
+struct Archive {
+    records: Arc<Mutex<BTreeMap<String, Bytes>>>,
+    /// In the copy of a leader, the age of each rollout at its election, by request ID.
+    rollout_ages: BTreeMap<String, Duration>,
+}
 
 impl Environment for Archive {
     fn read_record(&self, key: &str) -> std::io::Result<Option<Bytes>> {
-        Ok(self.0.lock().unwrap().get(key).cloned())
+        Ok(self.records.lock().unwrap().get(key).cloned())
+    }
+
+    fn get_rollout_age(&self, rollout: &Rollout) -> Duration {
+        self.rollout_ages.get(&rollout.request_id).copied().unwrap_or_default()
     }
 
     fn get_timestamp(&self) -> Timestamp {
@@ -133,10 +141,11 @@ impl Cluster {
             return;
         }
         self.leader.position = LogPosition { term, index: self.leader.position.index + 1 };
-        let (config, environment) = (Arc::new(self.leader.create_config()), Arc::new(self.leader.archive.clone()));
+        let config = Arc::new(self.leader.create_config());
         let rollout_ids = self.leader.state.rollouts.iter().map(|rollout| &rollout.request_id);
         let rollout_ages = rollout_ids.map(|id| (id.clone(), self.now - self.leader.submission_times[id])).collect();
-        let options = LeaderOptions { config, term, first_number: term << 32, rollout_ages, environment };
+        let environment = Arc::new(Archive { rollout_ages, ..self.leader.archive.clone() });
+        let options = LeaderOptions { config, term, first_number: term << 32, environment };
         let leader = Leader::new(self.now, options, self.leader.position, self.leader.state.clone());
         self.leader.leaders.insert(controller, (term, leader));
         self.tick_leader(term);
@@ -250,7 +259,7 @@ impl Cluster {
             self.leader.admin_history.record_command(&command);
         }
         let records = Arc::make_mut(&mut self.leader.state).apply(position, command);
-        self.leader.archive.0.lock().unwrap().extend(records);
+        self.leader.archive.records.lock().unwrap().extend(records);
         for rollout in &self.leader.state.rollouts {
             self.leader.submission_times.entry(rollout.request_id.clone()).or_insert(self.now);
         }

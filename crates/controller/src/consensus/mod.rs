@@ -37,7 +37,7 @@ pub(crate) use database::FILE_NAME as DATABASE_FILE_NAME;
 pub use integrity::{BackupOrigin, verify_backup};
 pub(crate) use restore::HistorySummary;
 pub(crate) use samples::SAMPLE_POLL_INTERVAL;
-pub(crate) use shared_ages::RolloutAge;
+pub(crate) use shared_ages::{AgeTable, RolloutAge};
 pub(crate) use stored_history::StoredHistory;
 pub(crate) use types::{Applied, Record, ReplicatedState};
 pub(crate) use witnesses::{NO_WITNESSES, create_witness_timeout_error};
@@ -78,7 +78,7 @@ pub(crate) struct Consensus<S: ReplicatedState> {
     peers: watch::Sender<BTreeMap<NodeId, peers::PeerHealth>>,
     /// The convergence history, oldest first.
     samples: watch::Sender<Vec<ConvergenceSample>>,
-    pub(crate) rollout_ages: watch::Sender<shared_ages::AgeTable>,
+    pub(crate) rollout_ages: watch::Sender<AgeTable>,
     read_barrier: tokio::sync::Mutex<read_barrier::ReadBarrier>,
     /// Held exclusively while the fragments of a command are proposed, which keeps them consecutive.
     proposal_lock: tokio::sync::RwLock<()>,

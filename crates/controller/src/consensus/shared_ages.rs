@@ -19,7 +19,7 @@ pub(crate) struct RolloutAge {
 }
 
 /// Each age and when it was measured, by request ID.
-pub(super) type AgeTable = BTreeMap<String, (RolloutAge, Instant)>;
+pub(crate) type AgeTable = BTreeMap<String, (RolloutAge, Instant)>;
 
 impl<S: ReplicatedState> Consensus<S> {
     /// Returns the current ages, by request ID.

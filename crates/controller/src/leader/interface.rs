@@ -1,6 +1,5 @@
 //! The inputs and outputs of [`Leader`](super::Leader).
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use metaroute_transport::ClusterConfig;
 
 use super::{Intent, JobPlan, ResolveTask, Resolved, RunningState, Submission};
 use crate::history::ChangeIndex;
-use crate::state::{Command, State};
+use crate::state::{Command, Rollout, State};
 
 /// Identifies a request among those of one leader. The driver chooses it.
 pub type RequestId = u64;
@@ -35,6 +34,12 @@ pub trait Environment: Send + Sync {
         Arc::default()
     }
 
+    /// Returns how much of the timeout of `rollout` is known to have passed. A peer may report more at any time. With the
+    /// default, each leader starts the timeout again.
+    fn get_rollout_age(&self, _rollout: &Rollout) -> Duration {
+        Duration::ZERO
+    }
+
     /// Returns the wall-clock time, which is only displayed.
     fn get_timestamp(&self) -> Timestamp;
 }
@@ -47,8 +52,6 @@ pub struct LeaderOptions {
     /// Directives, jobs and reads are numbered from here. It must exceed every number of an earlier leader in this
     /// term, and should differ from those of other terms.
     pub first_number: u64,
-    /// How long this controller has known each rollout in progress, by request ID. That part of its timeout has passed.
-    pub rollout_ages: BTreeMap<String, Duration>,
     pub environment: Arc<dyn Environment>,
 }
 

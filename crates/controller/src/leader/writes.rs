@@ -187,7 +187,7 @@ mod tests {
         let pending = PendingWrite::new(1, write, Duration::ZERO);
         let environment =
             Arc::new(RacingArchive { fingerprint: pending.fingerprint.clone(), is_applied: false.into() });
-        let options = LeaderOptions { config, term: 1, first_number: 0, rollout_ages: Default::default(), environment };
+        let options = LeaderOptions { config, term: 1, first_number: 0, environment };
         let mut leader = Leader::new(Duration::ZERO, options, Default::default(), Default::default());
         leader.writes.push(pending);
         leader.advance_writes();

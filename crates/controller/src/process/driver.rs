@@ -5,6 +5,7 @@ use crate::{
     consensus::Applied,
     history::ChangeIndex,
     leader::{Environment, Input, Leader, LeaderOptions, Output, Request, RequestId, Response},
+    state::Rollout,
 };
 use metaroute_api::{ApiResult, Caller};
 use metaroute_policy::{CancelOnDrop, Cancellation};
@@ -70,6 +71,10 @@ impl Environment for Arc<Controller> {
         self.change_index.clone()
     }
 
+    fn get_rollout_age(&self, rollout: &Rollout) -> Duration {
+        self.find_rollout_age(rollout).unwrap_or_default()
+    }
+
     fn get_timestamp(&self) -> Timestamp {
         Timestamp::now()
     }
@@ -119,7 +124,6 @@ impl Driver {
             config: controller.config.clone(),
             term,
             first_number,
-            rollout_ages: controller.list_rollout_ages(),
             environment: Arc::new(controller.clone()),
         };
         let mut leader = Leader::new(Duration::ZERO, options, position, state);

@@ -2,13 +2,17 @@
 //! clocks of two machines. A file carries the ages across a restart.
 
 use super::Controller;
-use crate::consensus::RolloutAge;
+use crate::{
+    consensus::{AgeTable, RolloutAge},
+    state::Rollout,
+};
 use futures_util::{FutureExt, future::join_all};
 use metaroute_transport::Role;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
     fs,
+    path::Path,
     time::{Duration, Instant, SystemTime},
 };
 use tokio::sync::watch;
@@ -58,14 +62,13 @@ impl Controller {
             .map(drop)
     }
 
-    pub(super) fn list_rollout_ages(&self) -> BTreeMap<String, Duration> {
-        self.consensus.measure_ages().into_iter().map(|(request_id, entry)| (request_id, entry.age)).collect()
+    /// Also reads the stored ages, because a new leader may ask before `observe_rollouts` has seen `rollout`.
+    pub(super) fn find_rollout_age(&self, rollout: &Rollout) -> Option<Duration> {
+        find_age(&self.consensus.rollout_ages.borrow(), rollout).max(find_age(&self.stored_ages, rollout))
     }
 
     async fn observe_rollouts(&self) -> anyhow::Result<()> {
         let mut applied = self.consensus.watch_state();
-        // A stored rollout may appear only after the catch-up.
-        let (mut stored, load_time) = (self.load_ages().unwrap_or_default(), Instant::now());
         loop {
             let state = applied.borrow_and_update().state.clone();
             self.consensus.rollout_ages.send_if_modified(|ages| {
@@ -73,14 +76,9 @@ impl Controller {
                 let mut has_new_rollout = false;
                 for rollout in &state.rollouts {
                     ages.entry(rollout.request_id.clone()).or_insert_with(|| {
-                        match stored.remove(&rollout.request_id) {
-                            Some(entry) if entry.submission_time == rollout.time => (entry, load_time),
-                            _ => {
-                                has_new_rollout = true;
-                                let submission_time = rollout.time.clone();
-                                (RolloutAge { submission_time, age: Duration::ZERO }, Instant::now())
-                            }
-                        }
+                        let (submission_time, age) = (rollout.time.clone(), find_age(&self.stored_ages, rollout));
+                        has_new_rollout |= age.is_none();
+                        (RolloutAge { submission_time, age: age.unwrap_or_default() }, Instant::now())
                     });
                 }
                 has_new_rollout
@@ -103,12 +101,17 @@ impl Controller {
             }
         }
     }
+}
 
-    fn load_ages(&self) -> Option<BTreeMap<String, RolloutAge>> {
-        let StoredAges { clocks, mut ages } =
-            serde_json::from_slice(&fs::read(self.data_directory.join(FILE_NAME)).ok()?).ok()?;
-        let elapsed = ClockReading::read_clocks().compute_time_since(&clocks);
-        ages.values_mut().for_each(|entry| entry.age = entry.age.saturating_add(elapsed));
-        Some(ages)
-    }
+pub(super) fn load_ages(data_directory: &Path) -> Option<AgeTable> {
+    let StoredAges { clocks, mut ages } =
+        serde_json::from_slice(&fs::read(data_directory.join(FILE_NAME)).ok()?).ok()?;
+    let elapsed = ClockReading::read_clocks().compute_time_since(&clocks);
+    ages.values_mut().for_each(|entry| entry.age = entry.age.saturating_add(elapsed));
+    Some(ages.into_iter().map(|(request_id, entry)| (request_id, (entry, Instant::now()))).collect())
+}
+
+fn find_age(ages: &AgeTable, rollout: &Rollout) -> Option<Duration> {
+    let (entry, time) = ages.get(&rollout.request_id).filter(|(entry, _)| entry.submission_time == rollout.time)?;
+    Some(entry.age.saturating_add(time.elapsed()))
 }

@@ -86,13 +86,7 @@ pub(crate) struct Cluster {
 
 fn create_leader(now: Duration, position: LogPosition, state: Arc<State>) -> Leader {
     let (config, environment) = (Arc::new(create_config()), Arc::new(ThreadEnvironment));
-    let options = LeaderOptions {
-        rollout_ages: BTreeMap::new(),
-        config,
-        term: position.term,
-        first_number: position.term << 32,
-        environment,
-    };
+    let options = LeaderOptions { config, term: position.term, first_number: position.term << 32, environment };
     Leader::new(now, options, position, state)
 }
 

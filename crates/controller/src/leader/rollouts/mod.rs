@@ -77,9 +77,11 @@ impl RolloutQueue {
         let finished = self.attempts.extract_if(.., |request_id, _| context.state.find_rollout(request_id).is_none());
         let mut actions: Vec<_> = finished.map(|(request_id, _)| Action::CancelDryRun { request_id }).collect();
         for rollout in &context.state.rollouts {
-            let age = context.options.rollout_ages.get(&rollout.request_id).copied().unwrap_or_default();
+            let age = context.options.environment.get_rollout_age(rollout);
             let deadline = context.now + rollout.timeout.saturating_sub(age);
-            self.attempts.entry(rollout.request_id.clone()).or_insert_with(|| Attempt::new(context.now, deadline));
+            let entry = self.attempts.entry(rollout.request_id.clone());
+            let attempt = entry.or_insert_with(|| Attempt::new(context.now, deadline));
+            attempt.deadline = attempt.deadline.min(deadline);
         }
         let (chain, mut changes) = self.verify_chain(context, &mut actions);
         if !context.can_propose {
@@ -164,5 +166,60 @@ impl Rollout {
         let (author, message, time) = (self.author.clone(), self.message.clone(), self.time.clone());
         let request_id = Some(self.request_id.clone());
         Verdict { policy_name, properties, request_id, author, message, time, ..Verdict::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use metaroute_protocol::{Bytes, Timestamp};
+
+    use super::*;
+    use crate::leader::Environment;
+
+    /// Reports its value as the age of every rollout.
+    impl Environment for Mutex<Duration> {
+        fn read_record(&self, _key: &str) -> std::io::Result<Option<Bytes>> {
+            Ok(None)
+        }
+
+        fn get_rollout_age(&self, _rollout: &Rollout) -> Duration {
+            *self.lock().unwrap()
+        }
+
+        fn get_timestamp(&self) -> Timestamp {
+            Timestamp::UNIX_EPOCH
+        }
+    }
+
+    #[test]
+    fn age_that_is_learned_after_the_election_counts_toward_the_timeout() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = metaroute_transport::create_local_cluster(directory.path(), 1, Default::default()).unwrap().into();
+        let (age, timeout) = (Arc::new(Mutex::new(Duration::ZERO)), Duration::from_secs(15));
+        let options = LeaderOptions { config, term: 1, first_number: 0, environment: age.clone() };
+        let rollout = Rollout { request_id: "job-1".into(), timeout, ..Rollout::default() };
+        let state = Arc::new(State { rollouts: vec![rollout], ..State::default() });
+        let context = Context {
+            now: Duration::ZERO,
+            options: &options,
+            position: LogPosition::default(),
+            state: &state,
+            intent: None,
+            published: None,
+            workers: &[],
+            mismatch: None,
+            can_propose: true,
+        };
+        let mut queue = RolloutQueue::default();
+        let mut is_refused = || {
+            queue.poll_actions(&context).iter().any(|action| {
+                matches!(action, Action::Propose(changes) if matches!(changes[..], [Change::FinishRollout { .. }]))
+            })
+        };
+        assert!(!is_refused());
+        *age.lock().unwrap() = timeout;
+        assert!(is_refused());
     }
 }
