@@ -31,10 +31,32 @@ def has_undone_edit(request: Json, newest: Content) -> bool:
     )
 
 
-def has_undone_variant(request: Json, newest: Content) -> bool:
-    """The same for the inventory's variant. An ordinary edit can undo that too, so a refusal is only permitted."""
-    variant = request.get("earlier_edits", {}).get("inventory", {}).get("variant")
-    return variant not in (None, newest["inventory"]["variant"])
+def compute_inventory_changes(contents: dict[int, Content], version: int) -> dict[str, tuple[int | None, int | None]]:
+    """Returns the old and the new value of each name that `version` changed in the inventory."""
+    old = contents[max(earlier for earlier in contents if earlier < version)]["inventory"]
+    new = contents[version]["inventory"]
+    return {name: (old.get(name), new.get(name)) for name, _ in old.items() ^ new.items()}
+
+
+def has_rolled_back_edit(
+    request: Json, newest_version: int, contents: dict[int, Content], rollback_versions: set[int]
+) -> bool:
+    """Returns whether `request` keeps an inventory value that `newest_version` lacks, of an edit that was rolled back.
+
+    Values alone cannot show that: an ordinary edit can undo a variant too, or overwrite a cell after its rollback.
+    """
+    kept_values = request.get("earlier_edits", {}).get("inventory", {})
+    omitted_values = kept_values.items() - contents[newest_version]["inventory"].items()
+    for version in contents.keys() & request.get("earlier_versions", []):
+        edit = compute_inventory_changes(contents, version)
+        if omitted_values & {(name, new) for name, (_, new) in edit.items()} and any(
+            name in edit and (old == edit[name][1] or new == edit[name][0])
+            for rollback_version in rollback_versions & contents.keys()
+            if version < rollback_version <= newest_version
+            for name, (old, new) in compute_inventory_changes(contents, rollback_version).items()
+        ):
+            return True
+    return False
 
 
 def apply_change(request: Json, newest: Content) -> Content | None:

@@ -51,13 +51,15 @@ class Editor:
         self._token_flag = f"--token-file={token_path}"
         self._pulls: list[Json] = []
         self._base: Content = {}
+        # The versions that were committed from the directory since its last `pull`.
+        self._earlier_versions: list[int] = []
         self.pull_newest()
 
     def pull_newest(self) -> None:
         pull = self._client.repeat_until_decided(lambda: pull_version(self._client, self._directory))
         if pull.exit_status == 0:
             self._pulls.append(pull.reply)
-            self._base = pull.reply["content"]
+            self._base, self._earlier_versions = pull.reply["content"], []
 
     def add_declaration(self, generator: random.Random) -> None:
         serial = next(self._client.serials)
@@ -121,7 +123,12 @@ class Editor:
             }
             for part, values in parts.items()
         }
-        request = {"earlier_edits": earlier_edits, "base": base, "submitted": submitted}
+        request = {
+            "earlier_edits": earlier_edits,
+            "earlier_versions": list(self._earlier_versions),
+            "base": base,
+            "submitted": submitted,
+        }
         policy, network = self._directory / "policy.mr", self._directory / "network"
         arguments: list[object] = (
             [policy, "--network", network] if len(edit) == 2 else [policy if "policy" in edit else network]
@@ -138,6 +145,7 @@ class Editor:
         change = self._deploy_change("rollout" if "policy" in edit else "network update", request, arguments, generator)
         if is_committed := change.reply.get("state") in ("committed", "deployed"):
             self._base = self._base | submitted
+            self._earlier_versions.append(change.reply["version"])
         else:
             write_content(self._client, self._directory, base)
         if not is_committed or (generator and generator.random() < 0.3):

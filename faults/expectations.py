@@ -69,6 +69,11 @@ def map_serials_to_first_attempts(history: History) -> dict[int, Operation]:
     return {change.request["serial"]: change for change in reversed(history.select_operations(*CHANGE_COMMANDS))}
 
 
+def find_rollback_versions(history: History) -> set[int]:
+    serials = {rollback.request["serial"] for rollback in history.select_operations("rollback")}
+    return {version for version, serial in map_versions_to_serials(history).items() if serial in serials}
+
+
 def compute_contents(history: History) -> dict[int, Content]:
     """Returns what each version must contain, from the requests alone. A version with an unreported base is absent."""
     records = {verdict["version"]: (serial, verdict) for _, serial, verdict in list_version_records(history)}

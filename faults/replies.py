@@ -3,6 +3,7 @@
 import hashlib
 import json
 import re
+from collections.abc import Iterable
 
 from faults.history import Json
 from faults.network import Network, parse_event_serial
@@ -19,6 +20,10 @@ def hash_text(text: str) -> str:
 def hash_routes(rows: list[Json]) -> str:
     columns = ("prefix", "router", "status", "next_hop", "path")
     return hash_text("\n".join(sorted(",".join(row[column] for column in columns) for row in rows)))
+
+
+def hash_routers(routers: Iterable[str]) -> str:
+    return hash_text("\n".join(sorted(set(routers))))
 
 
 def find_path_errors(rows: list[Json], origins: set[tuple[str, str]]) -> list[str]:
@@ -87,6 +92,7 @@ def summarize_reply(reply: Json, network: Network, policies: Policies) -> Json:
         rows = summary.pop("routes")
         summary["row_count"] = len(rows)
         summary["routes_hash"] = hash_routes(rows)
+        summary["routers_hash"] = hash_routers(row["router"] for row in rows)
         summary["route_versions"] = sorted({row["version"] for row in rows})
         summary["path_errors"] = find_path_errors(rows, network.origins)[:5]
     return summary

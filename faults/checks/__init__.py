@@ -15,6 +15,7 @@ CHECKERS: dict[str, Checker] = {
     "completeness": routes.check_completeness,
     "unmixed versions": routes.check_unmixed_versions,
     "deployed version": routes.check_deployed_version,
+    "version confirmation": routes.check_version_confirmation,
     "acknowledgments": rollouts.check_acknowledgments,
     "quorum": availability.check_quorum,
     "refusals": rollouts.check_refusals,

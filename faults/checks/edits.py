@@ -2,8 +2,13 @@
 
 from collections.abc import Iterator
 
-from faults.contents import Content, apply_change, has_undone_edit
-from faults.expectations import compute_contents, list_version_records, map_serials_to_first_attempts
+from faults.contents import Content, apply_change, has_rolled_back_edit, has_undone_edit
+from faults.expectations import (
+    compute_contents,
+    find_rollback_versions,
+    list_version_records,
+    map_serials_to_first_attempts,
+)
 from faults.history import History, Json
 
 CONFLICT_REASON = "cannot be merged"
@@ -14,16 +19,19 @@ def is_conflict(verdict: Json) -> bool:
     return any(text in (verdict.get("reason") or "") for text in (CONFLICT_REASON, UNDONE_EDIT_REASON))
 
 
-def list_required_refusals(request: Json, newest_version: int, contents: dict[int, Content]) -> list[str]:
+def list_required_refusals(
+    request: Json, newest_version: int, contents: dict[int, Content], rollback_versions: set[int]
+) -> list[str]:
     """Returns a part of each reason for which `request` must be refused at `newest_version`."""
     if request.get("expect_version", newest_version) != newest_version:
         return ["expect"]
     if (newest := contents.get(newest_version)) is None:
         return []
     changed = apply_change(request, newest)
+    is_rolled_back = has_rolled_back_edit(request, newest_version, contents, rollback_versions)
     reasons = {
         CONFLICT_REASON: changed is None,
-        UNDONE_EDIT_REASON: has_undone_edit(request, newest),
+        UNDONE_EDIT_REASON: has_undone_edit(request, newest) or is_rolled_back,
         "would undo": request.get("is_unedited_copy") and changed != newest,
     }
     return [reason for reason, applies in reasons.items() if applies]
@@ -32,11 +40,11 @@ def list_required_refusals(request: Json, newest_version: int, contents: dict[in
 def check_merges(history: History, _oracle: object) -> Iterator[str]:
     contents, attempts = compute_contents(history), map_serials_to_first_attempts(history)
     records = {verdict["version"]: (serial, verdict) for _, serial, verdict in list_version_records(history)}
-    previous_version = 0
+    previous_version, rollbacks = 0, find_rollback_versions(history)
     for version, (serial, verdict) in sorted(records.items()):
         if verdict["base_version"] < previous_version:
             yield f"version {version} was judged against version {verdict['base_version']}, not {previous_version}"
-        elif reasons := list_required_refusals(attempts[serial].request, verdict["base_version"], contents):
+        elif reasons := list_required_refusals(attempts[serial].request, verdict["base_version"], contents, rollbacks):
             yield f"{attempts[serial]}: committed as version {version}, expected a refusal with {reasons[0]!r}"
         previous_version = version
 

@@ -7,13 +7,14 @@ from faults.contents import get_variants
 from faults.expectations import (
     compute_contents,
     is_expected_state,
+    is_healthy,
     is_same_state,
     list_deployments,
     list_running_states,
     list_stable_intervals,
     map_serials_to_first_attempts,
 )
-from faults.history import History
+from faults.history import History, Operation
 from faults.oracle import Oracle
 
 CONVERGENCE_LIMIT_SECONDS = 90
@@ -70,17 +71,39 @@ def check_unmixed_versions(history: History, _oracle: object) -> Iterator[str]:
             yield f"{read}: one stable state has versions {read.reply['route_versions']}"
 
 
+def overlaps_skip(history: History, read: Operation) -> bool:
+    """Whether rollouts skipped the running worker of `read` during it. That ends when the repair has converged."""
+    for index, interval in enumerate(history.intervals):
+        if read.request.get("node") in interval.skipped_workers and interval.start <= read.end:
+            ends = (later.converged_at or later.end for later in history.intervals[index + 1 :])
+            if read.start <= next(ends, interval.end):
+                return True
+    return False
+
+
 def check_deployed_version(history: History, _oracle: object) -> Iterator[str]:
-    """Only a worker that rollouts skipped while it ran may have an older version, and it must not confirm that."""
+    """Only a worker that rollouts skip while it runs may have an older version, and it must not confirm that."""
     deployments = list_deployments(history)
-    skipped_workers = {worker for interval in history.intervals for worker in interval.skipped_workers}
     for read in history.select_results("audit", "routes", "inject"):
-        if read.reply.get("is_version_confirmed") is False:
-            if not read.request.get("node") or read.reply.get("has_quorum"):
-                yield f"{read}: the version is not confirmed despite a quorum"
-            if read.request.get("node") in skipped_workers:
-                continue
+        if read.reply.get("is_version_confirmed") is False and overlaps_skip(history, read):
+            continue
         deployed = max((version for reply, version in deployments if reply.end < read.start), default=0)
         for state in list_running_states(read):
             if state["version"] < deployed:
                 yield f"{read}: routers forward by version {state['version']} after version {deployed} was deployed"
+
+
+def check_version_confirmation(history: History, _oracle: object) -> Iterator[str]:
+    """A version is unconfirmed only until its worker hears from a quorum, whatever `has_quorum` that reply has."""
+    reads = history.select_results("audit", "routes", "status")
+    for read in (read for read in reads if read.reply.get("is_version_confirmed") is False):
+        node, limit_start = read.request.get("node"), read.start - CONVERGENCE_LIMIT_SECONDS
+        if not node or (history.intervals[0].start <= limit_start and is_healthy(history, node, limit_start, read.end)):
+            yield f"{read}: the version is not confirmed despite a quorum"
+        elif list_running_states(read):
+            # A worker that is catching up has a quorum and an unconfirmed version, but answers with no routes.
+            reports = (report for report in reads if report.request.get("node") == node)
+            for report in (report for report in reports if report.reply.get("has_quorum")):
+                if report is read or (report.end < read.start and is_healthy(history, node, report.start, read.end)):
+                    yield f"{read}: the version is not confirmed despite a quorum in {report}"
+                    break

@@ -62,6 +62,7 @@ def record_clients(arguments: argparse.Namespace) -> int:
         sampler.record_edits()
         record_newest_content()
     sampling.result()
+    sampler.simulate_required_states()
     return 0
 
 

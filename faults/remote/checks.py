@@ -1,19 +1,23 @@
 """The checkers for a history of generated edits, for which only a sample of the expected routes is known."""
 
+import dataclasses
 from collections.abc import Callable, Iterator
 
 from faults.checks import availability, durability, rollouts, routes
+from faults.checks.edits import CONFLICT_REASON
 from faults.expectations import (
     is_same_state,
     list_commits,
     list_running_states,
     list_stable_intervals,
     list_worker_sets,
+    map_serials_to_first_attempts,
     map_versions_to_serials,
 )
 from faults.history import History, Interval, Operation
-from faults.remote.load import is_refused_for_content
+from faults.remote.load import NO_EDIT_REASON, is_refused_for_assertion
 from faults.remote.samples import get_state_key
+from faults.remote.sources import can_conflict
 
 
 def find_convergence_time(history: History, interval: Interval, observers: list[str]) -> float | None:
@@ -52,18 +56,30 @@ def check_digests(history: History, _oracle: object) -> Iterator[str]:
                 yield f"{operation}: {state} differs from {expected} of {source}"
 
 
+def list_state_keys(history: History, read: Operation) -> set[str]:
+    """Returns the keys of the states that the route table of `read` may describe. Standby workers affect no route."""
+    return {
+        str([version, [worker for worker in workers if interval.placement[worker]]])
+        for version in read.reply["route_versions"]
+        for interval in list_stable_intervals(history, read)
+        for workers in list_worker_sets(read, interval)
+    }
+
+
 def check_route_tables(history: History, _oracle: object) -> Iterator[str]:
-    """Route tables of one state agree with its simulation, if it was sampled, and otherwise with each other."""
+    """Route tables of one state agree with its simulation, if it was sampled, and otherwise with each other.
+
+    A read that has several possible states must equal one whose table is known.
+    """
     hashes = {str(sample.request["key"]): sample.reply["routes_hash"] for sample in history.select_results("simulate")}
-    reads = [(list_stable_intervals(history, read), read) for read in history.select_results("routes")]
+    reads = [(list_state_keys(history, read), read) for read in history.select_results("routes")]
     # The reads that have one possible state come first, so that they define the states of the others.
-    for intervals, read in sorted(reads, key=lambda item: len(item[0])):
-        version, actual = read.reply["route_versions"][0], read.reply["routes_hash"]
-        keys = [str([version, workers]) for interval in intervals for workers in list_worker_sets(read, interval)]
+    for keys, read in sorted(reads, key=lambda item: len(item[0])):
         if len(keys) == 1:
-            hashes.setdefault(keys[0], actual)
-        if keys and all(hashes.get(key, actual) != actual for key in keys):
-            yield f"{read}: the table of version {version} is not the stable state after {intervals[0]}"
+            hashes.setdefault(min(keys), read.reply["routes_hash"])
+        if keys and read.reply["routes_hash"] not in map(hashes.get, keys):
+            unknown_count = len(keys - hashes.keys())
+            yield f"{read}: the table is not the stable state ({unknown_count} not simulated) of any of {sorted(keys)}"
 
 
 def check_contents(history: History, _oracle: object) -> Iterator[str]:
@@ -81,12 +97,32 @@ def check_contents(history: History, _oracle: object) -> Iterator[str]:
             yield f"{content}: the version differs from its edits in {sorted(differences)}"
 
 
+def is_refusal_predicted(history: History, refusal: Operation) -> bool:
+    """Judges `refusal` by the recorded edits, faults and simulations, and by no claim of the cluster."""
+    serial, reason, base_version = refusal.request["serial"], refusal.reply["reason"], refusal.reply["base_version"]
+    spans = {edit.request["serial"]: edit.reply["spans"] for edit in history.select_results("edit")}
+    if reason.startswith("the timeout of"):
+        first_attempt = map_serials_to_first_attempts(history).get(serial, refusal)
+        interval = history.find_converged_interval(dataclasses.replace(refusal, start=first_attempt.start))
+        has_fault = interval is None or bool(interval.faulty_nodes)
+        return has_fault and refusal.end >= first_attempt.start + first_attempt.request["timeout"]
+    if CONFLICT_REASON in reason:
+        committed = (other for version, other in map_versions_to_serials(history).items() if version <= base_version)
+        committed_spans = [span for other in committed for span in spans.get(other, [])]
+        return any(can_conflict(span, other) for span in spans.get(serial, []) for other in committed_spans)
+    if is_refused_for_assertion(refusal.reply):
+        gates = history.select_results("simulate --gate")
+        return any(gate.request["key"] == get_state_key(refusal) and gate.reply["is_refused"] for gate in gates)
+    return NO_EDIT_REASON in reason and spans.get(serial) == []
+
+
 def check_verdicts(history: History, _oracle: object) -> Iterator[str]:
     for change in history.select_results("verify", "rollout"):
-        reason = change.reply["reason"] or ""
-        is_justified = is_refused_for_content(change.reply) or reason.startswith("the timeout of")
-        if change.reply["state"] in ("refused", "rejected") and not is_justified:
-            yield f"{change}: {change.reply['state']}: {reason}"
+        state = change.reply["state"]
+        if state == "refused" and not is_refusal_predicted(history, change):
+            yield f"{change}: no edit, fault or simulation predicts the refusal: {change.reply['reason']}"
+        elif state != "refused" and (state == "rejected") != ("unsafe" in change.request["edit"]):
+            yield f"{change}: {state}: {change.reply['reason']}"
     bases = {commit.reply["version"]: commit.reply["base_version"] for commit in list_commits(history)}
     for previous, version in zip(sorted(bases), sorted(bases)[1:], strict=False):
         if bases[version] != previous:
@@ -103,6 +139,7 @@ CHECKERS: dict[str, Callable[[History, None], Iterator[str]]] = {
     "loops and stale paths": routes.check_loops_and_stale_paths,
     "unmixed versions": routes.check_unmixed_versions,
     "deployed version": routes.check_deployed_version,
+    "version confirmation": routes.check_version_confirmation,
     "rechecks": routes.check_rechecks,
     "acknowledgments": rollouts.check_acknowledgments,
     "atomic rollouts": rollouts.check_atomic_rollouts,

@@ -19,6 +19,7 @@ from faults.workload import RequestLoop
 BURST_SIZE = 20
 # Every fifth change is a rollout, and the others are verdicts.
 ROLLOUT_PERIOD = 5
+NO_EDIT_REASON = "have no edit"
 OVERRIDES = [f"--allow={finding}" for finding in ("loss", "diversion", "leak", "overload", "unknown-name")]
 
 
@@ -31,10 +32,14 @@ class Workload:
     edits: list[Path]
 
 
+def is_refused_for_assertion(verdict: Json) -> bool:
+    return (verdict.get("reason") or "").startswith("assertion")
+
+
 def is_refused_for_content(verdict: Json) -> bool:
     """A generated edit is safe, but it may conflict, repeat another or violate an assertion."""
     reason = verdict.get("reason") or ""
-    return is_conflict(verdict) or reason.startswith("assertion") or "have no edit" in reason
+    return is_conflict(verdict) or is_refused_for_assertion(verdict) or NO_EDIT_REASON in reason
 
 
 def submit_change(client: Client, workload: Workload, serial: int) -> Operation:

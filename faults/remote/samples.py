@@ -2,29 +2,31 @@
 
 import itertools
 import json
+import shutil
 import subprocess
 import tempfile
 import threading
+from collections.abc import Iterator
 from pathlib import Path
 
 from faults.client import Client
-from faults.expectations import STATE_FIELDS, list_commits, list_running_states
+from faults.expectations import STATE_FIELDS, list_running_states
 from faults.history import Json, Operation
 from faults.network import read_rows
-from faults.remote.load import Workload
-from faults.remote.sources import compute_edit, merge_edit
-from faults.replies import hash_routes
+from faults.remote.load import OVERRIDES, Workload, is_refused_for_assertion
+from faults.remote.sources import compute_edit, list_changed_spans, merge_edit
+from faults.replies import hash_routers, hash_routes
 
 
 def get_state_key(operation: Operation) -> list[object]:
     """Returns what determines the routes in the reply of an audit or a dry run."""
-    if operation.command == "verify":
+    if operation.command in ("verify", "rollout"):
         return [operation.reply["base_version"], operation.request["edit"]]
     return [operation.reply["version"], sorted(operation.reply["workers"])]
 
 
 class Sampler:
-    """Records its results in the history, as the operations `simulate`, `edit` and `version content`."""
+    """Records its results as the operations `simulate`, `simulate --gate`, `edit` and `version content`."""
 
     def __init__(self, client: Client, workload: Workload, placement: dict[str, list[str]]) -> None:
         self._client = client
@@ -42,9 +44,21 @@ class Sampler:
 
     def record_edits(self) -> None:
         recorded_serials = {edit.request["serial"] for edit in self._history.select_operations("edit")}
-        for serial in {commit.request["serial"] for commit in list_commits(self._history)} - recorded_serials:
-            records = compute_edit(self._workload.policy.parent, self._workload.edits[serial])
-            self._record_result("edit", {"serial": serial}, {"records": sorted(records)})
+        changes = self._history.select_results("verify", "rollout")
+        serials = {change.request["serial"] for change in changes if change.reply["state"] != "passed"}
+        for serial in serials - recorded_serials:
+            directories = self._workload.policy.parent, self._workload.edits[serial]
+            edit = {"records": sorted(compute_edit(*directories)), "spans": list_changed_spans(*directories)}
+            self._record_result("edit", {"serial": serial}, edit)
+
+    def simulate_required_states(self) -> None:
+        """Simulates what no other reply can confirm: route tables around an outage, and refusals for an assertion."""
+        for version, workers in self._list_outage_states():
+            if all(sample.request["key"] != [version, workers] for sample in self._history.select_results("simulate")):
+                self._simulate_running_state(version, workers)
+        for change in self._history.select_results("verify", "rollout"):
+            if is_refused_for_assertion(change.reply):
+                self._simulate_gate(change)
 
     def record_content(self, version: int, directory: Path) -> None:
         """Pulls `version` into `directory`, and records how it differs from version 1."""
@@ -69,28 +83,66 @@ class Sampler:
         verdicts = reversed(self._history.select_results("verify"))
         return next((verify for verify in verdicts if verify.reply["phases"] and verify not in self._samples), None)
 
+    def _list_outage_states(self) -> Iterator[tuple[int, list[str]]]:
+        """Yields the version and workers of each route table that lacks a worker, or that began while an audit did."""
+        all_workers = sorted(worker for worker, routers in self._placement.items() if routers)
+        audits = self._history.select_operations("audit")
+        worker_sets = {frozenset(all_workers).intersection(audit.reply.get("workers", [])) for audit in audits}
+        workers_by_hash = {
+            hash_routers(router for worker in workers for router in self._placement[worker]): sorted(workers)
+            for workers in worker_sets
+        }
+        for read in self._history.select_results("routes"):
+            workers = workers_by_hash.get(read.reply["routers_hash"])
+            last_audits = {audit.request["node"]: audit.reply for audit in audits if audit.end <= read.start}
+            if workers and not (
+                workers == all_workers and all(last.get("is_complete") for last in last_audits.values())
+            ):
+                yield read.reply["route_versions"][0], workers
+
     def _simulate_sample(self, operation: Operation) -> None:
-        workload = self._workload
+        if operation.command != "verify":
+            self._simulate_running_state(operation.reply["version"], sorted(operation.reply["workers"]))
+            return
         with tempfile.TemporaryDirectory() as name:
-            directory = Path(name)
-            arguments: list[object] = [directory / workload.policy.name, "--network", workload.network, "--json"]
-            if operation.command == "verify":
-                self.record_content(operation.reply["base_version"], directory)
-                if not merge_edit(workload.policy.parent, workload.edits[operation.request["serial"]], directory):
-                    return
-            else:
-                self.record_content(operation.reply["version"], directory)
-                absent_workers = self._placement.keys() - set(operation.reply["workers"])
-                crashes = (f"router-crash {router}\n" for node in absent_workers for router in self._placement[node])
-                (directory / "events.txt").write_text("".join(crashes))
-                arguments += ["--events", directory / "events.txt"]
-            (directory / ".prefixes").write_text("\n".join(self._client.network.sample_prefixes))
-            arguments += ["--prefixes", directory / ".prefixes", "--routes-out", directory / ".routes.csv"]
-            command = ["nice", "-n19", *self._client.cluster.build_command("hub", "simulate", *arguments)]
-            phase = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)["phases"][-1]
-            state = {key: phase[key] for key in STATE_FIELDS}
-            state["routes_hash"] = hash_routes(list(read_rows(directory / ".routes.csv")))
-        self._record_result("simulate", {"key": get_state_key(operation)}, state)
+            self.record_content(operation.reply["base_version"], directory := Path(name))
+            if merge_edit(self._workload.policy.parent, self._workload.edits[operation.request["serial"]], directory):
+                self._record_state(get_state_key(operation), directory)
+
+    def _simulate_running_state(self, version: int, workers: list[str]) -> None:
+        with tempfile.TemporaryDirectory() as name:
+            self.record_content(version, directory := Path(name))
+            absent_workers = self._placement.keys() - set(workers)
+            crashes = (f"router-crash {router}\n" for node in absent_workers for router in self._placement[node])
+            (directory / "events.txt").write_text("".join(crashes))
+            self._record_state([version, workers], directory, "--events", directory / "events.txt")
+
+    def _simulate_gate(self, change: Operation) -> None:
+        """If Git cannot merge the edit of `change`, compares it with version 1 instead."""
+        policy, edit = self._workload.policy, self._workload.edits[change.request["serial"]]
+        with tempfile.TemporaryDirectory() as name:
+            base, merged, assertions = (Path(name, child) for child in ("base", "merged", "assertions.txt"))
+            self.record_content(change.reply["base_version"], base)
+            assertions.write_text(self._client.run_command("assertions show", {})[1]["text"])
+            if not merge_edit(policy.parent, edit, shutil.copytree(base, merged)):
+                base, merged = policy.parent, edit
+            arguments = ["--base", base / policy.name, "--assertions", assertions, "--gate", *OVERRIDES]
+            report = self._run_simulation(merged, *arguments)
+        is_refused = is_refused_for_assertion({"reason": report.get("gate_reason")})
+        self._record_result("simulate --gate", {"key": get_state_key(change)}, {"is_refused": is_refused})
+
+    def _record_state(self, key: list[object], directory: Path, *arguments: object) -> None:
+        (directory / ".prefixes").write_text("\n".join(self._client.network.sample_prefixes))
+        arguments += ("--prefixes", directory / ".prefixes", "--routes-out", directory / ".routes.csv")
+        phase = self._run_simulation(directory, *arguments)["phases"][-1]
+        state = {field: phase[field] for field in STATE_FIELDS}
+        state["routes_hash"] = hash_routes(list(read_rows(directory / ".routes.csv")))
+        self._record_result("simulate", {"key": key}, state)
+
+    def _run_simulation(self, directory: Path, *arguments: object) -> Json:
+        arguments += (directory / self._workload.policy.name, "--network", self._workload.network, "--json")
+        command = ["nice", "-n19", *self._client.cluster.build_command("hub", "simulate", *arguments)]
+        return dict(json.loads(subprocess.run(command, capture_output=True, check="--gate" not in arguments).stdout))
 
     def _record_result(self, command: str, request: Json, reply: Json) -> None:
         operation = self._client.recorder.begin_operation(command, {**request, "node": "client"})

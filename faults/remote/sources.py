@@ -1,14 +1,20 @@
 """A model of a policy in many files as sets of records, which shares no code with the cluster's merge."""
 
+import itertools
 import json
+import operator
+import re
 import shutil
 import subprocess
 from pathlib import Path
+
+from faults.history import Json
 
 # A file's path, and one of its lines or of the entries of a bgpq4 list.
 Record = tuple[str, str]
 # The columns that form a record of an RPKI export. The cluster stores only these.
 RPKI_HEADER = "ASN,IP Prefix,Max Length"
+FILE_NAME_PATTERN = re.compile(r'([^"/]+\.\w+)"')
 
 
 def list_sources(directory: Path) -> list[Path]:
@@ -24,8 +30,9 @@ def read_records(directory: Path, path: Path) -> set[Record]:
     elif text.startswith(RPKI_HEADER):
         lines = [",".join(line.split(",")[:3]) for line in text.splitlines()]
     else:
-        lines = text.splitlines()
-    return {(str(path), line.strip(" ,")) for line in lines}
+        # A merge may put the operands that two edits append on one line.
+        lines = text.replace(" or (", "\nor (").splitlines()
+    return {(str(path), line.strip(" ,")) for line in lines if line.strip()}
 
 
 def list_changed_sources(old: Path, new: Path) -> list[Path]:
@@ -41,6 +48,39 @@ def compute_edit(old: Path, new: Path) -> set[Record]:
     """Returns the records that `new` adds to `old` or removes from it."""
     paths = list_changed_sources(old, new)
     return {record for path in paths for record in read_records(old, path) ^ read_records(new, path)}
+
+
+def count_equal_lines(first: list[str], second: list[str]) -> int:
+    """Returns the length of the common prefix of `first` and `second`."""
+    return sum(itertools.takewhile(bool, map(operator.eq, first, second)))
+
+
+def list_changed_spans(old: Path, new: Path) -> list[Json]:
+    """Returns for each changed file the range of lines of `old` from its first change to its last."""
+    spans = []
+    for path in list_changed_sources(old, new):
+        before = (old / path).read_text().splitlines() if (old / path).exists() else []
+        after = (new / path).read_text().splitlines()
+        start = count_equal_lines(before, after)
+        suffix_length = count_equal_lines(before[start:][::-1], after[start:][::-1])
+        removed, added = ("\n".join(lines[start : len(lines) - suffix_length]) for lines in (before, after))
+        span = {"path": str(path), "start": start, "end": len(before) - suffix_length, "is_new": not before}
+        span["has_branch"] = bool(re.search(r"\bif\b", f"{removed}\n{added}"))
+        span["removed_files"] = sorted({*FILE_NAME_PATTERN.findall(removed)} - {*FILE_NAME_PATTERN.findall(added)})
+        spans.append(span)
+    return spans
+
+
+def can_conflict(first: Json, second: Json) -> bool:
+    """Whether two spans touch, change branches in one file, or one removes a use of the file of the other."""
+    if first["path"] != second["path"]:
+        return any(
+            Path(one["path"]).name in other["removed_files"] for one, other in ((first, second), (second, first))
+        )
+    if not first["path"].endswith(".mr"):
+        return bool(first["is_new"])  # Edits of a set of records always merge, unless both sides create it.
+    is_adjacent = first["start"] <= second["end"] and second["start"] <= first["end"]
+    return bool(is_adjacent or (first["has_branch"] and second["has_branch"]))
 
 
 def merge_edit(base: Path, edited: Path, target: Path) -> bool:

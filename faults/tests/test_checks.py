@@ -160,9 +160,37 @@ class CheckerTest(HistoryTest):
         self.side_audit.reply["is_version_confirmed"] = True
         self.assert_violation(routes.check_deployed_version, "after version 2 was deployed")
 
+    def test_old_unconfirmed_version_outside_the_skip(self) -> None:
+        self.partition.skipped_workers = ["worker-2"]
+        self.history.intervals.append(Interval("heal", 200, PLACEMENT, [WORKERS], converged_at=210))
+        self.side_audit.reply |= {"version": 1, "is_version_confirmed": False}
+        for self.side_audit.start, self.side_audit.end in ((29, 31), (209, 211)):
+            self.assert_no_violation(routes.check_deployed_version)
+        for self.side_audit.start, self.side_audit.end in ((20, 21), (211, 212)):
+            self.assert_violation(routes.check_deployed_version, "after version 2 was deployed")
+
     def test_unconfirmed_version_at_the_leader(self) -> None:
         self.audit.reply["is_version_confirmed"] = False
-        self.assert_violation(routes.check_deployed_version, "despite a quorum")
+        self.assert_violation(routes.check_version_confirmation, "despite a quorum")
+
+    def test_unconfirmed_version_in_a_read_with_a_quorum(self) -> None:
+        self.side_audit.reply |= {"is_version_confirmed": False, "has_quorum": True}
+        self.assert_violation(routes.check_version_confirmation, "despite a quorum")
+
+    def test_unconfirmed_read_denies_the_quorum_in_the_status_of_its_worker(self) -> None:
+        unconfirmed = {"is_version_confirmed": False, "has_quorum": False}
+        self.side_audit.reply |= unconfirmed
+        self.status.request["node"], self.status.reply["has_quorum"] = "worker-2", True
+        self.assert_no_violation(routes.check_version_confirmation)
+        self.add_operation("audit", 20, create_phase(2, 1, WORKERS) | unconfirmed, node="worker-2")
+        self.assert_violation(routes.check_version_confirmation, "despite a quorum in status")
+
+    def test_worker_without_a_fault_never_confirms_its_version(self) -> None:
+        reply = {"is_version_confirmed": False, "has_quorum": False}
+        status = self.add_operation("status", 150, reply, node="worker-2")
+        self.assert_no_violation(routes.check_version_confirmation)
+        status.request["node"] = "worker-1"
+        self.assert_violation(routes.check_version_confirmation, "despite a quorum")
 
     def test_harmful_policy_passes(self) -> None:
         self.add_operation("harmful verify", 8, {"state": "passed", "findings": []})
@@ -179,13 +207,6 @@ class CheckerTest(HistoryTest):
     def test_refusal_for_a_wrong_table(self) -> None:
         self.refusal.reply["reason"] = "the prepared tables have digest 1, but the dry run has 2"
         self.assert_violation(rollouts.check_refusals, "other than its timeout")
-
-    def test_refusal_for_an_undone_variant(self) -> None:
-        self.refusal.reply["reason"] = "the inventory still has an edit that version 2 undid"
-        self.refusal.request["earlier_edits"] = {"inventory": {"variant": 0}}
-        self.assert_violation(rollouts.check_refusals, "other than its timeout")
-        self.refusal.request["earlier_edits"] = {"inventory": {"variant": 1}}
-        self.assert_no_violation(rollouts.check_refusals)
 
     def test_early_refusal(self) -> None:
         self.refusal.request["timeout"] = 2

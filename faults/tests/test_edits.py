@@ -2,6 +2,7 @@
 
 from faults.checks import durability, edits, rollouts, routes
 from faults.contents import UNKNOWN_VARIANT
+from faults.history import Operation
 from faults.policies import Policies
 from faults.tests.fixtures import HistoryTest, create_verdict
 
@@ -84,3 +85,34 @@ class EditTest(HistoryTest):
         text = policies.format_policy(values)
         self.assertEqual(policies.parse_policy(text), values)
         self.assertEqual(policies.parse_policy("x" + text)["variant"], UNKNOWN_VARIANT)
+
+
+class UndoneVariantTest(HistoryTest):
+    def setUp(self) -> None:
+        """Version 4 sets the inventory's variant and a cell, and version 5 undoes only the variant."""
+        super().setUp()
+        self.add_change(4, submitted={"inventory": {"variant": 1, "a": 4}}).reply["base_version"] = 2
+        self.reversal = self.add_change(5, submitted={"inventory": {"variant": 0, "a": 4}})
+        base = {"inventory": {"variant": 1, "a": 4}}
+        submitted = {"inventory": {**base["inventory"], "b": 6}}
+        self.edit = self.add_change(6, base=base, submitted=submitted, earlier_edits=base, earlier_versions=[4])
+
+    def add_change(self, version: int, **request: object) -> Operation:
+        verdict = create_verdict("deployed", version)
+        return self.add_operation("network update", 200 + 2 * version, verdict, serial=version, **request)
+
+    def test_commit_is_a_violation_only_after_a_rollback(self) -> None:
+        self.assert_no_violation(edits.check_merges)
+        self.reversal.command = "rollback"
+        self.assert_violation(edits.check_merges, "still has an edit")
+
+    def test_refusal_is_a_violation_only_after_an_ordinary_edit(self) -> None:
+        self.edit.reply.update(state="refused", reason="the inventory still has an edit that version 5 undid")
+        self.assert_violation(rollouts.check_refusals, "other than its timeout")
+        self.reversal.command = "rollback"
+        self.assert_no_violation(rollouts.check_refusals)
+
+    def test_refusal_after_a_rollback_that_kept_the_edit(self) -> None:
+        self.edit.reply.update(state="refused", reason="the inventory still has an edit that version 5 undid")
+        self.reversal.command, self.reversal.request["submitted"]["inventory"]["variant"] = "rollback", 1
+        self.assert_violation(rollouts.check_refusals, "other than its timeout")
