@@ -18,6 +18,7 @@ from faults.history import Json
 from faults.namespaces import Namespaces
 
 CONTROLLERS = ["controller-1", "controller-2", "controller-3"]
+SLOW_FSYNC_SOURCE = Path(__file__).with_name("slow_fsync.c")
 
 
 @dataclass
@@ -52,6 +53,8 @@ class Cluster:
         self.paused_nodes: set[str] = set()
         self.throttled_nodes: set[str] = set()
         self.full_disk_nodes: set[str] = set()
+        self.slow_disk_nodes: set[str] = set()
+        self.delayed_fsync_count = 0
         self.marked_workers: set[str] = set()
         self.cut_pairs: set[tuple[str, str]] = set()
         self.is_cut_one_way = False
@@ -60,6 +63,7 @@ class Cluster:
         self._binary = binary
         self._namespaces = namespaces
         self._host_count = 0
+        self._environment = dict(os.environ)
         self._port = find_free_port()
 
     def list_nodes(self) -> list[str]:
@@ -75,7 +79,7 @@ class Cluster:
             self.is_cut_one_way,
             killed_workers | self.marked_workers,
             self.full_disk_nodes,
-            self.throttled_nodes,
+            self.throttled_nodes | self.slow_disk_nodes,
         )
 
     def build_command(self, host: str, *arguments: object) -> list[str]:
@@ -100,6 +104,12 @@ class Cluster:
         command = self.build_command("hub", "cluster", "restore", *arguments)
         return dict(json.loads(subprocess.run(command, capture_output=True, start_new_session=True).stdout))
 
+    def enable_fsync_delays(self) -> None:
+        """Lets `delay_fsync` act on the nodes that start afterwards."""
+        library = self.directory / "slow_fsync.so"
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, SLOW_FSYNC_SOURCE], check=True)
+        self._environment["LD_PRELOAD"] = str(library)
+
     def start_cluster(self, worker_count: int) -> None:
         (self.directory / "logs").mkdir()
         if self._namespaces:
@@ -119,13 +129,15 @@ class Cluster:
         self._write_config("set-host", worker, self._add_host(worker))
         return worker
 
-    def start_node(self, node: str) -> None:
+    def start_node(self, node: str, max_file_bytes: int | None = None) -> None:
         if self.is_powered_off(node):
             self._get_offline_directory(node).rename(self._get_data_directory(node))
         arguments = ["--config", self.config_path, "--id", node, "--data-dir", self._get_data_directory(node)]
+        prefix = ["prlimit", f"--fsize={max_file_bytes}:unlimited"] if max_file_bytes else []
         # For `fill_disk`, the node inherits the ignored SIGXFSZ and logs to a pipe, which has no size limit.
         process = self.processes[node] = subprocess.Popen(
-            self.build_command(node, "node", *arguments),
+            prefix + self.build_command(node, "node", *arguments),
+            env=self._environment | {"FSYNC_DELAY_PATH": str(self._get_fsync_delay_path(node))},
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             restore_signals=False,
@@ -178,6 +190,10 @@ class Cluster:
         self.full_disk_nodes.add(node)
         self._limit_file_size(node, 0)
 
+    def delay_fsync(self, node: str, milliseconds: int) -> None:
+        self.slow_disk_nodes.add(node)
+        self._get_fsync_delay_path(node).write_bytes(bytes(milliseconds))
+
     def cut_connections(self, sources: Iterable[str], destinations: list[str], is_one_way: bool = False) -> None:
         assert self._namespaces, "partitions require network namespaces"
         pairs = {(source, destination) for source in sources for destination in destinations}
@@ -206,6 +222,8 @@ class Cluster:
         for node in self.full_disk_nodes.intersection(self.processes):
             self._limit_file_size(node, resource.RLIM_INFINITY)
         self.full_disk_nodes.clear()
+        while self.slow_disk_nodes:
+            self._get_fsync_delay_path(self.slow_disk_nodes.pop()).unlink()
         for node in self.list_nodes():
             if node not in self.processes:
                 self.start_node(node)
@@ -221,6 +239,7 @@ class Cluster:
                 if (trigger := self.pause_trigger) and trigger in line:
                     self.pause_trigger = None
                     self.pause_node(node)
+                self.delayed_fsync_count += b"delaying an fsync" in line
                 log.write(line)
 
     def _limit_file_size(self, node: str, byte_count: int) -> None:
@@ -228,6 +247,9 @@ class Cluster:
 
     def _get_data_directory(self, node: str) -> Path:
         return self.directory / "nodes" / node
+
+    def _get_fsync_delay_path(self, node: str) -> Path:
+        return self.directory / f"{node}.fsync-delay"
 
     def _get_offline_directory(self, node: str) -> Path:
         return self.directory / "nodes" / f"{node}.offline"

@@ -10,9 +10,14 @@ from faults.client import DEFAULT_TIMEOUT_SECONDS
 from faults.cluster import CONTROLLERS
 from faults.expectations import DETECTION_SECONDS
 from faults.monitor import Monitor, RunAbortedError
+from faults.readers import list_request_ids, verify_policy
 
 # The share of faults that are repaired at a random time, which may precede their detection.
 TRANSIENT_PROBABILITY = 0.3
+FSYNC_DELAYS_MILLISECONDS = (500, 1000)
+# After this many writes, the leader has compacted its log, so an empty controller needs a snapshot.
+COMPACTION_WRITE_COUNT = 130
+MAX_DATABASE_BYTES = 1 << 36
 
 
 class Injector:
@@ -43,6 +48,40 @@ class Injector:
     def fill_disk(self) -> None:
         self._cluster.fill_disk(node := self._choose_node())
         self._hold_fault(f"full-disk {node}")
+
+    def fill_disk_during_catch_up(self) -> None:
+        """Restarts an empty controller with more space after each exit, so that its disk fills at each step in turn."""
+        cluster = self._cluster
+        cluster.power_off_nodes(node := self._generator.choice(CONTROLLERS))
+        cluster.erase_disk(node)
+        cluster.full_disk_nodes.add(node)
+        self._monitor.begin_interval(f"full-catch-up {node}")
+        generator = random.Random(self._generator.random())
+        while self._count_confirmed_writes() < COMPACTION_WRITE_COUNT:
+            self._require_verdict(generator)
+        max_file_bytes = self._generator.randrange(1 << 18, 1 << 19)
+        cluster.start_node(node, max_file_bytes)
+        while self._wait_for_exit(node):
+            if (max_file_bytes := 3 * max_file_bytes // 2) > MAX_DATABASE_BYTES:
+                raise RunAbortedError(f"{node} still exits with a file size limit of {max_file_bytes} bytes")
+            cluster.kill_nodes(node)
+            cluster.start_node(node, max_file_bytes)
+
+    def delay_fsync(self) -> None:
+        """Slows the disks of all controllers and some workers. A verdict must follow, also after an election."""
+        milliseconds = self._generator.choice(FSYNC_DELAYS_MILLISECONDS)
+        workers = self._generator.sample(self._cluster.workers, self._generator.randint(1, len(self._cluster.workers)))
+        for node in CONTROLLERS + workers:
+            self._cluster.delay_fsync(node, milliseconds)
+        self._monitor.begin_interval(f"slow-fsync of {milliseconds} ms on the controllers and {workers}")
+        self._require_verdict(self._generator)
+        self._monitor.refresh_status()
+        self._monitor.end_interval()
+        self._cluster.kill_nodes(self._monitor.leader)
+        self._monitor.begin_interval(f"slow-fsync: kill {self._monitor.leader}")
+        self._require_verdict(self._generator)
+        if not self._cluster.delayed_fsync_count:
+            raise RunAbortedError("no fsync was delayed: --binary must be linked dynamically")
 
     def kill_all_nodes(self) -> None:
         self._cluster.power_off_nodes(*self._cluster.list_nodes())
@@ -186,6 +225,24 @@ class Injector:
         self._monitor.begin_interval(description, expects_convergence=not is_transient)
         self._monitor.sleep(self._generator.uniform(0, DETECTION_SECONDS if is_transient else 3))
 
+    def _count_confirmed_writes(self) -> int:
+        writes = self._monitor.client.recorder.history.select_results("inject", "assertions set", "token create")
+        return len(writes) + len(list_request_ids(self._monitor.client))
+
+    def _require_verdict(self, generator: random.Random) -> None:
+        if "error" in (verify := verify_policy(self._monitor.client, generator)).reply:
+            raise RunAbortedError(f"{verify} gave no verdict: {verify.reply}")
+
+    def _wait_for_exit(self, node: str) -> bool:
+        """Returns False if `node` is `up` instead, or is still running after `DETECTION_SECONDS`."""
+        process, deadline = self._cluster.processes[node], time.monotonic() + DETECTION_SECONDS
+        while process.poll() is None:
+            states = {entry["pid"]: entry["state"] for entry in self._monitor.refresh_status()}
+            if states.get(process.pid) == "up" or time.monotonic() > deadline:
+                return False
+            self._monitor.sleep(0.1)
+        return True
+
     def _run_admin_command(self, command: str, worker: str) -> None:
         operation = self._monitor.client.run_command(f"cluster {command}", {"worker": worker}, worker)[0]
         if operation.exit_status != 0:
@@ -204,6 +261,8 @@ FAULTS: dict[str, Callable[[Injector], None]] = {
     "old-disk": Injector.restore_old_disk,
     "empty-disk": Injector.erase_disk,
     "full-disk": Injector.fill_disk,
+    "full-catch-up": Injector.fill_disk_during_catch_up,
+    "slow-fsync": Injector.delay_fsync,
     "kill-all": Injector.kill_all_nodes,
     "no-quorum": Injector.restart_without_quorum,
     "lost-reply": Injector.kill_leader_before_reply,

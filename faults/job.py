@@ -74,6 +74,8 @@ def run_job(job: Job) -> JobResult:
     history = recorder.history
     threading.Thread(target=close_when_stopped, args=(monitor.client, stop), daemon=True).start()
     try:
+        if "slow-fsync" in job.faults:
+            cluster.enable_fsync_delays()
         cluster.start_cluster(job.worker_count)
         run_workload(job, monitor, result)
         recorder.history = History()

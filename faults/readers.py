@@ -8,16 +8,16 @@ from faults.client import DEFAULT_TIMEOUT_SECONDS, TIMEOUTS_SECONDS, Client
 from faults.cluster import CONTROLLERS
 from faults.editor import pull_version
 from faults.expectations import list_commits
-from faults.history import CHANGE_COMMANDS, Json
+from faults.history import CHANGE_COMMANDS, Json, Operation
 from faults.network import read_rows
 from faults.policies import HARMFUL_POLICY, UNSAFE_POLICY
 
 
-def verify_policy(client: Client, generator: random.Random) -> None:
+def verify_policy(client: Client, generator: random.Random) -> Operation:
     serial, is_safe = next(client.serials), generator.random() < 0.9
     values = {"variant": generator.randrange(len(client.policies.variants)), str(serial): serial}
     request = {"serial": serial, "is_safe": is_safe, "submitted": {"policy": values}}
-    client.submit_file(
+    return client.submit_file(
         "verify", request, client.policies.format_policy(values) if is_safe else UNSAFE_POLICY, "--allow-loss"
     )
 

@@ -16,7 +16,7 @@ from faults.writers import Writer
 
 @dataclass
 class RequestLoop:
-    requests: list[Callable[[random.Random], None]]
+    requests: list[Callable[[random.Random], object]]
     max_delay_seconds: float = 1.0
     # The further delay after a request, in multiples of its duration.
     idle_ratio: float = 0.0

@@ -98,12 +98,13 @@ def check_version_confirmation(history: History, _oracle: object) -> Iterator[st
     reads = history.select_results("audit", "routes", "status")
     for read in (read for read in reads if read.reply.get("is_version_confirmed") is False):
         node, limit_start = read.request.get("node"), read.start - CONVERGENCE_LIMIT_SECONDS
+        if node and not list_running_states(read):
+            continue  # A worker that is catching up has a quorum and an unconfirmed version, but shows no routes.
         if not node or (history.intervals[0].start <= limit_start and is_healthy(history, node, limit_start, read.end)):
             yield f"{read}: the version is not confirmed despite a quorum"
-        elif list_running_states(read):
-            # A worker that is catching up has a quorum and an unconfirmed version, but answers with no routes.
-            reports = (report for report in reads if report.request.get("node") == node)
-            for report in (report for report in reports if report.reply.get("has_quorum")):
-                if report is read or (report.end < read.start and is_healthy(history, node, report.start, read.end)):
-                    yield f"{read}: the version is not confirmed despite a quorum in {report}"
-                    break
+            continue
+        reports = (report for report in reads if report.request.get("node") == node and report.reply.get("has_quorum"))
+        for report in reports:
+            if report is read or (report.end < read.start and is_healthy(history, node, report.start, read.end)):
+                yield f"{read}: the version is not confirmed despite a quorum in {report}"
+                break

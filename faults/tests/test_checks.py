@@ -186,10 +186,10 @@ class CheckerTest(HistoryTest):
         self.assert_violation(routes.check_version_confirmation, "despite a quorum in status")
 
     def test_worker_without_a_fault_never_confirms_its_version(self) -> None:
-        reply = {"is_version_confirmed": False, "has_quorum": False}
-        status = self.add_operation("status", 150, reply, node="worker-2")
+        reply = create_phase(2, 1, WORKERS) | {"is_version_confirmed": False, "has_quorum": False}
+        audit = self.add_operation("audit", 150, reply, node="worker-2")
         self.assert_no_violation(routes.check_version_confirmation)
-        status.request["node"] = "worker-1"
+        audit.request["node"] = "worker-1"
         self.assert_violation(routes.check_version_confirmation, "despite a quorum")
 
     def test_harmful_policy_passes(self) -> None:
