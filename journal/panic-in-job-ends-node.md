@@ -12,9 +12,13 @@ marked thread. The request fails with the panic's message. The compiler's caches
 clearing it would let a running job refill it from a faulty entry. A prepared table that panics is dropped, and `status` shows why.
 
 Exempting every pool thread was rejected: a panic that is passed to another thread calls no hook, so that thread would die unnoticed.
-A panic in the active table, or in the global pool that parses inventories on a controller, therefore still aborts that node.
+A controller does exempt the global pool, which parses inventories, and so watches the leader's thread, the only long-lived user
+of that pool. The first fix missed that pool and the plan of a rollout's dry run, which each new leader would have repeated.
+A panic in the active table still aborts its worker: it belongs to no request, and the routes can no longer be trusted.
 
 **Cost.** The verdict after a panic converges its base from empty tables.
 
 **Tests.** `panic_on_any_thread_of_a_job_fails_that_job_and_discards_the_caches` and
 `panic_in_the_prepared_table_leaves_the_active_one` in `crates/worker`, and `panic_fails_only_its_computation` in `crates/api`.
+`panic_in_the_global_pool_fails_only_its_computation` is in `crates/policy`, and
+`panic_in_the_plan_of_a_dry_run_fails_only_its_rollout` in `crates/controller`.

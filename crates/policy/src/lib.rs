@@ -74,6 +74,7 @@ pub use evaluate::{Context, Prohibition};
 pub use guard_index::GuardIndex;
 pub use load::{LoadError, read_source_file};
 pub use panics::{Panicked, catch_panic, is_panic_caught, set_panic_caught};
+pub use parallel::initialize_global_pool;
 pub use prefix_list::{ListKey, NamedEntries, PrefixIndex, PrefixList, PrefixRange};
 pub use program::*;
 pub use registry::{DataFile, DataFormat, DataRecord};

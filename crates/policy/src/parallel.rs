@@ -3,13 +3,19 @@
 use std::panic::resume_unwind;
 use std::thread::available_parallelism;
 
-use rayon::ThreadPoolBuilder;
+use rayon::{ThreadPoolBuildError, ThreadPoolBuilder};
 
 use crate::{Cancellation, is_panic_caught, set_panic_caught};
 
 /// Less text than this is parsed faster than threads are started.
 pub(crate) const MIN_PARALLEL_BYTES: usize = 256 << 10;
 const MAX_THREAD_COUNT: usize = 8;
+
+/// Starts rayon's global pool with threads whose panics count as caught. Such a panic continues on the thread that waits for
+/// the result and calls no hook there, so each user of the pool must catch it or be supervised.
+pub fn initialize_global_pool() -> Result<(), ThreadPoolBuildError> {
+    ThreadPoolBuilder::new().start_handler(|_| set_panic_caught(true)).build_global()
+}
 
 /// Runs `operation` in a thread pool of its own, which has one thread unless `is_large`.
 ///

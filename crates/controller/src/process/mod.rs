@@ -33,7 +33,7 @@ use std::{
 };
 use tokio::{
     runtime::Handle,
-    sync::{mpsc, watch},
+    sync::{mpsc, oneshot, watch},
 };
 
 /// The stack of the main thread, on which the compiler's limits on nesting are tested.
@@ -97,6 +97,7 @@ impl ReplicatedState for State {
 pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::Result<()> {
     // The exit of the process releases the lock, together with the ports and the database.
     let directory = std::mem::ManuallyDrop::new(DataDirectory::lock(data_directory, &config, id)?);
+    metaroute_policy::initialize_global_pool()?;
     let endpoint = Endpoint::new(&config, id)?;
     let config = Arc::new(config);
     let consensus = Consensus::open(config.clone(), id, endpoint.clone(), directory.path())?;
@@ -120,12 +121,17 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
     // The leader decodes networks, which must not delay heartbeats.
     let (handle, leader) = (runtime.handle().clone(), controller.clone());
     let thread = std::thread::Builder::new().name("leader".to_owned()).stack_size(THREAD_STACK_BYTES);
-    thread.spawn(move || handle.block_on(driver::lead_when_elected(leader)))?;
+    let (leader_guard, leader_exit) = oneshot::channel::<()>();
+    thread.spawn(move || {
+        let _guard = leader_guard;
+        handle.block_on(driver::lead_when_elected(leader));
+    })?;
 
     runtime.block_on(async {
         tokio::select! {
             result = wait_for_termination() => Ok(result?),
             result = consensus_task => result?,
+            _ = leader_exit => anyhow::bail!("the leader's thread has panicked"),
             result = controller.track_rollouts() => result,
             result = controller.replace_damaged_database() => result,
             () = controller.report_reachable_workers() => Ok(()),

@@ -31,6 +31,7 @@ pub(crate) struct MergedEdit {
 
 /// What a rollout needs besides its policy.
 #[derive(Debug)]
+#[cfg_attr(test, derive(Default))]
 pub(crate) struct Resolution {
     pub(crate) source_hash: String,
     /// `None` keeps the newest.

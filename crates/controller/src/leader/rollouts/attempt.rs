@@ -6,6 +6,7 @@ use std::time::Duration;
 use metaroute_analysis::JobOutput;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::EventScript;
+use metaroute_policy::catch_panic;
 use metaroute_protocol::{Blob, Configuration, Verdict, VerdictState};
 
 use super::resolve_task::ResolveOutput;
@@ -149,7 +150,8 @@ impl Attempt {
         let request_id = rollout.request_id.clone();
         actions.push(Action::CancelDryRun { request_id: request_id.clone() });
         self.is_repeated |= self.plan.is_some();
-        let plan = self.plan_dry_run(context, rollout, &resolution);
+        let plan =
+            catch_panic(|| self.plan_dry_run(context, rollout, &resolution)).unwrap_or_else(|error| Err(error.into()));
         (self.verdict, self.proposal) = (plan.as_ref().err().cloned().map(Err), None);
         self.plan = plan.ok();
         actions.extend(self.plan.clone().map(|plan| Action::StartDryRun {

@@ -1,0 +1,76 @@
+use std::sync::Mutex;
+
+use metaroute_network::Network;
+use metaroute_protocol::{Blob, Bytes, Timestamp, VerdictState};
+
+use super::*;
+use crate::leader::Environment;
+use crate::resolution::Resolution;
+
+const TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Reports its value as the age of every rollout.
+impl Environment for Mutex<Duration> {
+    fn read_record(&self, _key: &str) -> std::io::Result<Option<Bytes>> {
+        Ok(None)
+    }
+
+    fn get_rollout_age(&self, _rollout: &Rollout) -> Duration {
+        *self.lock().unwrap()
+    }
+
+    fn get_timestamp(&self) -> Timestamp {
+        Timestamp::UNIX_EPOCH
+    }
+}
+
+/// Calls `test` with a state of one rollout, and the age of that rollout.
+fn run_with_context(test: impl FnOnce(&Context, &Mutex<Duration>)) {
+    let directory = tempfile::tempdir().unwrap();
+    let config = metaroute_transport::create_local_cluster(directory.path(), 1, Default::default()).unwrap().into();
+    let age = Arc::new(Mutex::new(Duration::ZERO));
+    let options = LeaderOptions { config, term: 1, first_number: 0, environment: age.clone() };
+    let rollout = Rollout { request_id: "job-1".into(), timeout: TIMEOUT, ..Rollout::default() };
+    let state = Arc::new(State { rollouts: vec![rollout], ..State::default() });
+    let context = Context {
+        now: Duration::ZERO,
+        options: &options,
+        position: LogPosition::default(),
+        state: &state,
+        intent: None,
+        published: None,
+        workers: &[],
+        mismatch: None,
+        can_propose: true,
+    };
+    test(&context, &age);
+}
+
+#[test]
+fn age_that_is_learned_after_the_election_counts_toward_the_timeout() {
+    run_with_context(|context, age| {
+        let mut queue = RolloutQueue::default();
+        let mut is_refused = || {
+            queue.poll_actions(context).iter().any(|action| {
+                matches!(action, Action::Propose(changes) if matches!(changes[..], [Change::FinishRollout { .. }]))
+            })
+        };
+        assert!(!is_refused());
+        *age.lock().unwrap() = TIMEOUT;
+        assert!(is_refused());
+    });
+}
+
+#[test]
+fn panic_in_the_plan_of_a_dry_run_fails_only_its_rollout() {
+    run_with_context(|context, _| {
+        let network = Network::from_csv("name\na", "router,neighbor", "prefix,router").unwrap();
+        let mut resolution = Resolution::default();
+        (resolution.inventory, resolution.verdict.state) = (Some(Blob::encode(&network)), VerdictState::Passed);
+        // The plan requires a worker and a merged policy, and panics without them.
+        let mut attempt = Attempt::default();
+        attempt.resolution = Some(resolution.into());
+        attempt.update_dry_run(context, &context.state.rollouts[0], &mut Vec::new());
+        assert!(attempt.get_failure().unwrap().contains("a bug in metaroute"));
+    });
+}
