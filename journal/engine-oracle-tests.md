@@ -17,11 +17,26 @@ connected pairs. Smaller steps, longer sequences and fewer prohibitions raised t
 - No wrong route in 12,000 seeds of each of six properties, nor in 10,000 after link and origin symbols were added.
 - One wrong count. A class that merged from several took its route changes from its first prefix: 24,000 changes for
   20,820 lost routes. It is fixed.
-- I first asserted at most 2.5 changes for each affected route, as a reading of "about twice". The engine made 2.41 to
-  3.74, and 2.31 to 3.60 after its repairs began at transit routers. The excess is a first replacement that a later
-  offer beats, and it stays. The test now asserts 4, and for each placement a bound just above the measured value.
-  That is a weaker limit than the first; `docs/oscillation.md` has the figures. Deferring the advertisements of
-  transit routers later brought one process under the first bound, and the regression bounds were tightened to match.
+
+## The bound on route changes
+
+The test first asserted at most 2.5 changes for each affected route. The engine made up to 3.74, so the bound became 4, and 4.5
+once every accepted offer counted as a change. An independent review of 0.5.0 asked which bound is right.
+
+**No constant is.** A route is withdrawn once, and then changes for each offer that beats the last. In a network whose routes pass
+one of N disjoint paths, each with more hops and less delay than the last, one failed link gives:
+
+| N | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| one process | 2.00 | 2.99 | 2.99 | 4.94 | 5.89 | 5.86 |
+| 4 shards | 2.00 | 2.00 | 2.01 | 2.02 | 2.03 | 2.05 |
+
+That exceeds all three constants, but never 1 + N, the bound for a protocol that selects only paths that still exist.
+`changes_for_each_route_are_bounded_by_its_remaining_paths` asserts that. The documented promise is its case N = 0: a full
+withdrawal costs exactly one change, and its test asserts exactly 1.
+
+The other numbers only detect regressions on one generated network. Those for a scattered placement were up to 4.2 while the engine
+made 2.75 to 3.18, so all are now within 10% of the measured value.
 
 ## Planted bugs
 

@@ -12,7 +12,7 @@ use metaroute_testing::{compile_policy, create_rng};
 use crate::shard_driver::ShardDriver;
 use crate::{RASMARK, apply_network, converge_simulation, list_destinations, trace_path};
 
-/// The bound for any network: a withdrawal, a replacement, and a margin for replacements that a later offer beats.
+/// A regression bound for generated networks. No constant holds for every network: see the last test.
 const MAX_CHANGES_PER_ROUTE: f64 = 4.5;
 
 fn count_affected_routes(simulations: [&Simulation; 2]) -> usize {
@@ -50,7 +50,8 @@ fn assert_changes_per_route(max_ratio: f64, regression_bounds: [f64; 3], list_ev
     };
     // With a factor of 0, no class restarts.
     for cost_factor in [0, 1] {
-        let ratios = measure_changes_per_route(&list_events(&network), network.clone(), &placements, cost_factor);
+        let ratios =
+            measure_changes_per_route(RASMARK, &list_events(&network), network.clone(), &placements, cost_factor);
         println!("route changes for each affected route: {ratios:.2?}");
         assert!(ratios.iter().zip(bounds).all(|(ratio, bound)| (1.0..=bound.min(max_ratio)).contains(ratio)));
     }
@@ -65,12 +66,13 @@ struct Placement {
 
 /// Returns the ratio in one process, then under each of `placements`.
 fn measure_changes_per_route(
+    policy: &str,
     events: &[Event],
     mut network: Network,
     placements: &[Placement],
     cost_factor: usize,
 ) -> Vec<f64> {
-    let before = converge_simulation(&Arc::new(compile_policy(RASMARK)), &network);
+    let before = converge_simulation(&Arc::new(compile_policy(policy)), &network);
     events.iter().for_each(|event| network.apply(event).unwrap());
     let after = apply_network(&before, &network);
     let count_sharded_changes = |&Placement { worker_count, run_length }| {
@@ -98,7 +100,7 @@ fn full_withdrawal_changes_each_route_once() {
 
 #[test]
 fn loss_of_one_origin_explores_no_paths() {
-    assert_changes_per_route(MAX_CHANGES_PER_ROUTE, [2.9, 3.1, 4.2], |network| {
+    assert_changes_per_route(MAX_CHANGES_PER_ROUTE, [2.9, 3.0, 3.4], |network| {
         let withdraw_second_origin = |destination| {
             let router = network.get_router_name(network.get_originations(destination).get(1)?.router).to_owned();
             Some(Event::Withdraw { prefix: network.get_prefix(destination), router: Some(router) })
@@ -109,7 +111,7 @@ fn loss_of_one_origin_explores_no_paths() {
 
 #[test]
 fn loss_of_links_explores_no_paths() {
-    assert_changes_per_route(MAX_CHANGES_PER_ROUTE, [3.1, 3.5, 4.0], |network| {
+    assert_changes_per_route(MAX_CHANGES_PER_ROUTE, [3.1, 3.2, 3.3], |network| {
         let get_name = |router| network.get_router_name(router).to_owned();
         (0..network.arc_count() as u32)
             .step_by(50)
@@ -124,5 +126,36 @@ fn loss_of_links_explores_no_paths() {
 #[test]
 fn loss_of_a_router_explores_no_paths() {
     let crash = Event::RouterCrash { router: "r00-core0".to_owned() };
-    assert_changes_per_route(MAX_CHANGES_PER_ROUTE, [2.9, 3.1, 4.2], |_| vec![crash.clone()]);
+    assert_changes_per_route(MAX_CHANGES_PER_ROUTE, [2.9, 3.0, 3.0], |_| vec![crash.clone()]);
+}
+
+/// Returns the changes for each route when `fork` loses its best link to the origin. `path_count` disjoint
+/// paths lead from `fork` to `join`, each with one hop more and less delay than the last. Most routers are behind `join`.
+fn measure_parallel_paths(path_count: usize) -> Vec<f64> {
+    let mut links = ["origin,fork,1", "origin,backup,5", "backup,fork,5"].map(str::to_owned).to_vec();
+    for hop_count in 1..=path_count {
+        let routers = (0..hop_count).map(|index| format!("path{hop_count:02}-{index:02}")).collect_vec();
+        links.push(format!("fork,{},{}", routers[0], 100 - 2 * hop_count));
+        links.extend(routers.iter().tuple_windows().map(|(router, neighbor)| format!("{router},{neighbor},1")));
+        links.push(format!("{},join,1", routers[hop_count - 1]));
+    }
+    links.push("join,tail0,1".to_owned());
+    links.extend((0..400).map(|index| format!("tail{index},tail{},1", index + 1)));
+    let routers = links.iter().flat_map(|link| link.split(',').take(2)).unique().join("\n");
+    let links = format!("router,neighbor,delay_us\n{}", links.join("\n"));
+    let network = Network::from_csv(&format!("name\n{routers}"), &links, "prefix,router\n10.0.0.0/8,origin").unwrap();
+    let policy = "attribute link.delay_us: 1..100
+        policy delay = distance(max = 10_000) { originate 0  extend add link.delay_us }";
+    let event = Event::LinkDown { router: "origin".to_owned(), neighbor: "fork".to_owned() };
+    measure_changes_per_route(policy, &[event], network, &[Placement { worker_count: 4, run_length: 1 }], 0)
+}
+
+/// One withdrawal, and then at most one change for each path that still exists. One process comes close to it.
+#[test]
+fn changes_for_each_route_are_bounded_by_its_remaining_paths() {
+    for path_count in 1..=6 {
+        let ratios = measure_parallel_paths(path_count);
+        println!("route changes for each affected route with {path_count} paths: {ratios:.2?}");
+        assert!(ratios.iter().all(|ratio| (1.0..=1.0 + path_count as f64).contains(ratio)));
+    }
 }
