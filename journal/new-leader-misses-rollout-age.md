@@ -11,4 +11,4 @@ reported after the election was ignored too.
 the previous process, which are loaded before any task starts. The cost is two map lookups for each rollout and step.
 
 **Test.** `age_that_is_learned_after_the_election_counts_toward_the_timeout` in
-`crates/controller/src/leader/rollouts/mod.rs`. The test that failed is unchanged.
+`crates/controller/src/leader/rollouts/tests.rs`. The test that failed is unchanged.

@@ -11,11 +11,30 @@ use std::{
 /// Also the least difference for which the age of a peer is adopted.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RolloutAge {
     /// `Rollout::time`, which distinguishes two uses of a request ID across a restore.
     pub(crate) submission_time: Option<String>,
     pub(crate) age: Duration,
+    /// Further time that only this machine's wall clock has measured.
+    pub(crate) unconfirmed_age: Duration,
+}
+
+impl RolloutAge {
+    pub(crate) fn add_time_since(&self, time: Instant) -> Self {
+        Self { age: self.age.saturating_add(time.elapsed()), ..self.clone() }
+    }
+
+    /// Raises the age to that of `other`, or to what both wall clocks confirm. Returns true if it has changed.
+    pub(crate) fn adopt_age(&mut self, other: &Self) -> bool {
+        let [own_total, other_total] = [&*self, other].map(|entry| entry.age.saturating_add(entry.unconfirmed_age));
+        let age = other.age.max(own_total.min(other_total));
+        let is_outdated = self.submission_time == other.submission_time && age.saturating_sub(self.age) > POLL_INTERVAL;
+        if is_outdated {
+            (self.age, self.unconfirmed_age) = (age, own_total.saturating_sub(age));
+        }
+        is_outdated
+    }
 }
 
 /// Each age and when it was measured, by request ID.
@@ -25,8 +44,7 @@ impl<S: ReplicatedState> Consensus<S> {
     /// Returns the current ages, by request ID.
     pub(crate) fn measure_ages(&self) -> BTreeMap<String, RolloutAge> {
         let ages = self.rollout_ages.borrow().clone().into_iter();
-        ages.map(|(id, (entry, time))| (id, RolloutAge { age: entry.age.saturating_add(time.elapsed()), ..entry }))
-            .collect()
+        ages.map(|(id, (entry, time))| (id, entry.add_time_since(time))).collect()
     }
 
     /// Adopts the greater ages of `peer` until the future is dropped.
@@ -39,11 +57,9 @@ impl<S: ReplicatedState> Consensus<S> {
             }
             for (request_id, other) in client.fetch_ages().await.unwrap_or_default() {
                 self.rollout_ages.send_if_modified(|ages| {
-                    let outdated = ages.get_mut(&request_id).filter(|(own, time)| {
-                        own.submission_time == other.submission_time
-                            && other.age.saturating_sub(own.age) > time.elapsed() + POLL_INTERVAL
-                    });
-                    outdated.map(|entry| *entry = (other, Instant::now())).is_some()
+                    let Some(entry) = ages.get_mut(&request_id) else { return false };
+                    *entry = (entry.0.add_time_since(entry.1), Instant::now());
+                    entry.0.adopt_age(&other)
                 });
             }
         }

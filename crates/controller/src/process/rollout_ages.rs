@@ -42,14 +42,15 @@ impl ClockReading {
         Self { uptime: read_uptime(), wall_time: SystemTime::now() }
     }
 
-    /// Uses the wall clock, which may jump, only across a reboot.
-    fn compute_time_since(&self, earlier: &Self) -> Duration {
-        match (&self.uptime, &earlier.uptime) {
+    /// Adds the time since `earlier` to `entry`. Only the wall clock, which may be wrong, measures it across a reboot.
+    fn add_time_since(&self, earlier: &Self, entry: &mut RolloutAge) {
+        let (total, elapsed) = match (&self.uptime, &earlier.uptime) {
             (Some((boot_id, uptime)), Some((earlier_id, earlier_uptime))) if boot_id == earlier_id => {
-                uptime.saturating_sub(*earlier_uptime)
+                (&mut entry.age, uptime.saturating_sub(*earlier_uptime))
             }
-            _ => self.wall_time.duration_since(earlier.wall_time).unwrap_or_default(),
-        }
+            _ => (&mut entry.unconfirmed_age, self.wall_time.duration_since(earlier.wall_time).unwrap_or_default()),
+        };
+        *total = total.saturating_add(elapsed);
     }
 }
 
@@ -64,7 +65,8 @@ impl Controller {
 
     /// Also reads the stored ages, because a new leader may ask before `observe_rollouts` has seen `rollout`.
     pub(super) fn find_rollout_age(&self, rollout: &Rollout) -> Option<Duration> {
-        find_age(&self.consensus.rollout_ages.borrow(), rollout).max(find_age(&self.stored_ages, rollout))
+        let current = find_age(&self.consensus.rollout_ages.borrow(), rollout);
+        Some(current.or_else(|| find_age(&self.stored_ages, rollout))?.age)
     }
 
     async fn observe_rollouts(&self) -> anyhow::Result<()> {
@@ -76,9 +78,9 @@ impl Controller {
                 let mut has_new_rollout = false;
                 for rollout in &state.rollouts {
                     ages.entry(rollout.request_id.clone()).or_insert_with(|| {
-                        let (submission_time, age) = (rollout.time.clone(), find_age(&self.stored_ages, rollout));
-                        has_new_rollout |= age.is_none();
-                        (RolloutAge { submission_time, age: age.unwrap_or_default() }, Instant::now())
+                        has_new_rollout = true;
+                        let stored = find_age(&self.stored_ages, rollout).unwrap_or_default();
+                        (RolloutAge { submission_time: rollout.time.clone(), ..stored }, Instant::now())
                     });
                 }
                 has_new_rollout
@@ -106,12 +108,33 @@ impl Controller {
 pub(super) fn load_ages(data_directory: &Path) -> Option<AgeTable> {
     let StoredAges { clocks, mut ages } =
         serde_json::from_slice(&fs::read(data_directory.join(FILE_NAME)).ok()?).ok()?;
-    let elapsed = ClockReading::read_clocks().compute_time_since(&clocks);
-    ages.values_mut().for_each(|entry| entry.age = entry.age.saturating_add(elapsed));
+    let now = ClockReading::read_clocks();
+    ages.values_mut().for_each(|entry| now.add_time_since(&clocks, entry));
     Some(ages.into_iter().map(|(request_id, entry)| (request_id, (entry, Instant::now()))).collect())
 }
 
-fn find_age(ages: &AgeTable, rollout: &Rollout) -> Option<Duration> {
+fn find_age(ages: &AgeTable, rollout: &Rollout) -> Option<RolloutAge> {
     let (entry, time) = ages.get(&rollout.request_id).filter(|(entry, _)| entry.submission_time == rollout.time)?;
-    Some(entry.age.saturating_add(time.elapsed()))
+    Some(entry.add_time_since(*time))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_across_a_reboot_counts_as_far_as_two_clocks_agree() {
+        let read_clocks = |boot_id: &str, seconds| ClockReading {
+            uptime: Some((boot_id.to_owned(), Duration::ZERO)),
+            wall_time: SystemTime::UNIX_EPOCH + Duration::from_secs(seconds),
+        };
+        let [mut correct, mut fast] = [60, 3660].map(|seconds| {
+            let mut entry = RolloutAge { age: Duration::from_secs(5), ..RolloutAge::default() };
+            read_clocks("new", seconds).add_time_since(&read_clocks("old", 0), &mut entry);
+            entry
+        });
+        assert_eq!(fast.age.as_secs(), 5);
+        assert!(fast.adopt_age(&correct) && correct.adopt_age(&fast) && !fast.adopt_age(&correct));
+        assert_eq!([correct.age.as_secs(), fast.age.as_secs()], [65, 65]);
+    }
 }
