@@ -22,3 +22,7 @@ A panic in the active table still aborts its worker: it belongs to no request, a
 `panic_in_the_prepared_table_leaves_the_active_one` in `crates/worker`, and `panic_fails_only_its_computation` in `crates/api`.
 `panic_in_the_global_pool_fails_only_its_computation` is in `crates/policy`, and
 `panic_in_the_plan_of_a_dry_run_fails_only_its_rollout` in `crates/controller`.
+
+No known input panics, so a patched binary with a panic in a job, in the plan and in the global pool ran as five processes. The
+affected `verify`, `diff`, `sweep` and `rollout` commands failed with the message, no process ended, and a later rollout deployed and
+passed its audit.
