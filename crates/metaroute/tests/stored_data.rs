@@ -54,6 +54,7 @@ fn the_backups_of_earlier_releases_are_restored() {
             let path = cluster.directory.path().join("backup");
             std::io::copy(&mut GzDecoder::new(compressed), &mut File::create(&path).unwrap()).unwrap();
             restore_file(cluster, &path);
+            cluster.run_json(0, &[&"cluster", &"backup", &"--out", &path]);
         });
     }
 }

@@ -49,12 +49,20 @@ impl Credentials {
         Self { directory: cluster_directory.join("credentials") }
     }
 
-    /// Creates the certificate authority and the admin token.
-    pub(crate) fn create_authority(&self, admin_token: &str) -> anyhow::Result<()> {
+    /// Creates the certificate authority. Fails if the directory has the admin token of an earlier cluster.
+    pub(crate) fn create_authority(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.directory.join(ADMIN_TOKEN).exists(),
+            "{} has the keys of a cluster: put its cluster.toml back, or move the directory away to create a new cluster",
+            self.directory.display()
+        );
         let key = KeyPair::generate()?;
         let certificate = describe_authority().self_signed(&key)?;
         self.write_file(AUTHORITY_KEY, &key.serialize_pem(), SECRET_MODE)?;
-        self.write_file(AUTHORITY_CERTIFICATE, &certificate.pem(), PUBLIC_MODE)?;
+        self.write_file(AUTHORITY_CERTIFICATE, &certificate.pem(), PUBLIC_MODE)
+    }
+
+    pub(crate) fn write_admin_token(&self, admin_token: &str) -> anyhow::Result<()> {
         self.write_file(ADMIN_TOKEN, &format!("{admin_token}\n"), SECRET_MODE)
     }
 

@@ -24,8 +24,10 @@ pub fn create_cluster(directory: &Path, nodes: Vec<NodeConfig>, settings: Settin
     ensure!(!config.path.exists(), "{} already exists", config.path.display());
     config.validate()?;
     let credentials = config.credentials();
-    credentials.create_authority(&admin_token)?;
+    credentials.create_authority()?;
     config.nodes.iter().try_for_each(|node| credentials.issue_certificate(node))?;
+    // Written last, so that an attempt that is interrupted earlier can be repeated.
+    credentials.write_admin_token(&admin_token)?;
     config.save()?;
     Ok(config)
 }

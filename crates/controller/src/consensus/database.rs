@@ -126,7 +126,7 @@ pub(super) fn write_value(transaction: &WriteTransaction, key: &str, value: &imp
 
 /// Reads from a database of any format, whose pages were just verified.
 pub(super) fn read_unchecked_value<T: DeserializeOwned>(
-    store: &redb::Database,
+    store: &impl ReadableDatabase,
     key: &str,
 ) -> anyhow::Result<Option<T>> {
     let bytes = store.begin_read()?.open_table(VALUES)?.get(key)?;

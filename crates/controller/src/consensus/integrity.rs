@@ -1,6 +1,10 @@
 //! The check that a backup, or a controller's database, is whole.
 
-use super::database::{CLUSTER_ID_KEY, FORMAT_VERSION_KEY, read_unchecked_value};
+use super::{
+    database::{CLUSTER_ID_KEY, FORMAT_VERSION_KEY, read_unchecked_value},
+    restore::PENDING_HISTORY_KEY,
+    witnesses::WITNESS_SETS_KEY,
+};
 use anyhow::{Context, ensure};
 use metaroute_transport::catch_database_panic;
 use redb::{DatabaseError, StorageError};
@@ -42,9 +46,24 @@ pub fn verify_backup(path: &Path, cluster_id: &str) -> anyhow::Result<BackupOrig
             return Ok(BackupOrigin::Unidentified);
         };
         ensure!(backup_id == cluster_id, "it is a backup of cluster_id {backup_id}, expected {cluster_id}");
-        let is_legacy = read_unchecked_value(&store, FORMAT_VERSION_KEY)? <= Some(6_u32);
-        Ok(if is_legacy { BackupOrigin::LegacyBackup } else { BackupOrigin::Current })
+        Ok(if is_legacy_format(&store)? { BackupOrigin::LegacyBackup } else { BackupOrigin::Current })
     })
+}
+
+/// Whether `path` is a backup of any cluster, and not a controller's database or another file. It writes nothing.
+pub(crate) fn has_backup_content(path: &Path) -> bool {
+    let inspect_file = || {
+        let store = redb::Builder::new().set_cache_size(CACHE_BYTES).open_read_only(path)?;
+        let has_key = |key| read_unchecked_value::<()>(&store, key).map(|value| value.is_some());
+        // A legacy backup has every key of its database, and only the cluster ID distinguishes them.
+        let is_database = !is_legacy_format(&store)? && (has_key(WITNESS_SETS_KEY)? || has_key(PENDING_HISTORY_KEY)?);
+        Ok(has_key(CLUSTER_ID_KEY)? && !is_database)
+    };
+    catch_database_panic(inspect_file).unwrap_or(false)
+}
+
+fn is_legacy_format(store: &impl redb::ReadableDatabase) -> anyhow::Result<bool> {
+    Ok(read_unchecked_value(store, FORMAT_VERSION_KEY)? <= Some(6_u32))
 }
 
 /// redb takes a wrong checksum in the last commit for an interrupted write, and silently opens the commit before it. It

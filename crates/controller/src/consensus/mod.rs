@@ -34,6 +34,7 @@ mod witnesses;
 
 pub(crate) use counters::Counters;
 pub(crate) use database::FILE_NAME as DATABASE_FILE_NAME;
+pub(crate) use integrity::has_backup_content;
 pub use integrity::{BackupOrigin, verify_backup};
 pub(crate) use restore::HistorySummary;
 pub(crate) use samples::SAMPLE_POLL_INTERVAL;

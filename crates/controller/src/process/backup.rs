@@ -2,7 +2,9 @@
 
 use super::Controller;
 use crate::{
-    consensus::{BackupOrigin, DATABASE_FILE_NAME, HistorySummary, Record, StoredHistory, verify_backup},
+    consensus::{
+        BackupOrigin, DATABASE_FILE_NAME, HistorySummary, Record, StoredHistory, has_backup_content, verify_backup,
+    },
     state::{RESTORED_TOKENS_KEY, Rollout, State, Tokens, decode_json, encode_json, format_rollout_key},
 };
 use anyhow::{Context, ensure};
@@ -109,6 +111,11 @@ pub fn retire_database(directory: &DataDirectory) -> io::Result<Option<PathBuf>>
     }
     fs::rename(path, &new_path)?;
     File::open(directory.path())?.sync_all().map(|()| Some(new_path))
+}
+
+/// Whether `cluster backup` wrote the file at `path`.
+pub fn is_backup_file(path: &Path) -> bool {
+    find_database_owner(path).is_none() && has_backup_content(path)
 }
 
 /// Returns a temporary directory in `directory` whose database is a copy of `path`.

@@ -404,3 +404,24 @@ fn worker_with_a_full_disk_refuses_a_revoked_token() {
     wait_until(|| cluster.get_node("worker-1")["error"].is_string());
     wait_until(|| send_request(&node, &token, "GET /v1/status", "") == 401);
 }
+
+#[test]
+fn backup_replaces_only_an_earlier_backup() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let (root, backup) = (cluster.directory.path(), cluster.write_file("backup", ""));
+    for _ in 0..2 {
+        cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
+    }
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    fs::copy(cluster.get_database_path("controller-1"), root.join("stopped-copy")).unwrap();
+    cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
+    fs::copy(cluster.get_database_path("controller-1"), root.join("restored-copy")).unwrap();
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    let names = ["credentials/admin.token", "cluster.toml", "stopped-copy", "restored-copy"];
+    let databases = ["controller-1", "worker-1"].map(|id| cluster.get_database_path(id));
+    for path in names.map(|name| root.join(name)).into_iter().chain(databases) {
+        let inode = path.metadata().unwrap().ino();
+        assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &path]), "is not a readable backup");
+        assert_eq!(path.metadata().unwrap().ino(), inode, "{path:?}");
+    }
+}

@@ -48,3 +48,16 @@ fn set_host_removes_the_key_from_the_bundle_of_the_old_host() {
         assert_eq!(names, expected);
     }
 }
+
+#[test]
+fn init_keeps_the_credentials_of_a_cluster_whose_configuration_is_missing() {
+    let directory = TempDir::new().unwrap();
+    let (root, hosts) = (directory.path(), ["--controllers=127.0.0.1,127.0.0.2,127.0.0.3", "--workers=127.0.0.2"]);
+    let command: Arguments = &[&"cluster", &"init", &"--data-dir", &root, &hosts[0], &hosts[1]];
+    run_json(0, command);
+    let read_secrets = || ["ca.key", "admin.token"].map(|name| fs::read(root.join("credentials").join(name)).unwrap());
+    let expected = read_secrets();
+    fs::remove_file(root.join("cluster.toml")).unwrap();
+    assert_contains(run_json(2, command), "has the keys of a cluster");
+    assert_eq!(read_secrets(), expected);
+}

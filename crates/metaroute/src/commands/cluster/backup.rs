@@ -4,14 +4,14 @@ use super::{ClusterArguments, processes::lock_cluster_directory, tokens::describ
 use crate::output::{ExitStatus, Output, print_diagnostic, start_progress};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use metaroute_controller::{RestoreSummary, StagedRestore, retire_database, verify_backup};
+use metaroute_controller::{RestoreSummary, StagedRestore, is_backup_file, retire_database, verify_backup};
 use metaroute_transport::{ClusterConfig, DataDirectory, NodeId, Role, abort_on_panic, find_running_pid};
 use serde_json::json;
 use std::{fs::File, path::PathBuf};
 
 #[derive(clap::Args)]
 pub(crate) struct BackupArguments {
-    /// The file to write; an existing one is replaced only by a complete backup
+    /// The file to write; it may be an earlier backup, which only a complete one replaces
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     #[command(flatten)]
@@ -23,6 +23,11 @@ impl BackupArguments {
         let path = std::path::absolute(&self.out)?;
         let describe_error = || format!("cannot write {}", self.out.display());
         ensure!(!path.exists() || path.is_file(), "--out {} is not a regular file", self.out.display());
+        ensure!(
+            !path.exists() || path.metadata()?.len() == 0 || is_backup_file(&path),
+            "--out {} exists and is not a readable backup; remove it, or choose another path",
+            self.out.display()
+        );
         let directory = path.parent().with_context(describe_error)?;
         let file = tempfile::NamedTempFile::new_in(directory).with_context(describe_error)?;
         self.cluster.connect("Writing the backup")?.write_backup(file.as_file())?;
