@@ -13,13 +13,18 @@ Their disks are the same whether the write preceded or followed the restore.
 
 ## Fix
 
-The message says "may have", and the runbook names the case. The block stays: in general, only clocks could order the two events.
+The controllers record the position of the last such write, and the restore records which entries the file has. A write that the
+file has blocks nothing.
+
+For a write that the file lacks, the block stays, and the message says "may have". No fix is possible: the restored controller and
+the other two exchanged no message between the two events, so all three disks are the same in either order, except for clocks.
+Proceeding would discard a write that may have been confirmed after the restore.
 
 ## Cost
 
-Such a restore must be repeated once.
+That restore must be repeated once. While a controller is absent, the others store one more value for each write.
 
 ## Test
 
-`restore_discards_a_later_write_only_if_it_is_repeated` in `consensus/tests/restores.rs`.
-The open case is the expected failure `write_that_the_backup_has_does_not_block_its_restore`.
+`write_that_the_backup_has_does_not_block_its_restore` and `restore_discards_a_later_write_only_if_it_is_repeated` in
+`consensus/tests/restores.rs`.

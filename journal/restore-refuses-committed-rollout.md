@@ -13,16 +13,19 @@ The fix of [restore-deploys-uncommitted-entry](restore-deploys-uncommitted-entry
 
 ## Fix
 
-If a follower got its last entry from the leader that created it, those two are a quorum, so its whole log is applied. `node.lock`
-tells whose database it is.
+The restore also reads the databases that it replaces. An entry is committed if two controllers stored it, or a successor, in that
+entry's term. It is discarded if a committed entry of a later term does not follow it. If the databases show neither, the restore
+fails and asks for `--committed-version`: one file of those formats is the same in both cases.
+
+The first fix applied the whole log of a follower. That was wrong: its leader may crash before its own write of the entry, and the
+restore then deployed a refused rollout. Workers' disks are not read, because they are usually on other machines.
 
 ## Cost
 
-A leader's database of those formats, or one without its `node.lock`, is the same whether or not the entry was committed, so that
-rollout is still refused and listed. If a leader crashed before its own write of the entry, a restore of the one follower that had it
-can deploy a refused rollout, as in 0.5.0.
+With one surviving database that ends in the commit of a version, the operator must say whether it was committed. A copy of a
+database that 0.5.0 itself restored looks like a backup outside its data directory, and its whole log is applied.
 
 ## Test
 
-`log_counts_as_replicated_only_on_a_follower_of_its_last_term` in `consensus/tests/restores.rs`.
-The open case is the expected failure `committed_entry_of_a_legacy_leader_is_restored_if_the_other_controllers_have_it`.
+`a_committed_rollout_of_a_legacy_database_needs_a_second_database_or_the_operator`, on databases that 0.5.0 wrote,
+`only_a_quorum_decides_an_entry`, and `committed_entry_of_a_legacy_leader_is_restored_if_the_other_controllers_have_it`.

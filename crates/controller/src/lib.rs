@@ -11,4 +11,4 @@ mod resolution;
 pub mod state;
 
 pub use consensus::{BackupOrigin, verify_backup};
-pub use process::{RestoreSummary, StagedRestore, is_backup_file, retire_database, run};
+pub use process::{RestoreOptions, RestoreSummary, StagedRestore, is_backup_file, retire_database, run};

@@ -47,6 +47,57 @@ fn the_database_of_each_release_is_restored_on_its_own_cluster_only() {
 }
 
 #[test]
+fn a_copied_legacy_database_is_restored_only_with_evidence_of_its_cluster() {
+    let get_archive = |release| get_repository_path(&format!("{ARCHIVE_DIRECTORY}/{release}.tar.gz"));
+    for are_disks_lost in [false, true] {
+        check_archive(&get_archive("0.5.0"), |cluster| {
+            let mut path = cluster.directory.path().join("copy.redb");
+            fs::copy(cluster.get_database_path("controller-2"), &path).unwrap();
+            let assert_refusal = |cluster: &TestCluster| {
+                fixture::assert_contains(
+                    cluster.run_lifecycle("restore", &[&path]).assert_status(2).stderr,
+                    "names no cluster",
+                );
+            };
+            assert_refusal(&unpack_archive(&get_archive("0.4.0")));
+            if are_disks_lost {
+                fs::remove_dir_all(cluster.directory.path().join("nodes")).unwrap();
+                assert_refusal(cluster);
+                let new_path = cluster.get_database_path("controller-1").with_file_name("copy.redb");
+                fs::rename(std::mem::replace(&mut path, new_path), &path).unwrap();
+            }
+            restore_file(cluster, &path);
+        });
+    }
+}
+
+/// 0.5.0 wrote the archive. It was stopped while version 2 was `committed` and waited for a paused worker.
+#[test]
+fn a_committed_rollout_of_a_legacy_database_needs_a_second_database_or_the_operator() {
+    const CONTROLLERS: [&str; 3] = ["controller-1", "controller-2", "controller-3"];
+    let cases = [(false, None, Some(2)), (true, None, None), (true, Some(2), Some(2)), (true, Some(1), Some(1))];
+    for source in CONTROLLERS {
+        for (is_only_database, committed_version, expected) in cases {
+            let cluster = unpack_archive(&get_repository_path(&format!("{BACKUP_DIRECTORY}/0.5.0-committed.tar.gz")));
+            for id in CONTROLLERS.into_iter().filter(|&id| is_only_database && id != source) {
+                fs::remove_file(cluster.get_database_path(id)).unwrap();
+            }
+            let path = cluster.get_database_path(source);
+            let output = match committed_version {
+                Some(version) => {
+                    cluster.run_lifecycle("restore", &[&path, &"--json", &format!("--committed-version={version}")])
+                }
+                None => cluster.run_lifecycle("restore", &[&path, &"--json"]),
+            };
+            match expected {
+                Some(version) => assert_eq!(output.assert_status(0).parse_json()["version"], version, "{source}"),
+                None => fixture::assert_contains(output.assert_status(2).stderr, "whether version 2 was committed"),
+            }
+        }
+    }
+}
+
+#[test]
 fn the_backups_of_earlier_releases_are_restored() {
     for release in ["0.3.0", "0.4.0", "0.5.0"] {
         check_archive(&get_repository_path(&format!("{ARCHIVE_DIRECTORY}/{release}.tar.gz")), |cluster| {

@@ -1,22 +1,31 @@
 //! Writes that two controllers confirm before they hear that the third has a restored backup.
 //!
-//! They cannot know of the restore, so they serve the old history. The restore would discard those writes, so it is
+//! They cannot know of the restore, so they serve the old history. If the restore would discard such a write, it is
 //! blocked until the operator repeats or abandons it.
 
-use super::{Consensus, ReplicatedState, database::write_value, restart_gate::PeerReport};
-use metaroute_protocol::ControllerId;
-use std::{collections::BTreeSet, io};
+use super::{
+    Consensus, ReplicatedState,
+    database::{read_value, write_value},
+    lineage::Lineage,
+    restart_gate::PeerReport,
+};
+use metaroute_protocol::{ControllerId, LogPosition};
+use std::{collections::BTreeMap, io};
 
-pub(super) const ABSENT_PEERS_KEY: &str = "absent_peers";
+pub(super) const ABSENT_PEERS_KEY: &str = "absent_peer_writes";
+/// The key of the [`Lineage`] of the entries that a pending restore keeps.
+pub(super) const RESTORED_LINEAGE_KEY: &str = "restored_lineage";
 pub(super) const RESTORE_BLOCKED_KEY: &str = "is_restore_blocked";
 
 /// The controllers that may have had a pending restore when a client wrote, and have not reported otherwise since.
-pub(super) type AbsentPeers = BTreeSet<ControllerId>;
+/// Each has the position of the last such write.
+pub(super) type AbsentPeers = BTreeMap<ControllerId, LogPosition>;
 
 impl<S: ReplicatedState> Consensus<S> {
-    /// Whether a client has written since this process passed the restart gate.
-    pub(super) fn has_new_write(&self) -> bool {
-        self.start_position.get().is_some_and(|&start| self.state_machine.get_last_write_position() > start)
+    /// Returns the last write of a client, if it followed this process's passing of the restart gate.
+    pub(super) fn find_new_write(&self) -> Option<LogPosition> {
+        let position = self.state_machine.get_last_write_position();
+        (position > *self.start_position.get()?).then_some(position)
     }
 
     /// Records absences as soon as an entry is applied, because a request to a silent peer takes seconds to fail.
@@ -37,7 +46,7 @@ impl<S: ReplicatedState> Consensus<S> {
         self.database.commit_edit(|_| Ok(())).await
     }
 
-    /// Keeps the evidence of [`Self::has_new_write`] across restarts.
+    /// Keeps the evidence of [`Self::find_new_write`] across restarts.
     pub(super) fn track_absences(&self) {
         let peers = self.peers.borrow();
         for id in self.list_controller_ids().filter(|&id| id != self.id) {
@@ -50,7 +59,11 @@ impl<S: ReplicatedState> Consensus<S> {
         self.absent_peers.send_if_modified(|peers| {
             let may_restore =
                 last_report.is_none_or(|report| report.pending_history_id.is_some() && !report.is_restore_blocked);
-            let is_changed = if may_restore { self.has_new_write() && peers.insert(peer) } else { peers.remove(&peer) };
+            let is_changed = if may_restore {
+                self.find_new_write().is_some_and(|position| peers.insert(peer, position) != Some(position))
+            } else {
+                peers.remove(&peer).is_some()
+            };
             if is_changed {
                 let peers = peers.clone();
                 // A failure stops the controller.
@@ -64,8 +77,14 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     /// Blocks this controller's pending restore if `report` shows a write that may have followed `cluster restore`.
+    /// One that the restored file has cannot have.
     pub(super) async fn detect_late_writes(&self, report: &PeerReport) -> io::Result<()> {
-        if (report.has_new_write || report.absent_peers.contains(&self.id.number)) && !*self.is_restore_blocked.borrow()
+        let transaction = self.database.begin_read()?;
+        let lineage: Lineage =
+            read_value(&transaction, RESTORED_LINEAGE_KEY).map_err(io::Error::other)?.unwrap_or_default();
+        let last_write = report.new_write.max(report.absent_peers.get(&self.id.number).copied());
+        if last_write.is_some_and(|position| lineage.has_entry(position) != Some(true))
+            && !*self.is_restore_blocked.borrow()
         {
             self.database.commit_edit(|transaction| write_value(transaction, RESTORE_BLOCKED_KEY, &true)).await?;
             self.is_restore_blocked.send_replace(true);

@@ -21,6 +21,20 @@ impl Lineage {
         self.0.push_back(last_position);
     }
 
+    /// Appends the entry at `position`, whose term may continue.
+    pub(super) fn add_entry(&mut self, position: LogPosition) {
+        match self.0.back_mut().filter(|last| last.term == position.term) {
+            Some(last) => *last = position,
+            None => self.end_term(position),
+        }
+    }
+
+    /// Whether the entry at `position` was added. Returns `None` for a term before the first known one.
+    pub(super) fn has_entry(&self, position: LogPosition) -> Option<bool> {
+        (position.term >= self.0.front()?.term)
+            .then(|| self.0.iter().any(|last| last.term == position.term && position.index <= last.index))
+    }
+
     pub(super) fn to_record(&self) -> Record {
         (LINEAGE_KEY.to_owned(), encode_value(self))
     }

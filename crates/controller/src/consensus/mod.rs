@@ -2,6 +2,7 @@
 
 mod backup;
 mod checksums;
+mod commit_evidence;
 mod compaction;
 mod counters;
 mod database;
@@ -32,6 +33,7 @@ mod types;
 mod witness_sets;
 mod witnesses;
 
+pub(crate) use commit_evidence::{CommitEvidence, decide_commit};
 pub(crate) use counters::Counters;
 pub(crate) use database::FILE_NAME as DATABASE_FILE_NAME;
 pub(crate) use integrity::has_backup_content;

@@ -99,7 +99,7 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(super) fn build_report(&self) -> PeerReport {
         // Read first: once it is `None`, the other fields describe the restored history.
         let pending_history_id = *self.pending_history_id.borrow();
-        // Read before `has_new_write`, which then covers every confirmed write.
+        // Read before `new_write`, which then covers every confirmed write.
         let awaits_restore = self.check_restore().is_err();
         let absent_peers = self.absent_peers.borrow().clone();
         let term = self.log_store.get_vote().map_or(0, |vote| vote.leader_id.term);
@@ -115,7 +115,7 @@ impl<S: ReplicatedState> Consensus<S> {
             pending_history_id,
             is_restore_blocked: *self.is_restore_blocked.borrow(),
             awaits_restore,
-            has_new_write: self.has_new_write(),
+            new_write: self.find_new_write(),
             absent_peers,
             history_ids: self.state_machine.list_history_ids(),
             is_damaged: self.is_damaged(),

@@ -36,8 +36,8 @@ pub(super) struct PeerReport {
     pub(super) is_restore_blocked: bool,
     /// Whether it knows of a pending restore, and therefore confirms nothing.
     pub(super) awaits_restore: bool,
-    /// Whether a client has written since it started.
-    pub(super) has_new_write: bool,
+    /// The last write of a client since it started.
+    pub(super) new_write: Option<LogPosition>,
     pub(super) absent_peers: AbsentPeers,
     /// The histories that have started or were superseded.
     pub(super) history_ids: Vec<HistoryId>,

@@ -139,6 +139,14 @@ impl<S: ReplicatedState> StateMachine<S> {
         progress.lineage.contains(progress.meta.last_log_id.map(to_position).unwrap_or_default(), position)
     }
 
+    /// Returns a lineage with every applied entry.
+    pub(super) fn get_applied_lineage(&self) -> Lineage {
+        let progress = self.lock_progress();
+        let mut lineage = progress.lineage.clone();
+        progress.meta.last_log_id.into_iter().for_each(|log_id| lineage.add_entry(to_position(log_id)));
+        lineage
+    }
+
     pub(super) fn get_last_log_id(&self) -> Option<LogId> {
         self.lock_progress().meta.last_log_id
     }

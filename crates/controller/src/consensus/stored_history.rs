@@ -1,13 +1,14 @@
 //! The first step of a restore: reading databases without a running controller, and converting one of them.
 
 use super::{
-    Counters, HistorySummary, Record, ReplicatedState,
+    CommitEvidence, Counters, HistorySummary, Record, ReplicatedState,
     database::{Database, read_value, write_value},
-    late_writes::{ABSENT_PEERS_KEY, AbsentPeers, RESTORE_BLOCKED_KEY},
+    late_writes::{ABSENT_PEERS_KEY, AbsentPeers, RESTORE_BLOCKED_KEY, RESTORED_LINEAGE_KEY},
+    lineage::Lineage,
     log_store::LogStore,
     restore::{HistoryStart, PENDING_HISTORY_KEY},
     state_machine::{COMMITTED_KEY, StateMachine},
-    types::{Vote, to_position},
+    types::to_position,
     witnesses::WITNESSED_KEY,
 };
 use metaroute_protocol::{Bytes, ControllerId, HistoryId, LogPosition};
@@ -18,6 +19,7 @@ pub(crate) struct StoredHistory<S> {
     database: Database,
     log_store: LogStore,
     machine: StateMachine<S>,
+    has_skipped_entry: bool,
 }
 
 impl<S: ReplicatedState> StoredHistory<S> {
@@ -27,6 +29,7 @@ impl<S: ReplicatedState> StoredHistory<S> {
             log_store: LogStore::load(database.clone())?,
             machine: StateMachine::load(database.clone())?,
             database,
+            has_skipped_entry: false,
         })
     }
 
@@ -46,37 +49,46 @@ impl<S: ReplicatedState> StoredHistory<S> {
         })
     }
 
-    /// Whether controller `owner` got its last entry from the leader that created it. Those two are a quorum.
-    pub(crate) fn is_log_replicated(&self, owner: ControllerId) -> bool {
-        let (Some(vote), Some(log_id)) = (self.log_store.get_vote(), self.log_store.get_last_log_id()) else {
-            return false;
-        };
-        let term = log_id.leader_id.term;
-        vote.committed && vote.leader_id.term == term && vote != Vote::new_committed(term, owner.into())
+    /// `owner` is the controller whose database this is, if that is known. Call it before [`Self::apply_log`].
+    pub(crate) fn collect_evidence(&self, owner: Option<ControllerId>) -> anyhow::Result<CommitEvidence> {
+        let (transaction, applied) = (self.database.begin_read()?, self.machine.get_last_log_id());
+        let mut lineage = self.machine.get_applied_lineage();
+        self.log_store.list_entries(applied).iter().for_each(|entry| lineage.add_entry(to_position(entry.log_id)));
+        let commands = self.log_store.list_commands::<S::Command>(applied)?;
+        let proven_command = commands.iter().enumerate().rfind(|(index, (_, command))| {
+            S::needs_commit_proof(command)
+                && commands[index + 1..].iter().any(|(_, later)| S::proves_commit(later, command))
+        });
+        let positions = [
+            applied.map(to_position),
+            proven_command.map(|(_, (position, _))| *position),
+            read_value(&transaction, COMMITTED_KEY)?,
+            read_value(&transaction, WITNESSED_KEY)?,
+        ];
+        let committed =
+            positions.into_iter().flatten().filter(|&position| lineage.has_entry(position) == Some(true)).max();
+        let term = self.log_store.get_vote().map(|vote| vote.leader_id.term);
+        let last_position = self.log_store.get_last_log_id().map(to_position).filter(|last| Some(last.term) == term);
+        Ok(CommitEvidence {
+            lineage,
+            committed: committed.unwrap_or_default(),
+            acknowledgment: owner.zip(last_position),
+        })
     }
 
-    /// Applies the log, any entry of which may have been confirmed. Unless `is_log_committed`, an entry may also have been
-    /// replaced in a later term, so a command that needs proof of its commit is skipped without that.
-    pub(crate) fn apply_log(&self, is_log_committed: bool) -> anyhow::Result<()> {
-        let transaction = self.database.begin_read()?;
-        let committed_positions: [Option<LogPosition>; 2] =
-            [read_value(&transaction, COMMITTED_KEY)?, read_value(&transaction, WITNESSED_KEY)?];
-        let is_in_log =
-            |position: &LogPosition| self.log_store.get_log_id(position.index).map(to_position) == Some(*position);
-        let committed = committed_positions.into_iter().flatten().filter(is_in_log).max().unwrap_or_default();
-        let applied = self.machine.get_last_log_id();
-        let commands = self.log_store.list_commands::<S::Command>(applied)?;
-        let is_unproven = |&(index, (position, command)): &(usize, &(LogPosition, S::Command))| {
-            !is_log_committed
-                && *position > committed
-                && S::needs_commit_proof(command)
-                && !commands[index + 1..].iter().any(|(_, later)| S::proves_commit(later, command))
-        };
-        let skipped =
-            Vec::from_iter(commands.iter().enumerate().filter(is_unproven).map(|(_, (position, _))| *position));
-        let entries = self.log_store.list_entries(applied).into_iter();
+    /// Lists the commands of the log that must not take effect unless they were committed.
+    pub(crate) fn list_commands_needing_proof(&self) -> anyhow::Result<Vec<(LogPosition, S::Command)>> {
+        let mut commands = self.log_store.list_commands(self.machine.get_last_log_id())?;
+        commands.retain(|(_, command)| S::needs_commit_proof(command));
+        Ok(commands)
+    }
+
+    /// Applies the log, any entry of which may have been confirmed, except the entries at `skipped_positions`.
+    pub(crate) fn apply_log(&mut self, skipped_positions: &[LogPosition]) -> anyhow::Result<()> {
+        self.has_skipped_entry = !skipped_positions.is_empty();
+        let entries = self.log_store.list_entries(self.machine.get_last_log_id()).into_iter();
         entries
-            .filter(|entry| !skipped.contains(&to_position(entry.log_id)))
+            .filter(|entry| !skipped_positions.contains(&to_position(entry.log_id)))
             .try_for_each(|entry| self.machine.apply_entry(entry))?;
         Ok(())
     }
@@ -93,8 +105,10 @@ impl<S: ReplicatedState> StoredHistory<S> {
     pub(crate) fn store_state(self, state: S, records: Vec<Record>, superseded: HistorySummary) -> anyhow::Result<()> {
         let counters = superseded.counters.merge(Counters::estimate_from_clock()).plan_successor();
         let start = HistoryStart { counters, history_ids: Vec::from_iter(superseded.ids), state, records };
-        let mark_pending = |transaction: &redb::WriteTransaction| {
+        let lineage = if self.has_skipped_entry { Lineage::default() } else { self.machine.get_applied_lineage() };
+        let mark_pending = move |transaction: &redb::WriteTransaction| {
             write_value(transaction, RESTORE_BLOCKED_KEY, &false)?;
+            write_value(transaction, RESTORED_LINEAGE_KEY, &lineage)?;
             write_value(transaction, ABSENT_PEERS_KEY, &AbsentPeers::new())?;
             write_value(transaction, PENDING_HISTORY_KEY, &rand::random::<HistoryId>())
         };

@@ -3,14 +3,18 @@
 use super::Controller;
 use crate::{
     consensus::{
-        BackupOrigin, DATABASE_FILE_NAME, HistorySummary, Record, StoredHistory, has_backup_content, verify_backup,
+        BackupOrigin, CommitEvidence, DATABASE_FILE_NAME, HistorySummary, Record, StoredHistory, decide_commit,
+        has_backup_content, verify_backup,
     },
-    state::{RESTORED_TOKENS_KEY, Rollout, State, Tokens, decode_json, encode_json, format_rollout_key},
+    state::{
+        Change, RESTORED_TOKENS_KEY, Rollout, State, Tokens, decode_json, encode_json, format_rollout_key,
+        format_version_key,
+    },
 };
 use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_api::{ApiError, ApiResult, run_computation};
-use metaroute_protocol::{Bytes, Timestamp, Verdict, VerdictState};
+use metaroute_protocol::{Bytes, LogPosition, Timestamp, Verdict, VerdictState};
 use metaroute_transport::{DataDirectory, NodeId, catch_database_panic, find_owner};
 use std::{
     fs::{self, File},
@@ -45,6 +49,22 @@ pub struct RestoreSummary {
     pub refused_rollouts: Vec<String>,
 }
 
+/// What the operator knows and no surviving database may show.
+#[derive(Clone, Copy)]
+pub struct RestoreOptions {
+    /// New versions are numbered above it.
+    pub last_version: u64,
+    /// The newest committed version. It decides only a rollout that the databases leave undecided.
+    pub committed_version: Option<u64>,
+}
+
+/// What a database that the restore replaces knows.
+struct SurvivingDatabase {
+    summary: HistorySummary,
+    evidence: CommitEvidence,
+    first_version: Option<Bytes>,
+}
+
 /// A backup that is verified and converted, and can replace the database of a stopped controller.
 pub struct StagedRestore<'a> {
     summary: RestoreSummary,
@@ -54,18 +74,22 @@ pub struct StagedRestore<'a> {
 
 impl<'a> StagedRestore<'a> {
     /// Changes neither the backup nor any database. It is staged in the first of `directories`. New versions are numbered
-    /// above `last_version`, and above those of the databases in all `directories`.
+    /// above those of the databases in all `directories`.
     pub fn prepare(
         backup_path: &Path,
         cluster_id: &str,
         directories: &'a [DataDirectory],
-        last_version: u64,
+        options: RestoreOptions,
     ) -> anyhow::Result<Self> {
         let directory = directories.first().context("`directories` is empty")?;
         let mut superseded = HistorySummary::default();
-        superseded.counters.version = last_version;
+        superseded.counters.version = options.last_version;
+        let (mut evidence, mut first_versions) = (Vec::new(), Vec::new());
         for directory in directories {
-            superseded.merge(summarize_database(directory, cluster_id)?);
+            let Some(database) = inspect_database(directory, cluster_id)? else { continue };
+            superseded.merge(database.summary);
+            evidence.push(database.evidence);
+            first_versions.extend(database.first_version);
         }
         let staging_directory = stage_file(backup_path, directory)?;
         let origin = verify_backup(&staging_directory.path().join(DATABASE_FILE_NAME), cluster_id)?;
@@ -73,17 +97,32 @@ impl<'a> StagedRestore<'a> {
         if let Some(owner_id) = owner_id.as_ref().filter(|_| origin == BackupOrigin::Unidentified) {
             ensure!(owner_id == cluster_id, "it is a database of cluster_id {owner_id}, expected {cluster_id}");
         }
-        let history = StoredHistory::<State>::load(staging_directory.path(), cluster_id)?;
+        let mut history = StoredHistory::<State>::load(staging_directory.path(), cluster_id)?;
         superseded.merge(history.summarize_history()?);
-        history.apply_log(match node_id {
-            None => origin == BackupOrigin::LegacyBackup,
-            // Formats 1 to 6 do not record which versions are committed.
-            Some(id) => origin != BackupOrigin::Current && history.is_log_replicated(id.number),
-        })?;
+        // A file with another name may be a copy of another controller's database.
+        let has_own_name = backup_path
+            .canonicalize()
+            .is_ok_and(|path| path.file_prefix() == Path::new(DATABASE_FILE_NAME).file_prefix());
+        evidence.push(history.collect_evidence(node_id.filter(|_| has_own_name).map(|id| id.number))?);
+        let skipped_positions = match (origin, node_id) {
+            (BackupOrigin::LegacyBackup, None) => Vec::new(),
+            // This format records commits, so a rollout without proof was in progress as far as the file knows.
+            (BackupOrigin::Current, _) => list_uncommitted(&history, &evidence, options.committed_version.or(Some(0)))?,
+            _ => list_uncommitted(&history, &evidence, options.committed_version)?,
+        };
+        history.apply_log(&skipped_positions)?;
         let (mut state, mut summary) = (history.get_state(), RestoreSummary::default());
         summary.version = state.get_committed_version();
         // Without a manifest, nothing would replace those of the workers.
         ensure!(summary.version > 0, "it has no version to return to: use a later backup, or create a new cluster");
+        ensure!(
+            origin != BackupOrigin::Unidentified
+                || owner_id.is_some()
+                || read_first_version(&history)?.is_some_and(|record| first_versions.contains(&record)),
+            "a database of 0.5.0 or earlier names no cluster, and no controller here has its first version; if it is of \
+             cluster_id {cluster_id}, copy it to {} and restore that file",
+            directory.path().join("copy.redb").display()
+        );
         // The lost history may have registered any worker again.
         state.workers.values_mut().for_each(|worker| worker.is_stopped = false);
         let mut records = refuse_uncommitted_rollouts(&mut state, &mut summary);
@@ -127,7 +166,7 @@ fn stage_file(path: &Path, directory: &DataDirectory) -> io::Result<tempfile::Te
 }
 
 /// Reads a copy of the database in `directory`, because opening converts it. A damaged one counts as lost.
-fn summarize_database(directory: &DataDirectory, cluster_id: &str) -> anyhow::Result<HistorySummary> {
+fn inspect_database(directory: &DataDirectory, cluster_id: &str) -> anyhow::Result<Option<SurvivingDatabase>> {
     let path = directory.path().join(DATABASE_FILE_NAME);
     let copy = match stage_file(&path, directory) {
         Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
@@ -135,8 +174,50 @@ fn summarize_database(directory: &DataDirectory, cluster_id: &str) -> anyhow::Re
         }
         result => result,
     };
-    let summarize_copy = || StoredHistory::<State>::load(copy?.path(), cluster_id)?.summarize_history();
-    Ok(catch_database_panic(summarize_copy).unwrap_or_default())
+    let inspect_copy = || {
+        let mut history = StoredHistory::<State>::load(copy?.path(), cluster_id)?;
+        let summary = history.summarize_history()?;
+        let evidence = history.collect_evidence(find_owner(directory.path()).map(|(_, id)| id.number))?;
+        history.apply_log(&[])?;
+        Ok(SurvivingDatabase { summary, evidence, first_version: read_first_version(&history)? })
+    };
+    Ok(catch_database_panic(inspect_copy).ok())
+}
+
+/// Returns the record of the oldest version, whose time and verdict no other cluster shares.
+fn read_first_version(history: &StoredHistory<State>) -> anyhow::Result<Option<Bytes>> {
+    let mut versions = 1..=history.get_state().get_committed_version();
+    versions.find_map(|version| history.read_record(&format_version_key(version)).transpose()).transpose()
+}
+
+/// Lists the entries of `history` that would commit a version, but were not committed. Fails if neither `evidence` nor
+/// `committed_version` decides one.
+fn list_uncommitted(
+    history: &StoredHistory<State>,
+    evidence: &[CommitEvidence],
+    committed_version: Option<u64>,
+) -> anyhow::Result<Vec<LogPosition>> {
+    let mut positions = Vec::new();
+    for (position, command) in history.list_commands_needing_proof()? {
+        let versions = command.changes.iter().filter_map(|change| match change {
+            Change::CommitVersion { configuration, .. } => Some(configuration.version),
+            _ => None,
+        });
+        let Some(version) = versions.min() else { continue };
+        let is_committed = decide_commit(position, evidence).or(committed_version.map(|newest| version <= newest));
+        let describe_error = || {
+            format!(
+                "a database of 0.5.0 or earlier does not record whether version {version} was committed, and the \
+                 controllers here do not show it; pass --committed-version {version} if a client saw it committed or \
+                 `status --node WORKER` shows it, and otherwise --committed-version {}",
+                version - 1
+            )
+        };
+        if !is_committed.with_context(describe_error)? {
+            positions.push(position);
+        }
+    }
+    Ok(positions)
 }
 
 /// Returns the cluster ID and the node ID of the data directory that has the database at `path`, if it is in one.

@@ -17,7 +17,7 @@ mod verify;
 mod worker_address;
 mod workers;
 
-pub use backup::{RestoreSummary, StagedRestore, is_backup_file, retire_database};
+pub use backup::{RestoreOptions, RestoreSummary, StagedRestore, is_backup_file, retire_database};
 
 use crate::{
     consensus::{AgeTable, Consensus, Counters, Record, ReplicatedState},

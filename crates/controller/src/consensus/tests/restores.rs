@@ -42,7 +42,7 @@ impl Controllers {
         });
         (2..=3).for_each(|number| self.kill_node(number));
         (2..=3).for_each(|number| self.start_node(number));
-        assert!(self.nodes.values().any(|(_, node)| node.absent_peers.borrow().contains(&1)));
+        assert!(self.nodes.values().any(|(_, node)| node.absent_peers.borrow().contains_key(&1)));
     }
 
     /// Restores `backup` as on a machine whose clock gives at least `min_term`.
@@ -55,6 +55,14 @@ impl Controllers {
         history.store_state(state, Vec::new(), superseded).unwrap();
         self.kill_node(number);
     }
+}
+
+/// Applies the log of `history`, without the commands whose commit `evidence` does not prove.
+fn apply_proven_log(history: &mut StoredHistory<Lengths>, evidence: &[CommitEvidence]) {
+    let positions = history.list_commands_needing_proof().unwrap().into_iter().map(|(position, _)| position);
+    history
+        .apply_log(&Vec::from_iter(positions.filter(|&position| decide_commit(position, evidence) != Some(true))))
+        .unwrap();
 }
 
 #[test]
@@ -134,9 +142,10 @@ fn last_entry_is_restored_only_with_proof_of_its_commit() {
         }
         drop(node);
         controllers.kill_node(1);
-        let history = controllers.load_history(1);
+        let mut history = controllers.load_history(1);
         assert_eq!(history.summarize_history().unwrap().counters.version as usize, 1 + appended_lengths.len());
-        history.apply_log(false).unwrap();
+        let evidence = history.collect_evidence(Some(1)).unwrap();
+        apply_proven_log(&mut history, &[evidence]);
         assert_eq!(history.get_state(), [&[UNPROVEN_LENGTH], expected].concat());
         drop(history);
         controllers.kill_node(1);
@@ -148,7 +157,7 @@ fn restore_discards_a_later_write_only_if_it_is_repeated() {
     let (mut controllers, backup) = Controllers::create_with_backup();
     let wait_for_absent_peers = |controllers: &Controllers, expected: &[u32]| {
         for (_, node) in controllers.nodes.values() {
-            wait_for(|| node.absent_peers.borrow().iter().eq(expected).then_some(()));
+            wait_for(|| node.absent_peers.borrow().keys().eq(expected).then_some(()));
         }
     };
     for (length, is_repeated, expected) in [(3, false, &[1, 2, 3][..]), (4, true, &[1])] {
@@ -214,66 +223,73 @@ fn write_blocks_a_restore_although_no_request_to_its_controller_has_timed_out() 
 }
 
 #[test]
-fn log_counts_as_replicated_only_on_a_follower_of_its_last_term() {
+fn last_entry_counts_as_acknowledged_only_in_its_own_term() {
     let (mut controllers, _) = Controllers::create_with_backup();
     let term = controllers.open_node(1).unwrap().log_store.get_last_log_id().unwrap().leader_id.term;
-    for (vote, expected) in [
-        (Vote::new_committed(term, 2), true),
-        (Vote::new_committed(term, 1), false),
-        (Vote::new(term, 2), false),
-        (Vote::new_committed(term + 1, 2), false),
-    ] {
+    for (vote, expected) in [(Vote::new_committed(term, 2), true), (Vote::new_committed(term + 1, 2), false)] {
         controllers.kill_node(1);
         Runtime::new().unwrap().block_on(controllers.open_node(1).unwrap().log_store.save_vote(&vote)).unwrap();
         controllers.kill_node(1);
-        assert_eq!(controllers.load_history(1).is_log_replicated(1), expected, "vote is {vote:?}");
+        let evidence = controllers.load_history(1).collect_evidence(Some(1)).unwrap();
+        assert_eq!(evidence.acknowledgment.is_some(), expected, "vote is {vote:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn write_that_the_backup_has_does_not_block_its_restore() {
-    let (mut controllers, _) = Controllers::create_with_backup();
-    controllers.start_without_first();
-    controllers.commit_command(3);
-    controllers.wait_for_state(&[1, 2, 3]);
-    let ((runtime, node), file) = (&controllers.nodes[&2], tempfile::NamedTempFile::new().unwrap());
-    runtime.block_on(node.store_absences()).unwrap();
-    runtime.block_on(node.prepare_backup()).unwrap()(file.reopen().unwrap()).unwrap();
-    (2..=3).for_each(|number| controllers.kill_node(number));
-    controllers.restore_backup(1, &fs::read(file).unwrap(), 0);
-    (1..=3).for_each(|number| controllers.start_node(number));
-    let is_blocked = || *controllers.nodes[&1].1.is_restore_blocked.borrow();
-    wait_for(|| (is_blocked() || controllers.nodes[&1].1.get_history_id().is_some()).then_some(()));
-    assert!(!is_blocked(), "known issue: a write before the backup blocks the restore");
+    for has_later_write in [false, true] {
+        let (mut controllers, _) = Controllers::create_with_backup();
+        controllers.start_without_first();
+        controllers.commit_command(3);
+        controllers.wait_for_state(&[1, 2, 3]);
+        let ((runtime, node), file) = (&controllers.nodes[&2], tempfile::NamedTempFile::new().unwrap());
+        runtime.block_on(node.store_absences()).unwrap();
+        runtime.block_on(node.prepare_backup()).unwrap()(file.reopen().unwrap()).unwrap();
+        if has_later_write {
+            controllers.commit_command(4);
+            controllers.wait_for_state(&[1, 2, 3, 4]);
+            runtime.block_on(node.store_absences()).unwrap();
+        }
+        (2..=3).for_each(|number| controllers.kill_node(number));
+        controllers.restore_backup(1, &fs::read(file).unwrap(), 0);
+        (1..=3).for_each(|number| controllers.start_node(number));
+        let is_blocked = || *controllers.nodes[&1].1.is_restore_blocked.borrow();
+        wait_for(|| (is_blocked() || controllers.nodes[&1].1.get_history_id().is_some()).then_some(()));
+        assert_eq!(is_blocked(), has_later_write);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn committed_entry_of_a_legacy_leader_is_restored_if_the_other_controllers_have_it() {
     let mut controllers = Controllers::start();
-    controllers.commit_command(UNPROVEN_LENGTH);
+    let position = controllers.commit_command(UNPROVEN_LENGTH);
     controllers.wait_for_state(&[UNPROVEN_LENGTH]);
+    let (leader, _) = wait_for(|| controllers.find_leader());
     (1..=3).for_each(|number| controllers.kill_node(number));
-    let (leader, history) = (1..=3)
-        .map(|number| (number, controllers.load_history(number)))
-        .find(|(number, history)| !history.is_log_replicated(*number))
-        .unwrap();
-    drop(history);
-    controllers.kill_node(leader);
     let remove_proofs = |transaction: &redb::WriteTransaction| {
         let mut values = TableWriter::open(transaction, database::VALUES)?;
         [state_machine::COMMITTED_KEY, witnesses::WITNESSED_KEY].into_iter().try_for_each(|key| values.remove_row(key))
     };
-    controllers.open_node(leader).unwrap().database.submit_edit(remove_proofs, drop).unwrap();
-    controllers.kill_node(leader);
+    let evidence = [1, 2, 3].map(|number| {
+        let mut node = controllers.open_node(number).unwrap();
+        node.database.submit_edit(remove_proofs, drop).unwrap();
+        // An election may have started while the controllers were killed.
+        let vote = Vote::new_committed(node.log_store.get_last_log_id().unwrap().leader_id.term, leader.into());
+        Runtime::new().unwrap().block_on(node.log_store.save_vote(&vote)).unwrap();
+        drop(node);
+        controllers.kill_node(number);
+        let evidence = controllers.load_history(number).collect_evidence(Some(number)).unwrap();
+        assert_eq!(decide_commit(position, std::slice::from_ref(&evidence)), None, "controller {number} is no quorum");
+        controllers.kill_node(number);
+        evidence
+    });
 
-    let history = controllers.load_history(leader);
-    history.apply_log(history.is_log_replicated(leader)).unwrap();
+    let mut history = controllers.load_history(leader);
+    apply_proven_log(&mut history, &evidence);
     let (state, superseded) = (history.get_state(), history.summarize_history().unwrap());
     history.store_state(state, Vec::new(), superseded).unwrap();
     controllers.kill_node(leader);
     (1..=3).for_each(|number| controllers.start_node(number));
-    let state = controllers.nodes[&wait_for(|| controllers.find_leader()).0].1.watch_state().borrow().state.clone();
-    assert_eq!(*state, [UNPROVEN_LENGTH], "known issue: the restore discards a committed entry");
+    wait_for(|| controllers.find_leader());
+    controllers.wait_for_state(&[UNPROVEN_LENGTH]);
 }

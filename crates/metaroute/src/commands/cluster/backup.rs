@@ -4,7 +4,9 @@ use super::{ClusterArguments, processes::lock_cluster_directory, tokens::describ
 use crate::output::{ExitStatus, Output, print_diagnostic, start_progress};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use metaroute_controller::{RestoreSummary, StagedRestore, is_backup_file, retire_database, verify_backup};
+use metaroute_controller::{
+    RestoreOptions, RestoreSummary, StagedRestore, is_backup_file, retire_database, verify_backup,
+};
 use metaroute_transport::{ClusterConfig, DataDirectory, NodeId, Role, abort_on_panic, find_running_pid};
 use serde_json::json;
 use std::{fs::File, path::PathBuf};
@@ -58,6 +60,9 @@ pub(crate) struct RestoreArguments {
     /// The highest version number that was used; needed only if all disks are lost
     #[arg(long, value_name = "N")]
     last_version: Option<u32>,
+    /// The newest committed version; needed only if the databases do not show whether a rollout was committed
+    #[arg(long, value_name = "N")]
+    committed_version: Option<u64>,
 }
 
 impl RestoreArguments {
@@ -72,7 +77,8 @@ impl RestoreArguments {
         );
         let progress = start_progress("Restoring the backup", None);
         let last_version = self.last_version.unwrap_or_default().into();
-        let restore = StagedRestore::prepare(&self.file, &config.cluster_id, &directories, last_version)
+        let options = RestoreOptions { last_version, committed_version: self.committed_version };
+        let restore = StagedRestore::prepare(&self.file, &config.cluster_id, &directories, options)
             .with_context(|| format!("cannot restore {}", self.file.display()))?;
         let retired_paths: Vec<_> = directories.iter().map(retire_database).flatten_ok().try_collect()?;
         let summary = restore.install_database()?;
