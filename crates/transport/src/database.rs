@@ -19,8 +19,10 @@ impl fmt::Display for IncompatibleDatabase {
 
 impl Error for IncompatibleDatabase {}
 
-/// Opens or creates `path`, and verifies the checksum of every page. redb does that only after an unclean exit.
+/// Opens `path`, which may be empty, and verifies the checksum of every page. redb does that only after an unclean exit.
 pub fn open_verified_database(path: &Path, cache_bytes: usize) -> Result<redb::Database, DatabaseError> {
+    #[cfg(target_os = "linux")]
+    discard_cached_pages(path)?;
     let is_verified = Rc::new(Cell::new(false));
     let (mut builder, repair_flag) = (redb::Builder::new(), is_verified.clone());
     let mut database =
@@ -30,6 +32,14 @@ pub fn open_verified_database(path: &Path, cache_bytes: usize) -> Result<redb::D
         database.check_integrity()?;
     }
     Ok(database)
+}
+
+/// After a failed fsync, even of an earlier process, Linux keeps serving the pages that it could not write.
+#[cfg(target_os = "linux")]
+fn discard_cached_pages(path: &Path) -> io::Result<()> {
+    let file = std::fs::File::open(path)?;
+    file.sync_data()?;
+    Ok(rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?)
 }
 
 /// Runs `load`, which opens the database at `path`. The error advises its removal only if the file may be damaged.

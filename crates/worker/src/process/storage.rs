@@ -26,7 +26,7 @@ const CACHE_BYTES: usize = 1 << 20;
 
 pub(super) struct Storage {
     path: PathBuf,
-    /// `None` after an error, because redb refuses all writes until it is reopened.
+    /// `None` after an error. The next write then replaces the file, because the kernel may serve pages whose fsync failed.
     database: Option<Database>,
     /// The keys of [`BLOBS`], if they are known.
     stored_hashes: Option<HashSet<u128>>,
@@ -42,7 +42,11 @@ impl Storage {
 
     /// Replaces the contents atomically and durably.
     pub(super) fn write_snapshot(&mut self, snapshot: &Snapshot) -> anyhow::Result<()> {
-        self.commit_snapshot(snapshot).with_context(|| format!("cannot write {}", self.path.display()))
+        let new_path = self.path.with_extension("new");
+        let remove_new_file = |_: &_| drop(fs::remove_file(&new_path));
+        self.commit_snapshot(snapshot, &new_path)
+            .inspect_err(remove_new_file)
+            .with_context(|| format!("cannot write {}", self.path.display()))
     }
 
     fn read_snapshot(&mut self) -> anyhow::Result<Snapshot> {
@@ -70,17 +74,17 @@ impl Storage {
         Ok(Snapshot { blobs: blobs.into_iter().collect(), state })
     }
 
-    fn commit_snapshot(&mut self, snapshot: &Snapshot) -> anyhow::Result<()> {
+    fn commit_snapshot(&mut self, snapshot: &Snapshot, new_path: &Path) -> anyhow::Result<()> {
         // A new file gets its name only when complete, so that a power cut cannot leave one that does not open.
-        let is_new = self.database.is_none() && !self.path.try_exists()?;
-        let path = if is_new { self.path.with_extension("new") } else { self.path.clone() };
+        let is_new = self.database.is_none();
         if is_new {
-            File::create(&path)?;
+            File::create(new_path)?;
+            self.stored_hashes = None;
         }
-        let database = self.database.take().map_or_else(|| open_database(&path), Ok)?;
+        let database = self.database.take().map_or_else(|| open_database(new_path), Ok)?;
         self.stored_hashes = Some(write_tables(&database, self.stored_hashes.take(), snapshot)?);
         if is_new {
-            fs::rename(&path, &self.path)?;
+            fs::rename(new_path, &self.path)?;
             sync_parent_directory(&self.path)?;
         }
         self.database = Some(database);
@@ -154,6 +158,22 @@ mod tests {
             storage.write_snapshot(&snapshot).unwrap();
         }
         assert!(fs::metadata(&storage.path).unwrap().len() < 10_000_000, "30 MB were written");
+        drop(storage);
+        assert_eq!(Storage::open(directory.path()).unwrap().1, snapshot);
+    }
+
+    #[test]
+    fn write_after_an_error_reuses_no_stored_blob() {
+        let (directory, snapshot) = (tempfile::tempdir().unwrap(), create_snapshot("text"));
+        let (mut storage, _) = Storage::open(directory.path()).unwrap();
+        storage.write_snapshot(&snapshot).unwrap();
+        // As after a failed fsync: the database is closed, and lists a blob whose bytes are not on the disk.
+        let database = storage.database.take().unwrap();
+        let transaction = database.begin_write().unwrap();
+        transaction.open_table(BLOBS).unwrap().insert(snapshot.state.tokens.unwrap().get_hash(), &[0][..]).unwrap();
+        transaction.commit().unwrap();
+        drop(database);
+        storage.write_snapshot(&snapshot).unwrap();
         drop(storage);
         assert_eq!(Storage::open(directory.path()).unwrap().1, snapshot);
     }
