@@ -26,7 +26,7 @@ pub struct AuditReport {
     pub events: Vec<String>,
     /// Whether the answering node is in contact with a quorum of controllers.
     pub has_quorum: bool,
-    /// False if the answering worker has heard from no quorum since it started, so a rollout may have skipped it.
+    /// False if the answering worker has heard from no quorum since it started or was paused, so a rollout may have skipped it.
     pub is_version_confirmed: bool,
     /// The workers whose routers are counted.
     #[schema(value_type = Vec<String>)]

@@ -23,7 +23,7 @@ pub struct Status {
     pub policy_name: String,
     /// Whether the answering node is in contact with a quorum of controllers.
     pub has_quorum: bool,
-    /// False if the answering worker has heard from no quorum since it started, so a rollout may have skipped it.
+    /// False if the answering worker has heard from no quorum since it started or was paused, so a rollout may have skipped it.
     pub is_version_confirmed: bool,
     /// Why the running network may have wrong routes, until a run from empty tables agrees with it.
     pub mismatch: Option<String>,

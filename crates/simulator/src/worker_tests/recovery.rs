@@ -71,6 +71,22 @@ fn a_directive_from_before_a_pause_does_not_end_the_recovery() {
 }
 
 #[test]
+fn a_pause_ends_the_confirmation_of_the_version_until_a_peer_renews_it() {
+    let mut cluster = Cluster::start_converged();
+    cluster.pause_worker(1);
+    cluster.run_seconds(10);
+    cluster.partition_nodes(&[1], &[LEADER, 2, 3, 4]);
+    cluster.withdraw_prefix(0);
+    cluster.resume_worker(1);
+    cluster.run_seconds(10);
+    assert!(cluster.read_component(1, Query::Audit).unwrap().is_version_unconfirmed);
+    cluster.cuts.clear();
+    cluster.partition_nodes(&[1], &[LEADER]);
+    cluster.run_seconds(10);
+    assert!(!cluster.read_component(1, Query::Audit).unwrap().is_version_unconfirmed);
+}
+
+#[test]
 fn a_clock_jump_on_every_worker_costs_only_a_recovery() {
     let mut cluster = Cluster::start_converged();
     (1..=4).for_each(|worker| cluster.pause_worker(worker));

@@ -153,6 +153,7 @@ impl Worker {
             tracing::warn!(?gap, "the process was paused");
             self.status.incarnation.wake_count += 1;
             (self.admission, self.next_status_time) = (None, self.now);
+            self.peers.forget_confirmations();
             self.start_recovery();
             self.reconcile_state();
         }

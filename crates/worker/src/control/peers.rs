@@ -105,6 +105,12 @@ impl Peers {
         self.peers.values().any(|peer| peer.is_version_confirmed && peer.stored <= position)
     }
 
+    /// Call it after a pause, during which rollouts may have skipped this worker.
+    pub(super) fn forget_confirmations(&mut self) {
+        self.is_version_confirmed = false;
+        self.peers.values_mut().for_each(|peer| peer.is_version_confirmed = false);
+    }
+
     /// Sets the stored manifest and the address of each neighbor, and announces both.
     pub(super) fn configure(
         &mut self,
@@ -218,7 +224,9 @@ impl Peers {
         let (sponsor_timeout, peer) = (self.failure_timeout / 2, self.get_peer(id));
         if let Payload::Heartbeat(heartbeat) = &envelope.payload {
             (peer.is_requested, peer.stored) = (heartbeat.address.is_some(), heartbeat.stored);
-            (peer.sponsor_depth, peer.is_version_confirmed) = (heartbeat.sponsor_depth, heartbeat.is_version_confirmed);
+            peer.sponsor_depth = heartbeat.sponsor_depth;
+            // A heartbeat of an earlier session may have waited in a socket throughout a pause.
+            peer.is_version_confirmed = heartbeat.is_version_confirmed && peer.session.is_established();
         }
         if disposition == Disposition::Deliver {
             peer.sponsor_deadline = peer.session.progress_time() + sponsor_timeout;

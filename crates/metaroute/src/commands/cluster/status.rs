@@ -15,7 +15,7 @@ pub(super) const NO_QUORUM_NOTE: &str =
     "The answering node reaches no quorum of controllers, so a newer version may exist.\n";
 
 pub(super) const UNCONFIRMED_VERSION: &str =
-    "the worker has heard from no quorum since it started, so a rollout may have skipped it";
+    "the worker has heard from no quorum since it started or was paused, so a rollout may have skipped it";
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
