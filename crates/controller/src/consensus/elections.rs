@@ -48,7 +48,7 @@ impl<S: ReplicatedState> Consensus<S> {
             let position = self.watch_state().borrow().position;
             tokio::time::sleep(2 * settings.heartbeat_interval()).await;
             let report = self.build_report();
-            let successor = find_successor(&report, &self.list_current_reports(), position);
+            let successor = find_successor(self.id.number, &report, &self.list_current_reports(), position);
             // Workers that start or reconnect reach the controllers at different times.
             let delay = if report.is_damaged { settings.heartbeat_interval() } else { settings.failure_timeout() };
             match successor.filter(|_| report.is_elected) {
@@ -91,13 +91,18 @@ impl<S: ReplicatedState> Consensus<S> {
 }
 
 /// Returns an intact controller with the entries up to `position`, if `leader` is damaged or hears fewer than half as
-/// many workers as that controller.
+/// many workers as that controller. Otherwise returns one that can pass the leadership on to such a controller, which `leader`
+/// does not reach.
 fn find_successor(
+    leader_number: ControllerId,
     leader: &PeerReport,
     peers: &BTreeMap<ControllerId, PeerReport>,
     position: LogPosition,
 ) -> Option<ControllerId> {
     let candidates = peers.iter().filter(|(_, peer)| peer.has_caught_up(position) && !peer.is_damaged);
+    let is_better = |worker_count| worker_count > 2 * leader.reachable_worker_count;
     let (&number, best) = candidates.max_by_key(|(_, peer)| peer.reachable_worker_count)?;
-    (leader.is_damaged || best.reachable_worker_count > 2 * leader.reachable_worker_count).then_some(number)
+    let reaches_better_controller = (best.peer_worker_counts.iter())
+        .any(|(other, &worker_count)| *other != leader_number && !peers.contains_key(other) && is_better(worker_count));
+    (leader.is_damaged || is_better(best.reachable_worker_count) || reaches_better_controller).then_some(number)
 }

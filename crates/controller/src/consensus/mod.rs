@@ -43,7 +43,7 @@ pub(crate) use samples::SAMPLE_POLL_INTERVAL;
 pub(crate) use shared_ages::{AgeTable, RolloutAge};
 pub(crate) use stored_history::StoredHistory;
 pub(crate) use types::{Applied, Record, ReplicatedState};
-pub(crate) use witnesses::{NO_WITNESSES, create_witness_timeout_error};
+pub(crate) use witnesses::NO_WITNESSES;
 
 use database::{Database, read_value, write_value};
 use fragments::{MAX_FRAGMENT_BYTES, split_command};
@@ -151,6 +151,8 @@ impl<S: ReplicatedState> Consensus<S> {
                 witnessed_position: witnessed_position.subscribe(),
                 #[cfg(test)]
                 latency: watch::Sender::default(),
+                #[cfg(test)]
+                unreachable_peer: watch::Sender::default(),
             },
             log_store,
             state_machine: StateMachine::load(database.clone())?,

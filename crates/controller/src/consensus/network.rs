@@ -71,6 +71,9 @@ pub(super) struct Network {
     /// Simulates a distant peer.
     #[cfg(test)]
     pub(super) latency: watch::Sender<Duration>,
+    /// Simulates a partition.
+    #[cfg(test)]
+    pub(super) unreachable_peer: watch::Sender<Option<NodeId>>,
 }
 
 impl Network {
@@ -139,6 +142,10 @@ impl PeerClient {
 
     /// The connection is kept only after a complete exchange, so a cancelled call leaves no response behind.
     async fn exchange_messages<T: DeserializeOwned>(&mut self, request: Request) -> io::Result<T> {
+        #[cfg(test)]
+        if *self.network.unreachable_peer.borrow() == Some(self.peer) {
+            return Err(io::ErrorKind::HostUnreachable.into());
+        }
         let Network { config, endpoint, .. } = &self.network;
         let mut connection = match self.connection.take() {
             Some(connection) => connection,

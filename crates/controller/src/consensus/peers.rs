@@ -105,6 +105,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let term = self.log_store.get_vote().map_or(0, |vote| vote.leader_id.term);
         let position = self.log_store.get_last_log_id().map(to_position);
         let (raft, witness_sets) = (self.raft.get(), self.get_witness_sets());
+        let intact_peers = self.list_current_reports().into_iter().filter(|(_, peer)| !peer.is_damaged);
         PeerReport {
             bound: LogBound { term, position: position.unwrap_or_default() },
             is_elected: raft.is_some_and(|raft| raft.is_leader()),
@@ -120,6 +121,7 @@ impl<S: ReplicatedState> Consensus<S> {
             history_ids: self.state_machine.list_history_ids(),
             is_damaged: self.is_damaged(),
             reachable_worker_count: *self.reachable_worker_count.borrow(),
+            peer_worker_counts: intact_peers.map(|(number, peer)| (number, peer.reachable_worker_count)).collect(),
         }
     }
 

@@ -43,6 +43,8 @@ pub(super) struct PeerReport {
     pub(super) history_ids: Vec<HistoryId>,
     pub(super) is_damaged: bool,
     pub(super) reachable_worker_count: usize,
+    /// The `reachable_worker_count` of each intact controller that answers it.
+    pub(super) peer_worker_counts: BTreeMap<ControllerId, usize>,
 }
 
 impl PeerReport {

@@ -204,17 +204,17 @@ fn entry_that_a_controller_lacks_needs_workers_as_witnesses() {
         let (runtime, node) = &controllers.nodes[&wait_for(|| controllers.find_leader()).0];
         let position = node.watch_state().borrow().position;
         node.request_witnesses(position);
-        runtime.block_on(node.wait_for_witnesses(position)).ok()
+        runtime.block_on(node.wait_for_witnesses(position)).map_err(|error| error.kind)
     };
-    wait_for(|| wait_for_witnesses(&controllers));
+    wait_for(|| wait_for_witnesses(&controllers).ok());
     controllers.kill_node(3);
     let confirmed = controllers.commit_command(2);
     let mut status = WorkerStatus { confirmed, ..WorkerStatus::default() };
     controllers.nodes.values().for_each(|(_, node)| node.observe_worker(1, &status));
-    assert_eq!(wait_for_witnesses(&controllers), None);
+    assert_eq!(wait_for_witnesses(&controllers), Err(metaroute_api::ErrorKind::Unavailable), "the client must retry");
     status.stored_confirmed = confirmed;
     controllers.nodes.values().for_each(|(_, node)| node.observe_worker(1, &status));
-    wait_for(|| wait_for_witnesses(&controllers));
+    wait_for(|| wait_for_witnesses(&controllers).ok());
 }
 
 #[test]
@@ -401,6 +401,20 @@ fn leader_that_hears_no_worker_hands_over_to_a_controller_that_does() {
     controllers.nodes[&successor].1.set_reachable_worker_count(1);
     wait_for(|| controllers.find_leader().filter(|&(leader, _)| leader == successor));
     controllers.commit_command(1);
+}
+
+#[test]
+fn leadership_reaches_the_controller_that_hears_the_workers_through_the_third() {
+    let controllers = Controllers::start();
+    let (leader, _) = wait_for(|| controllers.find_leader());
+    let successor = leader % 3 + 1;
+    for (number, peer) in [(leader, successor), (successor, leader)] {
+        controllers.nodes[&number].1.network.unreachable_peer.send_replace(Some(NodeId::controller(peer)));
+    }
+    controllers.commit_command(1);
+    controllers.nodes[&successor].1.set_reachable_worker_count(1);
+    wait_for(|| controllers.find_leader().filter(|&(leader, _)| leader == successor));
+    controllers.commit_command(2);
 }
 
 #[test]

@@ -15,10 +15,6 @@ pub(super) const WITNESS_SETS_KEY: &str = "witness_sets";
 pub(crate) const NO_WITNESSES: &str =
     "a controller does not answer, nor do most of the workers that the cluster had when all controllers were last up";
 
-pub(crate) fn create_witness_timeout_error() -> ApiError {
-    ApiError::timeout(format!("the outcome is not confirmed yet: {NO_WITNESSES}"))
-}
-
 impl<S: ReplicatedState> Consensus<S> {
     /// Returns whether the applied entry at `position` is witnessed. If not, other nodes are asked to store `position`.
     pub(crate) fn request_witnesses(&self, position: LogPosition) -> bool {
@@ -37,15 +33,24 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Fails if the reachable nodes could not witness a new entry.
     pub(crate) fn check_witnesses(&self, is_reachable: impl Fn(WorkerId) -> bool) -> ApiResult<()> {
-        if self.list_controllers().iter().all(|node| node.state != NodeState::Unreachable)
-            || self.get_witness_sets().has_write_quorum(is_reachable)
-        {
+        if self.are_all_controllers_reachable() || self.get_witness_sets().has_write_quorum(is_reachable) {
             return Ok(());
         }
         Err(ApiError::unavailable(format!("no change can be confirmed: {NO_WITNESSES}")))
     }
 
-    /// Waits until a requested `position` is witnessed.
+    /// Explains why an applied entry is not witnessed yet.
+    pub(crate) fn describe_missing_witnesses(&self) -> String {
+        let cause =
+            if self.are_all_controllers_reachable() { "the other nodes have not stored it" } else { NO_WITNESSES };
+        format!("the outcome is not confirmed yet: {cause}")
+    }
+
+    fn are_all_controllers_reachable(&self) -> bool {
+        self.list_controllers().iter().all(|node| node.state != NodeState::Unreachable)
+    }
+
+    /// Waits until a requested `position` is witnessed. After an error the client retries until its own timeout.
     pub(crate) async fn wait_for_witnesses(&self, position: LogPosition) -> ApiResult<()> {
         self.store_absences().await.map_err(ApiError::unavailable)?;
         let wait_for_quorum = async { drop(self.gate.subscribe().wait_for(|gate| gate.is_witnessed(position)).await) };
@@ -53,7 +58,7 @@ impl<S: ReplicatedState> Consensus<S> {
             () = wait_for_quorum => self.check_restore(),
             () = self.wait_for_leadership_loss() => Err(self.create_not_leader_error()),
             () = tokio::time::sleep(2 * self.network.config.settings.failure_timeout()) => {
-                Err(create_witness_timeout_error())
+                Err(ApiError::unavailable(self.describe_missing_witnesses()))
             }
         }
     }

@@ -1,7 +1,6 @@
 //! Maps each operation of the HTTP API to requests for the leader.
 
 use super::Controller;
-use crate::consensus::create_witness_timeout_error;
 use crate::{
     history::HistoryReader,
     leader::{AdminAction, Request, Response, Submission, Write},
@@ -19,6 +18,9 @@ use std::{
 
 /// The wait for witnesses after the timeout of a write. It ends before the client gives up, so that the error names the cause.
 const WITNESS_GRACE_PERIOD: Duration = Duration::from_secs(4);
+
+/// An attempt of a write that has no `timeout` ends after this many failure timeouts.
+const ATTEMPT_TIMEOUT_FACTOR: u32 = 20;
 
 /// Unwraps the variant of a response that the request's kind determines.
 macro_rules! expect_variant {
@@ -38,6 +40,10 @@ impl Service {
         self.0.call_leader(&Caller::default(), request).await
     }
 
+    fn get_attempt_timeout(&self) -> Duration {
+        ATTEMPT_TIMEOUT_FACTOR * self.0.config.settings.failure_timeout()
+    }
+
     async fn write_state(&self, caller: &Caller, write: Write) -> ApiResult<Response> {
         caller.check_token(self)?;
         self.0.consensus.check_witnesses(|worker| self.0.is_worker_reachable(worker))?;
@@ -54,11 +60,11 @@ impl Service {
                 timeout.to_duration().saturating_sub(start_time.elapsed()) + WITNESS_GRACE_PERIOD
             });
             let result = tokio::time::timeout(witness_timeout, self.0.confirm_durability()).await;
-            result.unwrap_or_else(|_| Err(create_witness_timeout_error())).map(|()| response)
+            result.map_err(|_| ApiError::timeout(self.0.consensus.describe_missing_witnesses()))?.map(|()| response)
         };
         match timeout {
             Some(timeout) => limit_write(timeout.to_duration(), commit).await,
-            None => commit.await,
+            None => limit_attempt(self.get_attempt_timeout(), commit).await,
         }
     }
 
@@ -78,6 +84,13 @@ impl Service {
     async fn read_state(&self) -> ApiResult<Arc<State>> {
         self.0.consensus.confirm_leadership().await.map(|_| self.0.get_state())
     }
+}
+
+/// Ends `attempt` after `timeout`, with an error that a client with a longer timeout retries.
+async fn limit_attempt<T>(timeout: Duration, attempt: impl Future<Output = ApiResult<T>>) -> ApiResult<T> {
+    tokio::time::timeout(timeout, attempt).await.map_err(|_| {
+        ApiError::unavailable(format!("the leader did not finish within {timeout:?}; the change may still take effect"))
+    })?
 }
 
 fn start_deadline(timeout: Timeout) -> Deadline {
@@ -224,7 +237,8 @@ impl ControlPlane for Service {
 
     async fn set_assertions(&self, caller: Caller, AssertionsFile { text }: AssertionsFile) -> ApiResult<()> {
         if !self.is_applied(&caller)? {
-            let (intent, text) = (self.0.fetch_snapshot().await?.intent, text.clone());
+            let (intent, text) =
+                (limit_attempt(self.get_attempt_timeout(), self.0.fetch_snapshot()).await?.intent, text.clone());
             run_computation(move || intent.validate_assertions(&text)).await?;
         }
         self.apply_action(&caller, AdminAction::SetAssertions(text)).await
@@ -285,5 +299,16 @@ impl ControlPlane for Service {
         let report = &state.local.report;
         let state_id = report.connectivity.format_state_id(report.version, report.epoch);
         Ok((state_id, deadline.limit_job(self.0.compute_link_loads(&caller, state)).await?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn stalled_attempt_ends_with_an_error_that_clients_retry() {
+        let error = limit_attempt::<()>(Duration::ZERO, std::future::pending()).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Unavailable);
     }
 }

@@ -1,0 +1,9 @@
+# Token and assertion writes had no deadline on the server
+
+Found while adding the deadline of commands. With a stalled disk, an HTTP client without its own timeout waited without limit.
+
+**Cause.** These requests have no `timeout` field, and the server limited only those that have one.
+
+**Fix.** An attempt ends with 503 after 20 failure timeouts, 80 s by default. With 504, a command with a longer `--timeout` would not retry.
+
+**Test.** `stalled_attempt_ends_with_an_error_that_clients_retry` covers the limit, but stalls no disk.
