@@ -1,7 +1,7 @@
 //! Workers that are added, evicted, moved or standing by.
 
 use crate::{common::*, fixture::*};
-use std::fs;
+use std::{fs, process::Stdio};
 use tempfile::TempDir;
 
 #[test]
@@ -60,4 +60,17 @@ fn init_keeps_the_credentials_of_a_cluster_whose_configuration_is_missing() {
     fs::remove_file(root.join("cluster.toml")).unwrap();
     assert_contains(run_json(2, command), "has the keys of a cluster");
     assert_eq!(read_secrets(), expected);
+}
+
+#[test]
+fn up_waits_for_the_cluster_directory_only_until_its_timeout() {
+    let directory = TempDir::new().unwrap();
+    metaroute_transport::create_local_cluster(directory.path(), 1, Default::default()).unwrap();
+    let lock = fs::File::open(&directory).unwrap();
+    lock.lock().unwrap();
+    let mut command = create_command(&[&"cluster", &"up", &"--timeout=1", &"--data-dir", &directory.path()]);
+    let mut client = scopeguard::guard(command.stderr(Stdio::piped()).spawn().unwrap(), |mut child| _ = child.kill());
+    wait_until(|| client.try_wait().unwrap().is_some());
+    assert_eq!(client.wait().unwrap().code(), Some(3));
+    assert_contains(std::io::read_to_string(client.stderr.take().unwrap()).unwrap(), "another command held its lock");
 }

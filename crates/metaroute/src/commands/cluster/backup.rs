@@ -4,6 +4,7 @@ use super::{ClusterArguments, processes::lock_cluster_directory, tokens::describ
 use crate::output::{ExitStatus, Output, print_diagnostic, start_progress};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
+use metaroute_api::Timeout;
 use metaroute_controller::{
     RestoreOptions, RestoreSummary, StagedRestore, is_backup_file, retire_database, verify_backup,
 };
@@ -69,7 +70,7 @@ impl RestoreArguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         abort_on_panic(|panic| print_diagnostic(panic), || false);
         let config = ClusterConfig::load(self.config.as_ref().unwrap_or(&self.data_dir))?;
-        let _lock = lock_cluster_directory(config.directory())?;
+        let _lock = lock_cluster_directory(config.directory(), Timeout::default().to_duration())?;
         let directories = self.lock_data_directories(&config)?;
         ensure!(
             !directories.is_empty(),

@@ -4,6 +4,7 @@ use super::processes::lock_cluster_directory;
 use crate::output::{ExitStatus, Output};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
+use metaroute_api::Timeout;
 use metaroute_network::{list_content_lines, read_text};
 use metaroute_transport::{
     CONTROLLER_COUNT, ClusterConfig, Host, NodeId, Role, Settings, add_node, create_cluster, write_bundle,
@@ -50,7 +51,7 @@ impl InitArguments {
         for (id, host) in controllers.chain((1..).map(NodeId::worker).zip(&self.workers)) {
             nodes.push(host.allocate_node(id, self.layout.port, &nodes)?);
         }
-        let _lock = lock_cluster_directory(&self.layout.data_dir)?;
+        let _lock = lock_cluster_directory(&self.layout.data_dir, Timeout::default().to_duration())?;
         let config = create_cluster(&self.layout.data_dir, nodes, Settings::default())?;
         let next_step = "Copy each host's bundle to /etc/metaroute on it, start the nodes, then run \
                          `metaroute rollout POLICY --network DIR`.";
@@ -71,7 +72,10 @@ pub(crate) struct SetHostArguments {
 impl SetHostArguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         let Self { id, host, layout } = self;
-        let _lock = lock_cluster_directory(ClusterConfig::load(&layout.data_dir)?.directory())?;
+        let _lock = lock_cluster_directory(
+            ClusterConfig::load(&layout.data_dir)?.directory(),
+            Timeout::default().to_duration(),
+        )?;
         let mut config = ClusterConfig::load(&layout.data_dir)?;
         ensure!(
             config.nodes.iter().all(|node| node.data_directory.is_none()),

@@ -11,7 +11,7 @@ use metaroute_api::{Client, RolloutRequest, Status, Timeout, VerdictState, check
 use metaroute_network::NetworkFiles;
 use metaroute_policy::Sources;
 use metaroute_transport::{CONFIG_FILE_NAME, ClusterConfig, Role, Settings, create_local_cluster};
-use std::{num::NonZeroUsize, path::PathBuf};
+use std::{fs::File, num::NonZeroUsize, path::PathBuf, time::Instant};
 
 pub(super) const DEFAULT_WORKER_COUNT: u32 = 8;
 pub(super) const WORKER_COUNT_RANGE: std::ops::RangeInclusive<i64> = 1..=2000;
@@ -54,13 +54,20 @@ impl UpArguments {
         self.create_cluster(&build_initial_request(sources, files, self.timeout), output)
     }
 
+    /// Returns the lock of the cluster directory, and the part of the timeout that remains.
+    fn lock_directory(&self) -> anyhow::Result<(File, Timeout)> {
+        let start_time = Instant::now();
+        let lock = lock_cluster_directory(&self.data_dir, self.timeout.to_duration())?;
+        Ok((lock, self.timeout.subtract(start_time.elapsed())))
+    }
+
     fn restart_nodes(&self, output: Output) -> anyhow::Result<ExitStatus> {
         let path = self.data_dir.join(CONFIG_FILE_NAME);
         ensure!(path.exists(), "{} does not exist: a new cluster needs --network and --policy", path.display());
-        let _lock = lock_cluster_directory(&self.data_dir)?;
+        let (_lock, remaining_time) = self.lock_directory()?;
         let config = ClusterConfig::load(&path)?;
         let mut launcher = Launcher::new(&config);
-        let result = start_with_progress(&mut launcher, self.timeout);
+        let result = start_with_progress(&mut launcher, remaining_time);
         // One node that cannot start is no reason to stop the others.
         launcher.detach_nodes();
         print_cluster(&config, result?, output)
@@ -68,10 +75,10 @@ impl UpArguments {
 
     /// Unless version 1 is committed, the nodes that this starts are stopped again.
     fn create_cluster(&self, request: &RolloutRequest, output: Output) -> anyhow::Result<ExitStatus> {
-        let _lock = lock_cluster_directory(&self.data_dir)?;
+        let (_lock, remaining_time) = self.lock_directory()?;
         let config = self.load_or_create_config()?;
         let mut launcher = Launcher::new(&config);
-        let version = start_with_progress(&mut launcher, self.timeout)?.committed_version;
+        let version = start_with_progress(&mut launcher, remaining_time)?.committed_version;
         ensure!(
             version == 0,
             "{} already holds a cluster at version {version}: start it with --data-dir alone, and change it with \

@@ -197,26 +197,17 @@ pub(super) fn stop_nodes<'a>(
     }
 }
 
-/// Waits until no other command changes the cluster directory, and excludes them until the result is dropped.
-pub(super) fn lock_cluster_directory(directory: &Path) -> anyhow::Result<File> {
-    let acquire_lock = || {
-        fs::create_dir_all(directory)?;
-        let file = File::open(directory)?;
-        file.lock().map(|()| file)
-    };
-    acquire_lock().with_context(|| format!("cannot use directory {}", directory.display()))
-}
-
-/// As [`lock_cluster_directory`] for an existing `directory`, but waits for at most `timeout`.
-pub(super) fn try_lock_cluster_directory(directory: &Path, timeout: Duration) -> anyhow::Result<File> {
+/// Waits up to `timeout` until no other command changes the cluster directory, and excludes them until the result is dropped.
+pub(super) fn lock_cluster_directory(directory: &Path, timeout: Duration) -> anyhow::Result<File> {
     let describe_error = || format!("cannot use directory {}", directory.display());
+    fs::create_dir_all(directory).with_context(describe_error)?;
     let (file, deadline) = (File::open(directory).with_context(describe_error)?, Instant::now() + timeout);
     loop {
         match file.try_lock() {
             Ok(()) => return Ok(file),
             Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(POLL_INTERVAL),
             Err(TryLockError::WouldBlock) => {
-                let error = ApiError::timeout("another command held its lock until the timeout");
+                let error = ApiError::timeout(format!("another command held its lock for {timeout:.0?}"));
                 return Err(error).with_context(describe_error);
             }
             Err(TryLockError::Error(error)) => return Err(error).with_context(describe_error),

@@ -2,7 +2,7 @@
 
 use super::{
     ClusterArguments,
-    processes::{Launcher, stop_nodes, try_lock_cluster_directory},
+    processes::{Launcher, lock_cluster_directory, stop_nodes},
 };
 use crate::output::{ExitStatus, Output};
 use anyhow::{Context, ensure};
@@ -21,7 +21,7 @@ impl ClusterArguments {
         let config = self.load_config()?;
         let is_local = id.is_none_or(|id| config.get_node(id).is_ok_and(|node| node.data_directory.is_some()));
         let timeout = self.get_timer().get_remaining_time();
-        is_local.then(|| try_lock_cluster_directory(config.directory(), timeout)).transpose()
+        is_local.then(|| lock_cluster_directory(config.directory(), timeout)).transpose()
     }
 }
 
