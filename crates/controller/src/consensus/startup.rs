@@ -114,7 +114,8 @@ fn build_raft_config(settings: &Settings) -> openraft::Config {
         allow_log_reversion: Some(true),
         backoff: Some("20ms ...200ms".to_owned()),
         snapshot_policy: openraft::SnapshotPolicy::LogsSinceLast(MAX_LOG_ENTRY_COUNT),
-        max_in_snapshot_log_to_keep: MAX_LOG_ENTRY_COUNT / 4,
+        // Only `compact_log` removes entries.
+        max_in_snapshot_log_to_keep: u64::MAX,
         // The transport has its own timeout, which grows with the size of the request.
         install_snapshot_timeout: 3_600_000,
         ..openraft::Config::default()

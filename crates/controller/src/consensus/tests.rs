@@ -240,6 +240,35 @@ fn a_few_large_entries_are_compacted() {
 }
 
 #[test]
+fn leader_keeps_the_entries_that_a_running_follower_lacks() {
+    let mut controllers = Controllers::create();
+    Arc::make_mut(&mut controllers.config).settings.failure_timeout_ms = 60_000;
+    (1..=3).for_each(|number| controllers.start_node(number));
+    controllers.commit_command(1);
+    controllers.wait_for_state(&[1]);
+    controllers.kill_node(3);
+    // It reports, but acknowledges nothing, as while it receives a snapshot.
+    let follower_runtime = Runtime::new().unwrap();
+    serve_peers(&follower_runtime, Arc::new(controllers.open_node(3).unwrap()));
+    for (_, node) in controllers.nodes.values() {
+        wait_for(|| node.gate.borrow().peers.get(&3)?.is_recovering.then_some(()));
+    }
+    let (leader, _) = wait_for(|| controllers.find_leader());
+    // A follower compacts its log, so it must not become the leader.
+    controllers.nodes[&(3 - leader)].1.network.required_position.send_replace(LogPosition { term: u64::MAX, index: 0 });
+    let position = controllers.commit_command(2);
+    (3..=MAX_LOG_ENTRY_COUNT as usize + 1).for_each(|length| _ = controllers.commit_command(length));
+    let (runtime, node) = &controllers.nodes[&leader];
+    wait_for(|| node.get_raft().unwrap().metrics().borrow_watched().snapshot);
+    runtime.block_on(node.compact_log()).unwrap();
+    controllers.commit_command(0);
+    assert!(node.log_store.get_log_id(position.index).is_some());
+
+    drop(follower_runtime);
+    wait_for(|| node.log_store.get_log_id(position.index).is_none().then_some(()));
+}
+
+#[test]
 fn large_command_is_committed_in_bounded_entries_of_one_term() {
     let controllers = Controllers::start();
     let start = controllers.commit_command(1);
