@@ -90,6 +90,18 @@ impl Placement {
         addresses: &BTreeMap<WorkerId, String>,
         get_previous_owner: impl Fn(u32) -> Option<WorkerId>,
     ) -> Self {
+        Self::compute_with_recipients(topology, addresses, |_| true, get_previous_owner)
+    }
+
+    /// As [`Self::compute`], but routers move only to workers that satisfy `is_recipient`, unless none does.
+    pub fn compute_with_recipients(
+        topology: &Topology,
+        addresses: &BTreeMap<WorkerId, String>,
+        is_recipient: impl Fn(WorkerId) -> bool,
+        get_previous_owner: impl Fn(u32) -> Option<WorkerId>,
+    ) -> Self {
+        let has_recipient = addresses.keys().copied().any(&is_recipient);
+        let is_recipient = |&worker: &WorkerId| !has_recipient || is_recipient(worker);
         assert!(!addresses.is_empty(), "addresses must contain at least one worker");
         let previous_owners: Vec<_> = (0..topology.regions.len() as u32)
             .map(|router| get_previous_owner(router).filter(|owner| addresses.contains_key(owner)))
@@ -99,9 +111,15 @@ impl Placement {
         let evicted_routers = Vec::from_iter((0..previous_owners.len()).filter(has_evicted_owner));
         let previous_hosts: BTreeSet<_> = previous_owners.iter().flatten().collect();
         let mut workers: Vec<_> = addresses.keys().copied().collect();
-        workers.sort_by_key(|worker| !previous_hosts.contains(worker));
+        workers.sort_by_key(|worker| {
+            (!previous_hosts.contains(worker), !previous_hosts.contains(worker) && !is_recipient(worker))
+        });
+        let max_host_count =
+            workers.iter().filter(|worker| previous_hosts.contains(worker) || is_recipient(worker)).count();
         let host_count = MAX_SMALL_HOST_COUNT.max(topology.regions.len() / MIN_ROUTERS_PER_HOST);
-        let mut partition = Partition::new(topology, host_count.clamp(previous_hosts.len(), workers.len()));
+        let min_host_count = previous_hosts.len() + usize::from(!previous_hosts.iter().copied().any(is_recipient));
+        let mut partition = Partition::new(topology, host_count.clamp(min_host_count, max_host_count));
+        partition.recipients.retain(|&part| is_recipient(&workers[part]));
         if previous_hosts.is_empty() {
             for (router, part) in partition_graph(topology, partition.loads.len()).into_iter().flatten().enumerate() {
                 partition.assign_router(router, part);
@@ -175,6 +193,8 @@ struct Partition<'a> {
     neighbors: Vec<Vec<usize>>,
     parts: Vec<Option<usize>>,
     loads: Vec<usize>,
+    /// The parts that may receive unassigned routers.
+    recipients: Vec<usize>,
     /// A part gives routers away only while its load exceeds this.
     donor_threshold: usize,
 }
@@ -192,7 +212,16 @@ impl<'a> Partition<'a> {
             region_routers.entry(region).or_default().push(router);
         }
         let (parts, loads) = (vec![None; router_count], vec![0; part_count]);
-        Self { regions: &topology.regions, region_routers, neighbors, parts, loads, donor_threshold: usize::MAX }
+        let recipients = (0..part_count).collect();
+        Self {
+            regions: &topology.regions,
+            region_routers,
+            neighbors,
+            parts,
+            loads,
+            recipients,
+            donor_threshold: usize::MAX,
+        }
     }
 
     fn assign_router(&mut self, router: usize, part: usize) {
@@ -229,7 +258,8 @@ impl<'a> Partition<'a> {
         for routers in self.group_by_region(None) {
             let region = &self.region_routers[&self.regions[routers[0]]];
             let count_in_region = |part| region.iter().filter(|&&router| self.parts[router] == Some(part)).count();
-            let recipients = (0..self.loads.len()).filter(|&part| self.loads[part] + routers.len() <= max_load);
+            let recipients =
+                self.recipients.iter().copied().filter(|&part| self.loads[part] + routers.len() <= max_load);
             if let Some(part) = recipients.min_by_key(|&part| (Reverse(count_in_region(part)), self.loads[part])) {
                 routers.into_iter().for_each(|router| self.assign_router(router, part));
             }
@@ -251,7 +281,7 @@ impl<'a> Partition<'a> {
 
     /// Raises the least loaded parts to a common level.
     fn distribute_unassigned_routers(&mut self) {
-        let mut recipients: Vec<_> = (0..self.loads.len()).collect();
+        let mut recipients = self.recipients.clone();
         recipients.sort_by_key(|&part| self.loads[part]);
         let mut remaining_load = self.parts.len() - self.loads.iter().sum::<usize>();
         let mut recipient_count = 0;

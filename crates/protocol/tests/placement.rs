@@ -124,3 +124,17 @@ fn uneven_loads_move_no_router_between_the_remaining_workers() {
         assert!(list_moves(&evicted, &added).iter().all(|&(_, new)| new == worker_count + 1));
     }
 }
+
+#[test]
+fn routers_of_an_evicted_worker_move_only_to_recipients() {
+    let topology = Topology { regions: (0..640).map(|router| router / 5).collect(), links: Vec::new() };
+    for (worker_count, recipient) in [(4, 3), (34, 3), (34, 34)] {
+        let before = place_routers(&topology, 1..=worker_count, &[]);
+        let addresses = (2..=worker_count).map(|worker| (worker, String::new())).collect();
+        let get_owner = |router| Some(before.owners[router as usize]);
+        let after = Placement::compute_with_recipients(&topology, &addresses, |worker| worker == recipient, get_owner);
+        assert_eq!(BTreeSet::from_iter(list_moves(&before, &after)), [(1, recipient)].into());
+        let expected = Placement::compute(&topology, &addresses, get_owner);
+        assert_eq!(Placement::compute_with_recipients(&topology, &addresses, |_| false, get_owner), expected);
+    }
+}

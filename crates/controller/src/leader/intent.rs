@@ -86,7 +86,7 @@ impl Intent {
             policy: current.map(|current| current.policy.clone()).unwrap_or_default(),
             epoch: state.epoch,
             assertions: state.assertions.clone(),
-            placement: compute_placement(&network, &state.list_addresses(), current),
+            placement: compute_placement(&network, &state.list_addresses(), |_| true, current),
             reference: NetworkReference { inventory: blobs.insert(inventory), event_batches },
             base_reference: current.map(|current| current.reference.clone()),
             base_network: current.map(|current| current.network.clone()),
@@ -183,10 +183,11 @@ impl JobPlan {
 pub(super) fn compute_placement(
     network: &Network,
     addresses: &BTreeMap<WorkerId, String>,
+    is_recipient: impl Fn(WorkerId) -> bool,
     current: Option<&Intent>,
 ) -> Placement {
     tracing::info!(router_count = network.router_count(), worker_count = addresses.len(), "placing routers");
-    Placement::compute(&Topology::from(network), addresses, |router| {
+    Placement::compute_with_recipients(&Topology::from(network), addresses, is_recipient, |router| {
         Some(current?.placement.owners[current?.network.find_router(network.get_router_name(router))? as usize])
     })
 }

@@ -42,6 +42,7 @@ impl Leader {
             (WorkerAction::Evict, _) if self.state.workers.len() == 1 => {
                 Err(ApiError::bad_input(format!("{node} is the last worker: add another first")))
             }
+            (WorkerAction::Evict, _) if !has_expired && !self.has_all_worker_statuses() => Ok(WriteAction::Wait),
             (WorkerAction::Evict, _) => {
                 let mut addresses = self.state.list_addresses();
                 addresses.remove(&id);
@@ -91,10 +92,11 @@ impl Leader {
         Ok(self.move_routers(vec![addition, Change::SetWorkerProcess { id, boot_id, is_stopped: false }], &addresses))
     }
 
-    /// Proposes `changes` together with the placement for `addresses`.
+    /// Proposes `changes` together with the placement for `addresses`. Routers move only to running workers, if there are any.
     fn move_routers(&self, mut changes: Vec<Change>, addresses: &BTreeMap<WorkerId, String>) -> WriteAction {
         if let Some(intent) = &self.intent {
-            let placement = Blob::encode(&compute_placement(&intent.network, addresses, Some(intent)));
+            let is_running = |id| self.registry.get_node_state(self.now, &self.state, id) <= NodeState::Recovering;
+            let placement = Blob::encode(&compute_placement(&intent.network, addresses, is_running, Some(intent)));
             changes.extend([Change::SetPlacement(placement.id()), Change::InsertBlob(placement)]);
         }
         WriteAction::Propose(changes)

@@ -74,3 +74,13 @@ fn up_waits_for_the_cluster_directory_only_until_its_timeout() {
     assert_eq!(client.wait().unwrap().code(), Some(3));
     assert_contains(std::io::read_to_string(client.stderr.take().unwrap()).unwrap(), "another command held its lock");
 }
+
+#[test]
+fn evict_moves_no_router_to_a_stopped_worker() {
+    let cluster = TestCluster::start();
+    let worker = cluster.get_node("worker-2");
+    signal_node(&worker, rustix::process::Signal::TERM);
+    wait_until(|| cluster.get_node("worker-2")["state"] == "stopped");
+    cluster.run_json(0, &[&"cluster", &"evict", &"worker-3"]);
+    assert_eq!(cluster.get_node("worker-2")["routers"], worker["routers"]);
+}
