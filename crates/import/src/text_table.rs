@@ -4,9 +4,10 @@ use crate::error::ParseError;
 use crate::prefix_table::PrefixTable;
 use itertools::Itertools;
 use metaroute_network::{list_content_lines, parse_integer, parse_prefix};
+use std::ops::Range;
 
 /// Names in a header, in lower case and with only their letters.
-const ORIGIN_COLUMNS: [&str; 12] = [
+const ORIGIN_COLUMNS: [&str; 13] = [
     "asn",
     "asns",
     "as",
@@ -14,12 +15,16 @@ const ORIGIN_COLUMNS: [&str; 12] = [
     "asnumber",
     "autnum",
     "autonomoussystem",
+    "autonomoussystemnumber",
     "origin",
     "origins",
     "originas",
     "originasn",
     "originasns",
 ];
+/// Each is one column, also where a single space separates columns.
+const COMPOUND_NAMES: [&str; 6] =
+    ["origin as", "autonomous system number", "autonomous system", "as number", "as path", "next hop"];
 const FIELD_SEPARATORS: [char; 9] = [' ', '\t', ',', ';', '|', '_', '{', '}', '"'];
 
 /// A header with more than two columns.
@@ -29,23 +34,30 @@ struct Header {
     origin_index: usize,
     /// The columns without a name, which result from alignment with several tabs.
     unnamed_indexes: Vec<usize>,
+    /// The result of [`locate_words`].
+    word_ranges: Vec<Range<usize>>,
 }
 
 impl Header {
     fn parse(line: u32, content: &str) -> Result<Option<Self>, ParseError> {
         let delimiter = ['\t', ';', '|', ','].into_iter().find(|&delimiter| content.contains(delimiter)).unwrap_or(' ');
-        let names = content.to_lowercase().replace("origin as", "origin_as").replace("autonomous system", "as");
+        let names = COMPOUND_NAMES
+            .iter()
+            .fold(content.to_lowercase(), |names, name| names.replace(name, &name.replace(' ', "_")));
         let columns = split_cells(names.trim_end_matches(delimiter), delimiter);
         if columns.len() <= 2 {
             return Ok(None);
         }
         let unnamed_indexes = columns.iter().positions(|name| name.trim().is_empty()).collect();
+        let word_ranges = locate_words(&names);
+        let name_ranges = join_adjacent_words(&word_ranges);
+        let is_partial_name = |index: usize| delimiter == ' ' && !name_ranges.contains(&word_ranges[index]);
         let names = columns.iter().map(|name| name.replace(|character: char| !character.is_alphabetic(), ""));
         // Beside an AS column, `origin` is the BGP attribute.
         let candidates = names.enumerate().filter(|(_, name)| ORIGIN_COLUMNS.contains(&name.as_str()));
-        match candidates.min_set_by_key(|(_, name)| name == "origin")[..] {
+        match candidates.min_set_by_key(|(index, name)| (is_partial_name(*index), name == "origin"))[..] {
             [(origin_index, _)] => {
-                Ok(Some(Self { delimiter, column_count: columns.len(), origin_index, unnamed_indexes }))
+                Ok(Some(Self { delimiter, column_count: columns.len(), origin_index, unnamed_indexes, word_ranges }))
             }
             _ => Err(ParseError::from_mismatch(line, "a header with one column named `asn`", content)),
         }
@@ -55,6 +67,9 @@ impl Header {
     fn split_row<'a>(&self, content: &'a str) -> Option<(Vec<&'a str>, usize)> {
         let delimiter = if self.delimiter == '\t' && !content.contains('\t') { ' ' } else { self.delimiter };
         let cells = split_cells(content.trim_end_matches(delimiter), delimiter);
+        if self.delimiter == ' ' && self.origin_index > 2 - usize::from(cells.first()?.contains('/')) {
+            return Some((cells, self.find_origin_word(content)?));
+        }
         let is_aligned = cells.len() == self.column_count
             && self.unnamed_indexes.iter().all(|&index| cells[index].trim().is_empty());
         if self.delimiter != '\t' || delimiter == '\t' && is_aligned {
@@ -69,13 +84,34 @@ impl Header {
         }
     }
 
+    /// Returns the index of the origins in a space-separated row in which they do not directly follow the prefix. An empty
+    /// cell, or a space in a name or a cell, would shift a count of words.
+    fn find_origin_word(&self, content: &str) -> Option<usize> {
+        let (words, names) = (locate_words(content), join_adjacent_words(&self.word_ranges));
+        let shares_edge =
+            |left: &Range<usize>, right: &Range<usize>| left.start == right.start || left.end == right.end;
+        let count_names_above =
+            |word: &Range<usize>| names.iter().filter(|name| name.start < word.end && word.start < name.end).count();
+        let cells = join_adjacent_words(&words);
+        let is_aligned = names.len() > 1
+            && words.iter().all(|word| count_names_above(word) <= 1)
+            && cells.iter().all(|cell| self.word_ranges.iter().any(|name| shares_edge(name, cell)));
+        if is_aligned {
+            return words.iter().position(|word| shares_edge(word, &self.word_ranges[self.origin_index]));
+        }
+        let has_equal_columns = words.len() == self.column_count
+            && (names.len() == 1 || names.len() == words.len() && [1, words.len()].contains(&cells.len()));
+        has_equal_columns.then_some(self.origin_index)
+    }
+
     /// Returns the prefix and the origins of a row, or `None` if it does not fit the header.
     fn select_cells(&self, content: &str) -> Option<String> {
         let (cells, origin_index) = self.split_row(content)?;
         let origins = if self.delimiter == ',' && origin_index + 1 == self.column_count {
             cells.get(origin_index..)?.join(",")
         } else {
-            cells.get(origin_index).filter(|_| cells.len() <= self.column_count)?.to_string()
+            let is_complete = |cell: &&&str| self.delimiter != ' ' || !cell.ends_with(',');
+            cells.get(origin_index).filter(is_complete).filter(|_| cells.len() <= self.column_count)?.to_string()
         };
         let prefix_cell_count = if cells[0].contains('/') { 1 } else { origin_index.min(2) };
         Some(format!("{} {origins}", cells[..prefix_cell_count].join(" ")))
@@ -91,6 +127,24 @@ fn split_cells(content: &str, delimiter: char) -> Vec<&str> {
         (character == delimiter || [character, delimiter] == ['\t', ' ']) && !is_quoted && !is_in_set
     });
     cells.filter(|cell| delimiter != ' ' || !cell.is_empty()).collect()
+}
+
+/// Returns the positions, in characters, of the cells that spaces separate in `content`.
+fn locate_words(content: &str) -> Vec<Range<usize>> {
+    let (mut rest, mut end) = (content, 0);
+    let locate_word = |word: &str| {
+        let gap_length = rest.len() - rest.trim_start_matches([' ', '\t']).len();
+        let start = end + gap_length;
+        (rest, end) = (&rest[gap_length + word.len()..], start + word.chars().count());
+        start..end
+    };
+    split_cells(content, ' ').into_iter().map(locate_word).collect()
+}
+
+/// Joins the `words` that a single space separates.
+fn join_adjacent_words(words: &[Range<usize>]) -> Vec<Range<usize>> {
+    let groups = words.chunk_by(|left, right| left.end + 1 == right.start);
+    groups.map(|group| group[0].start..group[group.len() - 1].end).collect()
 }
 
 fn split_fields(content: &str) -> Vec<&str> {

@@ -57,10 +57,32 @@ fn white_space_may_align_the_header_and_the_rows_differently() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn column_name_of_two_words_does_not_shift_the_origin() {
-    let table = "Prefix  Next Hop  ASN  Peers\n192.0.2.0/24  10.0.0.1  2  1";
-    let result = import_files(&[("topology", TOPOLOGY), ("destinations", table)], false);
-    let is_misread = result.is_ok_and(|imported| !imported.files.destinations.contains(",AS2,"));
-    assert!(!is_misread, "known issue: the column after ASN is the origin");
+    for [header, row] in [
+        ["Prefix  Next Hop  ASN  Peers", "192.0.2.0/24  10.0.0.1  2  1"],
+        ["Prefix        Local Pref  ASN  Peers", "192.0.2.0/24  100         2    3"],
+        ["Prefix        Local Pref  ASN  Peers", "192.0.2.0/24         100    2      3"],
+        ["Prefix        Local Pref  ASN  Peers  Name", "192.0.2.0/24  100         2    3      Example Inc"],
+        ["Prefix        Name     ASN  Peers", "192.0.2.0/24  Lével 3  2"],
+        ["Prefix        Name  ASN  Peers", "192.0.2.0/24        2    3"],
+        ["Prefix        Peer AS  Origin", "192.0.2.0/24  3        2"],
+        ["prefix       peers asn rank", "192.0.2.0/24 3     2   1"],
+        ["prefix  peers  asn", "192.0.2.0/24 3 2"],
+        ["prefix peers asn", "192.0.2.0/24   3 2"],
+    ] {
+        let imported = import_files(&[("topology", TOPOLOGY), ("destinations", &format!("{header}\n{row}"))], false);
+        assert_eq!(list_rows(&imported.expect(header).files.destinations), ["192.0.2.0/24,AS2,customer,"], "{header}");
+    }
+}
+
+#[test]
+fn unaligned_row_is_refused_if_its_origin_could_be_another_word() {
+    for table in [
+        "Prefix Local Pref ASN Peers\n192.0.2.0/24 100 2 3",
+        "Prefix  Local Pref  ASN  Peers  Name\n192.0.2.0/24  100  2  3  Example Inc",
+        "Prefix  Name  ASN  Peers\n192.0.2.0/24  Level 3  2",
+        "prefix asn peers\n192.0.2.0/24 2, 3",
+    ] {
+        assert_refused(&[("topology", TOPOLOGY), ("destinations", table)], "expected a row with the columns");
+    }
 }
