@@ -9,10 +9,6 @@ version used NFC. The routes were wrong, and the gate claimed that the network l
 
 **Fix.** The symbols of each version are normalized before they are joined. The gate compares unknown names in that form too.
 
-**Open.** If one policy has two spellings of a symbol, only one matches, and the gate reports the other as an unknown name.
-Joining them in the compiler would change the routes of stored versions.
-
 **Cost.** A copy of the symbol table for each canary, and for each verdict with an unknown name. Not measured.
 
-**Tests.** `symbol_of_each_version_matches_in_either_unicode_form`, and the expected failure
-`one_policy_may_spell_a_symbol_in_two_unicode_forms`, in `crates/analysis/tests/analysis/canary.rs`.
+**Test.** `symbol_of_each_version_matches_in_either_unicode_form` in `crates/analysis/tests/analysis/canary.rs`.

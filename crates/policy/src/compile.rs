@@ -5,12 +5,12 @@ use std::sync::Arc;
 use crate::check::{ModulePart, Origin, check_modules};
 use crate::diagnostic::DiagnosticSink;
 use crate::file_table::FileTable;
-use crate::load::FileKind;
+use crate::load::{FileKind, list_paths};
 use crate::memo::{Memoized, count_compilation, get_or_compute};
 use crate::parsed_files::{FileContent, ParsedFile};
 use crate::syntax::SyntaxSize;
 use crate::weak_cache::{Retained, run_isolated};
-use crate::{Algebra, Diagnostic, Diagnostics, Program, Sources, Span};
+use crate::{Algebra, Diagnostic, Diagnostics, Program, SourceText, Sources, Span};
 
 /// A policy that compiled. It has not yet been proved safe.
 #[derive(Clone, Debug)]
@@ -150,6 +150,7 @@ fn parse_modules(
 ) -> (Vec<ModuleFile>, bool) {
     let (mut modules, mut is_incomplete) = (Vec::new(), false);
     let (mut visited, mut pending) = (foldhash::HashSet::from_iter([root]), vec![root]);
+    let mut first_files = foldhash::HashMap::default();
     while let Some(file) = pending.pop() {
         let module = ModuleFile(file, files.load_syntax(file, FileKind::Module, size, diagnostics));
         for (origin, part) in module.list_parts() {
@@ -164,7 +165,19 @@ fn parse_modules(
                 }
             }
         }
-        modules.push(module);
+        // One file can have several keys, such as `a.mr` and `../DIRECTORY/a.mr`. Only its content shows that.
+        let first_file = *first_files.entry(files.get_file_text(file).fingerprint()).or_insert(file);
+        if first_file == file || list_data_texts(files, first_file).ne(list_data_texts(files, file)) {
+            modules.push(module);
+        }
     }
     (modules, is_incomplete)
+}
+
+/// Yields the text of each prefix list and RPKI export that the policy file `file` names, in the order of its paths.
+fn list_data_texts<'a>(files: &FileTable<'a>, file: u32) -> impl Iterator<Item = Option<&'a SourceText>> {
+    let paths = list_paths(files.get_key(file), files.get_file_text(file));
+    paths
+        .filter(|(.., kind)| *kind != FileKind::Module)
+        .map(|(_, key, _)| Some(files.get_file_text(files.find_file(&key)?)))
 }

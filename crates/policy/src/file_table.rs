@@ -59,7 +59,9 @@ impl<'a> FileTable<'a> {
     pub(crate) fn find_dependency(&self, span: Span, path: &str, kind: FileKind) -> Result<u32, Box<Diagnostic>> {
         let name =
             resolve_path(self.get_key(span.file), path, kind).map_err(|message| Diagnostic::error(span, message))?;
-        self.find_file(&name).ok_or_else(|| {
+        // The root stays among the files if a path through a symbolic link has its key.
+        let is_misresolved = name == self.sources.root && self.sources.read_errors.contains_key(&name);
+        self.find_file(&name).filter(|_| !is_misresolved).ok_or_else(|| {
             let cause =
                 self.sources.read_errors.get(&name).map_or("it was not submitted with the policy", String::as_str);
             Diagnostic::error(span, format!("cannot read `{path}`: {cause}"))

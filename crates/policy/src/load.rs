@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use itertools::Itertools;
 use rayon::prelude::*;
 
 use crate::limits::{MAX_EXPORT_BYTES, MAX_FILE_COUNT, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
@@ -19,6 +20,8 @@ use crate::weak_cache::{Retained, get_or_build};
 use crate::{SourceText, Sources};
 
 const MIN_PARALLEL_READ_BYTES: usize = 8 << 20;
+const LINK_ERROR_SUFFIX: &str =
+    "because its `..` leaves a directory that is a symbolic link; use the real path of that directory";
 
 /// The root file of a policy could not be read.
 #[derive(Debug, thiserror::Error)]
@@ -135,39 +138,51 @@ impl Sources {
     /// Reads the policy at `path` with its imports and prefix-list files. If one of those cannot be read,
     /// [`crate::compile`] reports it at the line that names it.
     pub fn load(path: &Path) -> Result<Self, LoadError> {
-        let mut sources = Self::load_with(path, read_source_file)?;
-        for name in sources.list_misresolved_files() {
-            let cause = "`..` leaves a directory that is a symbolic link; import this file by its real path";
-            sources.files.remove(&name);
-            sources.read_errors.insert(name, cause.to_owned());
-        }
-        Ok(sources)
-    }
-
-    /// Lists the keys in which [`join_path`] has resolved `..` to another directory than the file system does.
-    fn list_misresolved_files(&self) -> Vec<String> {
-        let find_real_path = |path: &Path| self.directory.join(".").join(path).canonicalize().ok();
-        let is_link = |path: &Path| !path.as_os_str().is_empty() && self.directory.join(path).is_symlink();
-        let mut names = Vec::new();
-        for (module, text) in self.files.iter().filter(|(name, _)| FileKind::Module.allows_path(name)) {
-            let Some(directory) = Path::new(module).parent().filter(|path| path.ancestors().any(is_link)) else {
-                continue;
-            };
-            for (name, _) in find_dependencies(module, text) {
-                let (mut real_parent, mut key_parent) = (directory.to_owned(), directory.to_owned());
-                while !Path::new(&name).starts_with(&key_parent) && key_parent.pop() {
-                    real_parent.push("..");
-                }
-                if name != self.root && find_real_path(&real_parent) != find_real_path(&key_parent) {
-                    names.push(name);
-                }
-            }
-        }
-        names
+        Self::load_with(path, read_source_file)
     }
 
     /// As [`Sources::load`], but through `read_file`. An editor supplies unsaved text this way.
     pub fn load_with(path: &Path, read_file: impl Fn(&Path) -> io::Result<String> + Sync) -> Result<Self, LoadError> {
+        let mut sources = Self::load_by_keys(path, read_file)?;
+        for (name, cause) in sources.list_misresolved_files() {
+            if name != sources.root {
+                sources.files.remove(&name);
+            }
+            sources.read_errors.insert(name, cause);
+        }
+        Ok(sources)
+    }
+
+    /// Returns the first of [`Self::read_errors`] about a path through a symbolic link. Its key is an unrelated file.
+    pub fn find_link_error(&self) -> Option<&String> {
+        self.read_errors.values().find(|cause| cause.ends_with(LINK_ERROR_SUFFIX))
+    }
+
+    /// Lists each key that is another file on disk than the path from which [`join_path`] made it, with an error message.
+    fn list_misresolved_files(&self) -> Vec<(String, String)> {
+        let mut errors = Vec::new();
+        let has_parent_path = |text: &str| memchr::memmem::find(text.as_bytes(), b"../").is_some();
+        for (module, text) in self
+            .files
+            .iter()
+            .filter(|(name, text)| (**name == self.root || FileKind::Module.allows_path(name)) && has_parent_path(text))
+        {
+            let paths = list_paths(module, text).filter(|(path, ..)| has_parent_path(path));
+            for (path, name, _) in paths.unique().take(MAX_FILE_COUNT + 1) {
+                let written = self.directory.join(module).with_file_name(path);
+                if resolve_links(&written) != resolve_links(&self.directory.join(&name)) {
+                    errors.push((name.clone(), format!("`{path}` in {module} is not {name}, {LINK_ERROR_SUFFIX}")));
+                }
+            }
+        }
+        errors
+    }
+
+    /// As [`Sources::load_with`], with no access to the file system but through `read_file`.
+    pub(crate) fn load_by_keys(
+        path: &Path,
+        read_file: impl Fn(&Path) -> io::Result<String> + Sync,
+    ) -> Result<Self, LoadError> {
         let text = read_file(path).map_err(|cause| LoadError { path: path.to_owned(), cause })?;
         let root = path.file_name().unwrap_or_default().to_string_lossy();
         let (root, text) = (root.into_owned(), SourceText::from(text));
@@ -319,31 +334,53 @@ pub(crate) fn join_path(referrer: &str, path: &str) -> String {
     segments.join("/")
 }
 
-/// The keys named by `import`, `prefixes` and [`RPKI_CONDITIONS`]. Works on tokens, so syntax errors do not hide any.
-/// Only the text before a string that looks like a path is split into tokens.
+/// As [`Path::canonicalize`], but a component that does not exist counts as a plain directory or file.
+fn resolve_links(path: &Path) -> PathBuf {
+    Path::new(".").join(path).components().fold(PathBuf::new(), |parent, component| {
+        let path = parent.join(component);
+        path.canonicalize().unwrap_or_else(|_| match component {
+            Component::ParentDir => parent.parent().unwrap_or(&parent).to_owned(),
+            _ => path,
+        })
+    })
+}
+
+/// The keys of [`list_paths`], until they exceed the limit.
 fn find_dependencies(name: &str, text: &str) -> Dependencies {
-    let (mut offset, mut previous_end, mut dependencies) = (0, 0, Dependencies::new());
-    while let Some(distance) = memchr::memchr2(b'"', b'#', &text.as_bytes()[offset..])
-        && dependencies.len() <= MAX_FILE_COUNT
+    let (mut paths, mut dependencies) = (list_paths(name, text), Dependencies::new());
+    while dependencies.len() <= MAX_FILE_COUNT
+        && let Some((_, key, kind)) = paths.next()
     {
-        let (start, rest) = (offset + distance, &text[offset + distance..]);
-        if rest.starts_with('#') {
-            offset = start + find_line_end(rest);
-            continue;
-        }
-        let (token, path) = Lexer::new(rest, 0).read_token();
-        let path = path.trim_matches('"');
-        if token.kind == TokenKind::String
-            && [FileKind::Module, FileKind::PrefixList, FileKind::Vrps].iter().any(|kind| kind.allows_path(path))
-            && let Some(kind) = find_path_kind(&text[previous_end..start])
-            && let Ok(key) = resolve_path(name, path, kind)
-        {
-            dependencies.insert((key, kind));
-        }
-        offset = start + token.span.end as usize;
-        previous_end = offset;
+        dependencies.insert((key, kind));
     }
     dependencies
+}
+
+/// Yields the path, key and use of each file named by `import`, `prefixes` and [`RPKI_CONDITIONS`]. Works on tokens, so
+/// syntax errors do not hide any. Only the text before a string that looks like a path is split into tokens.
+pub(crate) fn list_paths<'a>(name: &str, text: &'a str) -> impl Iterator<Item = (&'a str, String, FileKind)> {
+    let (mut offset, mut previous_end) = (0, 0);
+    std::iter::from_fn(move || {
+        loop {
+            let start = offset + memchr::memchr2(b'"', b'#', &text.as_bytes()[offset..])?;
+            let (before, rest) = (&text[previous_end..start], &text[start..]);
+            if rest.starts_with('#') {
+                offset = start + find_line_end(rest);
+                continue;
+            }
+            let (token, path) = Lexer::new(rest, 0).read_token();
+            let path = path.trim_matches('"');
+            offset = start + token.span.end as usize;
+            previous_end = offset;
+            if token.kind == TokenKind::String
+                && [FileKind::Module, FileKind::PrefixList, FileKind::Vrps].iter().any(|kind| kind.allows_path(path))
+                && let Some(kind) = find_path_kind(before)
+                && let Ok(key) = resolve_path(name, path, kind)
+            {
+                return Some((path, key, kind));
+            }
+        }
+    })
 }
 
 /// The kind of file that a string names if it follows `text`.

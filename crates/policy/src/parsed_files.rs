@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use metaroute_csv::is_invisible;
+
 use crate::SourceText;
 use crate::diagnostic::DiagnosticSink;
 use crate::load::FileKind;
@@ -17,6 +19,8 @@ pub(crate) struct ParsedFile {
     pub size: SyntaxSize,
     /// The first syntax error, or [`crate::registry::Entries::defect`].
     pub defect: Option<String>,
+    /// The result of [`find_semicolon_comment`] for a prefix list in text form.
+    pub semicolon_offset: Option<u32>,
 }
 
 /// One variant for each [`FileKind`].
@@ -47,7 +51,12 @@ impl ParsedFile {
                     })
                 }
             };
-            result.unwrap_or_else(|cause| Self { content: Err(cause), size: SyntaxSize::default(), defect: None })
+            result.unwrap_or_else(|cause| Self {
+                content: Err(cause),
+                size: SyntaxSize::default(),
+                defect: None,
+                semicolon_offset: None,
+            })
         })
     }
 
@@ -64,7 +73,8 @@ impl ParsedFile {
             FileKind::Module => FileContent::Module(parser.parse_module()),
             _ => FileContent::PrefixList(PrefixEntries::new(parser.parse_prefix_file()).into()),
         };
-        Self { content: Ok(content), size: *size, defect: None }
+        let semicolon_offset = if kind == FileKind::Module { None } else { find_semicolon_comment(text) };
+        Self { content: Ok(content), size: *size, defect: None, semicolon_offset }
     }
 
     fn parse_bgpq4_list(text: &SourceText) -> Result<Self, String> {
@@ -72,12 +82,28 @@ impl ParsedFile {
         let entries =
             PrefixEntries::new(list.items.into_iter().map(|range| PrefixEntry { range, is_bare: false }).collect());
         let size = SyntaxSize::from_prefix_count(entries.entry_count);
-        Ok(Self { content: Ok(FileContent::PrefixList(entries.into())), size, defect: list.defect })
+        Ok(Self {
+            content: Ok(FileContent::PrefixList(entries.into())),
+            size,
+            defect: list.defect,
+            semicolon_offset: None,
+        })
     }
 
     fn parse_vrps(path: &str, text: &SourceText) -> Result<Self, String> {
         let (table, defect) = VrpTable::parse(path, text)?;
         let size = SyntaxSize::from_prefix_count(table.list.ranges().len());
-        Ok(Self { content: Ok(FileContent::Vrps(table)), size, defect })
+        Ok(Self { content: Ok(FileContent::Vrps(table)), size, defect, semicolon_offset: None })
     }
+}
+
+/// Returns the offset of the first `;` that starts a line with a prefix. It is a separator, but looks like a comment.
+fn find_semicolon_comment(text: &SourceText) -> Option<u32> {
+    text.chunks().iter().find(|chunk| chunk.contains(';'))?;
+    let mut line_end = 0;
+    text.get_range(0..text.len()).split_inclusive(['\n', '\r']).find_map(|line| {
+        line_end += line.len();
+        let content = line.trim_start_matches(|character: char| character.is_whitespace() || is_invisible(character));
+        content.strip_prefix(';')?.split('#').next()?.contains('/').then(|| (line_end - content.len()) as u32)
+    })
 }

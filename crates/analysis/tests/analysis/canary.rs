@@ -160,13 +160,3 @@ fn symbol_of_each_version_matches_in_either_unicode_form() {
         }
     }
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn one_policy_may_spell_a_symbol_in_two_unicode_forms() {
-    let [composed, decomposed] = SPELLINGS;
-    let policy =
-        create_filter("optional 1..9", &format!("neighbor.name == \"{composed}\" or router.name == \"{decomposed}\""));
-    let report = run_canaries_on(&create_accented_network(), &policy, &[]);
-    assert_eq!(report.phases[0].routed_count, 1, "known issue: only one spelling of a symbol matches");
-}

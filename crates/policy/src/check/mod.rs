@@ -130,6 +130,9 @@ pub(crate) fn check_modules(
     let unused = checker.definitions.values().copied().filter(is_unused).collect_vec();
     let tables = if unused.is_empty() { std::mem::take(&mut checker.program) } else { checker.program.clone() };
     let mut warnings = checker.report_allow_lists();
+    if let Some(declaration) = declaration {
+        checker.report_equivalent_symbols(&tables, declaration.get_name_span());
+    }
     let submission_errors = std::mem::take(&mut checker.submission_errors).into_sorted();
     warnings.extend(checker.check_unused_definitions(unused));
     let errors = checker.diagnostics.into_sorted();

@@ -137,7 +137,14 @@ impl<'a> Checker<'a> {
             }
             None => self.files.load_syntax(file, kind, &mut self.syntax_size, &mut self.diagnostics),
         };
-        self.tracer.log_event(if parsed.defect.is_some() { Event::Untraceable } else { Event::File(file, kind) });
+        if let Some(start) = parsed.semicolon_offset.filter(|_| !self.data_files.contains_key(&(file, kind))) {
+            let diagnostic = Diagnostic::error(Span { file, start, end: start + 1 }, "`;` does not start a comment");
+            self.submission_errors.push(
+                diagnostic.with_help("write `#` to disable the prefixes of this line, or remove `;` to keep them"),
+            );
+        }
+        let has_error = parsed.defect.is_some() || parsed.semicolon_offset.is_some();
+        self.tracer.log_event(if has_error { Event::Untraceable } else { Event::File(file, kind) });
         self.data_files.insert((file, kind), Some(parsed.clone()));
         Some(parsed)
     }

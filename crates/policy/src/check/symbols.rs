@@ -1,11 +1,12 @@
 //! Numbers the enum values and quoted symbols in the order of their first use.
 
 use foldhash::{HashMap, HashSet};
+use metaroute_csv::normalize_unicode;
 
 use super::trace::Event;
 use super::{Checker, ValueType};
 use crate::ir::compute_symbol_key;
-use crate::{AttributeId, Span, Value};
+use crate::{AttributeId, Diagnostic, Program, Span, Value};
 
 const NO_ATTRIBUTE: u32 = u32::MAX;
 
@@ -28,6 +29,26 @@ impl Checker<'_> {
 
     pub(super) fn intern_symbol(&mut self, text: &str) -> Value {
         self.load_entry(text).0.into()
+    }
+
+    /// Refuses a new submission in which two symbols differ only in their Unicode form. A cell matches only one of them.
+    pub(super) fn report_equivalent_symbols(&mut self, program: &Program, default_span: Span) {
+        if program.symbols.iter().all(|symbol| normalize_unicode(symbol) == **symbol) {
+            return;
+        }
+        let spans: HashMap<_, _> =
+            program.attributes.iter().flat_map(|attribute| &attribute.quoted_symbols).copied().collect();
+        let mut first_symbols = HashMap::default();
+        for (symbol, id) in program.symbols.iter().zip(0..) {
+            let span = spans.get(&id).copied().unwrap_or(default_span);
+            let (first, first_span) = *first_symbols.entry(normalize_unicode(symbol)).or_insert((symbol, span));
+            if first != symbol {
+                let [first, second] = [first, symbol].map(|text| text.escape_default());
+                let message = format!("one symbol has two Unicode forms, \"{first}\" and \"{second}\"");
+                let diagnostic = Diagnostic::error(span, message).with_related(first_span, "first form");
+                self.submission_errors.push(diagnostic.with_help("replace one with a copy of the other"));
+            }
+        }
     }
 
     pub(super) fn find_enum_value(&self, name: &str, value_type: &ValueType) -> Option<Value> {

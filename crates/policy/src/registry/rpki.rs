@@ -16,6 +16,8 @@ use crate::{PrefixRange, poll_cancellation};
 
 /// The first names are those of Routinator and rpki-client, and the second ones those of FORT.
 const CSV_COLUMNS: [&str; 3] = ["ASN", "IP Prefix or Prefix", "Max Length or Max prefix length"];
+/// The unused columns with which a row of Routinator or rpki-client ends, as [`CsvFile::columns`] has them.
+const VALIDATOR_LAST_COLUMNS: [&str; 3] = ["trust_anchor", "expires", "not_after"];
 
 /// The AS `asn` may originate the prefixes of `range`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -159,12 +161,35 @@ impl RowProblem for RowMessage {
 fn parse_csv_export(text: &str) -> Result<Entries<Vrp>, String> {
     let text = normalize_file(text);
     match CsvFile::open("", &text, &CSV_COLUMNS).and_then(read_rows) {
-        Ok(items) => Ok(Entries { items, defect: None }),
+        Ok(items) => Ok(Entries { items, defect: check_last_row(&text).err() }),
         Err(defect) => match CsvFile::open_unchecked("", &text, &CSV_COLUMNS).and_then(read_rows) {
             Ok(items) => Ok(Entries { items, defect: Some(defect) }),
             Err(_) => Err(defect),
         },
     }
+}
+
+/// Refuses a last row without a line end whose cell in the last column is only the start of those above it. All digits
+/// count as equal, because expiry times differ. A truncated cell of [`CSV_COLUMNS`] is invalid by itself.
+fn check_last_row(text: &str) -> Result<(), String> {
+    if text.ends_with(['\n', '\r']) {
+        return Ok(());
+    }
+    let file = CsvFile::<RowMessage>::open_export("", text, &CSV_COLUMNS)?;
+    let last_index = file.columns.len() - 1;
+    if !VALIDATOR_LAST_COLUMNS.contains(&file.columns[last_index].as_str()) {
+        return Ok(());
+    }
+    let (last_line, mut patterns) = (text.lines().count() as u32, foldhash::HashSet::<String>::default());
+    file.for_each_row(|row| {
+        let pattern = row.get_cell(last_index).replace(|character: char| character.is_ascii_digit(), "0");
+        let is_truncated = row.line == last_line
+            && !patterns.contains(&pattern)
+            && (pattern.is_empty() || patterns.iter().any(|other| other.starts_with(&pattern)));
+        patterns.insert(pattern);
+        let message = "the file ends inside this row; export it again, or add a line end if the row is complete";
+        if is_truncated { Err(RowMessage(message.to_owned())) } else { Ok(()) }
+    })
 }
 
 fn read_rows(file: CsvFile<RowMessage>) -> Result<Vec<Vrp>, String> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
-use metaroute_policy::{Sources, compile, compile_submission};
+use metaroute_policy::{Sources, compile, compile_submission, read_source_file};
 use tempfile::TempDir;
 
 use crate::support::{HOPS, assert_error, build_filter};
@@ -130,45 +130,91 @@ fn length_bounds_may_have_either_order() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn file_imported_through_the_parent_directory_is_read_once() {
     let files = [
-        ("edge/main.mr", "import \"hops.mr\"\nimport \"../lib/a.mr\"\npolicy p = hops"),
-        ("edge/hops.mr", &format!("let hops = {HOPS}")),
-        ("lib/a.mr", "import \"../edge/hops.mr\""),
+        (
+            "edge/main.mr",
+            "import \"hops.mr\"\nimport \"../lib/a.mr\"\npolicy p = filter(hops) { deny prefix in listed }",
+        ),
+        ("edge/hops.mr", &format!("let hops = {HOPS} let listed = prefixes(\"list.txt\")")),
+        ("edge/list.txt", "10.0.0.0/8"),
+        ("lib/a.mr", "import \"../edge/hops.mr\" import \"../edge/main.mr\""),
     ];
-    assert!(compile(&load_files(&files, |text| text.into())).is_ok(), "known issue: `hops` is defined twice");
+    let sources = load_files(&files, |text| text.into());
+    compile_submission(&sources).unwrap();
+    compile(&sources.select_used_files()).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn prefix_after_a_leading_semicolon_is_not_silently_active() {
-    let result = compile_submission(&load_project("10.0.0.0/8\n; 11.0.0.0/8", |text| text.into()));
-    let range_count = result.map_or(1, |policy| policy.program.prefix_lists[0].ranges().len());
-    assert_eq!(range_count, 1, "known issue: the second prefix is in the list");
+fn equal_files_that_read_different_lists_are_duplicates() {
+    let library = "let listed = prefixes(\"list.txt\")";
+    let files = [
+        ("main.mr", &*build_filter("import \"a/lists.mr\" import \"b/lists.mr\"", "deny prefix in listed")),
+        ("a/lists.mr", library),
+        ("b/lists.mr", library),
+        ("a/list.txt", "10.0.0.0/8"),
+        ("b/list.txt", "11.0.0.0/8"),
+    ];
+    assert_error(&load_files(&files, |text| text.into()), "duplicate definition `listed`");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+fn prefix_after_a_leading_semicolon_is_refused_unless_the_policy_is_stored() {
+    let mut sources = load_project("10.0.0.0/8\n ; 12.0.0.0/8", |text| text.into());
+    let stored = compile(&sources).unwrap();
+    assert_eq!(stored.program.prefix_lists[0].ranges().len(), 2);
+    // An edit reuses the checked rules of `stored`.
+    for suffix in ["", "# edited"] {
+        sources.files.get_mut("main.mr").unwrap().push_str(suffix);
+        let message = compile_submission(&sources).unwrap_err().to_string();
+        assert!(message.contains("`;` does not start a comment") && message.contains("bogons.txt:2:2"), "{message}");
+    }
+    compile_submission(&load_project("10.0.0.0/8; 12.0.0.0/8;\n; # 14.0.0.0/8\n#; 16.0.0.0/8", |text| text.into()))
+        .unwrap();
+}
+
+#[test]
 fn rpki_export_that_ends_inside_a_row_is_refused() {
     let policy = build_filter("attribute router.asn: 1..9", "deny rpki_invalid(\"vrps.csv\", router.asn)");
-    let is_accepted = |last_row: &str| {
-        let export = format!("ASN,IP Prefix,Max Length,Trust Anchor,Expires\nAS1,10.0.0.0/8,8,ripe,17\n{last_row}");
-        compile_submission(&load_files(&[("main.mr", &policy), ("vrps.csv", &export)], |text| text.into())).is_ok()
+    for (columns, cells) in [("Trust Anchor,Expires", "ripe,1700000000"), ("Trust Anchor", "apnic")] {
+        let last_row = format!("AS2,11.0.0.0/8,24,{}\n", cells.replace('7', "8"));
+        for length in 1..=last_row.len() {
+            let export =
+                format!("ASN,IP Prefix,Max Length,{columns}\nAS1,10.0.0.0/8,8,{cells}\n{}", &last_row[..length]);
+            let mut sources = load_files(&[("main.mr", &policy), ("vrps.csv", &export)], |text| text.into());
+            let is_complete = length >= last_row.len() - 1;
+            assert_eq!(compile_submission(&sources).is_ok(), is_complete, "{export}");
+            sources.files.insert("vrps.csv".to_owned(), export.as_str().into());
+            assert_eq!(compile(&sources).is_ok(), export.contains(",24"), "{export}");
+            assert_eq!(compile_submission(&sources.normalize_files()).is_ok(), is_complete, "{export}");
+        }
+    }
+}
+
+#[test]
+fn two_unicode_forms_of_a_symbol_are_refused_unless_the_policy_is_stored() {
+    let create_sources = |first: &str, second: &str| {
+        let rule = format!("deny neighbor.name == \"{first}\" or router.name == \"{second}\"");
+        Sources::from_text("main.mr", build_filter("", &rule))
     };
-    assert!(is_accepted("AS2,11.0.0.0/8,8,ripe,17\n"));
-    assert!(!is_accepted("AS2,11.0.0.0/8,8,ri"), "known issue: the truncated export is accepted");
+    let sources = create_sources("Z\u{fc}rich", "Zu\u{308}rich");
+    assert!(compile_submission(&sources).unwrap_err().to_string().contains("one symbol has two Unicode forms"));
+    assert_eq!(compile(&sources).unwrap().program.symbols, ["Z\u{fc}rich", "Zu\u{308}rich"]);
+    compile_submission(&create_sources("Gen\u{e8}ve", "Zu\u{308}rich")).unwrap();
 }
 
 /// Returns the first prefix of `listed`, which `root_text` defines in `team`. That links to `linked_directories` of `common`.
-fn read_linked_list(linked_directories: &[&str], root_text: &str) -> Option<String> {
+fn read_linked_list(linked_directories: &[&str], root_text: &str) -> Result<String, String> {
     let directory = TempDir::new().unwrap();
     for (name, text) in [
         ("team/main.mr", &*build_filter(root_text, "deny prefix in listed")),
         ("team/list.txt", "11.0.0.0/8"),
+        ("team/local.txt", "11.0.0.0/8"),
+        ("common/main.mr", "let listed = [10.0.0.0/8]"),
         ("common/list.txt", "10.0.0.0/8"),
         ("common/lists/list.txt", "10.0.0.0/8"),
         ("common/library/lists.mr", "let listed = prefixes(\"../lists/list.txt\")"),
+        ("common/library/parent.mr", "import \"../main.mr\""),
     ] {
         let path = directory.path().join(name);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
@@ -177,20 +223,25 @@ fn read_linked_list(linked_directories: &[&str], root_text: &str) -> Option<Stri
     for name in linked_directories {
         std::os::unix::fs::symlink(format!("../common/{name}"), directory.path().join("team").join(name)).unwrap();
     }
-    let policy = compile(&Sources::load(&directory.path().join("team/main.mr")).unwrap()).ok()?;
-    Some(policy.program.prefix_lists[0].ranges()[0].prefix.to_string())
+    // The language server and `pull` load a policy this way.
+    let sources = Sources::load_with(&directory.path().join("team/main.mr"), read_source_file).unwrap();
+    let policy = compile(&sources).map_err(|error| error.to_string());
+    assert_eq!(sources.find_link_error().is_some(), policy.is_err());
+    Ok(policy?.program.prefix_lists[0].ranges()[0].prefix.to_string())
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn path_between_two_linked_directories_is_read() {
-    let prefix = read_linked_list(&["library", "lists"], "import \"library/lists.mr\"");
-    assert_eq!(prefix.as_deref(), Some("10.0.0.0/8"), "known issue: the path is refused");
+    assert_eq!(read_linked_list(&["library", "lists"], "import \"library/lists.mr\"").unwrap(), "10.0.0.0/8");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn path_through_a_linked_directory_reads_no_other_file() {
-    let prefix = read_linked_list(&["library"], "let listed = prefixes(\"library/../list.txt\")");
-    assert_ne!(prefix.as_deref(), Some("11.0.0.0/8"), "known issue: the file beside the link is read");
+    let root_text = "let listed = prefixes(\"library/../list.txt\")";
+    for root_text in [root_text, &root_text.replace("list.txt", "local.txt"), "import \"library/parent.mr\""] {
+        let message = read_linked_list(&["library"], root_text).unwrap_err();
+        assert!(message.contains("symbolic link"), "{message}");
+    }
+    // A pulled directory has no `library`.
+    assert_eq!(read_linked_list(&[], root_text).unwrap(), "11.0.0.0/8");
 }
