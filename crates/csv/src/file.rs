@@ -1,12 +1,12 @@
 //! CSV files as spreadsheets save them: any common delimiter, a title above the header, padding, empty rows.
 
-use crate::quotes::{check_quotes, move_padding_into_quotes};
+use crate::quotes::{KeyPredicate, RowFormat, check_quotes, move_padding_into_quotes};
 use crate::split_numbers::{NumberLayout, may_have_thousands_point};
 use crate::{CsvProblem, RowProblem};
 use csv::{ByteRecord, ReaderBuilder, Terminator};
 use itertools::Itertools;
 use rayon::prelude::*;
-use std::{borrow::Cow, io::Cursor, marker::PhantomData};
+use std::{borrow::Cow, collections::BTreeMap, io::Cursor, marker::PhantomData};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The number of non-empty lines that are searched for the header.
@@ -29,6 +29,7 @@ pub struct CsvFile<'a, P> {
     /// `None` unless the delimiter is a comma.
     number_layout: Option<NumberLayout>,
     checks_quotes: bool,
+    is_known_key: Option<KeyPredicate<'a>>,
     problem_type: PhantomData<fn() -> P>,
 }
 
@@ -104,6 +105,16 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
         Ok(file)
     }
 
+    /// A line within quotes then counts as a row only if `is_known_key` accepts one of its required cells.
+    pub fn with_known_keys(self, is_known_key: KeyPredicate<'a>) -> Self {
+        Self { is_known_key: Some(is_known_key), ..self }
+    }
+
+    /// Returns, by line, a [`CsvProblem::PossibleSplitNumber`] for each row that has been read and has two valid readings.
+    pub fn list_warnings(&self) -> BTreeMap<u32, CsvProblem> {
+        self.number_layout.as_ref().map(NumberLayout::list_warnings).unwrap_or_default()
+    }
+
     fn list_records(&self) -> impl Iterator<Item = ByteRecord> {
         let bytes: Cow<[u8]> = match prepare_text(self.body.text, self.delimiter, self.checks_quotes) {
             Cow::Borrowed(text) => text.as_bytes().into(),
@@ -151,10 +162,13 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
         let (source, text, header_line) = (&head[..length], &tail.text[length..], tail.first_line);
         let body = Chunk { text, first_line: header_line + source.matches('\n').count() as u32 };
         let texts = [&tail.text[..length], source];
-        if checks_quotes
-            && let Err(problem) =
-                check_quotes(texts, record.as_byte_record(), delimiter, columns.len(), &required_indexes)
-        {
+        let format = RowFormat {
+            delimiter,
+            column_count: columns.len(),
+            required_indexes: &required_indexes,
+            is_known_key: None,
+        };
+        if checks_quotes && let Err(problem) = check_quotes(texts, record.as_byte_record(), &format) {
             return Some(Err(P::from(problem).into_error(name, header_line)));
         }
         Some(Ok(Self {
@@ -166,6 +180,7 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
             body,
             number_layout: None,
             checks_quotes,
+            is_known_key: None,
             problem_type: PhantomData,
         }))
     }
@@ -220,6 +235,12 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
     pub fn for_each_row_in(&self, chunk: Chunk, mut visit: impl FnMut(&Row) -> Result<(), P>) -> Result<(), P::Error> {
         let text = prepare_text(chunk.text, self.delimiter, self.checks_quotes);
         let mut reader = create_reader(text.as_bytes(), self.delimiter);
+        let format = RowFormat {
+            delimiter: self.delimiter,
+            column_count: self.columns.len(),
+            required_indexes: &self.required_indexes,
+            is_known_key: self.is_known_key,
+        };
         let mut record = ByteRecord::new();
         let mut start = reader.position().clone();
         while reader.read_byte_record(&mut record).expect("a flexible reader accepts any bytes") {
@@ -230,13 +251,7 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
             let row = Row::new(chunk.first_line + first_line as u32 - 1, &record, &self.required_indexes);
             let mut process_row = || {
                 if self.checks_quotes && (end.byte() as usize == chunk.text.len() || end.line() > first_line + 1) {
-                    check_quotes(
-                        [original, source],
-                        &record,
-                        self.delimiter,
-                        self.columns.len(),
-                        &self.required_indexes,
-                    )?;
+                    check_quotes([original, source], &record, &format)?;
                 }
                 if self.is_ignored(&row)? {
                     return Ok(());
@@ -245,7 +260,7 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
                     return Err(CsvProblem::ExtraCell(cell.to_owned()).into());
                 }
                 if let Some(layout) = &self.number_layout {
-                    layout.check_row(&self.columns, &record, source, || self.list_records())?;
+                    layout.check_row(&self.columns, &record, row.line, source, || self.list_records())?;
                 }
                 visit(&row)
             };

@@ -20,11 +20,16 @@ pub enum CsvProblem {
     #[error("a quoted cell has no closing quote")]
     UnclosedQuote,
     #[error(
-        "a pair of quotes joins this row and the next into one cell; replace ditto marks with the value, or remove the stray quotes or the line break"
+        "a pair of quotes joins this row and the next into one cell; replace ditto marks with the value, remove stray quotes, or quote every cell of the row if it is one"
     )]
     QuotedRows,
     #[error("{0} may be one number or two cells; write one number without the comma, or two in quotes")]
     SplitNumber(String),
+    /// A warning: see [`CsvFile::list_warnings`].
+    #[error(
+        "{text} is read as two cells, but {column} has no other number; write one number without the comma, or two in quotes"
+    )]
+    PossibleSplitNumber { text: String, column: String },
     #[error(
         "{column} is {text:?}, whose point may separate thousands in a file that is not comma-separated; write {} or {text}0",
         text.replace('.', "")

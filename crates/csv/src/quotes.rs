@@ -2,6 +2,7 @@
 
 use crate::CsvProblem;
 use csv::ByteRecord;
+use itertools::Itertools;
 use std::borrow::Cow;
 
 /// The position of a cell in the text of a file.
@@ -47,25 +48,85 @@ fn is_padding(byte: u8, delimiter: u8) -> bool {
     matches!(byte, b' ' | b'\t') && byte != delimiter
 }
 
+/// Tells whether a required cell is a known name, such as that of a router in `links.csv`.
+pub(super) type KeyPredicate<'a> = &'a (dyn Fn(&str) -> bool + Sync);
+
+/// What makes a line a row of one file.
+pub(super) struct RowFormat<'a> {
+    pub(super) delimiter: u8,
+    pub(super) column_count: usize,
+    pub(super) required_indexes: &'a [usize],
+    pub(super) is_known_key: Option<KeyPredicate<'a>>,
+}
+
+impl RowFormat<'_> {
+    /// Returns whether the quotes around `cells[index]`, if read as ordinary characters, would open in a row and close in
+    /// another, or enclose a row that has a known key and no prose.
+    fn has_quoted_rows(&self, cells: &[&str], index: usize, is_padded: bool) -> bool {
+        let text = format!("\"{}\"", cells[index]);
+        let mut lines = text.lines().map(|line| line.split(char::from(self.delimiter)).collect_vec()).collect_vec();
+        let last_index = lines.len() - 1;
+        let quoted_count = lines[last_index].len();
+        lines[0].splice(..0, cells[..index].iter().copied());
+        lines[last_index].extend(&cells[index + 1..]);
+        let (first_line, last_line) = (&lines[0], &lines[last_index]);
+        let is_word = |key: &str| !key.is_empty() && !key.contains([' ', '"']);
+        // In prose, a space follows each comma. A row with a padded quote has such spaces too.
+        let count_cells = |line: &[&str]| line.iter().filter(|cell| is_padded || !cell.starts_with(' ')).count();
+        let is_row = |line_index: usize| {
+            let line = &lines[line_index];
+            self.list_keys(line).all(is_word)
+                && line.iter().skip(self.column_count).all(|cell| cell.trim().is_empty())
+                && match self.is_known_key {
+                    // The cells before the opening quote are keys in both readings.
+                    Some(is_known_key) => (self.required_indexes.iter().zip(self.list_keys(line)))
+                        .any(|(&key_index, key)| (line_index > 0 || key_index > index) && is_known_key(key)),
+                    // Any word may be a new name, so the line must also reach the column of the quote.
+                    None => {
+                        let line = if line_index == last_index { &line[..quoted_count] } else { &line[..] };
+                        count_cells(line.strip_suffix(&[""]).unwrap_or(line)) > 1
+                            && (is_padded || count_cells(line) > index)
+                    }
+                }
+        };
+        // The required cells of an export may have spaces.
+        let are_full_rows = self.is_known_key.is_none()
+            && [first_line, last_line].iter().all(|line| count_cells(line) == self.column_count.max(2));
+        let opens_in_row = self.required_indexes.iter().all(|&key_index| key_index <= index) || is_row(0);
+        let closes_in_row =
+            self.list_keys(last_line).all(is_word) || last_line.len() == 1 && last_line[0].starts_with('#');
+        let is_evident = |line: &[&str]| self.is_known_key.is_some() && count_cells(line) == line.len();
+        let closes_after_keys = self.is_known_key.is_some_and(|is_known_key| {
+            let mut keys = self.list_keys(&last_line[..quoted_count]).map(|key| key.trim_end_matches('"'));
+            is_evident(last_line) && keys.all(|key| is_word(key) && is_known_key(key))
+        });
+        are_full_rows
+            || opens_in_row && closes_after_keys
+            || opens_in_row && (1..=last_index).any(|line| is_row(line) && (closes_in_row || is_evident(&lines[line])))
+    }
+
+    fn list_keys<'a>(&self, line: &[&'a str]) -> impl Iterator<Item = &'a str> {
+        self.required_indexes.iter().map(|&index| line.get(index).map_or("", |cell| cell.trim()))
+    }
+}
+
 /// Checks the cells of `record` that span several lines. `original` is its text in the file, and `source` is that text
 /// after [`move_padding_into_quotes`].
 pub(super) fn check_quotes(
     [original, source]: [&str; 2],
     record: &ByteRecord,
-    delimiter: u8,
-    column_count: usize,
-    required_indexes: &[usize],
+    format: &RowFormat,
 ) -> Result<(), CsvProblem> {
-    let mut raw_cells = list_raw_cells(source.trim_start_matches('\n').as_bytes(), delimiter);
-    let delimiter = char::from(delimiter);
+    let mut raw_cells = list_raw_cells(source.trim_start_matches('\n').as_bytes(), format.delimiter);
+    let delimiter = char::from(format.delimiter);
     let mut multiline_cells = record.iter().enumerate().filter(|(_, cell)| cell.contains(&b'\n')).peekable();
-    let Some(&(first_index, _)) = multiline_cells.peek() else {
+    if multiline_cells.peek().is_none() {
         let ends_with_lone_quote = source.strip_suffix('"').is_some_and(|rest| rest.ends_with(delimiter))
             && record.iter().next_back().is_some_and(<[u8]>::is_empty);
         return if ends_with_lone_quote { Err(CsvProblem::UnclosedQuote) } else { Ok(()) };
-    };
+    }
     let mut remaining = source;
-    for (index, cell) in multiline_cells {
+    for (index, cell) in multiline_cells.clone() {
         let cell = String::from_utf8_lossy(cell);
         remaining = (remaining.split_once(&format!("\"{}", cell.trim_end().replace('"', "\"\""))))
             .and_then(|(_, rest)| rest.trim_start().strip_prefix('"'))
@@ -82,28 +143,11 @@ pub(super) fn check_quotes(
     if record.len() > 1 && raw_cells.all(|cell| cell.quote_offset.is_some()) {
         return Ok(());
     }
-    // In prose, a space follows each comma. A row with a padded quote has such spaces too.
-    let is_padded = original != source;
-    let count_cells = |line: &str| line.split(delimiter).filter(|cell| is_padded || !cell.starts_with(' ')).count();
-    let has_prose_key = |line: &str| {
-        let mut cells = line.split(delimiter).enumerate();
-        cells.any(|(index, cell)| required_indexes.contains(&index) && cell.trim().contains(' '))
-    };
-    // A row may omit the empty cells after the column of the quote.
-    let is_row =
-        |line: &str| ((first_index + 1).max(2)..=column_count).contains(&count_cells(line)) && !has_prose_key(line);
-    let cell = String::from_utf8_lossy(&record[first_index]);
-    // The closing quote of a stray pair is in a row too.
-    let ends_in_row = first_index == 0 || cell.rsplit('\n').next().is_some_and(|line| count_cells(line) > 1);
-    let mut inner_lines = cell.rsplit_once('\n').unwrap_or_default().0.lines().skip(1);
-    let has_inner_row = inner_lines.any(|line| is_row(line) && !line.ends_with(delimiter));
-    let has_quoted_row =
-        has_inner_row || ends_in_row && (is_padded && first_index > 0 || cell.lines().skip(1).any(is_row));
-    let mut lines = source.trim_start_matches('\n').lines();
-    let is_full_row = |line: &str| column_count > 1 && count_cells(line) == column_count;
-    if has_quoted_row || (lines.next().is_some_and(is_full_row) && lines.any(is_full_row)) {
-        Err(CsvProblem::QuotedRows)
-    } else {
-        Ok(())
+    let cells = record.iter().map(|cell| str::from_utf8(cell).expect("the cells of a text are text")).collect_vec();
+    match multiline_cells
+        .any(|(index, _)| index < format.column_count && format.has_quoted_rows(&cells, index, original != source))
+    {
+        true => Err(CsvProblem::QuotedRows),
+        false => Ok(()),
     }
 }

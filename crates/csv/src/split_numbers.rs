@@ -3,7 +3,8 @@
 use crate::CsvProblem;
 use crate::quotes::list_raw_cells;
 use csv::ByteRecord;
-use std::sync::OnceLock;
+use std::collections::BTreeMap;
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 const SAMPLE_ROW_COUNT: usize = 100;
 const FREE_TEXT_COLUMNS: [&str; 5] = ["note", "comment", "description", "remark", "spare"];
@@ -14,6 +15,7 @@ pub(super) struct NumberLayout {
     candidates: Vec<(usize, OnceLock<ColumnContent>)>,
     /// A longer row has more delimiters than the header and the first rows.
     cell_count: usize,
+    warnings: Mutex<BTreeMap<u32, CsvProblem>>,
 }
 
 /// The content of a column, apart from the cells that may be the end of a split number.
@@ -22,6 +24,8 @@ enum ColumnContent {
     Numbers,
     Text,
     Empty,
+    /// Every cell may be the end of a split number.
+    OnlyDigitGroups,
 }
 
 impl NumberLayout {
@@ -31,7 +35,15 @@ impl NumberLayout {
             .filter(|&index| !required_indexes.contains(&index) && !required_indexes.contains(&(index - 1)));
         let plain_rows = rows.take(SAMPLE_ROW_COUNT).filter(|row| !indexes.clone().any(|index| is_grouped(row, index)));
         let cell_count = plain_rows.map(|row| row.len()).min().unwrap_or(0).max(columns.len());
-        Self { candidates: indexes.map(|index| (index, OnceLock::new())).collect(), cell_count }
+        Self {
+            candidates: indexes.map(|index| (index, OnceLock::new())).collect(),
+            cell_count,
+            warnings: Mutex::default(),
+        }
+    }
+
+    pub(super) fn list_warnings(&self) -> BTreeMap<u32, CsvProblem> {
+        self.warnings.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// `source` is the text of `row`, and `list_rows` yields every row of the file.
@@ -40,6 +52,7 @@ impl NumberLayout {
         &self,
         columns: &[String],
         row: &ByteRecord,
+        line: u32,
         source: &str,
         list_rows: impl Fn() -> I,
     ) -> Result<(), CsvProblem> {
@@ -49,31 +62,43 @@ impl NumberLayout {
         };
         let find_split_number = |(index, content): &(usize, OnceLock<ColumnContent>)| {
             let pair = find_digit_pair(row, *index)?;
-            let is_misplaced = || match content.get_or_init(|| classify_column(&columns[*index], *index, list_rows())) {
-                ColumnContent::Numbers => false,
-                ColumnContent::Text => true,
-                ColumnContent::Empty => pair[1] == b"000",
+            let content = is_thousands_group(pair)
+                .then(|| *content.get_or_init(|| classify_column(&columns[*index], *index, list_rows())));
+            let is_misplaced = match content {
+                None | Some(ColumnContent::Numbers) => false,
+                Some(ColumnContent::Text) => true,
+                Some(ColumnContent::Empty | ColumnContent::OnlyDigitGroups) => pair[1] == b"000",
             };
-            let is_ambiguous = columns[*index].is_empty()
-                || (row.len() > self.cell_count && pair[1].len() <= 3)
-                || (is_thousands_group(pair) && is_misplaced());
+            if matches!(content, Some(ColumnContent::Empty)) && is_unquoted(*index) {
+                let warning =
+                    CsvProblem::PossibleSplitNumber { text: join_pair(pair), column: columns[*index].clone() };
+                self.warnings.lock().unwrap_or_else(PoisonError::into_inner).entry(line).or_insert(warning);
+            }
+            let is_ambiguous =
+                columns[*index].is_empty() || (row.len() > self.cell_count && pair[1].len() <= 3) || is_misplaced;
             (is_ambiguous && is_unquoted(*index)).then_some(pair)
         };
         let pair = self.candidates.iter().filter_map(find_split_number).min_by_key(|&pair| !is_thousands_group(pair));
-        pair.map_or(Ok(()), |pair| Err(CsvProblem::SplitNumber(pair.map(String::from_utf8_lossy).join(","))))
+        pair.map_or(Ok(()), |pair| Err(CsvProblem::SplitNumber(join_pair(pair))))
     }
+}
+
+fn join_pair(pair: [&[u8]; 2]) -> String {
+    pair.map(String::from_utf8_lossy).join(",")
 }
 
 fn classify_column(name: &str, index: usize, rows: impl Iterator<Item = ByteRecord>) -> ColumnContent {
     let mut has_text = FREE_TEXT_COLUMNS.contains(&name.trim_end_matches('s'));
+    let mut content = ColumnContent::OnlyDigitGroups;
     for row in rows.filter(|row| !is_grouped(row, index)) {
         let cell = row.get(index).unwrap_or_default().trim_ascii();
         if cell.splitn(2, |&byte| byte == b'.').all(is_digits) {
             return ColumnContent::Numbers;
         }
         has_text |= !cell.is_empty();
+        content = ColumnContent::Empty;
     }
-    if has_text { ColumnContent::Text } else { ColumnContent::Empty }
+    if has_text { ColumnContent::Text } else { content }
 }
 
 fn is_grouped(row: &ByteRecord, index: usize) -> bool {

@@ -34,12 +34,24 @@ pub(crate) struct Attributes {
     lines: Vec<Option<u32>>,
     #[serde(skip)]
     buffer: Vec<CellId>,
+    /// See [`crate::Network::list_file_warnings`].
+    #[serde(skip)]
+    pub(crate) warning: Option<String>,
 }
 
 impl Attributes {
     pub(crate) fn new(file: &CsvFile, columns: Vec<String>) -> Self {
         let (cells, profiles, lines, buffer) = Default::default();
-        Self { file: file.name.to_owned(), header_line: file.header_line, columns, cells, profiles, lines, buffer }
+        Self {
+            file: file.name.to_owned(),
+            header_line: file.header_line,
+            columns,
+            cells,
+            profiles,
+            lines,
+            buffer,
+            warning: None,
+        }
     }
 
     pub(crate) fn columns(&self) -> &[String] {
@@ -124,7 +136,19 @@ impl Attributes {
         }
         let Self { file, header_line, columns, .. } = chunks[0];
         let (file, columns) = (file.clone(), columns.clone());
-        (Self { file, header_line: *header_line, columns, cells, profiles, lines, buffer: Vec::new() }, profile_ids)
+        (
+            Self {
+                file,
+                header_line: *header_line,
+                columns,
+                cells,
+                profiles,
+                lines,
+                buffer: Vec::new(),
+                warning: None,
+            },
+            profile_ids,
+        )
     }
 
     pub(crate) fn locate_in_header(&self, problem: Problem) -> NetworkError {

@@ -1,6 +1,7 @@
 //! The CSV reader, with the errors of this crate.
 
 use crate::{NetworkError, Problem};
+use itertools::Itertools;
 use metaroute_csv::{RowProblem, normalize_file};
 use std::collections::BTreeMap;
 
@@ -16,16 +17,36 @@ impl RowProblem for Problem {
     }
 }
 
+/// Returns the first warning about the rows of `file` that have been read, and the number of others.
+pub(crate) fn summarize_warnings(file: &CsvFile) -> Option<String> {
+    let mut warnings = file.list_warnings();
+    let (line, warning) = warnings.pop_first()?;
+    let suffix = if warnings.is_empty() { String::new() } else { format!(" (first of {} rows)", warnings.len() + 1) };
+    Some(format!("{}{suffix}", Problem::from(warning).locate(file.name, line)))
+}
+
 /// Returns the comma-separated `text` of a file that this program writes. If the reader would refuse it as ambiguous,
-/// as it may the cells `10,417`, every cell is quoted.
+/// as it may the cells `10,417`, every cell is quoted. So are the cells of a row that it would warn of.
 pub fn quote_ambiguous_file(text: String, key_columns: &[&str]) -> String {
-    if CsvFile::open("", &text, key_columns).and_then(|file| file.for_each_row(|_| Ok(()))).is_ok() {
+    let read_rows = |file: CsvFile| file.for_each_row(|_| Ok(())).map(|()| file.list_warnings());
+    // Any word in a cell of several lines may be the name of a router.
+    let names_routers = key_columns.contains(&"router");
+    let warnings = CsvFile::open("", &text, key_columns)
+        .and_then(|file| read_rows(if names_routers { file.with_known_keys(&|_| true) } else { file }));
+    if warnings.as_ref().is_ok_and(BTreeMap::is_empty) {
         return text;
     }
-    let reader = csv::ReaderBuilder::new().has_headers(false).from_reader(text.as_bytes());
-    let mut writer = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Always).from_writer(Vec::new());
-    reader.into_records().try_for_each(|record| writer.write_record(&record?)).expect("all rows have one length");
-    String::from_utf8(writer.into_inner().expect("a write to memory succeeds")).expect("cells are text")
+    let mut reader = csv::ReaderBuilder::new().has_headers(false).from_reader(text.as_bytes());
+    let (mut record, mut start, mut output) = (csv::StringRecord::new(), csv::Position::new(), String::new());
+    while reader.read_record(&mut record).expect("all rows have one length") {
+        if warnings.as_ref().is_ok_and(|warnings| !warnings.contains_key(&(start.line() as u32))) {
+            output += &text[start.byte() as usize..reader.position().byte() as usize];
+        } else {
+            output += &format!("\"{}\"\n", record.iter().map(|cell| cell.replace('"', "\"\"")).format("\",\""));
+        }
+        start = reader.position().clone();
+    }
+    output
 }
 
 /// The line of a row, and its non-empty cells by column name.

@@ -1,6 +1,6 @@
 //! The optional traffic matrix, `demands.csv`.
 
-use crate::csv_file::CsvFile;
+use crate::csv_file::{CsvFile, summarize_warnings};
 use crate::schema::{CAPACITY_COLUMN, DEMANDS_FILE, MAX_MBPS};
 use crate::text::normalize_file;
 use crate::{ArcId, Network, NetworkError, Problem, RouterId, parse_prefix};
@@ -42,6 +42,9 @@ pub struct Demands {
     /// The start of each target in `rows`, then the end of the last.
     offsets: Vec<u32>,
     rows: Vec<Demand>,
+    /// See [`Network::list_file_warnings`].
+    #[serde(skip)]
+    pub(crate) warning: Option<String>,
 }
 
 impl Demands {
@@ -96,7 +99,8 @@ impl Network {
     pub(crate) fn with_demands(self, text: Option<&str>) -> Result<Self, NetworkError> {
         let Some(text) = text.map(normalize_file) else { return Ok(self) };
         self.validate_capacities()?;
-        let file = CsvFile::open(DEMANDS_FILE, &text, &COLUMNS)?;
+        let is_router = |name: &str| self.find_router(name).is_some();
+        let file = CsvFile::open(DEMANDS_FILE, &text, &COLUMNS)?.with_known_keys(&is_router);
         let chunks = file.parse_chunks(|chunk| {
             let mut rows = Vec::new();
             let result = file.for_each_row_in(chunk, |row| {
@@ -113,7 +117,7 @@ impl Network {
             return Err(Problem::TotalRateTooHigh.locate(DEMANDS_FILE, None));
         }
         rows.par_sort_unstable_by_key(|&(target, demand)| (target, demand.router));
-        let mut demands = Demands { offsets: vec![0], ..Demands::default() };
+        let mut demands = Demands { offsets: vec![0], warning: summarize_warnings(&file), ..Demands::default() };
         for group in rows.chunk_by(|left, right| left.0 == right.0) {
             let sums =
                 group.iter().map(|&(_, demand)| demand).coalesce(|left, right| match left.router == right.router {

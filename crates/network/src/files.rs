@@ -101,6 +101,13 @@ impl Network {
             .with_demands(read_demands(directory)?.as_deref())
     }
 
+    /// Yields a warning for each parsed file in which a row has two valid readings. A stored network has none.
+    pub fn list_file_warnings(&self) -> impl Iterator<Item = String> {
+        let warnings =
+            [&self.routers.attributes, &self.arcs.attributes, &self.origins.attributes].map(|table| &table.warning);
+        warnings.into_iter().chain(self.demands().map(|demands| &demands.warning)).flatten().cloned()
+    }
+
     /// Parses the texts of the three files.
     pub fn from_csv(routers: &str, links: &str, destinations: &str) -> Result<Self, NetworkError> {
         Self::from_routers(parse_routers(routers)?, links, |routers| parse_destination_file(destinations, routers))

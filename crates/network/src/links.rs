@@ -1,7 +1,7 @@
 //! Links, and the loading of `links.csv`.
 
 use crate::attributes::Attributes;
-use crate::csv_file::{Chunk, CsvFile, Row};
+use crate::csv_file::{Chunk, CsvFile, Row, summarize_warnings};
 use crate::hash::hash_next_hop;
 use crate::routers::Routers;
 use crate::schema::CAPACITY_COLUMN;
@@ -109,11 +109,14 @@ pub(crate) fn parse_links(text: &str, routers: &Routers) -> Result<(Graph, ArcAt
         let is_netbox_export = text.lines().next().is_some_and(|line| line.contains("Termination A"));
         if is_netbox_export { Problem::NetboxExport.locate(LINKS_FILE, 1) } else { error }
     })?;
+    let is_router = |name: &str| routers.find_router(name).is_some();
+    let file = file.with_known_keys(&is_router);
     let columns = pair_link_columns(&file)?;
     let chunks = file.parse_chunks(|chunk| parse_link_chunk(&file, chunk, &columns, routers))?;
     let merge_attributes = || {
-        let (attributes, ids) =
+        let (mut attributes, ids) =
             Attributes::merge_chunks(&chunks.iter().map(|(_, arcs)| &arcs.attributes).collect_vec());
+        attributes.warning = summarize_warnings(&file);
         let profiles = (chunks.iter().zip(&ids))
             .flat_map(|((_, arcs), ids)| arcs.profiles.iter().map(|&profile| ids[profile as usize]));
         ArcAttributes { attributes, profiles: profiles.collect() }

@@ -4,7 +4,7 @@
 //! locally. Only the distinct sets are then merged serially.
 
 use crate::attributes::Attributes;
-use crate::csv_file::{Chunk, CsvFile};
+use crate::csv_file::{Chunk, CsvFile, summarize_warnings};
 use crate::destinations::{OriginTable, Origination, PrefixTable};
 use crate::interner::Interner;
 use crate::routers::Routers;
@@ -91,9 +91,11 @@ impl Runs {
 }
 
 pub(crate) fn parse_destinations(text: &str, routers: &Routers) -> Result<(PrefixTable, OriginTable), NetworkError> {
-    let file = CsvFile::open(DESTINATIONS_FILE, text, &["prefix", "router"])?;
+    let is_router = |name: &str| routers.find_router(name).is_some();
+    let file = CsvFile::open(DESTINATIONS_FILE, text, &["prefix", "router"])?.with_known_keys(&is_router);
     let chunks = file.parse_chunks(|chunk| parse_chunk(&file, chunk, routers))?;
-    let (prefixes, origins) = Runs::merge_chunks(chunks).group_by_prefix();
+    let (prefixes, mut origins) = Runs::merge_chunks(chunks).group_by_prefix();
+    origins.attributes.warning = summarize_warnings(&file);
     if origins.sets.iter().any(|set| find_repeated_router(set).is_some()) {
         for (destination, &prefix) in (0..).zip(&prefixes) {
             if let Some(router) = find_repeated_router(origins.get_originations(destination)) {

@@ -115,6 +115,7 @@ impl DryRun<'_> {
         let diagnostics = policy.warnings.iter().chain(self.model.bindings().warnings());
         diagnostics
             .map(|warning| format!("{}: {}", policy.sources.locate_span(warning.span), warning.message))
+            .chain(self.model.network().list_file_warnings())
             .chain(self.assertions.list_missing_base_warnings().filter(|_| self.base.is_none()))
             .collect()
     }

@@ -41,11 +41,13 @@ impl Controller {
         let _compile_job = self.start_compile_job(&snapshot.intent, policy.as_ref(), &base);
         let plan_dry_run = move || {
             let network = network.map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
+            let file_warnings = Vec::from_iter(network.iter().flat_map(|network| network.list_file_warnings()));
             let (policy, inventory) =
                 (policy.map(|policy| Arc::new(policy).into()), network.map(|network| Arc::new(network).into()));
             let edit = Edit { author, policy, inventory, base, is_dry_run: true, ..Edit::default() };
-            let ResolvedEdit { policy, inventory, verdict: check, .. } =
+            let ResolvedEdit { policy, inventory, verdict: mut check, .. } =
                 time_stage("leader: merge and diff", || snapshot.resolve_edit(edit))?;
+            check.report.warnings.extend(file_warnings);
             if check.state != VerdictState::Passed {
                 return Ok((check, None));
             }

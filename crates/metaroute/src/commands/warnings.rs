@@ -7,8 +7,13 @@ use metaroute_policy::Policy;
 /// Prints the compiler's warnings, and those about the names and columns that `network` lacks.
 /// If `policy` does not fit `network`, the command reports that later.
 pub(super) fn print_policy_warnings(policy: &Policy, network: &Network) {
+    print_file_warnings(network);
     let bindings = network.bind(&policy.program);
     for warning in policy.warnings.iter().chain(bindings.iter().flat_map(|bindings| bindings.warnings())) {
         print_diagnostic(format_args!("Warning: {}: {}", policy.sources.locate_span(warning.span), warning.message));
     }
+}
+
+pub(super) fn print_file_warnings(network: &Network) {
+    network.list_file_warnings().for_each(|warning| print_diagnostic(format_args!("Warning: {warning}")));
 }

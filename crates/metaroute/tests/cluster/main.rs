@@ -1,6 +1,7 @@
 //! Real clusters, driven through the binary.
 
 mod admin_requests;
+mod ambiguous_files;
 mod analysis;
 mod backups;
 mod checkouts;

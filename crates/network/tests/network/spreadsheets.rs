@@ -1,7 +1,7 @@
 //! Files that a CSV parser alone would misread without an error.
 
 use crate::support::compile_declarations;
-use metaroute_network::Network;
+use metaroute_network::{Network, NetworkFiles};
 use metaroute_policy::Sources;
 
 fn parse_routers(routers: &str) -> Result<Network, String> {
@@ -175,25 +175,71 @@ fn written_cell_may_have_lines_that_resemble_rows() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_split_number_before_an_empty_column_is_not_silently_misread() {
-    let program = compile_declarations("attribute link.delay_us: 0..9999");
-    let is_misread = parse_links("delay_us,metric\na,b,1,500\na,b,400,").is_ok_and(|network| {
-        network.get_link_attribute(0, "delay_us") == Some("1") && network.bind(&program).unwrap().warnings().is_empty()
-    });
-    assert!(!is_misread, "known issue: 1,500 is read as two cells");
+    let list_warnings = |network: &Network| Vec::from_iter(network.list_file_warnings());
+    let files = NetworkFiles {
+        routers: "name,rack,floor\na,1,500\nb,2".to_owned(),
+        links: "router,neighbor,delay_us,metric\na,b,1,500\na,b,400,\na,b,2,500".to_owned(),
+        destinations: "prefix,router,med,tag\n::/0,a,1,500\n::/0,b,2,".to_owned(),
+        demands: Some("router,destination,mbps,peak\na,::1,1,500\nb,::1,2,".to_owned()),
+    };
+    let network = files.parse().unwrap();
+    for ((name, _), warning) in itertools::zip_eq(files.list_files(), list_warnings(&network)) {
+        assert!(warning.starts_with(&format!("{name}:2: 1,500 is read as two cells")), "{warning}");
+        assert_eq!(warning.ends_with("(first of 2 rows)"), name == "links.csv");
+    }
+    let written = network.to_files();
+    assert!(written.links.contains("\n\"a\",\"b\",\"1\",\"500\"\na,b,400,\n"), "{}", written.links);
+    assert_eq!(list_warnings(&written.parse().unwrap()), [""; 0]);
+    for rows in ["1,\"500\"\na,b,400,", "1, 500\na,b,400,", "500,100\na,b,300,100", "500,100\na,b,400,\na,b,400,7"] {
+        assert_eq!(list_warnings(&parse_links(&format!("delay_us,metric\na,b,{rows}")).unwrap()), [""; 0], "{rows}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn middle_line_of_a_note_may_have_a_comma() {
-    let result = parse_routers("name,note,site\na,\"ports\n1,2\nspare\",x\nb,y,x");
-    assert!(result.is_ok(), "known issue: the line counts as a row");
+    for note in ["ports\n1,2\nspare", "Patched to ports\n1,2\nin March", "Main Street 1,\nOslo,\nViken, Norway"] {
+        let network = parse_routers(&format!("name,note,site\na,\"{note}\",x\nb,y,x")).unwrap();
+        assert_eq!(network.get_router_attribute(0, "note"), Some(note));
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+fn address_of_several_lines_may_be_in_any_column() {
+    for address in ["1 Main Street\nOslo, Norway", "1 Main Street, Oslo, Norway\nbasement"] {
+        for template in ["note,name,site\nNOTE,a,x", "site,note,name\nx,NOTE,a", "name,note,site\na,NOTE,x"] {
+            let network = parse_routers(&template.replace("NOTE", &format!("\"{address}\""))).unwrap();
+            assert_eq!(network.get_router_attribute(0, "note"), Some(address));
+        }
+        Network::from_csv("name\na\nb", &format!("note,router,neighbor\n\"{address}\",a,b"), "prefix,router").unwrap();
+    }
+    Network::from_csv("name\na\nb", "router,note,neighbor\na,\"Gate 1, Oslo\nViken, Norway\",b", "prefix,router")
+        .unwrap();
+}
+
+#[test]
 fn stray_quotes_around_a_row_with_an_empty_last_cell_are_refused() {
-    let result = parse_routers("name,note,site\na,\"new\nb,x,\nc, 19\"\n");
-    assert!(result.is_err(), "known issue: three rows are read as one");
+    let message = parse_routers("name,note,site\na,\"new\nb,x,\nc, 19\"\n").unwrap_err();
+    assert!(message.contains(":2: a pair of quotes"), "{message}");
+}
+
+#[test]
+fn quoted_line_is_a_link_only_if_it_names_a_router() {
+    for (note, is_link) in [
+        ("new\nb, a, rack 19", true),
+        ("new\nb,a\n# rack 19", true),
+        ("new\nb,typo,19", true),
+        ("new\nb,a", true),
+        ("VLANs\n10,20,30", false),
+        ("new\nb,a,x\na,b", true),
+        ("Main Street\na, Norway\nEurope", false),
+        ("patched at\nb, port 3, left", false),
+    ] {
+        match parse_links(&format!("note\na,b,\"{note}\"\n")) {
+            Ok(network) => assert_eq!((network.get_link_attribute(0, "note"), is_link), (Some(note), false)),
+            Err(message) => assert!(is_link && message.contains(":2: a pair of quotes"), "{note}: {message}"),
+        }
+        let written = parse_links(&format!("note\n\"a\",\"b\",\"{note}\"\n")).unwrap().to_files();
+        assert_eq!(written.parse().unwrap().get_link_attribute(0, "note"), Some(note));
+    }
 }
