@@ -20,4 +20,7 @@ stored with the network, so the format is unchanged.
 
 **Limit.** There is no warning if the column has another number, or such a pair in every row. `500,100` is ordinary there.
 
-**Test.** `a_split_number_before_an_empty_column_is_not_silently_misread`.
+**Cost.** A rollout's verdict is built from the stored network, so the client parses a submitted inventory for the warning. Not
+measured. Users of the API get it only from `verify`.
+
+**Test.** `a_split_number_before_an_empty_column_is_not_silently_misread` and `each_command_warns_of_a_possible_split_number`.

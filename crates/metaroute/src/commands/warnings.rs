@@ -1,6 +1,7 @@
 //! Warnings for the commands whose reports have no field for them.
 
 use crate::output::print_diagnostic;
+use metaroute_api::RolloutRequest;
 use metaroute_network::Network;
 use metaroute_policy::Policy;
 
@@ -14,6 +15,11 @@ pub(super) fn print_policy_warnings(policy: &Policy, network: &Network) {
     }
 }
 
-pub(super) fn print_file_warnings(network: &Network) {
+/// Prints the warnings about the inventory of `request`, which the cluster does not store. The cluster reports any error.
+pub(super) fn print_inventory_warnings(request: &RolloutRequest) {
+    request.network.iter().flat_map(|files| files.parse()).for_each(|network| print_file_warnings(&network));
+}
+
+fn print_file_warnings(network: &Network) {
     network.list_file_warnings().for_each(|warning| print_diagnostic(format_args!("Warning: {warning}")));
 }

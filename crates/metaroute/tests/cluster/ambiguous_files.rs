@@ -29,13 +29,15 @@ fn start_cluster() -> (TestCluster, String) {
 
 #[test]
 fn each_command_warns_of_a_possible_split_number() {
-    let (cluster, _) = start_cluster();
+    let (cluster, up_stderr) = start_cluster();
     let (network, pulled) = (cluster.network.path(), cluster.directory.path().join("pulled"));
     let policy = network.join("edge/main.mr");
+    assert_contains(up_stderr, WARNING);
     assert_contains(run_json(0, &[&"simulate", &policy, &"--network", &network]), WARNING);
     let explain: Arguments = &[&"explain", &"b", &"10.0.0.0/24", &"--policy", &policy, &"--network", &network];
     assert_contains(run_command(explain).assert_status(0).stderr, WARNING);
     assert_contains(cluster.run_json(0, &[&"verify", &policy, &"--network", &network]), WARNING);
+    assert_contains(cluster.run_command(&[&"network", &"update", &network]).assert_status(0).stderr, WARNING);
     cluster.run_json(0, &[&"pull", &"--out", &pulled]);
     let report = run_json(0, &[&"simulate", &policy, &"--network", &pulled.join("network")]);
     assert_eq!(report["warnings"], serde_json::json!([]));
@@ -54,4 +56,14 @@ fn edit_of_a_file_with_two_paths_is_merged() {
     cluster.run_json(0, &[&"pull", &"--out", &pulled]);
     let text = fs::read_to_string(pulled.join("edge/hops.mr")).unwrap();
     assert!(text.contains("max = 8") && text.contains("let limit"), "{text}");
+}
+
+#[test]
+fn pull_refuses_a_path_that_a_symbolic_link_redirects() {
+    let (cluster, _) = start_cluster();
+    let pulled = cluster.directory.path().join("pulled");
+    cluster.run_json(0, &[&"pull", &"--out", &pulled]);
+    fs::remove_dir_all(pulled.join("library")).unwrap();
+    std::os::unix::fs::symlink(cluster.network.path().join("library"), pulled.join("library")).unwrap();
+    assert_contains(cluster.run_command(&[&"pull", &"--out", &pulled]).assert_status(2).stderr, "symbolic link");
 }

@@ -75,6 +75,7 @@ impl UpArguments {
 
     /// Unless version 1 is committed, the nodes that this starts are stopped again.
     fn create_cluster(&self, request: &RolloutRequest, output: Output) -> anyhow::Result<ExitStatus> {
+        crate::commands::warnings::print_inventory_warnings(request);
         let (_lock, remaining_time) = self.lock_directory()?;
         let config = self.load_or_create_config()?;
         let mut launcher = Launcher::new(&config);

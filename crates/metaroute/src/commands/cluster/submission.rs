@@ -304,6 +304,7 @@ impl RecordedRollout {
         let (policy, network, base, request_id) =
             (policy.clone(), network.clone(), base.clone(), self.request_id.clone());
         let request = RolloutRequest { policy, network, base, request_id, ..request };
+        crate::commands::warnings::print_inventory_warnings(&request);
         let result = client.roll_out(&request);
         let version = match &result {
             Ok(verdict) => verdict.version,

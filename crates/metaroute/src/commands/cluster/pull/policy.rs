@@ -59,6 +59,9 @@ fn load_local_policy(path: &Path, base: &Sources) -> anyhow::Result<Sources> {
         Err(error) if error.cause.kind() == io::ErrorKind::NotFound => Sources::new(root_name, BTreeMap::new()),
         result => result?,
     };
+    if let Some(cause) = local.find_link_error() {
+        anyhow::bail!("nothing was written: {cause}");
+    }
     // An export with an error is a local edit too.
     for name in Vec::from_iter(local.list_unreadable_files().cloned()) {
         local.files.extend(read_optional_file(&parent.join(&name))?.map(|text| (name, text)));
