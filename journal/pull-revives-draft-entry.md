@@ -7,8 +7,8 @@ in 0.5.0.
 
 **Cause.** `pull` assumed that files which equal their base never had the edit of a draft, but a draft can use those files.
 
-**Fix.** A confirmed draft beside the root file updates the recorded hashes of the files that they share. If one differs
-from the base, `pull` reports the ambiguous base.
+**Fix.** `pull` reports an ambiguous base if a file was written since the last pull: see
+[pull-restores-undone-edit.md](pull-restores-undone-edit.md). The first fix compared only the files that a draft shared.
 
 **Cost.** None.
 

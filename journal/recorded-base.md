@@ -18,11 +18,8 @@ last submission. An independent test found a dozen bugs with that cause. Now the
 
 ## Limits
 
-- The record cannot know of files that were deployed from outside the directory and then copied into it. Their edit counts
-  as a colleague's. Treating every rollout without a base as a possible base would refuse ordinary merges. Expected failure:
-  `a_file_that_was_deployed_from_outside_and_copied_in_drops_no_removal`.
-- Files that exactly undo the edit of a draft or of an unlisted rollout cannot be told from files that never had it, so `pull`
-  restores the edit. Expected failure: `a_pull_keeps_the_exact_reversal_of_an_edit_that_the_record_does_not_list`.
+- The record cannot know of files that were deployed from outside the directory and then copied into it. See
+  [copied-in-file-drops-removal.md](copied-in-file-drops-removal.md).
 - The history has the rollouts of earlier releases only under the ID from the inode. A record of format 1 gets that ID once,
   when it is migrated. If it was copied before, its base is ambiguous, and `pull --base-version N` decides.
 

@@ -57,6 +57,8 @@ pub(crate) struct PartEdit {
     pub(crate) pull_id: Option<String>,
     /// Releases up to 0.5.0 sent none.
     pub(crate) submission_id: Option<String>,
+    /// Whether the request with `submission_id` had a `base_version`.
+    pub(crate) has_base_version: bool,
     /// The earlier submissions of the checkout whose outcome was not known. They must not commit after this one.
     pub(crate) superseded_ids: Vec<String>,
     /// The difference from the previous version.

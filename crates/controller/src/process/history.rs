@@ -64,7 +64,7 @@ impl Controller {
     }
 
     /// Reads the policy and the inventory of a version. It blocks on the disk.
-    pub(super) fn read_version_files(self: &Arc<Self>, request: &PullRequest) -> ApiResult<VersionFiles> {
+    pub(super) fn read_version_files(self: &Arc<Self>, author: &str, request: &PullRequest) -> ApiResult<VersionFiles> {
         let history = HistoryReader { environment: self, state: &self.get_state() };
         let newest = history.state.get_committed_version();
         let version = request.version.unwrap_or(newest);
@@ -72,6 +72,7 @@ impl Controller {
             history,
             version,
             request.policy_checkout.as_ref(),
+            author,
             request.base_version,
             |policy: Sources| policy,
         )?;
@@ -79,6 +80,7 @@ impl Controller {
             history,
             version,
             request.network_checkout.as_ref(),
+            author,
             request.base_version,
             |network: Network| network.to_files(),
         )?;
@@ -130,6 +132,7 @@ impl<T: Default> PulledPart<T> {
         history: HistoryReader,
         version: u64,
         checkout: Option<&Checkout>,
+        author: &str,
         selected_base_version: Option<u64>,
         to_files: fn(P) -> T,
     ) -> ApiResult<Self> {
@@ -138,12 +141,13 @@ impl<T: Default> PulledPart<T> {
             part.content = Some((decode_files(blob)?, P::read_content_hash(history, version)?));
         }
         if let Some(checkout) = checkout {
-            let bases = CheckoutBases::<P>::find(history, history.state.get_committed_version(), checkout)?;
+            let bases =
+                CheckoutBases::<P>::find(history, history.state.get_committed_version(), checkout, Some(author))?;
             let (base_version, base) = bases.read_base(history)?;
             (part.base_version, part.base) = (base_version, Some(decode_files(base)?));
             // `bases` has only the newest submission from each source.
             let earlier_bases = selected_base_version
-                .map(|version| CheckoutBases::<P>::find(history, version, checkout))
+                .map(|version| CheckoutBases::<P>::find(history, version, checkout, Some(author)))
                 .transpose()?;
             let other_bases = earlier_bases.iter().chain([&bases]).flat_map(CheckoutBases::list_other_bases);
             for &(version, id) in other_bases.filter(|(version, _)| *version > base_version) {

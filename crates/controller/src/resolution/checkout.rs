@@ -5,10 +5,18 @@ use std::marker::PhantomData;
 
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_policy::poll_cancellation;
-use metaroute_protocol::{Blob, BlobId, Checkout};
+use metaroute_protocol::{ADMIN_TOKEN_NAME, Blob, BlobId, Checkout};
 
 use super::{Content, Part};
 use crate::history::{EditRecord, HistoryReader, decode_blob, format_edit_key};
+
+/// The key in `other_bases` of the files that were deployed without a base, and that the record does not list.
+const EXTERNAL_SOURCE: &str = "";
+
+/// Whether the token `name` stands for one author. Whoever has the cluster's directory uses the admin token by default.
+pub(crate) fn is_personal_token(name: &str) -> bool {
+    name != ADMIN_TOKEN_NAME
+}
 
 /// What the history says about one part of a checkout.
 pub(crate) struct CheckoutBases<'a, P> {
@@ -17,6 +25,8 @@ pub(crate) struct CheckoutBases<'a, P> {
     submission: Option<(u64, BlobId)>,
     /// The newest of the later, ambiguous submissions from each source.
     other_bases: BTreeMap<String, (u64, BlobId)>,
+    /// The newest later submission that has the same token and counts as a concurrent edit.
+    pub(super) concurrent_submission: Option<(u64, BlobId)>,
     committed_ids: BTreeSet<String>,
     /// The version that superseded each submission ID.
     superseding_versions: BTreeMap<String, u64>,
@@ -48,25 +58,47 @@ fn find_relation<'a>(
 }
 
 impl<'a, P: Part> CheckoutBases<'a, P> {
-    /// Reads the edits from version `newest` back to the base of `checkout`.
-    pub(crate) fn find(history: HistoryReader, newest: u64, checkout: &'a Checkout) -> ApiResult<Self> {
+    /// Reads the edits from version `newest` back to the base of `checkout`. The files that `author` deployed without a
+    /// base are ambiguous submissions, because they may have been copied into the directory.
+    pub(crate) fn find(
+        history: HistoryReader,
+        newest: u64,
+        checkout: &'a Checkout,
+        author: Option<&str>,
+    ) -> ApiResult<Self> {
         let (submission, other_bases, committed_ids, superseding_versions, part) = Default::default();
-        let mut bases = Self { checkout, submission, other_bases, committed_ids, superseding_versions, part };
+        let mut bases = Self {
+            checkout,
+            submission,
+            other_bases,
+            concurrent_submission: None,
+            committed_ids,
+            superseding_versions,
+            part,
+        };
         let mut version = newest;
         while version > checkout.version
             && bases.submission.is_none()
             && let Some(record) = history.read_json::<EditRecord>(&format_edit_key(version))?
         {
             poll_cancellation();
+            let is_own = author == Some(record.author.as_str());
             let (previous_version, edit) = (record.previous_version, P::select_edit(record));
             if let Some((id, content)) = &edit.checkout {
                 // The record may be older than its files, as in version control, or a restore may have discarded the
                 // submission that replaced this one in the record.
                 let unlisted = (*id == checkout.id).then_some(Relation::Ambiguous(id));
-                match find_relation(checkout, edit.submission_id.as_ref(), id, edit.pull_id.as_ref()).or(unlisted) {
+                let is_personal = is_personal_token(author.unwrap_or_default());
+                let external = (is_own && is_personal && id.is_empty() && !edit.has_base_version)
+                    .then_some(Relation::Ambiguous(EXTERNAL_SOURCE));
+                let listed = find_relation(checkout, edit.submission_id.as_ref(), id, edit.pull_id.as_ref());
+                match listed.or(unlisted).or(external) {
                     Some(Relation::Descendant) => bases.submission = Some((version, *content)),
                     Some(Relation::Ambiguous(source)) => {
                         bases.other_bases.entry(source.to_owned()).or_insert((version, *content));
+                    }
+                    None if is_own && (is_personal || id.is_empty()) => {
+                        bases.concurrent_submission.get_or_insert((version, *content));
                     }
                     None => {}
                 }
@@ -127,16 +159,25 @@ impl<'a, P: Part> CheckoutBases<'a, P> {
     pub(super) fn describe_ambiguity(
         &self,
         history: HistoryReader,
-        [local, deployed, merged]: [&Content<P>; 3],
+        contents: [&Content<P>; 3],
     ) -> ApiResult<Option<String>> {
-        for &(version, content) in self.list_other_bases() {
-            poll_cancellation();
-            let (base, merged) = (decode_blob(&history.read_content(content)?)?, merged.load_value()?);
-            let other = P::merge_edits(&base, local.load_value()?, deployed.load_value()?);
-            if !(other.conflicts.is_empty() && other.result.is_ok_and(|other| !P::has_edits(merged, &other))) {
+        for &(version, base) in self.list_other_bases() {
+            if has_other_result(history, base, contents)? {
                 return Ok(Some(self.checkout.describe_ambiguous_base(P::NAME, version)));
             }
         }
         Ok(None)
     }
+}
+
+/// Whether the merge of `local` into `deployed` is not `merged` if its base is the content `base`.
+pub(super) fn has_other_result<P: Part>(
+    history: HistoryReader,
+    base: BlobId,
+    [local, deployed, merged]: [&Content<P>; 3],
+) -> ApiResult<bool> {
+    poll_cancellation();
+    let (base, merged) = (decode_blob(&history.read_content(base)?)?, merged.load_value()?);
+    let other = P::merge_edits(&base, local.load_value()?, deployed.load_value()?);
+    Ok(!(other.conflicts.is_empty() && other.result.is_ok_and(|other| !P::has_edits(merged, &other))))
 }

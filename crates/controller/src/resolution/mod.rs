@@ -7,10 +7,12 @@ mod proof;
 mod rebase;
 mod reversals;
 
-pub(crate) use checkout::CheckoutBases;
+use std::sync::Arc;
+
+pub(crate) use checkout::{CheckoutBases, is_personal_token};
 pub(crate) use content::Content;
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_merge::InventoryDiff;
+use metaroute_merge::{InventoryDiff, rename_root};
 use metaroute_network::Network;
 use metaroute_policy::Sources;
 use metaroute_protocol::{Base, Blob, Verdict};
@@ -79,6 +81,11 @@ impl Edit {
         let merge_base_version = policy.merge_base_version.or(inventory.merge_base_version);
         let old_sources = old_policy.as_ref().map(Content::load_value).transpose()?.cloned().unwrap_or_default();
         let merged_policy = policy.content.or(old_policy).ok_or_else(|| ApiError::internal("no policy"))?;
+        let merged_policy = self.restore_root_name(&old_sources, &merged_policy)?.unwrap_or(merged_policy);
+        let is_renamed = match &self.policy {
+            Some(submitted) => submitted.load_value()?.root != merged_policy.load_value()?.root,
+            None => false,
+        };
         if self.policy.is_some() && policy.refusal.is_none() {
             policy.refusal = describe_unused_edit(&old_sources, merged_policy.load_value()?);
         }
@@ -99,7 +106,8 @@ impl Edit {
         if let Some(version) = self.rollback_version.filter(|_| inventory.content.is_none()) {
             summary.report.warnings.extend(describe_kept_inventory(history, version, old_inventory.as_ref())?);
         }
-        let is_merged = !submitted_policy.map_or(Ok(true), |submitted| submitted.is_equal(&merged_policy))?;
+        let is_merged =
+            is_renamed || !submitted_policy.map_or(Ok(true), |submitted| submitted.is_equal(&merged_policy))?;
         let mut refusal = policy.refusal.or(inventory.refusal);
         if let Some(version) = self.rollback_version.filter(|_| self.requires_exact_rollback && refusal.is_none()) {
             let result = inventory.content.as_ref().or(old_inventory.as_ref());
@@ -122,6 +130,15 @@ impl Edit {
         })
     }
 
+    /// Returns `merged` with the name of the root file of `deployed`, if the request keeps that name and has another.
+    fn restore_root_name(&self, deployed: &Sources, merged: &Content<Sources>) -> ApiResult<Option<Content<Sources>>> {
+        let name = deployed.root.rsplit('/').next().unwrap_or_default();
+        if !self.base.keeps_root_name || self.policy.is_none() || name.is_empty() {
+            return Ok(None);
+        }
+        Ok(rename_root(&merged.load_value()?.normalize_paths(), name).map(|renamed| Arc::new(renamed).into()))
+    }
+
     /// A client omits an inventory that equals its recorded base. Returns the reason for a refusal if it has another
     /// possible base, because that inventory may then be the reversal of a deployed edit.
     fn check_omitted_inventory(
@@ -131,7 +148,8 @@ impl Edit {
         deployed: &Content<Network>,
     ) -> ApiResult<Option<String>> {
         let Some(checkout) = &self.base.network_checkout else { return Ok(None) };
-        let bases = CheckoutBases::<Network>::find(history, newest, checkout)?;
+        let author = self.base.is_network_rewritten.then_some(&*self.author);
+        let bases = CheckoutBases::<Network>::find(history, newest, checkout, author)?;
         if bases.list_other_bases().next().is_none() {
             return Ok(None);
         }
@@ -155,7 +173,8 @@ impl Edit {
         let policy_version = policy.merge_base_version.filter(|_| !policy.is_edited);
         let inventory_version = match (&self.base.network_checkout, newest_inventory) {
             (Some(checkout), Some(deployed)) if inventory.content.is_none() && self.base.base_version.is_none() => {
-                let (version, base) = CheckoutBases::<Network>::find(history, newest, checkout)?.read_base(history)?;
+                let (version, base) =
+                    CheckoutBases::<Network>::find(history, newest, checkout, None)?.read_base(history)?;
                 (!deployed.is_equal(&base.into())?).then_some(version)
             }
             _ => inventory.merge_base_version.filter(|_| !inventory.is_edited),

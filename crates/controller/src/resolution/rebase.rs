@@ -10,6 +10,7 @@ use metaroute_merge::Conflict;
 use metaroute_policy::poll_cancellation;
 use metaroute_protocol::Base;
 
+use super::checkout::has_other_result;
 use super::reversals::{Reversal, describe_incomplete_search, describe_reversals, describe_rolled_back_edits};
 use super::{CheckoutBases, Content, Edit, Part};
 use crate::history::{HistoryReader, PartEdit, decode_blob};
@@ -49,7 +50,9 @@ impl Edit {
             return Ok(Rebased { content: submitted.cloned(), ..Rebased::default() });
         };
         let (checkout, submission_id) = (P::select_checkout(&self.base), self.base.submission_id.as_ref());
-        let bases = checkout.map(|checkout| CheckoutBases::<P>::find(history, newest, checkout)).transpose()?;
+        let bases = checkout
+            .map(|checkout| CheckoutBases::<P>::find(history, newest, checkout, Some(&self.author)))
+            .transpose()?;
         let base = match self.base.base_version.or(self.expected_version.filter(|_| checkout.is_none())) {
             Some(version) => Some((version, P::require_blob(history, version)?)),
             None => bases.as_ref().map(|bases| bases.read_base(history)).transpose()?,
@@ -63,11 +66,23 @@ impl Edit {
                 ));
             } else if let (None, None, Some(merged)) = (&rebased.refusal, self.base.base_version, &rebased.content) {
                 rebased.refusal = bases.describe_ambiguity(history, [submitted, parent, merged])?;
+                if let (Some((version, base)), None) = (bases.concurrent_submission, &rebased.warning)
+                    && rebased.is_edited
+                    && has_other_result(history, base, [submitted, parent, merged])?
+                {
+                    rebased.warning = Some(format!(
+                        "version {version} was deployed from other files with this token, `{}`, and its edit is kept. \
+                         If this {} was copied from those files and undoes that edit, repeat the command with `--base-version {version}`.",
+                        self.author,
+                        P::NAME
+                    ));
+                }
             }
         }
         if !self.is_dry_run && (checkout.is_some() || submission_id.is_some()) {
             let checkout = checkout.cloned().unwrap_or_default();
             rebased.edit.submission_id = submission_id.cloned();
+            rebased.edit.has_base_version = self.base.base_version.is_some();
             rebased.edit.superseded_ids = checkout.list_unconfirmed_ids().cloned().collect();
             rebased.edit.checkout = Some((checkout.id, submitted.load_blob().id()));
             rebased.edit.pull_id = checkout.pull_id;

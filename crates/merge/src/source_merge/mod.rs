@@ -107,16 +107,23 @@ pub fn merge_sources(base: &Sources, local: &Sources, deployed: &Sources) -> Mer
 pub fn merge_policies(base: &Sources, local: &Sources, deployed: &Sources) -> Merge<Sources> {
     let Merge { mut result, mut conflicts } = merge_sources(base, local, deployed);
     if local.root == base.root && deployed.root != base.root {
-        if result.files.contains_key(&deployed.root) {
+        if let Some(renamed) = rename_root(&result, &deployed.root) {
+            result = renamed;
+        } else if result.files.contains_key(&deployed.root) {
             let [local, other] =
                 ["added this file", "gave the root file this name"].map(|text| Some(Excerpt::from_text(text)));
             conflicts.push(Conflict { file: deployed.root.clone(), local, deployed: other });
-        } else if let Some(text) = result.files.remove(&local.root) {
-            result.files.insert(deployed.root.clone(), text);
-            result.root.clone_from(&deployed.root);
         }
     }
     Merge { result, conflicts }
+}
+
+/// Returns `policy` with its root file under `name`, or `None` if any of its files already has that name.
+pub fn rename_root(policy: &Sources, name: &str) -> Option<Sources> {
+    let mut files = (!policy.files.contains_key(name)).then(|| policy.files.clone())?;
+    let text = files.remove(&policy.root)?;
+    files.insert(name.to_owned(), text);
+    Some(Sources::from_texts(name, files))
 }
 
 /// Returns a file of `conflicts` that cannot be parsed in `local`. Keeping either side of such a conflict would drop

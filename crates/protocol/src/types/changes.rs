@@ -69,7 +69,12 @@ pub struct Base {
     /// Without an inventory in the request, it states that the pulled inventory has no edit.
     pub network_checkout: Option<Checkout>,
     /// The ID under which later checkouts list this rollout. It must differ if `request_id` or the files differ.
+    /// Files with this ID and no base are an ambiguous submission of every checkout of the same token, unless that is `admin`.
     pub submission_id: Option<String>,
+    /// Whether the omitted inventory of `network_checkout` was written since it got its base, so that it may undo an edit.
+    pub is_network_rewritten: bool,
+    /// Whether the root file keeps the name that it has in the newest version.
+    pub keeps_root_name: bool,
 }
 
 /// The CSV texts of an inventory. This type only describes [`NetworkFiles`] in the OpenAPI schema.

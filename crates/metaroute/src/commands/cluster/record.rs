@@ -1,6 +1,8 @@
 //! The record of a pulled directory's base, which `pull` and `rollout` rewrite.
 
+use super::checkout::Part;
 use anyhow::{Context, ensure};
+use itertools::Itertools;
 use metaroute_api::Checkout;
 use metaroute_network::{NetworkFiles, hash_text};
 use serde::{Deserialize, Serialize};
@@ -29,6 +31,10 @@ pub(super) struct BaseRecord {
     pub(super) network_hash: Option<u64>,
     /// The hash of each file other than the root when it was last pulled or deployed, by its name in the policy.
     pub(super) file_hashes: BTreeMap<String, u64>,
+    /// The result of [`Self::hash_metadata`] for each [`Part`] when it was last pulled or deployed. It never selects a base:
+    /// an equal hash only proves that no other files were copied over those.
+    #[serde(default)]
+    pub(super) metadata_hashes: [Option<u64>; 2],
     /// A retry of the last rollout must include the inventory if that did, even after a `pull`.
     pub(super) last_submission_id: Option<String>,
     /// What a `pull` has yet to write before the files have this base, by their path relative to the record.
@@ -73,6 +79,7 @@ impl LegacyRecord {
             policy_checkout: checkout,
             network_hash: None,
             file_hashes: self.file_hashes,
+            metadata_hashes: [None; 2],
             last_submission_id: None,
             pending_writes: BTreeMap::new(),
         }
@@ -94,6 +101,27 @@ impl BaseRecord {
             Ok(serde_json::from_slice(&bytes)?)
         };
         path.exists().then(read_record).transpose().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Hashes the inode and the change time of each file of `part`. Every write or replacement of a file changes them.
+    pub(super) fn hash_metadata(&self, directory: &Path, part: Part) -> u64 {
+        let (root, network) = (directory.join(&self.policy), directory.join(NETWORK_DIRECTORY));
+        let paths = match part {
+            Part::Policy => {
+                self.file_hashes.keys().map(|name| root.with_file_name(name)).chain([root.clone()]).sorted()
+            }
+            Part::Inventory => {
+                network.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()).chain([network]).sorted()
+            }
+        };
+        let metadata = paths.flat_map(|path| [path.symlink_metadata(), path.metadata()]);
+        let values = metadata.map(|result| result.ok().map(|file| (file.ino(), file.ctime(), file.ctime_nsec())));
+        hash_text(&format!("{:?}", values.collect_vec()))
+    }
+
+    /// Whether a file of `part` may have been written since it was last pulled or deployed, even with the same text.
+    pub(super) fn is_rewritten(&self, directory: &Path, part: Part) -> bool {
+        self.metadata_hashes[part as usize] != Some(self.hash_metadata(directory, part))
     }
 
     /// Replaces the record atomically and durably. The caller holds the lock of `directory`.

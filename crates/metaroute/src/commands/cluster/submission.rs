@@ -47,6 +47,8 @@ pub(super) struct RecordedRollout {
     file_hashes: BTreeMap<String, u64>,
     /// The keys of `file_hashes` that were new to the record.
     added_files: Vec<String>,
+    /// The `metadata_hashes` of the submitted parts. A draft and a retry have none.
+    metadata_hashes: [Option<u64>; 2],
     is_retry: bool,
 }
 
@@ -183,6 +185,8 @@ impl LocalFiles {
                 files.base.network_checkout = record.network_checkout.clone().filter(|_| !is_draft);
                 continue;
             };
+            // Only a file that has replaced the pulled root file renames it.
+            files.base.keeps_root_name = directory.join(&record.policy).exists();
             if !is_draft {
                 record.check_unused_files(&directory, sources)?;
                 files.base.policy_checkout = Some(record.policy_checkout.clone());
@@ -195,6 +199,7 @@ impl LocalFiles {
                 let is_modified =
                     !checkout.submissions.is_empty() || record.network_hash != Some(hash_inventory(&pulled));
                 (files.network, files.base.network_checkout) = (Some(pulled), Some(checkout.clone()));
+                files.base.is_network_rewritten = record.is_rewritten(&directory, Part::Inventory);
                 files.is_network_implied = is_modified || request_id.is_some_and(|id| files.is_retry(id));
                 if files.is_network_implied {
                     files.paths.push(PulledPath { part: Part::Inventory, directory, draft_name: None });
@@ -252,7 +257,8 @@ impl LocalFiles {
 
     fn record_rollout(mut self, request_id: &str) -> anyhow::Result<RecordedRollout> {
         let (mut file_hashes, mut added_files, mut is_retry) = (BTreeMap::new(), Vec::new(), false);
-        self.base.submission_id = (!self.paths.is_empty()).then(|| self.compute_submission_id(request_id));
+        let mut metadata_hashes = [None; 2];
+        self.base.submission_id = Some(self.compute_submission_id(request_id));
         for (directory, record) in &mut self.records {
             let paths = self.paths.iter().filter(|path| path.directory == *directory);
             for (path, id) in paths.cartesian_product(&self.base.submission_id) {
@@ -270,6 +276,8 @@ impl LocalFiles {
                         .extend(file_hashes.keys().filter(|name| !record.file_hashes.contains_key(*name)).cloned());
                     record.file_hashes.extend(added_files.iter().map(|name| (name.clone(), file_hashes[name])));
                 }
+                metadata_hashes[path.part as usize] =
+                    (path.draft_name.is_none() && !is_retry).then(|| record.hash_metadata(directory, path.part));
             }
             record.last_submission_id.clone_from(&self.base.submission_id);
             match record.write(directory) {
@@ -285,6 +293,7 @@ impl LocalFiles {
             paths,
             file_hashes,
             added_files,
+            metadata_hashes,
             is_retry,
         })
     }
@@ -331,7 +340,12 @@ impl RecordedRollout {
                     }
                     continue;
                 };
-                if confirm_submission(checkout, id, version) && path.part == Part::Policy {
+                if !confirm_submission(checkout, id, version) {
+                    continue;
+                }
+                let index = path.part as usize;
+                record.metadata_hashes[index] = self.metadata_hashes[index].or(record.metadata_hashes[index]);
+                if path.part == Part::Policy {
                     record.file_hashes.extend(self.file_hashes.clone());
                 }
             }

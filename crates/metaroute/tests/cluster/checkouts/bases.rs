@@ -268,17 +268,76 @@ fn a_read_only_directory_deploys_and_drops_no_later_removal() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_file_that_was_deployed_from_outside_and_copied_in_drops_no_removal() {
     let cluster = start_cluster();
-    let ada = PulledDirectory::new(&cluster, "ada");
-    ada.run_shell("mkdir ../outside; cp p.mr list.txt ../outside");
-    ada.edit_file("../outside/p.mr", "\n}", "\n  deny prefix in [1::/16]\n}");
-    ada.run_json(0, &[&"rollout", &cluster.directory.path().join("outside/p.mr")], &[]);
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    ada.deploy_policy_copy("../outside", "1::/16", &[]);
     ada.run_shell("sed s/1::/2::/ ../outside/p.mr > p.mr");
-    let status = cluster.run_command(&[&"rollout", &ada.path.join("p.mr"), &"--token-file", &ada.token]).status;
-    let edits = list_deployed_edits(&cluster);
-    assert!(status != 0 || edits == ["2::/16"], "known issue: the rollout succeeds, and deploys {edits:?}");
+    assert_contains(&ada.roll_out(1, &[])["reason"], "--base-version 2` if they had");
+    // For a colleague, it is an ordinary version.
+    bob.edit_file("list.txt", "\n", "\n3::/16\n").roll_out(0, &[]);
+    assert_contains(ada.run_pull(1, &[]), "--base-version 1` if they never");
+    ada.run_pull(0, &[&"--base-version=2"]);
+    ada.roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["2::/16", "3::/16"]);
+
+    // Nothing was copied over files that were not written since their last rollout.
+    ada.deploy_policy_copy("../outside", "4::/16", &[]);
+    ada.run_pull(0, &[]);
+    assert_eq!(list_edits(&ada.path), ["2::/16", "3::/16", "4::/16"]);
+}
+
+#[test]
+fn an_inventory_that_was_deployed_from_outside_is_a_possible_base_only_of_rewritten_files() {
+    let cluster = start_cluster();
+    let ada = PulledDirectory::new(&cluster, "ada");
+    ada.run_shell("cp -r network ../outside");
+    ada.edit_file("../outside/links.csv", "a,b,10", "a,b,99");
+    ada.run_json(0, &[&"network", &"update", &cluster.directory.path().join("outside")], &[]);
+    ada.add_rule("1::/16").roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "a,b"]);
+
+    ada.run_shell("sed s/99/10/ ../outside/links.csv > network/links.csv");
+    assert_contains(&ada.add_rule("2::/16").roll_out(1, &[])["reason"], "the base of the inventory is ambiguous");
+    ada.run_pull(0, &[&"--base-version=2"]);
+    ada.roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "2::/16"]);
+}
+
+#[test]
+fn files_that_were_deployed_with_their_own_base_are_a_concurrent_edit() {
+    let cluster = start_cluster();
+    let ada = PulledDirectory::new(&cluster, "ada");
+    ada.deploy_policy_copy("../outside", "1::/16", &[&"--base-version=1"]);
+    assert_contains(&ada.add_rule("2::/16").roll_out(0, &[])["warnings"], "`--base-version 2`");
+    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "2::/16"]);
+}
+
+/// Deploys a rule from outside a directory with the admin token, and then its correction from within. Returns that verdict.
+fn correct_external_rule(cluster: &TestCluster) -> (PulledDirectory<'_>, Value) {
+    let token = cluster.directory.path().join("credentials/admin.token");
+    let directory = PulledDirectory { token, ..PulledDirectory::new(cluster, "ada") };
+    directory.deploy_policy_copy("../outside", "1::/16", &[]);
+    directory.run_shell("sed s/1::/2::/ ../outside/p.mr > p.mr");
+    let verdict = directory.roll_out(0, &[]);
+    (directory, verdict)
+}
+
+#[test]
+fn a_verdict_names_a_version_that_the_admin_token_deployed_from_outside() {
+    let cluster = start_cluster();
+    let (directory, verdict) = correct_external_rule(&cluster);
+    assert_contains(&verdict["warnings"], "repeat the command with `--base-version 2`");
+    directory.roll_out(0, &[&"--base-version=2"]);
+    assert_eq!(list_deployed_edits(&cluster), ["2::/16"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_file_that_a_shared_token_deployed_and_that_was_copied_in_drops_no_removal() {
+    let cluster = start_cluster();
+    correct_external_rule(&cluster);
+    assert_eq!(list_deployed_edits(&cluster), ["2::/16"], "known issue: the copied edit counts as a colleague's");
 }
 
 #[test]

@@ -101,6 +101,15 @@ impl<'a> PulledDirectory<'a> {
         self
     }
 
+    /// Copies the policy to the relative path `copy_directory`, adds a rule for `prefix` there, and deploys that copy.
+    #[track_caller]
+    fn deploy_policy_copy(&self, copy_directory: &str, prefix: &str, flags: Arguments) {
+        self.run_shell(&format!("mkdir -p {copy_directory}; cp p.mr list.txt {copy_directory}"));
+        let name = format!("{copy_directory}/p.mr");
+        self.edit_file(&name, "\n}", &format!("\n  deny prefix in [{prefix}]\n}}"));
+        self.run_json(0, &[&"rollout", &self.path.join(name).canonicalize().unwrap()], flags);
+    }
+
     fn add_rule(&self, prefix: &str) -> &Self {
         self.edit_file("p.mr", "\n}", &format!("\n  deny prefix in [{prefix}]\n}}"))
     }

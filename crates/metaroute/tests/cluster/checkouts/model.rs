@@ -1,5 +1,6 @@
-//! Several authors pull, edit, copy, rename, stash, interrupt and roll out in a seeded order. Every version and every
-//! directory must have exactly the edits that a three-way merge of sets predicts.
+//! Several authors pull, edit, copy, rename, stash, interrupt and roll out in a seeded order. They also deploy drafts and
+//! copies, and restore old records. Every version and every directory must have exactly the edits that a three-way merge of
+//! sets predicts.
 
 use super::*;
 use crate::fixture::wait_until;
@@ -20,6 +21,10 @@ struct DirectoryModel {
     has_deployed: bool,
     /// Whether a copy from the same pull has deployed.
     may_be_ambiguous: bool,
+    /// The version that has `base`, if the record does not name it as the base.
+    unrecorded_version: Option<usize>,
+    /// Whether `base` was copied in from outside the directory. Only the author's token relates it to the directory.
+    has_external_base: bool,
     /// Whether a rollback has followed one of those rollouts, or a later version has changed a link metric again.
     may_have_undone_edit: bool,
 }
@@ -37,12 +42,22 @@ impl DirectoryModel {
     }
 }
 
+/// How a rollout fails to become the recorded base of its directory.
+#[derive(Clone, Copy, PartialEq)]
+enum RolloutSource {
+    Draft,
+    ExternalCopy,
+    StaleRecord,
+}
+
 struct Simulation<'a> {
     cluster: &'a TestCluster,
     directories: [PulledDirectory<'a>; 3],
     models: [DirectoryModel; 3],
     /// The edits of version 1 and of each later one.
     versions: Vec<Edits>,
+    /// The newest version that each author deployed from a draft or an external copy.
+    copy_versions: [usize; 3],
 }
 
 impl Simulation<'_> {
@@ -61,17 +76,27 @@ impl Simulation<'_> {
         };
     }
 
-    fn pull_newest(&mut self, author: usize) {
-        // The files never have the edits of another copy.
-        let flags: Arguments = if self.models[author].may_be_ambiguous { &[&"--base-version=1"] } else { &[] };
-        let command: Arguments = &[&"pull", &"--out", &self.directories[author].path];
-        let output = self.cluster.run_command(&[command, flags].concat());
+    fn may_be_ambiguous(&self, author: usize) -> bool {
+        let pulled_version = self.directories[author].read_record()["policy_checkout"]["version"].as_u64().unwrap();
+        self.models[author].may_be_ambiguous || self.copy_versions[author] as u64 > pulled_version
+    }
+
+    /// Returns false after a conflict. The author names the true base only if `pull` asks for it.
+    fn pull_newest(&mut self, author: usize) -> bool {
+        let directory = &self.directories[author];
+        let command: Arguments = &[&"pull", &"--out", &directory.path, &"--token-file", &directory.token];
+        let mut output = self.cluster.run_command(command);
+        if output.stderr.contains("is ambiguous") && self.may_be_ambiguous(author) {
+            let flag = format!("--base-version={}", self.models[author].unrecorded_version.unwrap_or(1));
+            output = self.cluster.run_command(&[command, &[&flag]].concat());
+        }
         let (model, newest) = (&mut self.models[author], self.versions.last().unwrap());
         if model.may_conflict(newest) && output.stderr.contains("local edits conflict") {
-            return;
+            return false;
         }
         output.assert_status(0);
         *model = DirectoryModel { base: newest.clone(), local: model.merge_into(newest), ..DirectoryModel::default() };
+        true
     }
 
     fn roll_out(&mut self, author: usize, request_id: &str, is_interrupted: bool) {
@@ -93,7 +118,7 @@ impl Simulation<'_> {
             let reason = verdict["reason"].as_str().unwrap();
             let is_unedited = model.local == model.base && reason.contains("no edit since");
             let is_conflict = model.may_conflict(newest) && reason.contains("cannot be merged");
-            let is_ambiguous = model.may_be_ambiguous && reason.contains("is ambiguous");
+            let is_ambiguous = self.may_be_ambiguous(author) && reason.contains("is ambiguous");
             assert!(
                 is_unedited || is_conflict || is_ambiguous || (model.may_have_undone_edit && reason.contains("undid")),
                 "{verdict}"
@@ -111,7 +136,38 @@ impl Simulation<'_> {
         let model = &mut self.models[author];
         model.deployed_prefixes.extend(added);
         (model.base, model.has_deployed) = (model.local.clone(), true);
+        (model.unrecorded_version, model.has_external_base) = (None, false);
         self.add_version(merged);
+    }
+
+    /// Deploys a rule for `prefix` from `source`. The pulled files have the rule afterwards if `is_copied`.
+    fn deploy_unrecorded_rule(&mut self, author: usize, prefix: &str, source: RolloutSource, is_copied: bool) {
+        self.roll_out(author, &format!("before-{:x}", hash_text(prefix)), false);
+        if !self.pull_newest(author) || self.models[author].local != self.models[author].base {
+            return;
+        }
+        let (directory, version) = (&self.directories[author], self.versions.len() + 1);
+        if source == RolloutSource::StaleRecord {
+            directory.run_shell("cp p.mr .metaroute-base ..");
+            directory.add_rule(prefix).roll_out(0, &[]);
+            directory.run_shell(if is_copied { "mv ../.metaroute-base ." } else { "mv ../.metaroute-base ../p.mr ." });
+        } else {
+            let copy_directory = if source == RolloutSource::Draft { "draft" } else { "../outside" };
+            directory.deploy_policy_copy(copy_directory, prefix, &[]);
+            self.copy_versions[author] = version;
+            if is_copied {
+                directory.run_shell(&format!("cp {copy_directory}/p.mr ."));
+            }
+        }
+        let model = &mut self.models[author];
+        let edits = &model.local | &Edits::from([prefix.to_owned()]);
+        model.may_be_ambiguous = true;
+        if is_copied {
+            (model.base, model.local) = (edits.clone(), edits.clone());
+            (model.unrecorded_version, model.has_external_base) =
+                (Some(version), source == RolloutSource::ExternalCopy);
+        }
+        self.add_version(edits);
     }
 
     fn roll_back(&mut self) {
@@ -130,10 +186,16 @@ impl Simulation<'_> {
 fn run_simulation(seed: u64) {
     let (cluster, names) = (&start_cluster(), ["ada", "bob", "cleo"]);
     let directories = names.map(|name| PulledDirectory::new(cluster, name));
-    let mut simulation = Simulation { cluster, directories, models: Default::default(), versions: vec![Edits::new()] };
+    let mut simulation = Simulation {
+        cluster,
+        directories,
+        models: Default::default(),
+        versions: vec![Edits::new()],
+        copy_versions: [0; 3],
+    };
     for step in 0..STEP_COUNT {
         let draw_index = |purpose: &str, count: usize| hash_text(&format!("{seed} {step} {purpose}")) as usize % count;
-        let (author, action) = (draw_index("author", names.len()), draw_index("action", 20));
+        let (author, action) = (draw_index("author", names.len()), draw_index("action", 23));
         println!("seed={seed} step={step} author={author} action={action}");
         match action {
             0..3 => simulation.toggle_item(author, &format!("{}::/16", 1000 + step), action == 0),
@@ -147,7 +209,8 @@ fn run_simulation(seed: u64) {
             }
             5..7 => simulation.toggle_item(author, LINKS[draw_index("link", LINKS.len())], false),
             7..13 => simulation.roll_out(author, &format!("step-{step}"), action < 9),
-            13..16 => simulation.pull_newest(author),
+            13..16 => _ = simulation.pull_newest(author),
+            16 if simulation.models[author].has_external_base => {}
             16 => {
                 let other = (author + 1) % names.len();
                 let path = simulation.directories[other].path.display();
@@ -162,7 +225,16 @@ fn run_simulation(seed: u64) {
             // As `git stash --include-untracked` and `git stash pop`, this gives each file a new inode and new times.
             18 => simulation.directories[author]
                 .run_shell("for file in $(find . -type f); do cp $file copy; mv copy $file; done"),
-            _ => simulation.roll_back(),
+            19 => simulation.roll_back(),
+            _ => {
+                let source =
+                    [RolloutSource::Draft, RolloutSource::ExternalCopy, RolloutSource::StaleRecord][action - 20];
+                let (prefix, outcome_index) = (format!("{}::/16", 1000 + step), draw_index("outcome", 3));
+                simulation.deploy_unrecorded_rule(author, &prefix, source, outcome_index > 0);
+                if outcome_index == 2 && simulation.models[author].local.contains(&prefix) {
+                    simulation.toggle_item(author, &prefix, false);
+                }
+            }
         }
         let expected = Vec::from_iter(simulation.models[author].local.clone());
         assert_eq!(list_edits(&simulation.directories[author].path), expected);

@@ -158,27 +158,50 @@ fn a_syntax_error_in_the_use_of_a_file_is_no_removal_of_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_pull_keeps_the_exact_reversal_of_an_edit_that_the_record_does_not_list() {
     let cluster = start_cluster();
     let ada = PulledDirectory::new(&cluster, "ada");
-    ada.run_shell("mkdir ../saved; cp p.mr .metaroute-base ../saved");
+    ada.run_shell("mkdir ../saved; cp -a p.mr .metaroute-base ../saved");
     ada.add_rule("1::/16").roll_out(0, &[]);
-    ada.run_shell("cp ../saved/p.mr ../saved/.metaroute-base .");
-    cluster.run_command(&[&"pull", &"--out", &ada.path]);
-    assert_eq!(list_edits(&ada.path), [""; 0], "known issue: `pull` restores the removed rule");
+    ada.run_shell("cp -a ../saved/p.mr ../saved/.metaroute-base .");
+    assert_contains(ada.run_pull(1, &[]), "--base-version 2` if they had");
+    ada.run_pull(0, &[&"--base-version=2"]);
+    ada.roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), [""; 0]);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+fn the_base_version_of_the_policy_undoes_no_earlier_draft_of_the_inventory() {
+    let cluster = start_cluster();
+    let ada = PulledDirectory::new(&cluster, "ada");
+    ada.run_shell("cp -r network inventory");
+    ada.edit_file("inventory/links.csv", "a,b,10", "a,b,99");
+    ada.run_json(0, &[&"network", &"update", &ada.path.join("inventory")], &[]);
+    ada.deploy_policy_copy("../outside", "1::/16", &[]);
+    ada.run_shell("sed s/1::/2::/ ../outside/p.mr > p.mr");
+    ada.edit_file("network/links.csv", "a,c,10", "a,c,99");
+    assert_contains(ada.run_pull(1, &[&"--base-version=3"]), "the base of the inventory is ambiguous");
+    ada.run_pull(0, &[&"--base-version=3", &"--base-version=1"]);
+    assert_eq!(list_edits(&ada.path), ["2::/16", "a,b", "a,c"]);
+}
+
+#[test]
 fn a_rollout_after_a_pull_keeps_the_new_name_of_the_root() {
     let cluster = start_cluster();
     let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    let read_root_name = || cluster.run_json(0, &[&"history"])["versions"][0]["source"]["root"].clone();
     bob.add_rule("1::/16").run_shell("mv p.mr q.mr");
     bob.run_json(0, &[&"rollout", &bob.path.join("q.mr")], &[]);
-    let root = PathBuf::from(ada.add_rule("2::/16").run_pull(0, &[])["policy"].as_str().unwrap());
-    ada.run_json(0, &[&"rollout", &root], &[]);
-    let history = cluster.run_json(0, &[&"history"]);
-    let name = history["versions"][0]["source"]["root"].as_str().unwrap();
-    assert_eq!(name, "q.mr", "known issue: the rollout restores the old name");
+    ada.add_rule("2::/16").run_pull(0, &[]);
+    ada.roll_out(0, &[]);
+    assert_eq!(read_root_name(), "q.mr");
+    // A draft is no renaming, and an error names the author's file.
+    ada.add_rule("3::/16").run_shell("cp p.mr draft.mr");
+    ada.run_json(0, &[&"rollout", &ada.path.join("draft.mr")], &[]);
+    assert_eq!(read_root_name(), "q.mr");
+    assert_contains(ada.edit_file("p.mr", "add link.metric", "add missing").roll_out(2, &[]), "p.mr:2:");
+
+    assert_contains(&bob.run_pull(0, &[])["policy"], "q.mr");
+    assert_eq!(bob.read_file("q.mr").matches("::/16").count(), 3);
+    assert!(!bob.path.join("p.mr").exists());
 }

@@ -5,7 +5,7 @@ mod plan;
 mod policy;
 
 use super::ClusterArguments;
-use super::checkout::lock_directory;
+use super::checkout::{Part, lock_directory};
 use super::record::{BaseRecord, NETWORK_DIRECTORY, RECORD_FORMAT, hash_inventory};
 use crate::output::{ExitStatus, Output, StatusError, replace_controls};
 use anyhow::{Context, ensure};
@@ -30,9 +30,10 @@ pub(crate) struct Arguments {
     /// Where a local edit conflicts with the version, keep the local edit instead of stopping
     #[arg(long)]
     keep_local: bool,
-    /// If the base of the directory is ambiguous, the newest version whose edit the files had
-    #[arg(long, value_name = "N")]
-    base_version: Option<u64>,
+    /// If the base of the directory is ambiguous, the newest version whose edit the files had; repeat it if the policy and
+    /// the inventory differ in that
+    #[arg(long = "base-version", value_name = "N")]
+    base_versions: Vec<u64>,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -76,12 +77,12 @@ impl Arguments {
             version: self.selected_version,
             policy_checkout: record.map(|record| record.policy_checkout.clone()),
             network_checkout: record.and_then(|record| record.network_checkout.clone()),
-            base_version: self.base_version,
+            base_version: self.base_versions.iter().copied().max(),
         };
         let files = self.cluster.connect("Pull")?.pull_version(&request).map_err(|mut error| {
             if error.kind == ErrorKind::BadInput
                 && record.is_some()
-                && self.selected_version.or(self.base_version).is_none()
+                && self.selected_version.or(request.base_version).is_none()
             {
                 error.message +=
                     "; if the cluster was restored from a backup, pull into a new directory and copy your edits there";
@@ -105,22 +106,34 @@ impl Arguments {
     ) -> anyhow::Result<Report> {
         let resumed_files = old_record.as_mut().map(|record| complete_writes(&self.out, record)).transpose()?;
         let (old_record, policy) = (old_record.as_ref(), files.policy.select_used_files());
-        let root = old_record.map_or_else(|| policy::choose_root(&policy), |record| record.policy.clone());
+        let root = old_record
+            .map_or_else(|| policy::choose_root(&policy), |record| policy::find_root(&self.out, record, &policy));
         let policy_checkout = old_record.map(|record| &record.policy_checkout);
         let network_checkout = old_record.and_then(|record| record.network_checkout.as_ref());
         // A file that the policy has stopped using stays in the record for as long as it exists.
         let mut file_hashes = old_record.map(|record| record.file_hashes.clone()).unwrap_or_default();
         file_hashes.retain(|name, _| self.out.join(&root).with_file_name(name).exists());
 
+        let is_rewritten = |part| old_record.is_some_and(|record| record.is_rewritten(&self.out, part));
         let bases = (files.base_policy.as_ref(), &files.other_base_policies);
-        let mut plan =
-            self.plan_part("policy", policy_checkout, bases, &policy, &file_hashes, |plan, base, target| {
-                plan.add_policy(&root, base, target, &file_hashes)
-            })?;
+        let mut plan = self.plan_part(
+            "policy",
+            policy_checkout,
+            bases,
+            &policy,
+            is_rewritten(Part::Policy),
+            |plan, base, target| plan.add_policy(&root, base, target, &file_hashes),
+        )?;
         if let Some(network) = &files.network {
             let bases = (files.base_network.as_ref(), &files.other_base_networks);
-            let network_plan =
-                self.plan_part("inventory", network_checkout, bases, network, &file_hashes, Plan::add_inventory)?;
+            let network_plan = self.plan_part(
+                "inventory",
+                network_checkout,
+                bases,
+                network,
+                is_rewritten(Part::Inventory),
+                Plan::add_inventory,
+            )?;
             plan.add_plan(network_plan)?;
         }
         if !plan.conflicts.is_empty() && !self.keep_local {
@@ -148,12 +161,16 @@ impl Arguments {
                 .map(hash_inventory)
                 .or(old_record.and_then(|record| record.network_hash)),
             file_hashes,
+            metadata_hashes: [None; 2],
             last_submission_id: old_record.and_then(|record| record.last_submission_id.clone()),
             pending_writes: plan.writes,
         };
         // The pull takes effect here. After an interruption, the next one writes the remaining files.
         record.write(&self.out)?;
         let written_files = complete_writes(&self.out, &mut record)?;
+        let network_hash = files.network.as_ref().map(|_| record.hash_metadata(&self.out, Part::Inventory));
+        record.metadata_hashes = [Some(record.hash_metadata(&self.out, Part::Policy)), network_hash];
+        record.write(&self.out)?;
         Ok(Report {
             version: files.version,
             policy: self.out.join(record.policy),
@@ -170,29 +187,30 @@ impl Arguments {
         checkout: Option<&Checkout>,
         (base, other_bases): (Option<&T>, &BTreeMap<u64, T>),
         target: &T,
-        file_hashes: &BTreeMap<String, u64>,
+        is_rewritten: bool,
         add_part: impl Fn(&mut Plan, Option<&T>, &T) -> anyhow::Result<()>,
     ) -> anyhow::Result<Plan> {
         let create_plan = |base, target| {
             let mut plan = Plan::new(&self.out)?;
             add_part(&mut plan, base, target).map(|()| plan)
         };
-        if let Some(version) = self.base_version {
-            return create_plan(other_bases.range(..=version).next_back().map(|(_, other)| other).or(base), target);
+        let Some((checkout, recorded_base)) = checkout.zip(base) else { return create_plan(base, target) };
+        // Files that equal their base and were not written since have had no other edit. Otherwise they may have undone one.
+        let is_unedited = |plan: Plan| plan.writes.is_empty() && plan.conflicts.is_empty();
+        if other_bases.is_empty() || (!is_rewritten && create_plan(None, recorded_base).is_ok_and(is_unedited)) {
+            return create_plan(base, target);
+        }
+        if let Some((_, other)) = other_bases.iter().rfind(|(version, _)| self.base_versions.contains(version)) {
+            return create_plan(Some(other), target);
         }
         let plan = create_plan(base, target)?;
-        let Some((checkout, base)) = checkout.zip(base).filter(|_| !other_bases.is_empty()) else { return Ok(plan) };
-        // Files that equal their recorded base have not been replaced by a draft, unless a draft deployed other `file_hashes`.
-        let is_unedited = |plan: Plan| {
-            let has_recorded_hash = |(name, hash)| file_hashes.get(name).is_none_or(|recorded| recorded == hash);
-            plan.writes.is_empty() && plan.conflicts.is_empty() && plan.file_hashes.iter().all(has_recorded_hash)
-        };
-        if create_plan(None, base).is_ok_and(is_unedited) {
-            return Ok(plan);
-        }
-        for (version, other) in other_bases {
+        // A base version of the other part rules out only later rollouts.
+        for (version, other) in other_bases.range(..=self.base_versions.iter().copied().min().unwrap_or(u64::MAX)) {
             if create_plan(Some(other), target)?.writes != plan.writes {
-                let message = checkout.describe_ambiguous_base(part_name, *version);
+                let mut message = checkout.describe_ambiguous_base(part_name, *version);
+                message.extend(
+                    self.base_versions.iter().map(|version| format!(" Also pass `--base-version {version}` again.")),
+                );
                 return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
             }
         }

@@ -1,6 +1,7 @@
 //! Merges a version's policy files into a directory.
 
 use super::plan::Plan;
+use crate::commands::cluster::record::BaseRecord;
 use crate::output::{ExitStatus, StatusError};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
@@ -20,6 +21,16 @@ pub(super) fn choose_root(policy: &Sources) -> PathBuf {
     let parent =
         parents.find(|parent| policy.files.keys().flat_map(|name| confine_path(&parent.join(name))).all_unique());
     parent.unwrap_or_default().join(&policy.root)
+}
+
+/// Returns the path of the root file in `directory`: that of `record`, unless the author has renamed it as in `policy`.
+pub(super) fn find_root(directory: &Path, record: &BaseRecord, policy: &Sources) -> PathBuf {
+    let renamed = record.policy.with_file_name(&policy.root);
+    let is_renamed = !directory.join(&record.policy).exists()
+        && directory.join(&renamed).is_file()
+        && !record.file_hashes.contains_key(&policy.root)
+        && confine_path(&renamed).is_ok();
+    if is_renamed { renamed } else { record.policy.clone() }
 }
 
 /// Resolves `..` in `path`. Whoever submitted the policy chose it, so it may be neither hidden nor outside the directory.
