@@ -9,8 +9,9 @@ path segment.
 
 **Fix.** It inlines calls, compares nested actions, and matches every segment of a path.
 
-**Left.** These are still doubts, and so conflicts: an edit within a nested `match`, a list that moves into a file, and
-equal relative paths in modules of different directories.
+Three kinds remained, and were fixed later. The search now compares the rows of a nested `match`, gives the entries of a list
+and of a file one form, and resolves a path against its module if several files have its name.
 
 **Test.** `additions_to_two_lists_are_compared_through_arguments_and_nested_actions` and
-`an_edit_of_a_definition_or_file_merges_with_a_new_action_for_other_routes`.
+`an_edit_of_a_definition_or_file_merges_with_a_new_action_for_other_routes`. For the later fix,
+`a_list_that_moves_into_a_file_merges_with_a_later_new_action` and the two tests after it.

@@ -275,7 +275,6 @@ fn a_removed_use_of_a_file_conflicts_with_its_move_to_another_directory() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_list_that_moves_into_a_file_merges_with_a_later_new_action() {
     let parts = [
         "7 else keep let a = [1::/16]",
@@ -283,32 +282,106 @@ fn a_list_that_moves_into_a_file_merges_with_a_later_new_action() {
         "7 else keep let a = prefixes(\"l.txt\")|l.txt|1::/16",
     ];
     let merge = merge_template("let x = if prefix in a then add 5 else if n.a == 1 then add @", parts);
-    assert_eq!(merge.conflicts, [], "known issue: the moved entries count as added");
+    assert_eq!(merge.conflicts, []);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn additions_to_two_lists_are_compared_through_a_nested_match() {
     let template = "let x = if prefix in a then add 5 else if n.a == 1 then y else keep let a = [9::/16@] \
                     let y = match n.b { 1 => keep, _ => if prefix in b then add 2 else keep }";
     let parts = ["] let b = [8::/16", ", 1::/16] let b = [8::/16", "] let b = [8::/16, 2::/16"];
-    assert_eq!(merge_template(template, parts).conflicts, [], "known issue: the whole branch counts as edited");
+    assert_eq!(merge_template(template, parts).conflicts, []);
+    assert_ne!(merge_template(template, [parts[0], parts[1], &parts[2].replace('2', "1")]).conflicts, []);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn equal_relative_paths_in_two_directories_name_different_files() {
     let template = "import \"a/m.mr\" import \"b/m.mr\" let x = if prefix in a then add 5 else if prefix in b then add 7> else keep\
                     |a/m.mr|let a = prefixes(\"l.txt\")|b/m.mr|let b = prefixes(\"l.txt\")|a/l.txt|9::/16<|b/l.txt|8::/16";
-    let merge = merge_insertions(template, ["\n1::/16", "0"]);
-    assert_eq!(merge.conflicts, [], "known issue: each path stands for both files");
+    assert_eq!(merge_insertions(template, ["\n1::/16", "0"]).conflicts, []);
+    assert_ne!(merge_insertions(template, ["\n8:1::/32", "0"]).conflicts, []);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn overlapping_additions_conflict_if_a_definition_takes_both_lists() {
-    let template = "let rank(x, y) = if prefix in x then add 5 else if prefix in y then add 1 else keep \
-                    let z = rank(a, b) let a = [9::/16<] let b = [8::/16>]";
-    let merge = merge_insertions(template, [", 1::/16", ", 1::/32"]);
-    assert_ne!(merge.conflicts, [], "known issue: the first addition takes the routes of the second");
+fn additions_are_compared_through_parameters_and_through_the_last_else() {
+    let definitions = "let rank(x, y) = if prefix in x then add 5 else if prefix in y then add 1 else keep \
+                       let prefer(x) = if prefix in x then add 1 else keep \
+                       let drain(x, rest) = if prefix in x then add 5 else rest \
+                       let create(x, y) = distance(max = 9) { originate 0 extend rank(y = y, x = x) }";
+    for rules in [
+        "rank(A, B)",
+        "lex(create(A, B), hops)",
+        "do { rank([7::/16], [6::/16]), drain(A, prefer(B)) }",
+        "drain(A, if prefix in B then add 1 else keep)",
+        "if prefix in A then add 5 else prefer(B)",
+        "if prefix in A then add 5 else w let w = prefer(B)",
+        "if prefix in A then add 5 else do { add 1, if prefix in B then add 1 else keep }",
+        "if prefix in A then add 5 else match n.a { 1 = prefer(B), _ = keep }",
+        "if prefix in A then add 5 else match n.a { 1 = keep, _ = do { prefer(B) } }",
+        "if prefix in A then add 5 else if n.a == 1 then prefer(B) else keep",
+    ] {
+        for (first, second) in [("a", "b"), ("[9::/16<]", "b"), ("a", "[8::/16>]")] {
+            let template = format!("let z = {} {definitions}", rules.replace('A', first).replace('B', second));
+            let template = template + " let a = [9::/16<] let b = [8::/16>]";
+            for (addition, is_conflict) in [(", 1:5::/32", true), (", 2::/16", false)] {
+                let texts = [("", ""), (", 1::/16", ""), ("", addition)].map(|(local, deployed)| {
+                    template
+                        .replace('<', local)
+                        .replace('>', deployed)
+                        .replace("1 = ", "1 => ")
+                        .replace("_ = ", "_ => ")
+                });
+                let conflicts = merge_template("@", texts.each_ref().map(String::as_str)).conflicts;
+                assert_eq!(!conflicts.is_empty(), is_conflict, "{template} with {addition}: {conflicts:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn edits_of_the_lists_in_several_calls_merge() {
+    let template = "let rank(x) = if prefix in x then add 5 else if prefix in b then add 1 else keep \
+                    let z = do { rank([9::/16<]), rank([7::/16<]) } let b = [8::/16>]";
+    assert_eq!(merge_insertions(template, [", 1::/16", ", 9:1::/32"]).conflicts, []);
+}
+
+#[test]
+fn a_row_of_a_match_is_compared_with_conditions_on_its_attribute() {
+    for (rules, [local, deployed], is_conflict) in [
+        ("if n.a in [9A] then add 5 else match n.a { 1 => add 1B, _ => keep }", [", 1", "0"], true),
+        ("if n.a in [9A] then add 5 else match n.a { 1 => add 1B, _ => keep }", [", 2", "0"], false),
+        ("if prefix in [9::/16A] then add 5 else match n.a { 1 => add 1B, _ => keep }", [", 1::/16", "0"], false),
+        (
+            "if n.a in [9A] then add 5 else match n.a { 1 => if n.b == 1 then add 1B else keep, _ => keep }",
+            [", 2", "0"],
+            false,
+        ),
+        ("match n.a { A 9 => add 5, _ => if n.a in [8B] then add 1 else keep }", ["1 => add 5,", ", 1"], true),
+        ("match n.a { A 9 => add 5, _ => if n.a in [8B] then add 1 else keep }", ["1 => add 5,", ", 2"], false),
+    ] {
+        let parts = [("", ""), (local, ""), ("", deployed)]
+            .map(|(local, deployed)| rules.replace('A', local).replace('B', deployed));
+        let conflicts = merge_template("let x = @", parts.each_ref().map(String::as_str)).conflicts;
+        assert_eq!(!conflicts.is_empty(), is_conflict, "{parts:?}: {conflicts:?}");
+    }
+}
+
+#[test]
+fn a_removed_literal_conflicts_only_with_one_that_can_have_its_role() {
+    for (rule, addition, is_conflict) in [
+        ("route.h > 500", "add 500", false),
+        ("slow", "add 500", false),
+        ("route.h > 500", "link.d > 500", false),
+        ("n.region == \"r01\"", "link.site in [\"r00\", \"r01\"]", false),
+        ("n.region == \"r01\"", "router.region in [\"r00\", \"r01\"]", true),
+        ("n.region == \"r01\"", "n.renamed == \"r01\"", true),
+        ("n.region == \"r01\"", "[\"r01\"]", true),
+        ("slow", "route.h >= 500", true),
+    ] {
+        let template = "attribute link.d: 0..999 attribute link.site: symbol(9) let slow = route.h > 500 \
+                        policy p = filter(h) { deny false @";
+        let conflicts =
+            merge_template(template, [&format!("deny {rule} }}"), "}", &format!("}} let x = {addition}")]).conflicts;
+        assert_eq!(!conflicts.is_empty(), is_conflict, "{rule}, {addition}: {conflicts:?}");
+    }
 }

@@ -7,6 +7,7 @@ use metaroute_policy::DataFile;
 use metaroute_policy::syntax::ast::ExprKind;
 use metaroute_policy::syntax::parse_prefix_file;
 use std::cell::Cell;
+use std::collections::BTreeMap;
 
 /// Beyond either limit, a condition counts as new as a whole.
 const MAX_DEPTH: usize = 32;
@@ -39,8 +40,12 @@ impl<'a> PolicyChange<'a> {
         Self { changed_names, step_count: Cell::new(0) }
     }
 
+    pub(super) fn is_changed(&self, name: &str) -> bool {
+        self.changed_names.contains(name)
+    }
+
     pub(super) fn has_changed_reference(&self, expression: Expression) -> bool {
-        expression.list_references().any(|name| self.changed_names.contains(name))
+        expression.list_references().any(|name| self.is_changed(name))
     }
 
     fn take_step(&self, depth: usize) -> Option<()> {
@@ -87,14 +92,17 @@ impl<'a> PolicyChange<'a> {
                     };
                     additions.extend(compare_nodes(old_operand, operand));
                 }
-                restrict_conditions(&additions, new)
+                restrict_conditions(&additions, new.get_text())
             }
             (ExprKind::In(old_subject, old_list), ExprKind::In(subject, list))
                 if has_equal_code(old.with_node(old_subject), new.with_node(subject))
                     && !self.has_changed_reference(new.with_node(subject)) =>
             {
-                let old_entries = HashSet::from_iter(self.list_entries(old.with_node(old_list), depth)?);
-                let entries = self.list_entries(new.with_node(list), depth)?;
+                let lists = [old.with_node(old_list), new.with_node(list)];
+                let [old_references, references] = lists.map(|list| self.list_unchanged_references(list));
+                let common_references = &old_references & &references;
+                let [old_entries, entries] = lists.map(|list| self.list_entries(list, &common_references, depth));
+                let (old_entries, entries) = (HashSet::from_iter(old_entries?), entries?);
                 let added =
                     entries.iter().filter(|entry| !old_entries.contains(*entry)).map(|(value, _)| value).join(", ");
                 Vec::from_iter(
@@ -162,19 +170,58 @@ impl<'a> PolicyChange<'a> {
                     changes.extend(self.list_additions(old_condition, condition, depth));
                     changes.extend(self.list_additions(condition, old_condition, depth));
                     match compare_nodes(&old_branch.1, &branch.1) {
-                        Some(action_changes) => changes.extend(restrict_conditions(&action_changes, condition)),
+                        Some(action_changes) => {
+                            changes.extend(restrict_conditions(&action_changes, condition.get_text()))
+                        }
                         None => changes.push(condition.get_text().to_owned()),
                     }
                 }
+                Some(changes)
+            }
+            (ExprKind::Match { subject: old_subject, arms: old_rows }, ExprKind::Match { subject, arms: rows }) => {
+                let subject = new.with_node(subject);
+                (has_equal_code(old.with_node(old_subject), subject) && !self.has_changed_reference(subject))
+                    .then_some(())?;
+                let mut old_actions = BTreeMap::from_iter(
+                    old_rows.iter().map(|(pattern, action)| (old.with_node(pattern).format_code(), action)),
+                );
+                let format_condition = |pattern: &str| format!("{} == {pattern}", subject.get_text());
+                let mut changes = Vec::new();
+                for (pattern, action) in rows.iter() {
+                    (!self.has_changed_reference(new.with_node(pattern))).then_some(())?;
+                    let pattern = new.with_node(pattern).format_code();
+                    match old_actions.remove(&pattern).and_then(|old_action| compare_nodes(old_action, action)) {
+                        action_changes if pattern == "_" => changes.extend(action_changes?),
+                        Some(action_changes) => {
+                            changes.extend(restrict_conditions(&action_changes, &format_condition(&pattern)))
+                        }
+                        None => changes.push(format_condition(&pattern)),
+                    }
+                }
+                changes.extend(
+                    old_actions.keys().filter(|pattern| *pattern != "_").map(|pattern| format_condition(pattern)),
+                );
                 Some(changes)
             }
             _ => None,
         }
     }
 
-    /// Expands the changed definitions and files in `list`.
-    fn list_entries(&self, list: Expression, depth: usize) -> Option<Vec<Entry>> {
-        let expand_list = |inner| self.take_step(depth).and_then(|()| self.list_entries(inner, depth + 1));
+    /// Lists the unchanged definitions and files that `list` uses, directly or through changed definitions.
+    fn list_unchanged_references<'e>(&self, list: Expression<'e>) -> HashSet<&'e str> {
+        let (mut references, mut pending) = (HashSet::default(), vec![list]);
+        while let Some(list) = pending.pop() {
+            let changed = list.list_references().filter(|name| references.insert(*name) && self.is_changed(name));
+            pending.extend(changed.filter_map(|name| list.policy.find_body(name)));
+        }
+        references.retain(|name| !self.is_changed(name));
+        references
+    }
+
+    /// Expands the definitions and files in `list`, other than `common_references`.
+    fn list_entries(&self, list: Expression, common_references: &HashSet<&str>, depth: usize) -> Option<Vec<Entry>> {
+        let expand_list =
+            |inner| self.take_step(depth).and_then(|()| self.list_entries(inner, common_references, depth + 1));
         match &list.node.kind {
             ExprKind::List(items) => items
                 .iter()
@@ -186,15 +233,19 @@ impl<'a> PolicyChange<'a> {
                 Some(entries.map(|(value, qualifiers)| (value, format!("{qualifiers} {match_type:?}"))).collect())
             }
             ExprKind::Prefixes(_) => {
-                let tokens = list_code(list.get_text()).collect_vec();
-                let entries = tokens.split(|token| *token == ",").filter_map(<[_]>::split_first);
-                Some(entries.map(|(prefix, qualifiers)| (prefix.to_string(), qualifiers.join(" "))).collect())
+                let tokens = list_code(list.get_text()).filter(|token| !["(", ")"].contains(token));
+                read_entries("", &tokens.map(|token| if token == "," { "\n" } else { token }).join(" "))
             }
-            _ if !self.has_changed_reference(list) => Some(vec![(list.format_code(), String::new())]),
-            ExprKind::Name(name) => expand_list(list.policy.find_body(name)?),
+            _ if list.list_references().all(|name| common_references.contains(name)) => {
+                Some(vec![(list.format_code(), String::new())])
+            }
+            ExprKind::Name(name) => match list.policy.find_body(name) {
+                Some(body) => expand_list(body),
+                None => Some(vec![(list.format_code(), String::new())]),
+            },
             ExprKind::PrefixFile(path) => {
                 let files = list.policy.find_files(path).map(|(name, text)| read_entries(name, text));
-                files.collect::<Option<Vec<_>>>().map(itertools::concat)
+                files.collect::<Option<Vec<_>>>().filter(|files| !files.is_empty()).map(itertools::concat)
             }
             _ => None,
         }
@@ -211,8 +262,8 @@ fn compare_calls(
 }
 
 /// Returns at most one condition, for the routes that satisfy `restriction` and any of `conditions`.
-pub(super) fn restrict_conditions(conditions: &[String], restriction: Expression) -> Vec<String> {
-    let format_condition = || format!("(({})) and ({})", conditions.join(") or ("), restriction.get_text());
+pub(super) fn restrict_conditions(conditions: &[String], restriction: &str) -> Vec<String> {
+    let format_condition = || format!("(({})) and ({restriction})", conditions.join(") or ("));
     Vec::from_iter((!conditions.is_empty()).then(format_condition))
 }
 
@@ -226,7 +277,7 @@ fn read_entries(name: &str, text: &str) -> Option<Vec<Entry>> {
         None => DataFile::parse(name, text).ok()?.records.iter().map(|record| (record.range, false)).collect(),
     };
     let entries = ranges.into_iter().map(|(range, is_bare)| {
-        (range.prefix.to_string(), format!("{name} {} {} {is_bare}", range.min_length, range.max_length))
+        (range.prefix.to_string(), format!("{} {} {is_bare}", range.min_length, range.max_length))
     });
     Some(entries.collect())
 }

@@ -5,13 +5,16 @@
 
 mod alignment;
 mod blocks;
+mod branches;
 mod build;
 mod check;
 mod condition_changes;
 mod elision;
 mod exclusion;
+mod expansion;
 mod list;
 mod list_conflicts;
+mod literal_roles;
 mod merger;
 mod moved_terms;
 mod policy_conflicts;

@@ -6,10 +6,11 @@
 use super::blocks::Blocks;
 use super::exclusion::read_prefixes;
 use super::list_conflicts::is_keyword;
+use super::literal_roles::{Role, list_roles};
 use super::merger::{BASE, DEPLOYED, LOCAL, MERGED, SIDE_PAIRS};
-use super::policy_index::{Modules, PolicyIndex, can_name_same_file};
+use super::policy_index::{Modules, PolicyIndex, can_name_same_file, list_code};
 use super::tree::{Kind, ListKind, Node, Tree};
-use super::{FileKind, classify_file, parse_file};
+use super::{FileKind, classify_file, is_module, parse_file};
 use crate::conflict::MAX_CONFLICT_COUNT;
 use crate::source_diff::{FileVersions, align_files};
 use crate::text_differences::list_changed_regions;
@@ -54,6 +55,15 @@ struct Usage {
     is_reference: bool,
     /// Whether the term is in such a part, and that part has no more specific term.
     is_subject: bool,
+    /// The distinct roles of the term, in any version.
+    roles: Vec<Role>,
+}
+
+/// A term that one side removed.
+struct Removal {
+    file_index: usize,
+    /// Empty for a prefix or a record.
+    roles: HashSet<Role>,
 }
 
 struct TermIndex<'a> {
@@ -61,6 +71,8 @@ struct TermIndex<'a> {
     files: Vec<FileVersions<'a, 4>>,
     /// By the index into `files`, the hash of the keys of the enclosing items, and the term.
     usages: HashMap<(usize, u64, Term), Usage>,
+    /// The names of the attributes and components in the base. Any other may be one of those after a renaming.
+    base_fields: HashSet<String>,
 }
 
 /// `policies` end with the merged one, and `known` are its conflicts so far.
@@ -69,7 +81,7 @@ pub(super) fn find_moved_terms(policies: [&Sources; 4], known: &[Conflict]) -> V
     if !has_related_removals(&files) {
         return Vec::new();
     }
-    let index = TermIndex::build(&policies[LOCAL].root, files);
+    let index = TermIndex::build(&policies[LOCAL].root, files, list_fields(policies[BASE]));
     let modules = Modules::parse(&policies[..=BASE]);
     let base = modules.build_index(policies[BASE]);
     let conflicts = SIDE_PAIRS.into_iter().flat_map(|(remover, mover)| {
@@ -117,6 +129,13 @@ fn has_related_removals(files: &[FileVersions<4>]) -> bool {
     SIDE_PAIRS.into_iter().any(|(side, other)| removes_token[side] && removes_reference[other])
 }
 
+/// Lists each name that follows a dot in a module of `policy`.
+fn list_fields(policy: &Sources) -> HashSet<String> {
+    let modules = policy.files.iter().filter(|(name, _)| **name == policy.root || is_module(name));
+    let pairs = modules.flat_map(|(_, text)| list_code(text).tuple_windows());
+    pairs.filter(|&(previous, _)| previous == ".").map(|(_, name)| name.to_lowercase()).collect()
+}
+
 fn get_kind(file: &FileVersions<4>) -> FileKind {
     file.name.map_or(FileKind::Module, classify_file)
 }
@@ -127,8 +146,8 @@ fn has_common_removal(counts: &[u32; 4]) -> bool {
 }
 
 impl<'a> TermIndex<'a> {
-    fn build(root: &'a str, files: Vec<FileVersions<'a, 4>>) -> Self {
-        let mut index = Self { root, files, usages: HashMap::default() };
+    fn build(root: &'a str, files: Vec<FileVersions<'a, 4>>, base_fields: HashSet<String>) -> Self {
+        let mut index = Self { root, files, usages: HashMap::default(), base_fields };
         for (file_index, version) in (0..index.files.len()).cartesian_product(0..4) {
             metaroute_policy::poll_cancellation();
             let (file, location) = (&index.files[file_index], [file_index, version]);
@@ -144,7 +163,8 @@ impl<'a> TermIndex<'a> {
                 }
             } else {
                 let tree = parse_file(kind, text).unwrap_or_else(|| Tree::from_tokens(text));
-                index.add_item(location, &tree, &tree.root, tree.root.tokens.end, 0);
+                let roles = list_roles(tree.text, &tree.tokens, |field| index.base_fields.contains(field));
+                index.add_item(location, &tree, &roles, &tree.root, tree.root.tokens.end, 0);
             }
         }
         index
@@ -159,6 +179,7 @@ impl<'a> TermIndex<'a> {
         &mut self,
         location @ [file_index, version]: [usize; 2],
         tree: &Tree,
+        roles: &[Role],
         item: &Node,
         key_end: usize,
         path: u64,
@@ -172,6 +193,7 @@ impl<'a> TermIndex<'a> {
                     self.add_item(
                         location,
                         tree,
+                        roles,
                         child,
                         key_end,
                         FixedState::default().hash_one((path, tree.format_key(child))),
@@ -184,6 +206,9 @@ impl<'a> TermIndex<'a> {
                 let Some(specificity) = classify_token(tree, index) else { continue };
                 let usage = self.usages.entry((file_index, path, Term::parse(tree.get_token(index)))).or_default();
                 usage.counts[version] += 1;
+                if tree.tokens[index].kind != TokenKind::Prefix && !usage.roles.contains(&roles[index]) {
+                    usage.roles.push(roles[index].clone());
+                }
                 usage.offsets[version] = Some(tree.tokens[index].span.start);
                 usage.is_reference |= index < key_end && specificity != Specificity::Field;
                 usage.is_subject |= index < key_end && Some(specificity) == max_specificity;
@@ -191,59 +216,74 @@ impl<'a> TermIndex<'a> {
         }
     }
 
-    /// Returns the terms that `remover` removed and that `mover` no longer uses there, each with the index of a file.
+    /// Returns the terms that `remover` removed and that `mover` no longer uses there.
     fn list_removed_terms(
         &self,
         [remover, mover]: [usize; 2],
         base: &PolicyIndex,
         known: &[Conflict],
-    ) -> HashMap<Term, usize> {
+    ) -> HashMap<Term, Removal> {
         let mut totals = HashMap::<&Term, [u32; 4]>::default();
         let changed = self.usages.iter().filter(|(_, usage)| !usage.counts.iter().all_equal());
         let changed = changed.sorted_unstable_by_key(|(key, _)| *key).collect_vec();
         for ((_, _, term), usage) in &changed {
             totals.entry(term).or_default().iter_mut().zip(usage.counts).for_each(|(total, count)| *total += count);
         }
-        let (mut removed, mut removed_alone) = (HashMap::default(), HashMap::default());
+        let (mut removed, mut removed_alone) = (HashMap::default(), Vec::new());
+        let mut add_removal = |term: &Term, file_index, roles: &[Role]| {
+            let removal =
+                removed.entry(term.clone()).or_insert_with(|| Removal { file_index, roles: HashSet::default() });
+            removal.roles.extend(roles.iter().cloned());
+        };
         let (mut common_references, mut mover_references) = (Vec::new(), Vec::new());
-        for &(&(file_index, _, ref term), Usage { counts, is_reference, is_subject, .. }) in &changed {
+        for &(&(file_index, _, ref term), Usage { counts, is_reference, is_subject, roles, .. }) in &changed {
             let is_removed = |side: usize| counts[side] < counts[BASE] && totals[term][side] < totals[term][BASE];
             // At a conflict, the merge keeps a local item that only the deployed side removed.
             let is_conflict = counts[LOCAL] >= counts[BASE]
                 && known.iter().any(|conflict| conflict.file == self.get_name(file_index));
             let is_common = has_common_removal(counts) && has_common_removal(&totals[term]) && !is_conflict;
-            removed.extend((is_common && *is_subject).then(|| (term.clone(), file_index)));
-            removed_alone.extend((is_removed(remover) && *is_subject).then_some((term, file_index)));
+            if is_common && *is_subject {
+                add_removal(term, file_index, roles);
+            }
+            removed_alone.extend((is_removed(remover) && *is_subject).then_some((term, file_index, roles)));
             common_references.extend((is_common && *is_reference).then_some((term, file_index)));
             mover_references.extend((is_removed(mover) && *is_reference).then_some((term, file_index)));
         }
-        removed.extend(expand_references(base, common_references));
-        let unused = expand_references(base, mover_references).into_iter();
-        removed.extend(
-            unused.filter_map(|(term, _)| removed_alone.get(&term).copied().map(|file_index| (term, file_index))),
-        );
+        for (term, file_index, role) in expand_references(base, common_references) {
+            add_removal(&term, file_index, role.as_slice());
+        }
+        let mut unused = HashMap::<_, HashSet<_>>::default();
+        for (term, _, role) in expand_references(base, mover_references) {
+            unused.entry(term).or_default().extend(role);
+        }
+        for (term, file_index, roles) in removed_alone {
+            if unused.get(term).is_some_and(|unused_roles| has_matching_role(unused_roles, roles)) {
+                add_removal(term, file_index, roles);
+            }
+        }
         removed
     }
 
     /// Returns a conflict for each of the first lines in which `mover` adds one of `removed`, or an overlapping prefix.
-    fn list_conflicts(&self, [remover, mover]: [usize; 2], removed: &HashMap<Term, usize>) -> Vec<Conflict> {
+    fn list_conflicts(&self, [remover, mover]: [usize; 2], removed: &HashMap<Term, Removal>) -> Vec<Conflict> {
         let blocks = Blocks::from_iter(removed.keys().filter_map(Term::to_prefix));
         let paths = removed.keys().filter_map(Term::to_path).collect_vec();
-        let is_removed = |term: &Term| match (term.to_prefix(), term.to_path()) {
+        let is_removed = |term: &Term, roles: &[Role]| match (term.to_prefix(), term.to_path()) {
             (Some(prefix), _) => blocks.overlaps(&prefix),
             (_, Some(path)) => paths.iter().any(|other| can_name_same_file(path, other)),
-            _ => removed.contains_key(term),
+            _ => removed.get(term).is_some_and(|removal| has_matching_role(&removal.roles, roles)),
         };
         let added = self.usages.iter().filter(|((file_index, _, term), usage)| {
             // A file that `mover` did not change is in the merge because it has a new use.
             usage.counts[MERGED] > usage.counts[remover]
                 && self.files[*file_index].texts[mover] != self.files[*file_index].texts[BASE]
-                && is_removed(term)
+                && is_removed(term, &usage.roles)
         });
         let added =
             added.map(|((file_index, _, term), usage)| (*file_index, usage.offsets[mover], term)).sorted_unstable();
         let conflicts = added.take(MAX_CONFLICT_COUNT).filter_map(|(file_index, offset, term)| {
-            let (old_term, &old_index) = removed.iter().filter(|(old_term, _)| old_term.overlaps(term)).min()?;
+            let overlapping = removed.iter().filter(|(old_term, _)| old_term.overlaps(term));
+            let (old_term, old_index) = overlapping.map(|(old_term, removal)| (old_term, removal.file_index)).min()?;
             let removal = Excerpt::from_text(&format!("removed {old_term} from {}", self.get_name(old_index)));
             let addition = match self.files[file_index].texts[mover].zip(offset) {
                 Some((text, offset)) => Excerpt::from_offset(text, offset as usize),
@@ -258,6 +298,11 @@ impl<'a> TermIndex<'a> {
             )
             .collect()
     }
+}
+
+/// A prefix or a record has no roles, and matches.
+fn has_matching_role(old_roles: &HashSet<Role>, roles: &[Role]) -> bool {
+    roles.is_empty() || old_roles.iter().cartesian_product(roles).any(|(old, role)| old.can_match(role))
 }
 
 /// Returns `None` if the token at `index` is no term.
@@ -282,8 +327,8 @@ fn classify_token(tree: &Tree, index: usize) -> Option<Specificity> {
 }
 
 /// Returns the literals of the definitions and prefix files that `terms` name, directly or not, each with the file
-/// index of that term.
-fn expand_references(policy: &PolicyIndex, terms: Vec<(&Term, usize)>) -> Vec<(Term, usize)> {
+/// index of that term, and with its role unless it is a prefix.
+fn expand_references(policy: &PolicyIndex, terms: Vec<(&Term, usize)>) -> Vec<(Term, usize, Option<Role>)> {
     let names = terms.into_iter().filter_map(|(term, file_index)| match term {
         Term::Text(text) if !text.starts_with('"') || text.contains('.') => Some((text.trim_matches('"'), file_index)),
         _ => None,
@@ -294,19 +339,33 @@ fn expand_references(policy: &PolicyIndex, terms: Vec<(&Term, usize)>) -> Vec<(T
             continue;
         }
         let files = policy.find_files(name).filter(|(name, _)| classify_file(name) != FileKind::Module);
-        let mut terms =
-            files.filter_map(|(name, text)| read_prefixes(name, text)).flatten().map(Term::Prefix).collect_vec();
+        let mut terms = files
+            .filter_map(|(name, text)| read_prefixes(name, text))
+            .flatten()
+            .map(|prefix| (Term::Prefix(prefix), None))
+            .collect_vec();
         if let Some(body) = policy.find_body(name) {
             pending.extend(body.list_references().map(|name| (name, file_index)));
-            for expression in body.list_descendants() {
-                match &expression.node.kind {
-                    ExprKind::Prefixes(entries) => terms.extend(entries.list_prefixes().map(Term::Prefix)),
-                    ExprKind::Integer(_) | ExprKind::Symbol(_) => terms.push(Term::parse(expression.get_text())),
+            let paths =
+                HashSet::from_iter(body.list_descendants().filter_map(|expression| match &expression.node.kind {
+                    ExprKind::PrefixFile(path) => Some(path.as_str()),
+                    _ => None,
+                }));
+            let (text, tokens) = (body.get_text(), list_tokens(body.get_text()).collect_vec());
+            for (token, role) in tokens.iter().zip(list_roles(text, &tokens, |_| true)) {
+                let term = Term::parse(&text[token.span.range()]);
+                match token.kind {
+                    TokenKind::Prefix => terms.push((term, None)),
+                    TokenKind::Integer | TokenKind::String
+                        if term.to_path().is_none_or(|path| !paths.contains(path)) =>
+                    {
+                        terms.push((term, Some(role)))
+                    }
                     _ => {}
                 }
             }
         }
-        literals.extend(terms.into_iter().map(|term| (term, file_index)));
+        literals.extend(terms.into_iter().map(|(term, role)| (term, file_index, role)));
     }
     literals
 }

@@ -1,5 +1,6 @@
 //! What the names and paths in each version of a policy refer to.
 
+use super::expansion::ExpandedBodies;
 use super::is_module;
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -15,11 +16,14 @@ const MAX_INLINING_DEPTH: usize = 4;
 pub(super) struct Modules<'a>(Vec<(&'a str, &'a SourceText, Module)>);
 
 /// One version of a policy.
+#[derive(Clone)]
 pub(super) struct PolicyIndex<'a> {
     /// By name, with the file name and text of the module. The key of a policy is `policy NAME`.
     definitions: HashMap<String, (&'a str, &'a str, &'a Definition)>,
     /// By the last segment of the path.
     files: HashMap<&'a str, Vec<(&'a str, &'a SourceText)>>,
+    /// These replace the bodies of `definitions`.
+    expanded_bodies: Option<&'a ExpandedBodies>,
 }
 
 /// An expression, with its module and its version of the policy.
@@ -51,16 +55,19 @@ impl<'a> Modules<'a> {
         for (name, text) in &policy.files {
             files.entry(get_file_name(name)).or_default().push((name.as_str(), text));
         }
-        PolicyIndex { definitions, files }
+        PolicyIndex { definitions, files, expanded_bodies: None }
     }
 }
 
-fn get_file_name(path: &str) -> &str {
+pub(super) fn get_file_name(path: &str) -> &str {
     path.rsplit('/').next().unwrap_or(path)
 }
 
-/// Whether two paths can name one file, if each is relative to any module.
+/// Whether two paths can name one file, if each is relative to any module. If `right` is `/KEY`, it names only that file.
 pub(super) fn can_name_same_file(left: &str, right: &str) -> bool {
+    if let Some(key) = right.strip_prefix('/') {
+        return left == key;
+    }
     let [left, right] = [left, right].map(|path| {
         path.rsplit('/').filter(|segment| !["", "."].contains(segment)).take_while(|segment| *segment != "..")
     });
@@ -89,18 +96,18 @@ impl<'a> PolicyIndex<'a> {
     pub(super) fn inline_calls(&self, condition: &str) -> Option<String> {
         let inline_outer_calls = |text: &str| {
             let parsed = (text.len() <= MAX_INLINED_BYTES).then(|| ParsedExpression::parse(text))??;
-            let (mut result, mut offset) = (String::new(), parsed.module_text.len() - text.len());
-            for call in parsed.to_expression(self).list_descendants().sorted_by_key(|call| call.node.span.start) {
-                let range = call.node.span.range();
-                if let Some(body) = (range.start >= offset).then(|| call.inline_call()).flatten() {
-                    result += &format!("{}({body})", &parsed.module_text[offset..range.start]);
-                    offset = (result.len() <= MAX_INLINED_BYTES).then_some(range.end)?;
-                }
-            }
-            (!result.is_empty()).then(|| result + &parsed.module_text[offset..])
+            parsed.to_expression(self).inline_outer_calls(|_| true, &mut (2 * MAX_INLINED_BYTES))
         };
         let results = std::iter::successors(inline_outer_calls(condition), |text| inline_outer_calls(text));
         results.take(MAX_INLINING_DEPTH).last()
+    }
+
+    pub(super) fn with_bodies(&self, bodies: &'a ExpandedBodies) -> Self {
+        Self { expanded_bodies: Some(bodies), ..self.clone() }
+    }
+
+    pub(super) fn has_inlined_calls(&self, name: &str) -> bool {
+        self.expanded_bodies.is_some_and(|bodies| bodies.contains_key(name))
     }
 
     pub(super) fn list_names(&self) -> impl Iterator<Item = &str> {
@@ -109,7 +116,10 @@ impl<'a> PolicyIndex<'a> {
 
     pub(super) fn find_body(&'a self, name: &str) -> Option<Expression<'a>> {
         let &(file, module_text, definition) = self.definitions.get(name)?;
-        Some(Expression { node: &definition.body, file, module_text, policy: self })
+        Some(match self.expanded_bodies.and_then(|bodies| bodies.get(name)) {
+            Some(body) => Expression { file, ..body.to_expression(self) },
+            None => Expression { node: &definition.body, file, module_text, policy: self },
+        })
     }
 
     pub(super) fn list_parameters(&self, name: &str) -> Vec<&'a str> {
@@ -133,6 +143,11 @@ impl<'a> Expression<'a> {
         &self.module_text[self.node.span.range()]
     }
 
+    /// Whether the expression is the pattern `_`.
+    pub(super) fn is_wildcard(self) -> bool {
+        matches!(&self.node.kind, ExprKind::Name(name) if name == "_")
+    }
+
     /// Returns the text without comments and layout.
     pub(super) fn format_code(self) -> String {
         list_code(self.get_text()).join(" ")
@@ -140,21 +155,46 @@ impl<'a> Expression<'a> {
 
     /// Returns the code of the callee with its arguments substituted, if the expression is a call of a definition.
     pub(super) fn inline_call(self) -> Option<String> {
+        self.substitute_arguments(&mut { MAX_INLINED_BYTES })
+    }
+
+    /// Returns the text with its outermost calls that satisfy `is_selected` inlined. Subtracts their length from
+    /// `remaining_bytes`, and returns `None` if that reaches 0 or if there is no such call.
+    pub(super) fn inline_outer_calls(
+        self,
+        is_selected: impl Fn(&Self) -> bool,
+        remaining_bytes: &mut usize,
+    ) -> Option<String> {
+        let (mut result, mut offset) = (String::new(), self.node.span.start as usize);
+        for call in self.list_descendants().filter(is_selected).sorted_by_key(|call| call.node.span.start) {
+            let range = call.node.span.range();
+            if let Some(body) = (range.start >= offset).then(|| call.substitute_arguments(remaining_bytes)).flatten() {
+                result += &format!("{}({body})", &self.module_text[offset..range.start]);
+                *remaining_bytes = remaining_bytes.saturating_sub(body.len());
+                offset = range.end;
+            }
+            (*remaining_bytes > 0).then_some(())?;
+        }
+        (!result.is_empty()).then(|| result + &self.module_text[offset..self.node.span.end as usize])
+    }
+
+    /// As [`Self::inline_call`]. Subtracts what the arguments add from `remaining_bytes`, which must not reach 0.
+    fn substitute_arguments(self, remaining_bytes: &mut usize) -> Option<String> {
         let ExprKind::Call(call) = &self.node.kind else { return None };
         let body = self.policy.find_body(&call.callee.text).filter(|_| call.block.is_none())?;
         let parameters = self.policy.list_parameters(&call.callee.text);
         let named = call.named.iter().map(|(name, value)| (name.text.as_str(), value));
         let arguments = parameters.iter().copied().zip(&call.positional).chain(named).collect_vec();
         (arguments.len() == parameters.len()).then_some(())?;
-        let (mut code, mut added_bytes) = (String::new(), 0);
+        let mut code = String::new();
         let tokens = ["", ""].into_iter().chain(list_code(body.get_text())).chain([""]);
         for (scope, previous, token, next) in tokens.tuple_windows() {
             // `route.NAME` is the only field whose name can be a parameter.
             let is_value = (previous != "." || scope.eq_ignore_ascii_case("route")) && ![".", "="].contains(&next);
             let argument = arguments.iter().find(|(name, _)| is_value && name.eq_ignore_ascii_case(token));
             let text = argument.map_or(token, |(_, node)| self.with_node(node).get_text());
-            added_bytes += text.len().saturating_sub(token.len());
-            (added_bytes <= MAX_INLINED_BYTES).then_some(())?;
+            *remaining_bytes = remaining_bytes.saturating_sub(text.len().saturating_sub(token.len()));
+            (*remaining_bytes > 0).then_some(())?;
             let needs_parentheses = argument.is_some() && list_code(text).nth(1).is_some();
             code.extend(if needs_parentheses { ["(", text, ") "] } else { ["", text, " "] });
         }
@@ -166,6 +206,7 @@ impl<'a> Expression<'a> {
         self.list_descendants().filter_map(|expression| match &expression.node.kind {
             ExprKind::Name(name) => Some(name.as_str()),
             ExprKind::Call(call) => Some(call.callee.text.as_str()),
+            ExprKind::PrefixFile(path) if path.starts_with('/') => Some(path.as_str()),
             ExprKind::PrefixFile(path) => Some(get_file_name(path)),
             _ => None,
         })

@@ -1,26 +1,19 @@
-//! Finds an `if` branch that takes the routes of the other side's edit, where one of the edits is outside that `if`.
+//! Finds a branch that takes the routes of the other side's edit, where one of the edits is outside the text of its `if`.
 
+use super::branches::{Branch, list_branches, list_default_branches, list_owned_branches};
 use super::condition_changes::{PolicyChange, has_equal_code, restrict_conditions};
 use super::exclusion::Definitions;
+use super::expansion::{inline_changed_calls, qualify_paths};
 use super::list_conflicts::MAX_PAIR_COUNT;
 use super::policy_index::{Expression, Modules, PolicyIndex};
 use crate::conflict::MAX_CONFLICT_COUNT;
 use crate::source_diff::abbreviate_text;
 use crate::{Conflict, Excerpt};
-use foldhash::HashSet;
 use itertools::Itertools;
 use metaroute_policy::Sources;
-use metaroute_policy::syntax::ast::ExprKind;
+use std::collections::HashMap;
 
 const MAX_CONDITION_BYTES: usize = 60;
-
-#[derive(Clone, Copy)]
-struct Branch<'a> {
-    /// The name of the definition that has the branch.
-    owner: &'a str,
-    condition: Expression<'a>,
-    action: Expression<'a>,
-}
 
 /// The effect of one side on a branch.
 struct BranchEdit<'a> {
@@ -30,71 +23,86 @@ struct BranchEdit<'a> {
     additions: Vec<String>,
     /// Conditions that cover the routes for which the side changed the action.
     targets: Vec<String>,
-    /// Whether the side changed a definition or file that the branch uses.
+    /// Whether the side may have changed a definition, file or argument that the branch uses.
     is_indirect: bool,
 }
 
-/// One side of a merge. Its edit is the change from the other side to the merged policy.
+/// The branches of one definition before the edit of a side.
+struct OldBranches<'a> {
+    by_key: HashMap<String, Vec<Branch<'a>>>,
+    /// Those whose key the merged definition lacks.
+    replaced_by_action: HashMap<String, Vec<Branch<'a>>>,
+    /// How many branches of the merged definition have each key.
+    new_counts: HashMap<String, usize>,
+}
+
+/// One side of a merge. Its edit is the change from `other` to `merged`, which have their changed calls inlined.
 struct Side<'a> {
     own: &'a PolicyIndex<'a>,
     other: &'a PolicyIndex<'a>,
-    change: PolicyChange<'a>,
+    merged: &'a PolicyIndex<'a>,
+    change: &'a PolicyChange<'a>,
+    /// By the name of the definition. It is filled on demand.
+    old_branches: HashMap<&'a str, OldBranches<'a>>,
 }
 
-/// `policies` are the local, the deployed and the merged one.
+/// `policies` are the local, the deployed and the merged one. `definitions` are those of the first two.
 pub(super) fn find_shadowed_edits(policies: [&Sources; 3], definitions: &Definitions) -> Vec<Conflict> {
-    let modules = Modules::parse(&policies);
-    let [local, deployed, merged] = &policies.map(|policy| modules.build_index(policy));
-    let sides = [(local, deployed), (deployed, local)].map(|(own, other)| Side {
-        own,
-        other,
-        change: PolicyChange::compute(other, merged),
-    });
-    let chains = merged.list_names().flat_map(|name| {
-        let expressions = merged.find_body(name).into_iter().flat_map(Expression::list_descendants);
-        let chains = expressions.filter(|expression| matches!(expression.node.kind, ExprKind::If { .. }));
-        chains.map(move |expression| list_chain(name, expression))
-    });
-    chains.filter_map(|chain| find_conflict(&chain, &sides, definitions)).dedup().take(MAX_CONFLICT_COUNT).collect()
-}
-
-fn list_branches<'a>(owner: &'a str, expression: Expression<'a>) -> impl Iterator<Item = Branch<'a>> {
-    let rows = if let ExprKind::If { branches, .. } = &expression.node.kind { &branches[..] } else { &[] };
-    rows.iter().map(move |(condition, action)| Branch {
-        owner,
-        condition: expression.with_node(condition),
-        action: expression.with_node(action),
-    })
-}
-
-/// Returns the branches of an `if`, followed by those of each `if` that its last `else` is or names.
-fn list_chain<'a>(mut owner: &'a str, mut expression: Expression<'a>) -> Vec<Branch<'a>> {
-    let (mut branches, mut visited) = (Vec::new(), HashSet::from_iter([owner]));
-    loop {
-        branches.extend(list_branches(owner, expression));
-        match &expression.node.kind {
-            ExprKind::If { otherwise, .. } => expression = expression.with_node(otherwise),
-            ExprKind::Name(name) if visited.insert(name) => match expression.policy.find_body(name) {
-                Some(body) => (owner, expression) = (name.as_str(), body),
-                None => return branches,
-            },
-            _ => return branches,
+    match &qualify_paths(policies) {
+        Some(qualified @ [local, deployed, _]) => {
+            search_policies(qualified.each_ref(), &Definitions::new([local, deployed]))
         }
+        None => search_policies(policies, definitions),
     }
 }
 
-/// Yields every branch in the definition `owner` of `policy`.
-fn list_owned_branches<'a>(policy: &'a PolicyIndex<'a>, owner: &'a str) -> impl Iterator<Item = Branch<'a>> {
-    let expressions = policy.find_body(owner).into_iter().flat_map(Expression::list_descendants);
-    expressions.flat_map(move |expression| list_branches(owner, expression))
+fn search_policies(policies: [&Sources; 3], definitions: &Definitions) -> Vec<Conflict> {
+    let modules = Modules::parse(&policies);
+    let indexes @ [local, deployed, merged] = &policies.map(|policy| modules.build_index(policy));
+    let changes = [deployed, local].map(|other| PolicyChange::compute(other, merged));
+    let is_changed = |name: &str| changes.iter().any(|change| change.is_changed(name));
+    let Some(bodies) = inline_changed_calls(indexes.each_ref(), is_changed) else {
+        return vec![Conflict::describe_file(&policies[0].root, "the edits affect too many calls to be compared")];
+    };
+    let expanded @ [.., merged] = &[0, 1, 2].map(|index| indexes[index].with_bodies(&bodies[index]));
+    let mut sides = [0, 1].map(|index| Side {
+        own: &indexes[index],
+        other: &expanded[1 - index],
+        merged,
+        change: &changes[index],
+        old_branches: HashMap::new(),
+    });
+    let owners = merged.list_names().filter(|name| changes.iter().all(|change| change.is_changed(name)));
+    let parents = owners.flat_map(|owner| {
+        merged.find_body(owner).into_iter().flat_map(Expression::list_descendants).map(move |parent| (owner, parent))
+    });
+    let conflicts = parents.filter_map(|(owner, parent)| {
+        let branches = list_branches(owner, parent).collect_vec();
+        find_conflict(&branches, &list_default_branches(owner, parent, is_changed), &mut sides, definitions)
+    });
+    conflicts.dedup().take(MAX_CONFLICT_COUNT).collect()
 }
 
-fn find_conflict<'a>(chain: &[Branch<'a>], sides: &[Side<'a>; 2], definitions: &Definitions) -> Option<Conflict> {
-    // The merge of a list of branches has judged the edits within its text.
+/// Searches the `branches` of one `if` or `match`, which precede `default_branches`.
+fn find_conflict<'a>(
+    branches: &[Branch<'a>],
+    default_branches: &[(Branch<'a>, Vec<Branch<'a>>)],
+    sides: &mut [Side<'a>; 2],
+    definitions: &Definitions,
+) -> Option<Conflict> {
+    // Rows exclude each other, and the merge of a list of branches has judged the edits within its text.
+    let is_if = branches.first()?.get_subject().is_none();
     let has_indirect_edit =
-        || sides.iter().cartesian_product(chain).any(|(side, branch)| side.has_indirect_edit(branch));
-    (chain.len() > 1 && (!chain.iter().map(|branch| branch.owner).all_equal() || has_indirect_edit())).then_some(())?;
-    let [local_edits, deployed_edits] = sides.each_ref().map(|side| side.list_edits(chain));
+        || sides.iter().cartesian_product(branches).any(|(side, branch)| side.has_indirect_edit(branch));
+    (!default_branches.is_empty() || (is_if && branches.len() > 1 && has_indirect_edit())).then_some(())?;
+    let mut edits = sides.each_mut().map(|side| {
+        branches.iter().enumerate().filter_map(|(index, &branch)| side.find_edit(index, branch, &[])).collect_vec()
+    });
+    let has_additions = edits.each_ref().map(|edits| edits.iter().any(|edit| !edit.additions.is_empty()));
+    for index in (0..2).filter(|index| has_additions[1 - index]) {
+        let find_edit = |(branch, rows): &(_, Vec<_>)| sides[index].find_edit(branches.len(), *branch, rows);
+        edits[index].extend(default_branches.iter().filter_map(find_edit));
+    }
     // A condition may come from either side, so a call is inlined only if both agree on its meaning.
     let inline_calls = |condition: &String| {
         let [local, deployed] = sides.each_ref().map(|side| side.own.inline_calls(condition));
@@ -105,16 +113,20 @@ fn find_conflict<'a>(chain: &[Branch<'a>], sides: &[Side<'a>; 2], definitions: &
             || definitions.are_exclusive(conditions.map(inline_calls))
     };
     let mut pair_count = 0;
-    let (local, deployed) = local_edits.iter().cartesian_product(&deployed_edits).find(|&(local, deployed)| {
+    let (local, deployed) = edits[0].iter().cartesian_product(&edits[1]).find(|&(local, deployed)| {
         metaroute_policy::poll_cancellation();
         let (earlier, later) = if local.index < deployed.index { (local, deployed) } else { (deployed, local) };
         earlier.index < later.index
-            && (earlier.is_indirect || later.is_indirect || earlier.branch.owner != later.branch.owner)
+            && (later.index == branches.len() || (is_if && (earlier.is_indirect || later.is_indirect)))
             && !has_equal_code(earlier.branch.action, later.branch.action)
-            && earlier.additions.iter().cartesian_product(&later.targets).any(|(addition, target)| {
-                pair_count += 1;
-                pair_count > MAX_PAIR_COUNT || !are_exclusive([addition, target])
-            })
+            && (earlier.additions.iter().cartesian_product(&later.targets))
+                .filter(|(addition, target)| {
+                    earlier.branch.is_comparable(target) && later.branch.is_comparable(addition)
+                })
+                .any(|(addition, target)| {
+                    pair_count += 1;
+                    pair_count > MAX_PAIR_COUNT || !are_exclusive([addition, target])
+                })
     })?;
     let file = local.branch.condition.file;
     let [local, deployed] =
@@ -122,48 +134,80 @@ fn find_conflict<'a>(chain: &[Branch<'a>], sides: &[Side<'a>; 2], definitions: &
     Some(Conflict { file: file.to_owned(), local, deployed })
 }
 
-impl<'a> Side<'a> {
-    fn has_indirect_edit(&self, branch: &Branch) -> bool {
-        self.change.has_changed_reference(branch.condition) || self.change.has_changed_reference(branch.action)
+impl<'a> OldBranches<'a> {
+    fn build(owner: &'a str, old: &'a PolicyIndex<'a>, new: &'a PolicyIndex<'a>) -> Self {
+        let by_key = list_owned_branches(old, owner).into_group_map_by(Branch::format_key);
+        let new_counts = list_owned_branches(new, owner).counts_by(|branch| branch.format_key());
+        let replaced = by_key.iter().filter(|(key, _)| !new_counts.contains_key(*key)).flat_map(|(_, old)| old);
+        let replaced_by_action = replaced.copied().into_group_map_by(|branch| branch.action.format_code());
+        Self { by_key, replaced_by_action, new_counts }
     }
 
-    fn list_edits(&self, chain: &[Branch<'a>]) -> Vec<BranchEdit<'a>> {
-        let owners = chain.iter().map(|branch| branch.owner).dedup();
-        let old_branches = owners.flat_map(|owner| list_owned_branches(self.other, owner));
-        let old_by_condition = old_branches.into_group_map_by(|branch| branch.condition.format_code());
-        let conditions = HashSet::from_iter(chain.iter().map(|branch| branch.condition.format_code()));
-        let replaced = old_by_condition.iter().filter(|(code, _)| !conditions.contains(*code)).flat_map(|(_, old)| old);
-        let replaced_by_action = replaced.into_group_map_by(|branch| branch.action.format_code());
-        let find_edit = |(index, &branch): (usize, &Branch<'a>)| {
-            let Branch { condition, action, .. } = branch;
-            let equal_conditions = old_by_condition.get(&condition.format_code());
-            let old_branches = match (equal_conditions, replaced_by_action.get(&action.format_code())) {
-                (Some(old), _) => &old[..],
-                (None, Some(old)) if old.len() == 1 => std::slice::from_ref(old[0]),
-                _ => &[],
-            };
-            let list_all = || vec![condition.get_text().to_owned()];
-            let additions = old_branches
-                .first()
-                .map_or_else(list_all, |old| self.change.list_additions(old.condition, condition, 0));
-            let action_changes = (old_branches.iter().find(|old| has_equal_code(old.action, action)))
-                .and_then(|old| self.change.compare_actions(old.action, action, 0));
-            let targets = action_changes.map_or_else(list_all, |changes| {
-                [additions.clone(), restrict_conditions(&changes, condition)].concat()
-            });
-            let is_indirect = self.has_indirect_edit(&branch);
-            (!targets.is_empty()).then_some(BranchEdit { index, branch, additions, targets, is_indirect })
+    /// Lists the old branches of which `branch` may be an edit. They have equal conditions.
+    fn list_predecessors(&self, branch: &Branch) -> Vec<Branch<'a>> {
+        let key = branch.format_key();
+        if let Some(old) = self.by_key.get(&key) {
+            // A further use of a condition is new, so only an unchanged `if` had it before.
+            let has_new_use = self.new_counts[&key] > old.len();
+            return old
+                .iter()
+                .filter(|old| !has_new_use || has_equal_code(old.parent, branch.parent))
+                .copied()
+                .collect();
+        }
+        let replaced = self.replaced_by_action.get(&branch.action.format_code()).into_iter().flatten();
+        let candidates = replaced.filter(|old| old.get_subject().or(branch.get_subject()).is_none());
+        // The calls of one definition have equal actions. An edited list still starts or ends as it did.
+        let count_common_bytes = |old: &Branch| {
+            let [old, new] = [old, branch].map(|branch| branch.condition.get_text().bytes());
+            let is_equal = |(left, right): &(u8, u8)| left == right;
+            old.clone().zip(new.clone()).take_while(is_equal).count()
+                + old.rev().zip(new.rev()).take_while(is_equal).count()
         };
-        chain.iter().enumerate().filter_map(find_edit).collect()
+        candidates.copied().max_set_by_key(count_common_bytes).into_iter().exactly_one().into_iter().collect()
+    }
+}
+
+impl<'a> Side<'a> {
+    fn has_indirect_edit(&self, branch: &Branch) -> bool {
+        self.merged.has_inlined_calls(branch.owner)
+            || self.change.has_changed_reference(branch.condition)
+            || self.change.has_changed_reference(branch.action)
+    }
+
+    /// Only the routes that match all of `rows` reach `branch`.
+    fn find_edit(&mut self, index: usize, branch: Branch<'a>, rows: &[Branch]) -> Option<BranchEdit<'a>> {
+        metaroute_policy::poll_cancellation();
+        let Branch { owner, condition, action, .. } = branch;
+        let old_branches =
+            self.old_branches.entry(owner).or_insert_with(|| OldBranches::build(owner, self.other, self.merged));
+        let (predecessors, text) = (old_branches.list_predecessors(&branch), branch.format_condition());
+        let additions = match predecessors.first() {
+            Some(old) if branch.get_subject().is_none() => self.change.list_additions(old.condition, condition, 0),
+            Some(_) if !self.change.has_changed_reference(condition) => Vec::new(),
+            _ => vec![text.clone()],
+        };
+        let action_changes = (predecessors.iter().find(|old| has_equal_code(old.action, action)))
+            .or(predecessors.iter().exactly_one().ok())
+            .and_then(|old| self.change.compare_actions(old.action, action, 0));
+        let mut targets = match action_changes {
+            Some(changes) => [additions.clone(), restrict_conditions(&changes, &text)].concat(),
+            None => vec![text],
+        };
+        for row in rows {
+            targets = restrict_conditions(&targets, &row.format_condition());
+        }
+        let is_indirect = self.has_indirect_edit(&branch);
+        (!targets.is_empty()).then_some(BranchEdit { index, branch, additions, targets, is_indirect })
     }
 
     /// The excerpt has a line number if this side has the branch in `file`.
     fn describe_edit(&self, BranchEdit { branch, targets, .. }: &BranchEdit<'a>, file: &str) -> Excerpt {
         let own = list_owned_branches(self.own, branch.owner).map(|own| own.condition);
         let own = own.filter(|own| own.file == file).find(|&own| has_equal_code(own, branch.condition));
-        let [condition, action] =
-            [branch.condition, branch.action].map(|part| abbreviate_text(part.get_text(), MAX_CONDITION_BYTES));
-        let text = format!("if {condition} then {action}, edited for {}", targets.join(" or "));
+        let [condition, action] = [&branch.format_condition(), branch.action.get_text()]
+            .map(|text| abbreviate_text(text, MAX_CONDITION_BYTES));
+        let text = format!("if {condition} then {action}, edited for {}", targets.join(" or ")).replace("(\"/", "(\"");
         Excerpt {
             line: own.and_then(|own| Excerpt::from_offset(own.module_text, own.node.span.start as usize).line),
             ..Excerpt::from_text(&text.split_whitespace().join(" "))
