@@ -55,6 +55,10 @@ impl ChangeSet {
         self.removed.is_superset(&earlier.added) && self.added == earlier.removed && self.reverses_part(earlier)
     }
 
+    pub fn has_removals(&self) -> bool {
+        !self.removed.is_empty()
+    }
+
     pub fn reverses_part(&self, earlier: &Self) -> bool {
         let mut pairs = self.list_sets().into_iter().zip(earlier.list_sets());
         pairs.any(|(own, earlier)| !own[0].is_disjoint(earlier[1]) || !own[1].is_disjoint(earlier[0]))
@@ -155,6 +159,60 @@ const SIGNS: [i64; 2] = [-1, 1];
 
 impl Comparison {
     pub fn from_sources(old: &Sources, new: &Sources) -> Self {
+        Self::compare_files(old, new, None)
+    }
+
+    /// As [`Self::from_sources`], without the files that only have a new name. Returns `None` if there is no such file.
+    pub fn from_renamed_sources(old: &Sources, new: &Sources) -> Option<Self> {
+        let [removed, added] = [0, 1].map(|side| {
+            let files = align_files([old, new]).filter(|file| file.texts[1 - side].is_none());
+            files.filter_map(|file| file.name.zip(file.texts[side])).collect_vec()
+        });
+        let mut restored = None;
+        for (old_name, text) in removed {
+            if let Some((new_name, _)) = added.iter().find(|(_, new_text)| *new_text == text && old_name != new.root) {
+                let files = &mut restored.get_or_insert_with(|| new.clone()).files;
+                if let Some(text) = files.remove(*new_name) {
+                    files.insert(old_name.to_owned(), text);
+                }
+            }
+        }
+        restored.map(|restored| Self::from_sources(old, &restored))
+    }
+
+    /// Lists what the change from `old` to `new` removes, as elements of each file that an `earlier` change moved it out of.
+    /// `earlier_versions` are the policies before and after that change.
+    pub fn list_moved_removals(
+        [old, new]: [&Sources; 2],
+        earlier: &ChangeSet,
+        earlier_versions: [&Sources; 2],
+    ) -> Vec<Self> {
+        let changed = align_files(earlier_versions).filter(|file| file.texts[0] != file.texts[1]).collect_vec();
+        let compare_as = |file: &FileVersions<2>| {
+            let mut comparison = Self::compare_files(old, new, Some(file.name.unwrap_or_default()));
+            comparison.elements.retain(|hash, element| {
+                element.indexes[1].is_none() && earlier.removed.contains(hash) && !earlier.added.contains(hash)
+            });
+            Self { is_truncated: false, ..comparison }
+        };
+        // A file is compared only if another file gained what it lost.
+        let compare_alone = |file: &FileVersions<2>| {
+            let [before, after] = file.texts.map(|text| {
+                Sources::from_texts("", text.map(|text| (String::new(), text.clone())).into_iter().collect())
+            });
+            Self::from_sources(&before, &after).to_change_set().subtract_moves()
+        };
+        let changes = changed.iter().filter(|_| changed.len() > 1).map(compare_alone).collect_vec();
+        let added = HashSet::from_iter(changes.iter().flat_map(|change| &change.added));
+        let origins =
+            changed.iter().zip(&changes).filter(|(_, change)| change.removed.iter().any(|hash| added.contains(hash)));
+        let origins = origins.map(|(file, _)| file);
+        origins.map(compare_as).filter(|comparison| !comparison.is_empty()).collect()
+    }
+
+    /// With `file_key`, the elements of all files are hashed as those of that file.
+    fn compare_files(old: &Sources, new: &Sources, file_key: Option<&str>) -> Self {
+        metaroute_policy::poll_cancellation();
         let mut comparison = Self::default();
         for FileVersions { name, texts } in align_files([old, new]).filter(|file| file.texts[0] != file.texts[1]) {
             let regions = list_changed_regions(texts);
@@ -169,7 +227,7 @@ impl Comparison {
                 lines.filter(|(line, _)| line.contains(char::is_alphanumeric)).collect_vec()
             });
             comparison.add_file(
-                name.unwrap_or_default(),
+                file_key.or(name).unwrap_or_default(),
                 [old, new].map(|policy| name.unwrap_or(&policy.root)),
                 &lines,
                 texts.map(|text| {
@@ -302,6 +360,11 @@ impl Comparison {
     /// Whether the change is too large to list all of its elements.
     pub fn is_truncated(&self) -> bool {
         self.is_truncated
+    }
+
+    /// Whether `earlier` changed an element that this change does too.
+    pub fn has_element_of(&self, earlier: &ChangeSet) -> bool {
+        earlier.list_hashes().any(|(hash, ..)| self.elements.contains_key(&hash))
     }
 
     pub fn to_change_set(&self) -> ChangeSet {

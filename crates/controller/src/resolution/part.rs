@@ -1,12 +1,14 @@
 //! The two parts of a version that are edited and merged: the policy and the inventory.
 
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_merge::{Comparison, InventoryDiff, Merge, has_changed_files, merge_inventories, merge_policies};
+use metaroute_merge::{
+    ChangeSet, Comparison, InventoryDiff, Merge, has_changed_files, merge_inventories, merge_policies,
+};
 use metaroute_network::{Network, NetworkError};
 use metaroute_policy::Sources;
 use metaroute_protocol::{Base, Blob, Checkout, SharedValue};
 
-use crate::history::{EditRecord, HistoryReader, PartEdit};
+use crate::history::{EditRecord, HistoryReader, PartEdit, decode_blob};
 
 pub(crate) trait Part: SharedValue {
     const NAME: &str;
@@ -24,6 +26,21 @@ pub(crate) trait Part: SharedValue {
     fn has_edits(old: &Self, new: &Self) -> bool;
 
     fn compare_versions(old: &Self, new: &Self) -> Comparison;
+
+    /// See [`Comparison::from_renamed_sources`].
+    fn compare_renamed_versions(_versions: [&Self; 2]) -> Option<Comparison> {
+        None
+    }
+
+    /// See [`Comparison::list_moved_removals`]. `changes` is the difference between the two `earlier_versions`.
+    fn list_moved_removals(
+        _history: HistoryReader,
+        _contents: [&Self; 2],
+        _changes: &ChangeSet,
+        _earlier_versions: [u64; 2],
+    ) -> ApiResult<Vec<Comparison>> {
+        Ok(Vec::new())
+    }
 
     fn merge_edits(base: &Self, local: &Self, deployed: &Self) -> Merge<Result<Self, NetworkError>>;
 
@@ -62,6 +79,23 @@ impl Part for Sources {
 
     fn compare_versions(old: &Self, new: &Self) -> Comparison {
         Comparison::from_sources(&old.normalize_paths(), &new.normalize_paths())
+    }
+
+    fn compare_renamed_versions([old, new]: [&Self; 2]) -> Option<Comparison> {
+        Comparison::from_renamed_sources(&old.normalize_paths(), &new.normalize_paths())
+    }
+
+    fn list_moved_removals(
+        history: HistoryReader,
+        [old, new]: [&Self; 2],
+        changes: &ChangeSet,
+        earlier_versions: [u64; 2],
+    ) -> ApiResult<Vec<Comparison>> {
+        let [before, after] =
+            earlier_versions.map(|version| decode_blob::<Self>(&Self::require_blob(history, version)?));
+        let (before, after) = (before?, after?);
+        let [old, new, before, after] = [old, new, &before, &after].map(Self::normalize_paths);
+        Ok(Comparison::list_moved_removals([&old, &new], changes, [&before, &after]))
     }
 
     fn merge_edits(base: &Self, local: &Self, deployed: &Self) -> Merge<Result<Self, NetworkError>> {

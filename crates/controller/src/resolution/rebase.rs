@@ -111,7 +111,8 @@ impl Edit {
             rebased.edit.changes = comparison.to_change_set();
             rebased.warning = describe_incomplete_search::<P>(&comparison);
             rebased.is_edited = !comparison.is_empty() || P::has_edits(deployed, local);
-            rebased.reversals = self.find_reversals::<P>(history, newest, comparison, base.is_some())?;
+            rebased.reversals =
+                self.find_reversals::<P>(history, newest, [deployed, local], comparison, base.is_some())?;
             match (&base, self.rollback_version, self.is_dry_run) {
                 (None, None, true) => rebased.warning = describe_reversals::<P>(&rebased.reversals, newest),
                 (None, None, false) => rebased.refusal = describe_reversals::<P>(&take(&mut rebased.reversals), newest),
@@ -143,7 +144,7 @@ impl Edit {
                 rebased.edit.changes = comparison.to_change_set();
                 rebased.warning = describe_incomplete_search::<P>(&comparison);
                 rebased.edit.merged_changes = rebased.edit.changes.subtract_changes(&own_changes);
-                rebased.reversals = self.find_reversals::<P>(history, newest, comparison, true)?;
+                rebased.reversals = self.find_reversals::<P>(history, newest, [deployed, merged], comparison, true)?;
                 match P::select_checkout(&self.base) {
                     Some(checkout) if self.base.base_version.is_none() && *base_version > checkout.version => {
                         let has_queued_parent = self.queued_policy.is_some();

@@ -30,14 +30,16 @@ impl Reversal {
 }
 
 impl Edit {
-    /// Finds the versions of other authors that `comparison`, the change from version `newest`, undoes.
+    /// Finds the versions of other authors that `comparison`, the change between `contents`, undoes in version `newest`.
     pub(super) fn find_reversals<P: Part>(
         &self,
         history: HistoryReader,
         newest: u64,
-        mut comparison: Comparison,
+        contents: [&P; 2],
+        comparison: Comparison,
         has_base: bool,
     ) -> ApiResult<Vec<Reversal>> {
+        let comparison = P::compare_renamed_versions(contents).unwrap_or(comparison);
         if comparison.is_empty() {
             return Ok(Vec::new());
         }
@@ -48,15 +50,38 @@ impl Edit {
         let read_step = |version| read_edit::<P>(history, version).map(|(_, previous, edit)| (previous, edit));
         let versions =
             history.environment.get_change_index().find_versions(P::NAME, newest, &comparison, &read_step)?;
-        let mut reversals = Vec::new();
-        for &version in versions.range(self.rollback_version.unwrap_or(0) + 1..).rev() {
-            if comparison.is_empty() || reversals.len() == MAX_LISTED_VERSION_COUNT {
-                break;
-            }
+        let (mut reversals, mut comparisons) = (Vec::new(), vec![comparison]);
+        // The index has only the last change of each element, so the search for an earlier one reads every version.
+        let (mut next_version, mut is_indexed) = (versions.last().copied(), true);
+        while let Some(version) = next_version.filter(|version| *version > self.rollback_version.unwrap_or(0))
+            && comparisons.iter().any(|comparison| !comparison.is_empty())
+            && reversals.len() < MAX_LISTED_VERSION_COUNT
+        {
             poll_cancellation();
-            let (author, _, edit) = read_edit::<P>(history, version)?;
-            let merged_lines = comparison.take_reversals(&edit.merged_changes, is_replacement);
-            let lines = comparison.take_reversals(&edit.changes, is_replacement);
+            let (author, previous_version, mut edit) = read_edit::<P>(history, version)?;
+            let mut moved_comparisons = Vec::new();
+            // What an author restores with a rollback, or moves to another file, stays the edit of whoever wrote it.
+            if is_replacement
+                && author == self.author
+                && comparisons.iter().any(|comparison| comparison.has_element_of(&edit.changes))
+            {
+                if history.read_version(version)?.verdict.rollback_version.is_some() {
+                    (edit, is_indexed) = (PartEdit::default(), false);
+                } else if edit.changes.has_removals() {
+                    moved_comparisons =
+                        P::list_moved_removals(history, contents, &edit.changes, [previous_version, version])?;
+                    is_indexed &= moved_comparisons.is_empty();
+                }
+            }
+            let [merged_lines, lines] = [&edit.merged_changes, &edit.changes].map(|changes| {
+                comparisons
+                    .iter_mut()
+                    .flat_map(|comparison| comparison.take_reversals(changes, is_replacement))
+                    .collect_vec()
+            });
+            comparisons.extend(moved_comparisons);
+            next_version =
+                if is_indexed { versions.range(..version).next_back().copied() } else { Some(previous_version) };
             if !merged_lines.is_empty() || !lines.is_empty() {
                 let record = history.read_version(version)?;
                 let name = record.describe_version();
@@ -127,11 +152,21 @@ pub(super) fn describe_rolled_back_edits<P: Part>(
             // The history lacks a queued rollback. This refusal is not final: the merge is repeated after the commit.
             return Ok(Some(format!("a queued rollout may undo the edit of version {version}")));
         }
-        for (later_version, later) in later_edits.iter().filter(|_| !lines.is_empty()) {
+        // The versions between this one and a later rollback have no effect on the newest.
+        let mut restored_version = newest;
+        for (later_version, later) in
+            later_edits.iter().filter(|(_, later)| !lines.is_empty() && later.changes != ChangeSet::default())
+        {
+            let verdict = history.read_version(*later_version)?.verdict;
+            let undone_versions =
+                verdict.rollback_version.filter(|_| *later_version <= restored_version).map(|target| {
+                    restored_version = if verdict.merge_base_version.is_none() { target } else { restored_version };
+                    target + 1..=verdict.merge_base_version.unwrap_or(*later_version)
+                });
             // Any other version that touches the edit develops it further, which is an ordinary merge.
             let is_rollback = later.changes.reverses_all(&edit.changes)
-                || (later.changes.reverses_part(&edit.changes)
-                    && history.read_version(*later_version)?.verdict.rollback_version.is_some());
+                || (later.changes.reverses_part(&edit.changes) && verdict.rollback_version.is_some())
+                || undone_versions.is_some_and(|versions| versions.contains(&version));
             if is_rollback {
                 let reversal = Reversal { name: format!("the edit of version {version}"), lines };
                 return Ok(Some(format!(
