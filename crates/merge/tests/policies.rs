@@ -385,3 +385,26 @@ fn a_removed_literal_conflicts_only_with_one_that_can_have_its_role() {
         assert_eq!(!conflicts.is_empty(), is_conflict, "{rule}, {addition}: {conflicts:?}");
     }
 }
+
+#[test]
+fn an_edit_of_a_list_conflicts_if_its_rules_no_longer_read_it() {
+    let base = "deny prefix in a deny n.a == 1 and prefix in a deny n.a == 2 and prefix in b } let a = [1::/16] let b = [8::/16]";
+    let files = base
+        .replace("[1::/16]", "prefixes(\"a.txt\")")
+        .replace("[8::/16]", "prefixes(\"b.txt\")|a.txt|1::/16|b.txt|8::/16");
+    let exchange_entries = |text: &str| text.replace("1::", "x::").replace("8::", "1::").replace("x::", "8::");
+    for (base, deployed, is_conflict) in [
+        (base, base.replace("in a", "in [1::/16]"), true),
+        (base, base.replace("in a", "in [7::/16]"), true),
+        (base, base.replacen("in a", "in [1::/16]", 1), true),
+        (base, exchange_entries(base), true),
+        (&files, exchange_entries(&files), true),
+        (base, base.replace("deny prefix in a ", ""), false),
+        (base, base.replace("1::", "7::"), false),
+        (base, base.replace("8::/16", "8::/16, 1::/16"), false),
+    ] {
+        let local = base.replace("[1::/16", "[1::/16, 2::/16").replace("|1::/16", "|1::/16\n2::/16");
+        let conflicts = merge_template(FILTER, [base, &local, &deployed]).conflicts;
+        assert_eq!(!conflicts.is_empty(), is_conflict, "{deployed}: {conflicts:?}");
+    }
+}

@@ -9,6 +9,7 @@ mod branches;
 mod build;
 mod check;
 mod condition_changes;
+mod detached_edits;
 mod elision;
 mod exclusion;
 mod expansion;
@@ -98,9 +99,12 @@ pub fn merge_sources(base: &Sources, local: &Sources, deployed: &Sources) -> Mer
     let mut result = Sources::from_texts(&local.root, files);
     if has_changed_files(base, local) && has_changed_files(base, deployed) && has_changed_files(local, deployed) {
         conflicts.extend(restore_used_files(&mut result, [base, local, deployed], &versions));
-        conflicts.extend(moved_terms::find_moved_terms([base, local, deployed, &result], &conflicts));
+        let policies = [base, local, deployed, &result];
+        let modules = &policy_index::Modules::parse(&policies);
+        conflicts.extend(moved_terms::find_moved_terms(policies, modules, &conflicts));
+        conflicts.extend(detached_edits::find_detached_edits(policies, modules));
         conflicts.extend(policy_conflicts::find_outdated_calls(&local.root, &versions));
-        conflicts.extend(shadowing::find_shadowed_edits([local, deployed, &result], &merger.definitions));
+        conflicts.extend(shadowing::find_shadowed_edits([local, deployed, &result], modules, &merger.definitions));
     }
     conflicts.truncate(MAX_CONFLICT_COUNT);
     Merge { result, conflicts }

@@ -76,13 +76,12 @@ struct TermIndex<'a> {
 }
 
 /// `policies` end with the merged one, and `known` are its conflicts so far.
-pub(super) fn find_moved_terms(policies: [&Sources; 4], known: &[Conflict]) -> Vec<Conflict> {
+pub(super) fn find_moved_terms(policies: [&Sources; 4], modules: &Modules, known: &[Conflict]) -> Vec<Conflict> {
     let files = align_files(policies).filter(|file| !file.texts.iter().all_equal()).collect_vec();
     if !has_related_removals(&files) {
         return Vec::new();
     }
     let index = TermIndex::build(&policies[LOCAL].root, files, list_fields(policies[BASE]));
-    let modules = Modules::parse(&policies[..=BASE]);
     let base = modules.build_index(policies[BASE]);
     let conflicts = SIDE_PAIRS.into_iter().flat_map(|(remover, mover)| {
         index.list_conflicts([remover, mover], &index.list_removed_terms([remover, mover], &base, known))

@@ -47,17 +47,22 @@ struct Side<'a> {
 }
 
 /// `policies` are the local, the deployed and the merged one. `definitions` are those of the first two.
-pub(super) fn find_shadowed_edits(policies: [&Sources; 3], definitions: &Definitions) -> Vec<Conflict> {
+pub(super) fn find_shadowed_edits(
+    policies: [&Sources; 3],
+    modules: &Modules,
+    definitions: &Definitions,
+) -> Vec<Conflict> {
     match &qualify_paths(policies) {
-        Some(qualified @ [local, deployed, _]) => {
-            search_policies(qualified.each_ref(), &Definitions::new([local, deployed]))
-        }
-        None => search_policies(policies, definitions),
+        Some(qualified @ [local, deployed, _]) => search_policies(
+            qualified.each_ref(),
+            &Modules::parse(&qualified.each_ref()),
+            &Definitions::new([local, deployed]),
+        ),
+        None => search_policies(policies, modules, definitions),
     }
 }
 
-fn search_policies(policies: [&Sources; 3], definitions: &Definitions) -> Vec<Conflict> {
-    let modules = Modules::parse(&policies);
+fn search_policies(policies: [&Sources; 3], modules: &Modules, definitions: &Definitions) -> Vec<Conflict> {
     let indexes @ [local, deployed, merged] = &policies.map(|policy| modules.build_index(policy));
     let changes = [deployed, local].map(|other| PolicyChange::compute(other, merged));
     let is_changed = |name: &str| changes.iter().any(|change| change.is_changed(name));
