@@ -5,6 +5,7 @@ import collections
 import itertools
 import json
 import math
+import queue
 import signal
 import statistics
 import sys
@@ -48,15 +49,21 @@ def record_clients(arguments: argparse.Namespace) -> int:
         with tempfile.TemporaryDirectory() as directory:
             sampler.record_content(client.run_command("status", {})[1]["committed_version"], Path(directory))
 
+    def wait_for_next_burst() -> bool:
+        try:
+            return signals.get(timeout=arguments.burst_interval) == signal.SIGUSR1
+        except queue.Empty:
+            return True
+
     record_newest_content()
-    end = threading.Event()
-    for signal_number in (signal.SIGALRM, signal.SIGTERM):
-        signal.signal(signal_number, lambda *_: end.set())
+    signals: queue.SimpleQueue[int] = queue.SimpleQueue()
+    for signal_number in (signal.SIGALRM, signal.SIGTERM, signal.SIGUSR1):
+        signal.signal(signal_number, lambda number, _frame: signals.put(number))
     signal.setitimer(signal.ITIMER_REAL, arguments.duration)
     with ThreadPoolExecutor(1) as pool:
         sampling = pool.submit(sampler.run_until_stopped, stop)
         try:
-            run_load(client, workload, arguments.observers, arguments.burst_interval, end)
+            run_load(client, workload, arguments.observers, wait_for_next_burst)
         finally:
             stop.set()
         sampler.record_edits()
@@ -128,7 +135,7 @@ def main() -> int:
     record.add_argument("--first-edit", type=int, default=0, help="skip this many edits")
     record.add_argument("--observers", nargs="+", required=True, help="workers to audit: one on each side of any cut")
     record.add_argument("--duration", type=float, default=3600, help="in seconds; SIGTERM ends it earlier")
-    record.add_argument("--burst-interval", type=float, default=240, help="in seconds")
+    record.add_argument("--burst-interval", type=float, default=240, help="in seconds; SIGUSR1 starts a burst")
     record.set_defaults(run=record_clients)
     check = commands.add_parser("check", help="check a record against each promise")
     check.add_argument("directory", type=Path)

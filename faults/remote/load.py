@@ -51,10 +51,8 @@ def submit_change(client: Client, workload: Workload, serial: int) -> Operation:
     return client.repeat_until_decided(lambda: client.run_command("rollout", request, *arguments)[0])
 
 
-def run_load(
-    client: Client, workload: Workload, observers: list[str], burst_interval: float, end: threading.Event
-) -> None:
-    """Submits bursts until `end` is set. The audits of `observers` show when their components have converged."""
+def run_load(client: Client, workload: Workload, observers: list[str], wait_for_next_burst: Callable[[], bool]) -> None:
+    """Submits bursts until `wait_for_next_burst` returns False. The audits of `observers` show their convergence."""
 
     def create_loop(read: Callable[[], object], max_delay_seconds: float) -> RequestLoop:
         def send_request(_generator: random.Random) -> None:
@@ -75,10 +73,11 @@ def run_load(
         readers = [pool.submit(loop.run_until_stopped, str(index), stop) for index, loop in enumerate(loops)]
         try:
             changes = []
-            while not end.is_set():
+            while True:
                 burst = itertools.islice(serials, BURST_SIZE)
                 changes += [pool.submit(submit_change, client, workload, serial) for serial in burst]
-                end.wait(burst_interval)
+                if not wait_for_next_burst():
+                    break
             for change in changes:
                 change.result()
         finally:
