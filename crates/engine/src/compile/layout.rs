@@ -24,6 +24,10 @@ pub(crate) const PROHIBITED_KEY: u64 = 1 << KEY_BITS;
 /// A set is interned if it has more members than these: one that no link changes, that few do, and that most do. A change
 /// of an interned set takes a hash lookup for each lane.
 const MAX_BITSET_SIZES: [usize; 3] = [8, 64, 256];
+/// A [`SetTable`] has a map and a filter for each member, even in a small shard.
+const SET_TABLE_BYTES_PER_MEMBER: usize = 48;
+/// A set takes about 32 bytes, and several routes share it.
+const SET_TABLE_BYTES_PER_ROUTE: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub(crate) struct Layout {
@@ -146,6 +150,16 @@ impl Layout {
             bit_index += bit_count;
         }
         self.word_count = bit_index.div_ceil(64);
+    }
+
+    /// Estimates the memory for the sets that links create in a block of `route_count` routes. It is equal on all shards.
+    pub(crate) fn estimate_set_table_bytes(&self, route_count: usize) -> usize {
+        if !self.changes_interned_sets {
+            return 0;
+        }
+        let interned = self.fields.iter().filter(|field| matches!(field.set, SetEncoding::Interned(_)));
+        let member_count = interned.map(|field| field.members.len()).max().unwrap_or(0);
+        SET_TABLE_BYTES_PER_MEMBER * member_count + SET_TABLE_BYTES_PER_ROUTE * route_count
     }
 
     /// Writes a register to the `words` of a route, in which its bits are clear.

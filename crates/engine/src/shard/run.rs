@@ -16,8 +16,8 @@ use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-/// The memory for the weights of one open group, on the shard that has the most nodes. It grows with the number of shards,
-/// because each turn costs a message for each peer.
+/// The memory for the weights and sets of one open group, on the shard that has the most nodes. It grows with the number of
+/// shards, because each turn costs a message for each peer.
 const GROUP_BYTES_PER_SHARD: usize = 768 << 10;
 const MIN_GROUP_BYTES: usize = 6 << 20;
 const MAX_GROUP_BYTES: usize = 48 << 20;
@@ -287,7 +287,9 @@ impl ShardRun {
 
 fn compute_group_size(plan: &ShardPlan, initial_state: InitialState) -> usize {
     let border = plan.context.border();
-    let block_bytes = plan.context.model().layout.word_count * size_of::<Word>() * border.max_node_count;
+    let layout = &plan.context.model().layout;
+    let set_bytes = layout.estimate_set_table_bytes(LANE_COUNT * border.max_node_count);
+    let block_bytes = layout.word_count * size_of::<Word>() * border.max_node_count + set_bytes;
     let group_bytes = (GROUP_BYTES_PER_SHARD * border.shard_count).clamp(MIN_GROUP_BYTES, MAX_GROUP_BYTES);
     let is_repair = initial_state != InitialState::EmptyTables;
     group_bytes.div_ceil(block_bytes).min(if is_repair { MAX_REPAIRED_BLOCKS_PER_GROUP } else { MAX_BLOCKS_PER_GROUP })

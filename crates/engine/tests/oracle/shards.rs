@@ -282,7 +282,6 @@ fn interleaved_groups_match_a_simulation() {
 
 /// Both policies have weights of two words. Only the blocks of the second also have a table of sets.
 #[test]
-#[should_panic(expected = "known issue")]
 fn size_of_a_group_counts_the_tables_of_sets() {
     let routers = (0..1200).map(|router| format!("n{router},{},{}\n", router % 8, router / 2));
     let links = (1..1200).map(|router| format!("n{router},n{}\n", router / 3));
@@ -303,5 +302,5 @@ fn size_of_a_group_counts_the_tables_of_sets() {
         driver.converge_shards(&mut create_rng(0));
         driver.group_count
     });
-    assert!(table_count > bitset_count, "known issue: the memory limit of a group counts only weights");
+    assert!(table_count > bitset_count, "the memory limit of a group counts only weights");
 }
