@@ -34,7 +34,7 @@ fn documented_validation_drops_invalid_routes_and_changes_no_tie() {
 fn unused_fields_of_an_export_do_not_count_toward_the_size_of_the_policy() {
     let directory = TempDir::new().unwrap();
     let row = format!("{},AS1,10.0.0.0/8,8\n", "x".repeat(1 << 20));
-    write_file(&directory, "vrps.csv", format!("URI,ASN,IP Prefix,Max Length\n{}", row.repeat(65)));
+    write_file(&directory, "vrps.csv", format!("URI,ASN,IP Prefix,Max Length\n{}", row.repeat(129)));
     let policy = r#"attribute router.asn: 1..9
         policy p = distance(max = 9) { originate if rpki_valid("vrps.csv", router.asn) then 0 else 1 extend add 1 }"#;
     run_json(0, &[&"check", &write_file(&directory, "policy.mr", policy)]);

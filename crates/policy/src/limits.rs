@@ -1,7 +1,8 @@
 //! The limits of the compiler. Input past one of them is an error.
 
-/// The total size of a policy with its imports and prefix-list files.
-pub const MAX_SOURCE_BYTES: usize = 64 << 20;
+/// The total size of a policy with its imports and prefix-list files: enough for [`MAX_PREFIX_COUNT`] prefixes in the JSON
+/// of bgpq4.
+pub const MAX_SOURCE_BYTES: usize = 128 << 20;
 /// The size of a CSV or JSON file on disk. An RPKI export counts toward [`MAX_SOURCE_BYTES`] without its unused fields.
 pub const MAX_EXPORT_BYTES: usize = 1 << 30;
 /// The number of files of a policy.

@@ -105,12 +105,19 @@ fn component_count_is_limited() {
 
 #[test]
 fn size_is_limited() {
-    assert_refused(&"# comment\n".repeat(MAX_SOURCE_BYTES / 10 + 1), "exceed 64 MiB");
+    assert_refused(&"# comment\n".repeat(MAX_SOURCE_BYTES / 10 + 1), "exceed 128 MiB");
     let files: BTreeMap<_, _> = (0..=MAX_FILE_COUNT).map(|index| (format!("{index}.mr"), String::new())).collect();
     assert_error(&Sources::new("0.mr", files), "more than 10000 files");
     assert_error(&Sources::from_text("a".repeat(MAX_PATH_BYTES + 1), ""), "longer than 4096 bytes");
     assert_refused(&"let a = ?\n".repeat(10_000), "too many diagnostics");
     assert_refused(&format!("let {} = 1", "a".repeat(MAX_TOKEN_BYTES + 1)), "longer than 1024 bytes");
+}
+
+#[test]
+fn policy_may_be_as_large_as_the_most_prefixes_in_the_json_of_bgpq4() {
+    let entry = r#"    { "prefix": "2001:db8:1234::\/48", "exact": true },"#;
+    let padding = " ".repeat((entry.len() + 1) * MAX_PREFIX_COUNT);
+    compile_text(&format!("policy test = {HOPS}\n#{padding}"));
 }
 
 #[test]
