@@ -36,7 +36,7 @@ impl Deadline {
     pub async fn limit_job<T>(self, job: impl Future<Output = ApiResult<T>>) -> ApiResult<T> {
         let Some(timeout) = self.timeout else { return job.await };
         let result = timeout_at(self.start + timeout, job).await;
-        result.map_err(|_| ApiError::timeout(format!("the workers gave no result within {timeout:?}; see `status`")))?
+        result.map_err(|_| ApiError::timeout(format!("no result within {timeout:?}, so the job was cancelled; if `status` shows no fault, use a longer timeout")))?
     }
 
     /// Limits the total time of waiting for `items`. The time that the consumer takes between them does not count.

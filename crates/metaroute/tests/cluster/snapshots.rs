@@ -93,7 +93,10 @@ fn sweep_and_diff_end_at_their_timeout() {
     let status = send_request(&cluster.get_node("controller-1"), &token, "POST /v1/sweep", r#"{"timeout": 0.5}"#);
     workers.iter().for_each(|worker| signal_node(worker, Signal::CONT));
     for output in outputs {
-        assert_contains(output.assert_status(3).stderr, "no result within 1s");
+        assert_contains(
+            output.assert_status(3).stderr,
+            "no result within 1s, so the job was cancelled; if `status` shows no fault, use a longer timeout",
+        );
     }
     assert_eq!(status, 504);
 }
