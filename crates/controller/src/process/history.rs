@@ -3,9 +3,7 @@
 use super::Controller;
 use crate::history::{HistoryReader, StoredVersion, decode_blob};
 use crate::resolution::{CheckoutBases, Part};
-use crate::state::{
-    decode_json, decompress_verdict, format_bad_input_key, format_dry_run_key, format_rollout_key, format_version_key,
-};
+use crate::state::{decode_json, format_bad_input_key, format_dry_run_key, format_rollout_key, format_version_key};
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::Network;
 use metaroute_policy::{Sources, poll_cancellation};
@@ -24,7 +22,7 @@ impl Controller {
         let read_record =
             |key: String| self.consensus.read_record(&key).map_err(|error| self.convert_read_error(error));
         if let Some(record) = read_record(format_dry_run_key(request_id))? {
-            return decompress_verdict(&record);
+            return decode_json(&record);
         }
         if let Some(record) = read_record(format_rollout_key(request_id))? {
             let verdict: Verdict = decode_json(&record)?;

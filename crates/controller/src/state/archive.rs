@@ -2,11 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::io::{BufReader, Write};
+use std::ops::Range;
 
 use flate2::{Compression, bufread::ZlibDecoder, write::ZlibEncoder};
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Bytes, Identity, Verdict};
 use serde::{Serialize, de::DeserializeOwned};
+
+/// A verdict lists every assertion, and a rollout stores it twice. Compressing a longer record would delay the leader.
+const COMPRESSED_LENGTHS: Range<usize> = 8 << 10..4 << 20;
+/// No JSON text starts with it.
+const ZLIB_FIRST_BYTE: u8 = 0x78;
 
 /// The archive key of the [`Tokens`] that a restore has suspended until an admin confirms them, in JSON.
 pub const RESTORED_TOKENS_KEY: &str = "restored-tokens";
@@ -49,19 +55,46 @@ pub fn format_injection_key(request_id: &str) -> String {
     format!("injection/{request_id}")
 }
 
+/// The result is compressed with zlib if the JSON has one of the [`COMPRESSED_LENGTHS`].
 pub(crate) fn encode_json(value: &impl Serialize) -> Bytes {
-    serde_json::to_vec(value).expect("API types have only string keys").into()
+    let json = serialize_json(value);
+    if COMPRESSED_LENGTHS.contains(&json.len()) { compress_bytes(&json) } else { json.into() }
 }
 
+/// Reads JSON, which may be compressed with zlib.
 pub(crate) fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> ApiResult<T> {
-    serde_json::from_slice(bytes).map_err(ApiError::internal)
+    match bytes {
+        [ZLIB_FIRST_BYTE, ..] => serde_json::from_reader(BufReader::new(ZlibDecoder::new(bytes))),
+        _ => serde_json::from_slice(bytes),
+    }
+    .map_err(ApiError::internal)
 }
 
 pub(crate) fn compress_verdict(verdict: &Verdict) -> Bytes {
-    let mut encoder = ZlibEncoder::new(Vec::new(), Compression::fast());
-    encoder.write_all(&encode_json(verdict)).and_then(|()| encoder.finish()).expect("a write to memory succeeds").into()
+    compress_bytes(&serialize_json(verdict))
 }
 
-pub(crate) fn decompress_verdict(record: &[u8]) -> ApiResult<Verdict> {
-    serde_json::from_reader(BufReader::new(ZlibDecoder::new(record))).map_err(ApiError::internal)
+fn serialize_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("API types have only string keys")
+}
+
+fn compress_bytes(bytes: &[u8]) -> Bytes {
+    let mut encoder = ZlibEncoder::new(Vec::new(), Compression::fast());
+    encoder.write_all(bytes).and_then(|()| encoder.finish()).expect("a write to memory succeeds").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_record_is_compressed_and_its_plain_form_is_still_read() {
+        let assertions =
+            Vec::from_iter((0..1000).map(|index| format!("reachable from region=ams to 10.0.{index}.0/24")));
+        let [plain, stored] = [serialize_json(&assertions).into(), encode_json(&assertions)];
+        assert!(4 * stored.len() < plain.len(), "{} of {} bytes are stored", stored.len(), plain.len());
+        for record in [plain, stored] {
+            assert_eq!(decode_json::<Vec<String>>(&record).unwrap(), assertions);
+        }
+    }
 }
