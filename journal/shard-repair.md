@@ -170,7 +170,6 @@ a route in a simulation 50. With one advertisement for every three routes, a rat
 
 ## Left
 
-- `compute_group_size` counts only weights. With a BGP policy an open block also has its table of sets, and takes about three times that.
 - A new origination has no estimate, so its class is always repaired.
 - Heartbeats to 95 peers are still 190 messages a second each way, at half the usual rate.
 - Other routers or links in the inventory, and another placement, still start from empty tables.
