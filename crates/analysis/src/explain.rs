@@ -12,8 +12,13 @@ use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation, Table};
 use metaroute_network::{ArcId, DestinationId, RouterId};
-use metaroute_policy::Weight;
-use std::{collections::VecDeque, net::IpAddr, sync::Arc};
+use metaroute_policy::{Program, Weight};
+use std::{
+    cmp::Ordering,
+    collections::{BinaryHeap, VecDeque},
+    net::IpAddr,
+    sync::Arc,
+};
 
 /// The most stops that are reported, and the most that they are selected from.
 const STOP_LIMIT: usize = 10;
@@ -202,8 +207,8 @@ impl Routes<'_> {
         candidate.source = Some(locate_source(self.model, component.span));
     }
 
-    /// Returns a best path of `target` as if every link and router were up, or `None` if it has none or nothing is down.
-    /// The relaxation ends because the policy is monotonic.
+    /// Returns the path of `target` as if every link and router were up, or `None` if it has none or nothing is down.
+    /// The best remaining offer is final, because the policy is strictly monotonic.
     fn find_path_without_failures(&self, target: RouterId) -> Option<Path> {
         let network = self.model.network();
         let (arcs, routers) = (0..network.arc_count() as ArcId, 0..network.router_count() as RouterId);
@@ -211,25 +216,34 @@ impl Routes<'_> {
             return None;
         }
         let outgoing_arcs = arcs.into_group_map_by(|&arc| network.get_sender(arc));
-        let mut routes: Vec<Option<(Selection, Weight)>> = vec![None; routers.len()];
-        let mut queue = VecDeque::from_iter(list_origin_routers(network, self.destination));
-        for &router in &queue {
-            let weight = self.evaluator.evaluate_path(self.destination, &Path { router, arcs: Vec::new() });
-            routes[router as usize] = weight.ok().map(|weight| (Selection::Originated, weight));
-        }
-        while let Some(sender) = queue.pop_front() {
-            let Some((_, weight)) = routes[sender as usize].clone() else { continue };
-            for &arc in outgoing_arcs.get(&sender).into_iter().flatten() {
-                let route = &mut routes[network.get_receiver(arc) as usize];
-                if let Ok(offer) = self.evaluator.extend_weight(self.destination, &weight, arc)
-                    && route.as_ref().is_none_or(|(_, best)| self.model.policy().program.compare(&offer, best).is_lt())
+        let (program, mut selections) = (&self.model.policy().program, vec![Selection::Prohibited; routers.len()]);
+        let create_offer = |router, arc, weight| Offer {
+            program,
+            router,
+            arc,
+            weight,
+            source_index: self.list_sources(router).position(|source| source == arc),
+        };
+        let mut offers =
+            BinaryHeap::from_iter(list_origin_routers(network, self.destination).into_iter().filter_map(|router| {
+                let weight = self.evaluator.evaluate_path(self.destination, &Path { router, arcs: Vec::new() }).ok()?;
+                Some(create_offer(router, None, weight))
+            }));
+        while let Some(Offer { router, arc, weight, .. }) = offers.pop() {
+            if selections[router as usize] != Selection::Prohibited {
+                continue;
+            }
+            selections[router as usize] = arc.map_or(Selection::Originated, Selection::Learned);
+            for &arc in outgoing_arcs.get(&router).into_iter().flatten() {
+                let receiver = network.get_receiver(arc);
+                if selections[receiver as usize] == Selection::Prohibited
+                    && let Ok(weight) = self.evaluator.extend_weight(self.destination, &weight, arc)
                 {
-                    *route = Some((Selection::Learned(arc), offer));
-                    queue.push_back(network.get_receiver(arc));
+                    offers.push(create_offer(receiver, Some(arc), weight));
                 }
             }
         }
-        Path::trace(network, target, |id| routes[id as usize].as_ref().map_or(Selection::Prohibited, |route| route.0))
+        Path::trace(network, target, |router| selections[router as usize])
     }
 
     /// Searches breadth-first through the routers that have no route, for offers that they cannot use.
@@ -252,6 +266,36 @@ impl Routes<'_> {
         select_stops(stops.into_iter().map(|(router, source)| self.evaluate_candidate(router, source).0).collect())
     }
 }
+
+/// A candidate of `router`. The best one is the greatest.
+struct Offer<'a> {
+    program: &'a Program,
+    router: RouterId,
+    arc: Option<ArcId>,
+    weight: Weight,
+    /// The tie-break.
+    source_index: Option<usize>,
+}
+
+impl Ord for Offer<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.program.compare(&other.weight, &self.weight).then(other.source_index.cmp(&self.source_index))
+    }
+}
+
+impl PartialOrd for Offer<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Offer<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Offer<'_> {}
 
 /// Keeps the first stop of each reason, then the first of the others, up to [`STOP_LIMIT`]. Preserves their order.
 fn select_stops(stops: Vec<Candidate>) -> Vec<Candidate> {

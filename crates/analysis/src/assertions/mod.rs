@@ -159,14 +159,14 @@ impl Assertions {
     /// Refuses an assertion that names a router, column or prefix that both `version` and `base` lack, since it could never
     /// fail.
     pub fn validate(&self, version: (&Network, &Sources), base: Option<(&Network, &Sources)>) -> Result<()> {
-        let versions = || std::iter::once(version).chain(base);
-        // The policies are compiled only if their declarations may matter.
-        self.validate_names(versions().map(|(network, _)| network.into()).collect()).or_else(|_| {
-            let read_types = |sources| compile(sources).map(|policy| ColumnTypes::new(&policy)).unwrap_or_default();
-            self.validate_names(
-                versions().map(|(network, sources)| RouterTable { network, types: read_types(sources) }).collect(),
-            )
-        })
+        if self.is_empty() && self.exceptions.is_empty() {
+            return Ok(());
+        }
+        let read_types = |sources| compile(sources).map(|policy| ColumnTypes::new(&policy)).unwrap_or_default();
+        let versions = std::iter::once(version).chain(base);
+        self.validate_names(
+            versions.map(|(network, sources)| RouterTable { network, types: read_types(sources) }).collect(),
+        )
     }
 
     /// `tables` has the version, then its base if there is one.

@@ -32,6 +32,7 @@ use paths::PathComparison;
 use side::Side;
 use std::sync::Arc;
 use traffic::TrafficOutput;
+pub(crate) use traffic::UTILIZATION_TOLERANCE;
 
 /// Judges the destinations that `changed` holds, and the removed ones that `base` holds.
 ///

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 const LINK_LIMIT: usize = 5;
 /// A smaller difference of utilizations is an error of rounding, such as that of a division among parallel links.
-const UTILIZATION_TOLERANCE: f64 = 1e-7;
+pub(crate) const UTILIZATION_TOLERANCE: f64 = 1e-7;
 
 /// The sums of the demands by what a change does to them.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -14,19 +14,23 @@ enum ColumnType {
     Integer,
 }
 
-/// The declared columns of `routers.csv` in which a value has several spellings.
+/// The declared columns in which a value has several spellings. Those of `links.csv` start with `link.`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ColumnTypes(BTreeMap<String, ColumnType>);
 
 impl ColumnTypes {
     pub(crate) fn new(policy: &Policy) -> Self {
         let types = policy.program.attributes.iter().filter_map(|attribute| {
-            let column_type = match (attribute.scope, &attribute.domain) {
-                (Scope::Router, Domain::Enum(_)) => ColumnType::Enum,
-                (Scope::Router, Domain::Integer { .. }) => ColumnType::Integer,
+            let column_type = match &attribute.domain {
+                Domain::Enum(_) => ColumnType::Enum,
+                Domain::Integer { .. } => ColumnType::Integer,
                 _ => return None,
             };
-            Some((attribute.name.to_lowercase(), column_type))
+            match attribute.scope {
+                Scope::Router => Some((attribute.name.to_lowercase(), column_type)),
+                Scope::Link => Some((format!("link.{}", attribute.name.to_lowercase()), column_type)),
+                Scope::Origin => None,
+            }
         });
         Self(types.filter(|(column, _)| column != NAME_COLUMN).collect())
     }

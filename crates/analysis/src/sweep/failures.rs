@@ -136,8 +136,9 @@ fn select_paired_links(&RouterTable { network, ref types }: &RouterTable, query:
             values.split(',').map(|value| normalize_unicode(value.trim())).any(|value| match column.trim() {
                 SRLG_COLUMN => list_groups(network, *link).contains(&&*value),
                 column => {
-                    network.get_link_attribute(2 * link, column) == Some(&value)
-                        || network.get_link_attribute(2 * link + 1, column) == Some(&value)
+                    let key = format!("link.{}", column.to_lowercase());
+                    let mut cells = (2 * link..2 * link + 2).filter_map(|arc| network.get_link_attribute(arc, column));
+                    cells.any(|cell| types.normalize_value(&key, cell) == types.normalize_value(&key, &value))
                 }
             })
         }

@@ -4,6 +4,7 @@ use super::failures::{Case, list_cases};
 use super::loads::{IntactLoads, LoadChange, LoadEvaluator};
 use super::side::{BASE, CHANGE};
 use crate::assertions::{AssertionOutputs, UtilizationLimit};
+use crate::comparison::UTILIZATION_TOLERANCE;
 use crate::error::Result;
 use crate::gate::format_count;
 use crate::route_counter::RouteCounter;
@@ -203,15 +204,25 @@ impl Reporter<'_> {
             .compare_overloads(&changes[CHANGE], &LoadChange::default())
             .map(|[overload, added]| overload - added)
             .sum();
+        let dropped_rates = self.compute_dropped_rates(changes);
         [CHANGE, BASE].map(|side| {
             let omitted_overload = shared_overload + if side == CHANGE { restored_overload } else { 0 };
             let overloads = self.evaluators[side].as_ref()?.list_overloads(&changes[side]);
             Some(FailureTraffic {
-                dropped_mbps: to_mbps(changes[side].dropped_rate),
+                dropped_mbps: to_mbps(dropped_rates[side]),
                 overload_mbps: to_mbps(overloads.map(|(_, overload)| overload).sum::<Rate>() - omitted_overload),
                 busiest_link: None,
             })
         })
+    }
+
+    /// Returns what the failure drops on each side. One side's excess counts only as far as its total is higher too: the
+    /// other side may drop that traffic with no failure.
+    fn compute_dropped_rates(&self, changes: &[LoadChange; 2]) -> [Rate; 2] {
+        let rates = changes.each_ref().map(|change| change.dropped_rate);
+        let [Some(first), Some(second)] = &self.evaluators else { return rates };
+        let totals = [first.get_dropped_rate() + rates[0], second.get_dropped_rate() + rates[1]];
+        [0, 1].map(|side| rates[side].min(rates[1 - side] + (totals[side] - totals[1 - side]).max(0)))
     }
 
     /// Sums the overload that each link has beyond that of the base, so that one link's relief hides no other's overload.
@@ -249,13 +260,15 @@ impl Reporter<'_> {
         let [Some(evaluator), base] = &self.evaluators else { return };
         for limit in &self.limits {
             let Some(result) = results.iter_mut().find(|result| result.line == limit.line) else { continue };
-            let arcs = changes[CHANGE].rates.iter().filter(|&&(arc, rate)| {
+            let arcs = changes[CHANGE].rates.iter().filter(|&&(arc, _)| {
                 let utilization = evaluator.get_utilization(&changes[CHANGE], arc);
-                rate > 0
+                let exceeds = |other: Option<f64>| utilization > other.map(|other| other + UTILIZATION_TOLERANCE);
+                exceeds(evaluator.get_utilization(&LoadChange::default(), arc))
                     && utilization > Some(limit.fraction)
                     && limit.is_router_checked[self.network.get_receiver(arc) as usize]
-                    && utilization
-                        > base.as_ref().and_then(|base| base.get_utilization(&changes[BASE], base.find_own_arc(arc)?))
+                    && exceeds(
+                        base.as_ref().and_then(|base| base.get_utilization(&changes[BASE], base.find_own_arc(arc)?)),
+                    )
             });
             result.violation_count = arcs.clone().count() as u64;
             result.link = evaluator.find_busiest_link(&changes[CHANGE], arcs.map(|&(arc, _)| arc), self.network);

@@ -183,6 +183,8 @@ impl<'a> SurvivalChecker<'a> {
             let classes = stops.iter().filter_map(|stop| batch[stop.group_index].base_class);
             FailedSide::new(base, classes, cases.iter().map(|stops| &self.base_failures[stops[0].case_index]).collect())
         });
+        // A change may repair what an event broke. The state with no events shows whether it adds a violation.
+        let has_events = base.as_ref().is_some_and(|base| base.intact.network().has_events_in_force());
         let mut outages = vec![BTreeMap::<RouterId, Outage>::new(); batch.len()];
         for (position, stops) in cases.into_iter().enumerate() {
             poll_cancellation();
@@ -195,13 +197,14 @@ impl<'a> SurvivalChecker<'a> {
                     let stopped = counterpart.filter(|(forwarding, router)| !forwarding.delivers_from(*router));
                     if stopped.is_none() || counts_if_preexisting {
                         let is_preexisting = stopped.zip(base.as_ref()).is_some_and(|((_, router), base)| {
-                            counts_in_base(
-                                &self.sides[CHANGE],
-                                &self.cases[case_index].failure,
-                                base,
-                                &batch[group_index],
-                                router,
-                            )
+                            has_events
+                                || counts_in_base(
+                                    &self.sides[CHANGE],
+                                    &self.cases[case_index].failure,
+                                    base,
+                                    &batch[group_index],
+                                    router,
+                                )
                         });
                         let outage = Outage { is_preexisting, case_index };
                         outages[group_index]
@@ -330,7 +333,5 @@ fn counts_in_base(side: &Side, failure: &Failure, base: &FailedSide, group: &Gro
     let is_kept =
         |old: &Origin| failed_origins.clone().any(|origin| side.find_counterpart(origin.router) == Some(old.router));
     let is_live = |old: &Origin| base.is_router_live(old.router);
-    // A change may repair what an event broke. The state with no events shows whether it adds a violation.
-    base.intact.network().has_events_in_force()
-        || (intact.delivers_from(router) && (intact.owner.iter().any(is_live) || intact.owner.iter().all(is_kept)))
+    intact.delivers_from(router) && (intact.owner.iter().any(is_live) || intact.owner.iter().all(is_kept))
 }

@@ -85,7 +85,9 @@ impl<'a> BatchTraffic<'a> {
     /// Returns the loads with no failure, as a change from no traffic.
     pub(super) fn sum_loads(&mut self) -> LoadChange {
         self.hops.iter().for_each(|&(arc, rate)| self.rates[arc as usize] += rate);
-        self.take_change((0..self.rates.len() as ArcId).collect(), 0)
+        let flows = self.groups.iter().flat_map(|group| &group.flows);
+        let dropped_rate = flows.filter(|flow| !flow.is_delivered).map(|flow| flow.rate).sum();
+        self.take_change((0..self.rates.len() as ArcId).collect(), dropped_rate)
     }
 
     /// Returns what the failure of `side` changes.

@@ -1,0 +1,136 @@
+//! What `explain`, `sweep` and `survives` report about failures, on networks of a few routers.
+
+mod common;
+
+use common::*;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const HOPS: &str = "distance(max = 255) { originate 0  extend add 1 }";
+
+/// Writes `files` and `hops.mr`. Spaces separate the rows of a CSV file.
+fn write_files(files: &[(&str, &str)]) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    write_file(&directory, "hops.mr", format!("policy example = {HOPS}"));
+    write_file(&directory, "destinations.csv", "prefix,router\n10.0.0.0/16,a");
+    for &(name, text) in files {
+        write_file(&directory, name, if name.ends_with(".csv") { text.replace(' ', "\n") } else { text.into() });
+    }
+    directory
+}
+
+#[track_caller]
+fn run_in_directory(directory: &TempDir, expected_status: i32, arguments: &str) -> Value {
+    let mut command = create_command(&[]);
+    command.args(arguments.split(' ')).args(["--network=.", "--json"]).current_dir(directory);
+    let output = command.output().unwrap();
+    assert_eq!(output.status.code(), Some(expected_status), "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[test]
+fn path_without_failures_is_the_path_that_is_selected_with_every_link_up() {
+    let policy = r#"
+        attribute link.cost: 1..100
+        attribute router.region: symbol(8)
+        let cost = distance(max = 9999) { originate 0  extend add link.cost }
+        let regions = tags(router.region, rank = none) { originate {}  extend insert neighbor.region }
+        policy example = filter(lex(cost, regions)) { deny router.name == "d" and route.regions has "y" }"#;
+    // `b` replaces the direct route, which `d` would accept. The two routes of `e` tie.
+    let directory = write_files(&[
+        ("routers.csv", "name,region a,x b,x c,y d,x e,x f,x"),
+        ("links.csv", "router,neighbor,cost a,b,100 a,c,1 c,b,1 b,d,1 c,e,2 b,e,1 a,f,1"),
+        ("policy.mr", policy),
+        ("events.txt", "link-down a f\nlink-down c e\nlink-down b e"),
+    ]);
+    for (router, expected) in [("d", json!([])), ("e", json!(["e", "b", "c", "a"]))] {
+        let arguments = format!("explain {router} 10.0.0.0/16 --policy=policy.mr --events=events.txt");
+        assert_eq!(run_in_directory(&directory, 0, &arguments)["path_without_failures"], expected);
+    }
+}
+
+#[test]
+fn pairs_select_every_spelling_of_a_declared_value() {
+    let policy = format!("attribute link.kind: enum(land, subsea)\nattribute link.tier: 1..9\npolicy example = {HOPS}");
+    let directory = write_files(&[
+        ("routers.csv", "name a b c"),
+        ("links.csv", "router,neighbor,kind,tier a,b,land,2 a,b,subsea,1 a,c,subsea,1 b,c,Subsea,1.0"),
+        ("policy.mr", &policy),
+        ("intent.txt", "reachable"),
+    ]);
+    for selector in ["kind=subsea", "tier=1"] {
+        let arguments = format!("sweep policy.mr --assertions=intent.txt --pairs={selector}");
+        assert_eq!(run_in_directory(&directory, 1, &arguments)["failure_count"], 3);
+    }
+}
+
+#[test]
+fn rounding_among_parallel_links_breaks_no_utilization_limit() {
+    let [base, changed] = [(); 2].map(|()| {
+        write_files(&[
+            ("routers.csv", "name a b"),
+            ("links.csv", "router,neighbor,bandwidth_mbps a,b,40 a,b,40 a,b,40 a,b,40"),
+            ("demands.csv", "router,destination,mbps b,10.0.0.1,50 b,10.0.1.1,50"),
+            ("intent.txt", "max utilization 70%"),
+        ])
+    });
+    write_file(&base, "destinations.csv", "prefix,router\n10.0.0.0/16,a\n10.0.1.0/24,a");
+    let arguments = format!("sweep hops.mr --assertions=intent.txt --base-network={}", base.path().display());
+    assert_eq!(run_in_directory(&changed, 0, &arguments)["failures"], json!([]));
+}
+
+#[test]
+fn failure_under_which_both_versions_drop_all_traffic_is_neither_worse_nor_better() {
+    let directory = write_files(&[
+        ("routers.csv", "name a b"),
+        ("links.csv", "router,neighbor a,b"),
+        ("demands.csv", "router,destination,mbps b,10.0.0.1,100"),
+        ("filter.mr", &format!("policy example = filter({HOPS}) {{ deny prefix in [10.0.0.0/16 exact] }}")),
+    ]);
+    for policies in ["hops.mr --base=filter.mr", "filter.mr --base=hops.mr"] {
+        assert_eq!(
+            run_in_directory(&directory, 0, &format!("sweep {policies} --failures=link"))["failures"],
+            json!([])
+        );
+    }
+}
+
+#[test]
+fn selector_that_excludes_every_spelling_of_a_value_is_an_error() {
+    let directory = write_files(&[
+        ("routers.csv", "name,role a,edge b,Edge"),
+        ("links.csv", "router,neighbor a,b"),
+        ("policy.mr", &format!("attribute router.role: enum(edge, core)\npolicy example = {HOPS}")),
+        ("intent.txt", "survives link from role!=edge"),
+    ]);
+    let report = run_in_directory(&directory, 2, "simulate policy.mr --assertions=intent.txt");
+    assert!(report.to_string().contains("no router satisfies"), "{report}");
+}
+
+#[test]
+fn event_does_not_multiply_the_work_of_a_failing_survives_assertion() {
+    // In a chain, every link failure stops packets.
+    let [routers, links, destinations] = ["r{0}", "r{0},r{1}", "10.0.{0}.0/24,r{0}"].map(|row| {
+        let rows = (1..40).map(|index| row.replace("{0}", &index.to_string()).replace("{1}", &(index - 1).to_string()));
+        rows.collect::<Vec<_>>().join(" ")
+    });
+    // These add one group to the sweep, but much to a search for events.
+    let hosts = (0..40_000).map(|index| format!(" 10.1.{}.{}/32,r0", index / 256, index % 256)).collect::<String>();
+    let directory = write_files(&[
+        ("routers.csv", &format!("name r0 {routers}")),
+        ("links.csv", &format!("router,neighbor {links}")),
+        ("destinations.csv", &format!("prefix,router {destinations}{hosts}")),
+        ("intent.txt", "survives link"),
+    ]);
+    let [intact_time, event_time] = ["wait", "withdraw 10.1.0.0/32"].map(|event| {
+        write_file(&directory, "events.txt", event);
+        let script = "TIMEFORMAT=%U; time \"$0\" simulate hops.mr --base=hops.mr --network=. --events=events.txt \
+                      --assertions=intent.txt --threads=1 &>report.txt";
+        let mut command = std::process::Command::new("bash");
+        command.args(["-c", script, env!("CARGO_BIN_EXE_metaroute")]).env("LC_ALL", "C").current_dir(&directory);
+        let output = command.output().unwrap();
+        assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).trim().parse::<f64>().unwrap()
+    });
+    assert!(event_time < 8.0 * intact_time + 0.2, "CPU seconds: {event_time} with the event, {intact_time} without");
+}
