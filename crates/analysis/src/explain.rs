@@ -224,11 +224,10 @@ impl Routes<'_> {
             weight,
             source_index: self.list_sources(router).position(|source| source == arc),
         };
-        let mut offers =
-            BinaryHeap::from_iter(list_origin_routers(network, self.destination).into_iter().filter_map(|router| {
-                let weight = self.evaluator.evaluate_path(self.destination, &Path { router, arcs: Vec::new() }).ok()?;
-                Some(create_offer(router, None, weight))
-            }));
+        let mut offers = BinaryHeap::from_iter(list_origin_routers(network, self.destination).filter_map(|router| {
+            let weight = self.evaluator.evaluate_path(self.destination, &Path { router, arcs: Vec::new() }).ok()?;
+            Some(create_offer(router, None, weight))
+        }));
         while let Some(Offer { router, arc, weight, .. }) = offers.pop() {
             if selections[router as usize] != Selection::Prohibited {
                 continue;
