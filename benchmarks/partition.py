@@ -38,9 +38,9 @@ class SplitCluster:
         self.directory = directory
         self.workers = [f"worker-{index + 1}" for index in range(worker_count)]
         self.hosts = dict(zip(CONTROLLERS, ["east", "east", "west"], strict=True))
-        self.hosts |= {
-            worker: "west" if 2 * index >= worker_count else "east" for index, worker in enumerate(self.workers)
-        }
+        # In a large cluster only the first workers host routers, so the sides alternate.
+        self.hosts |= {worker: "west" if index % 2 else "east" for index, worker in enumerate(self.workers)}
+        self.standby_workers: set[str] = set()
         self.namespaces = Namespaces()
         self._binary = binary
         self._config_path = directory / "config/cluster.toml"
@@ -89,11 +89,11 @@ class SplitCluster:
         return self.run_command("rollout", path, "--allow-loss", *flags, timeout=timeout)
 
     def wait_for_audit(self, workers: list[str], *flags: object) -> Measurement:
-        """Returns the first audit that covers exactly `workers`."""
+        """Returns the first audit that covers exactly `workers`, besides any standby workers."""
         deadline = time.monotonic() + CONVERGENCE_LIMIT_SECONDS
         while time.monotonic() < deadline:
             audit = self.run_command("audit", "--partial", *flags)
-            if set(audit.report["workers"]) == set(workers):
+            if set(workers) <= set(audit.report["workers"]) <= self.standby_workers.union(workers):
                 return audit
             time.sleep(1)
         raise TimeoutError(f"no audit with {flags} covered the expected {len(workers)} workers")
@@ -126,8 +126,9 @@ def time_partition(cluster: SplitCluster, network: Network, oracle: SimulationOr
     owners = invert_placement(placement)
     sessions = {(owners[router], owners[neighbor]) for router, neighbor in network.links}
     intact_sessions = {(first, second) for first, second in sessions if cluster.hosts[first] == cluster.hosts[second]}
-    components = find_components(set(cluster.workers), intact_sessions)
-    quorum_side = [worker for worker in cluster.workers if cluster.hosts[worker] == "east"]
+    cluster.standby_workers = set(cluster.workers) - set(owners.values())
+    components = find_components(set(owners.values()), intact_sessions)
+    quorum_side = [worker for worker in cluster.workers if cluster.hosts[worker] == "east" and placement[worker]]
     with cluster.time_step(f"partition into {len(components)} components"):
         cluster.namespaces.drop_packets([("east", "west"), ("west", "east")])
         with ThreadPoolExecutor(CONCURRENT_AUDIT_COUNT) as pool:
