@@ -91,7 +91,7 @@ pub(crate) struct Cluster<L> {
     pub(crate) convergences: BTreeMap<ViewId, BTreeMap<WorkerId, TableStatus>>,
     pub(crate) table_message_count: usize,
     pub(crate) update_byte_count: usize,
-    read_result: Option<Result<Box<LocalReport>, ReadError>>,
+    pub(crate) read_result: Option<Result<Box<LocalReport>, ReadError>>,
     processes: BTreeMap<WorkerId, Process<L>>,
     queue: BTreeMap<(Duration, u64), (WorkerId, Delivery<L>)>,
     delivery_count: u64,

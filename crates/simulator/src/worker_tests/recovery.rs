@@ -161,7 +161,7 @@ fn a_disk_that_was_full_before_a_manifest_arrived_costs_no_routes() {
 }
 
 #[test]
-fn a_read_claims_no_quorum_until_the_admitted_worker_has_caught_up() {
+fn a_read_waits_until_the_admitted_worker_has_caught_up() {
     let mut cluster = Cluster::start_converged();
     cluster.partition_nodes(&[1, 2, 3, 4], &[LEADER]);
     (1..=4).for_each(|worker| cluster.start_worker(worker));
@@ -169,9 +169,15 @@ fn a_read_claims_no_quorum_until_the_admitted_worker_has_caught_up() {
     cluster.withdraw_prefix(0);
     let directive = Directive { admitted: Some(cluster.get_status(1).incarnation), ..cluster.leader.directive.clone() };
     cluster.send_input(1, Input::Controller(LEADER, ControllerMessage::Directive(Box::new(directive))));
-    let report = cluster.read_component(1, Query::Audit).unwrap();
-    assert_eq!(
-        (cluster.get_status(1).has_quorum, report.is_version_unconfirmed, report.has_quorum),
-        (true, true, false)
-    );
+    assert!(matches!(cluster.read_component(1, Query::Audit), Err(ReadError::NotConverged { .. })));
+    assert!(cluster.get_status(1).has_quorum);
+
+    let request = ReadRequest { query: Query::Audit, min_version: 0, min_epoch: 0, timeout: Duration::from_secs(60) };
+    cluster.send_input(1, Input::LocalRead(0, request));
+    cluster.run_seconds(1);
+    cluster.cuts.clear();
+    cluster.run_seconds(30);
+    let report = cluster.read_result.take().unwrap().unwrap().report;
+    assert_eq!((report.is_version_unconfirmed, report.has_quorum), (false, true));
+    assert_eq!(report.epoch, cluster.get_status(1).active.as_ref().unwrap().epoch);
 }

@@ -13,6 +13,9 @@ pub(super) struct PendingRead {
     /// `None` for a client of this worker.
     controller: Option<ControllerId>,
     id: ReadId,
+    request: ReadRequest,
+    /// Whether routing gets the read again once the worker has caught up with its quorum.
+    is_deferred: bool,
     deadline: Duration,
     /// When to tell routing that the read accepts the previous state.
     return_deadline: Option<Duration>,
@@ -21,7 +24,7 @@ pub(super) struct PendingRead {
 }
 
 impl Worker {
-    pub(super) fn start_read(&mut self, controller: Option<ControllerId>, id: ReadId, mut request: ReadRequest) {
+    pub(super) fn start_read(&mut self, controller: Option<ControllerId>, id: ReadId, request: ReadRequest) {
         let read = PendingRead {
             controller,
             id,
@@ -29,6 +32,8 @@ impl Worker {
             return_deadline: request.query.accepts_previous_state().then_some(self.now + RETURN_TIMEOUT),
             has_quorum: self.has_quorum() || !self.is_serving(),
             is_version_confirmed: self.peers.is_version_confirmed || !self.is_serving(),
+            request,
+            is_deferred: false,
         };
         if self.reads.len() >= MAX_READ_COUNT {
             return self.send_read_result(read, Err(ReadError::Busy));
@@ -40,22 +45,52 @@ impl Worker {
         if controller.is_some() && !self.is_serving() {
             return self.send_read_result(read, Err(ReadError::Recovering));
         }
+        self.read_count += 1;
+        self.dispatch_read(self.read_count, read);
+    }
+
+    fn dispatch_read(&mut self, number: u64, read: PendingRead) {
+        let mut request = read.request.clone();
         if let Some(newest) = self.replica.stored.get_active() {
             (request.min_epoch, request.min_version) =
                 (request.min_epoch, request.min_version).max((newest.epoch, newest.version));
         }
-        self.read_count += 1;
-        self.reads.insert(self.read_count, read);
-        self.outputs.push_back(Output::Routing(RoutingInput::Read(self.read_count, request)));
+        self.reads.insert(number, read);
+        self.outputs.push_back(Output::Routing(RoutingInput::Read(number, request)));
     }
 
     pub(super) fn finish_read(&mut self, number: u64, result: Result<Box<LocalReport>, ReadError>) {
-        if let Some(read) = self.reads.remove(&number) {
-            self.send_read_result(read, if self.is_serving() { result } else { Err(ReadError::Recovering) });
+        let Some(read) = self.reads.remove(&number) else { return };
+        let mut result = if self.is_serving() { result } else { Err(ReadError::Recovering) };
+        if let Ok(local) = &mut result {
+            // A controller checks the version itself.
+            local.report.is_version_unconfirmed =
+                read.controller.is_none() && !(read.is_version_confirmed && self.peers.is_version_confirmed);
+            // A read that started before the admission may have missed what the quorum had committed.
+            local.report.has_quorum = read.has_quorum && self.has_quorum();
+            if local.report.has_quorum && local.report.is_version_unconfirmed {
+                self.reads.insert(number, PendingRead { is_deferred: true, ..read });
+                return;
+            }
+        }
+        self.send_read_result(read, result);
+    }
+
+    /// Repeats the deferred reads, unless the worker is still catching up with its quorum.
+    fn repeat_deferred_reads(&mut self) {
+        let (has_quorum, is_version_confirmed) = (self.has_quorum(), self.peers.is_version_confirmed);
+        if has_quorum && !is_version_confirmed {
+            return;
+        }
+        for (number, read) in self.reads.extract_if(.., |_, read| read.is_deferred).collect::<Vec<_>>() {
+            let return_deadline = read.request.query.accepts_previous_state().then_some(self.now + RETURN_TIMEOUT);
+            let read = PendingRead { is_deferred: false, has_quorum, is_version_confirmed, return_deadline, ..read };
+            self.dispatch_read(number, read);
         }
     }
 
     pub(super) fn expire_reads(&mut self) {
+        self.repeat_deferred_reads();
         for (&number, read) in &mut self.reads {
             if read.return_deadline.take_if(|deadline| *deadline <= self.now).is_some() {
                 self.outputs.push_back(Output::Routing(RoutingInput::AcceptPreviousState(number)));
@@ -69,14 +104,7 @@ impl Worker {
         }
     }
 
-    fn send_read_result(&mut self, read: PendingRead, mut result: Result<Box<LocalReport>, ReadError>) {
-        if let Ok(local) = &mut result {
-            // A controller checks the version itself.
-            local.report.is_version_unconfirmed =
-                read.controller.is_none() && !(read.is_version_confirmed && self.peers.is_version_confirmed);
-            // A read that started before the admission and the catch-up may have missed what the quorum had committed.
-            local.report.has_quorum = read.has_quorum && self.has_quorum() && !local.report.is_version_unconfirmed;
-        }
+    fn send_read_result(&mut self, read: PendingRead, result: Result<Box<LocalReport>, ReadError>) {
         self.outputs.push_back(match read.controller {
             None => Output::LocalRead(read.id, result),
             Some(controller) => {

@@ -117,7 +117,7 @@ impl NetworkReader for Reader {
         let has_quorum =
             result.as_ref().map_or_else(|_| self.status.borrow().has_quorum, |local| local.report.has_quorum);
         let mut report = to_audit_report(result, has_quorum)?;
-        report.is_version_confirmed &= self.status.borrow().is_version_confirmed;
+        report.is_version_confirmed &= report.phase.converged || self.status.borrow().is_version_confirmed;
         Ok(report)
     }
 
