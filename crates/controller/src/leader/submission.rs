@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use metaroute_api::{ApiError, ApiResult, check_policy};
 use metaroute_merge::{InventoryDiff, SourceDiff};
 use metaroute_network::NetworkFiles;
+use metaroute_policy::syntax::{TokenKind, list_tokens};
 use metaroute_policy::{SourceText, Sources};
 use metaroute_protocol::{Blob, BlobId, BlobPatch, MAX_DIRECT_LENGTH, RolloutRequest, Verdict, VerdictState};
 
@@ -31,6 +33,8 @@ pub struct Submission {
     patch: Option<BlobPatch>,
     /// The result of checking `policy`, unless that is left until after the merge.
     check: Option<Verdict>,
+    /// The name that `policy` declares, if it has no `check`.
+    policy_name: Option<String>,
     /// The parsed `network`.
     pub inventory: Option<Blob>,
     network_files: Option<NetworkFiles<SourceText>>,
@@ -44,6 +48,7 @@ impl Submission {
         let content_id = compute_content_id(&request);
         let (policy, check) =
             request.policy.as_ref().filter(|_| !request.is_proved_after_merge()).map(check_policy).transpose()?.unzip();
+        let policy_name = request.policy.as_ref().filter(|_| check.is_none()).and_then(find_policy_name);
         let network_files = request.network.take();
         let network = network_files.as_ref().map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
         if let Some((network, policy)) = network.as_ref().zip(policy) {
@@ -60,6 +65,7 @@ impl Submission {
             policy,
             patch,
             check,
+            policy_name,
             inventory: network.map(Blob::from_value),
             network_files,
             content_id,
@@ -89,6 +95,16 @@ impl Submission {
     pub fn get_policy_id(&self) -> Option<BlobId> {
         self.policy.as_ref().map(Blob::id)
     }
+}
+
+/// Returns the name in the `policy` declaration, which only the root file can have. Names ignore case.
+fn find_policy_name(sources: &Sources) -> Option<String> {
+    let text: &str = sources.files.get(&sources.root)?;
+    let tokens = list_tokens(text).filter(|token| token.kind != TokenKind::Comment);
+    let mut windows = tokens.map(|token| &text[token.span.start as usize..token.span.end as usize]).tuple_windows();
+    let (_, name, _) =
+        windows.find(|&(keyword, _, operator)| keyword.eq_ignore_ascii_case("policy") && operator == "=")?;
+    Some(name.to_ascii_lowercase())
 }
 
 /// The name of the root file is no part of it.
@@ -195,7 +211,10 @@ impl Leader {
     }
 
     /// Checks the versions that the request names, and returns a verdict with the name and properties of its policy.
-    fn find_check(&self, Submission { request, policy, check, inventory, .. }: &Submission) -> ApiResult<Verdict> {
+    fn find_check(
+        &self,
+        Submission { request, policy, check, policy_name, inventory, .. }: &Submission,
+    ) -> ApiResult<Verdict> {
         let (history, newest) = (self.get_history(), self.state.get_committed_version());
         if newest == 0 && (policy.is_none() || inventory.is_none()) {
             return Err(ApiError::bad_input("the first rollout of a cluster needs both a policy and a network"));
@@ -204,7 +223,7 @@ impl Leader {
         match check {
             Some(check) => Ok(check.clone()),
             None if policy.is_some() => {
-                Ok(Verdict { policy_name: self.state.policy_name.clone(), ..Verdict::default() })
+                Ok(Verdict { policy_name: policy_name.clone().unwrap_or_default(), ..Verdict::default() })
             }
             None => Ok(history.read_version(request.rollback_version.unwrap_or(newest))?.verdict),
         }

@@ -21,7 +21,7 @@ pub struct Rollout {
     pub sources: Option<BlobId>,
     /// If set, the state has this patch of a committed policy instead of `sources`.
     pub sources_patch: Option<PatchReference>,
-    /// Whether `sources` is yet to be proved. `policy_name` is then that of the committed policy.
+    /// Whether `sources` is yet to be proved. `policy_name` is then that of the submitted policy.
     pub needs_check: bool,
     pub policy_name: String,
     pub properties: BTreeMap<String, String>,

@@ -90,3 +90,36 @@ fn a_burst_of_edits_shares_its_log_entries_and_its_prepare() {
     let prepared_versions = BTreeSet::from_iter(cluster.stored_versions.iter().map(|&(_, version, _)| version));
     assert_eq!(prepared_versions, [1, 1 + EDIT_COUNT].into());
 }
+
+#[test]
+fn an_edit_that_times_out_before_its_merge_is_still_proved() {
+    let mut cluster = start_cluster();
+    for (name, step, state) in [("tie", "keep", VerdictState::Rejected), ("hops", "add 1", VerdictState::Refused)] {
+        let mut policy = add_definitions(&cluster.leader.state.get_committed_policy().unwrap(), &[]).unwrap();
+        let text = format!("policy {name} = distance(max = 99) {{ originate 0  extend {step} }}");
+        policy.files = [(policy.root.clone(), text.into())].into();
+        let request = RolloutRequest {
+            request_id: name.to_owned(),
+            policy: Some(policy),
+            base: Base { base_version: Some(1), ..Base::default() },
+            timeout: 0.001.try_into().unwrap(),
+            ..RolloutRequest::default()
+        };
+        let submission = Submission::prepare("ada".to_owned(), request, None).unwrap();
+        cluster.start_client(
+            move || Request::Write(Write::RollOut(submission.clone().into())),
+            move |_, response| {
+                let Ok(Response::Verdict(verdict)) = response else { panic!("expected a verdict: {response:?}") };
+                assert_eq!((verdict.state, &*verdict.policy_name), (state, name));
+                assert!(verdict.properties.contains_key("strictly_monotonic"));
+                assert_eq!(verdict.reason.unwrap().starts_with("the timeout of"), state == VerdictState::Refused);
+            },
+        );
+        while cluster.leader.state.rollouts.is_empty() {
+            cluster.run_for(Duration::from_millis(1));
+        }
+        // `status` shows this name, and so does a refusal whose proof does not end in time.
+        assert_eq!(cluster.leader.state.rollouts[0].policy_name, name);
+        cluster.wait_for_clients();
+    }
+}

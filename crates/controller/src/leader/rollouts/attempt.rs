@@ -17,6 +17,9 @@ use crate::leader::{Intent, JobPlan};
 use crate::resolution::{MergedEdit, Resolution};
 use crate::state::{Change, Rollout, State, encode_json, format_bad_input_key};
 
+/// How long after its deadline the refusal of a rollout waits for its proof. The client waits longer.
+const PROOF_GRACE_PERIOD: Duration = Duration::from_secs(2);
+
 /// What a rollout is merged into and compared with.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Parent {
@@ -95,7 +98,9 @@ impl Attempt {
             return false;
         }
         if !matches!(self.parent, Some(Parent::Version(_))) {
+            let wait_reason = std::mem::take(&mut self.wait_reason);
             self.start_resolution(context, rollout, Parent::Version(context.state.get_committed_version()), actions);
+            self.wait_reason = wait_reason;
         }
         actions.extend(self.start_proof(context, rollout));
         self.is_resolving()
@@ -195,11 +200,20 @@ impl Attempt {
         self.policy.as_ref().expect("a proved rollout has a merged policy")
     }
 
+    /// Returns the reason for a refusal if the deadline has passed.
+    pub(super) fn check_deadline(&self, context: &Context, rollout: &Rollout) -> Result<(), String> {
+        if context.now < self.deadline {
+            return Ok(());
+        }
+        let message = Some(&*self.wait_reason.message).filter(|message| !message.is_empty());
+        Err(format!("the timeout of {:?} passed: {}", rollout.timeout, message.unwrap_or("the merge has not started")))
+    }
+
+    /// An edit that is proved after its merge is refused here only if its proof has outlasted the grace period.
     pub(super) fn plan_timeout(&self, context: &Context, rollout: &Rollout) -> Option<Change> {
-        (context.now >= self.deadline).then(|| {
-            let reason = format!("the timeout of {:?} passed: {}", rollout.timeout, self.wait_reason.message);
-            self.plan_refusal(rollout, context.state.get_active(), reason)
-        })
+        let reason = self.check_deadline(context, rollout).err()?;
+        (!rollout.needs_check || context.now >= self.deadline + PROOF_GRACE_PERIOD)
+            .then(|| self.plan_refusal(rollout, context.state.get_active(), reason))
     }
 
     /// Returns the version that the merge and the dry run were based on: an earlier one, or else `newest`.

@@ -87,9 +87,14 @@ impl RolloutQueue {
                 refusals.extend(changes);
                 continue;
             }
-            if let Err(reason) = rollout.check_preconditions(context) {
+            let mut result = rollout.check_preconditions(context);
+            match &result {
+                Err(reason) => attempt.wait_reason.message = reason.clone(),
+                Ok(()) if rollout.needs_check => result = attempt.check_deadline(context, rollout),
+                Ok(()) => {}
+            }
+            if let Err(reason) = result {
                 if attempt.await_proof(context, rollout, actions) {
-                    attempt.wait_reason.message = reason;
                     (tip, chain_length) = (None, chain_length + 1);
                 } else {
                     let reason = attempt.get_rejection().unwrap_or(reason);
