@@ -95,3 +95,13 @@ fn sigterm_during_the_first_placement_stops_the_leader_cleanly() {
     assert_eq!(rollout.wait().unwrap().code(), Some(0));
     cluster.wait_for_routes("rasmark", cluster.run_json(0, &[&"status"])["deployed_version"].as_u64().unwrap());
 }
+
+#[test]
+fn start_after_a_restore_returns_once_the_network_has_converged() {
+    let cluster = TestCluster::start();
+    let backup = cluster.directory.path().join("backup");
+    cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
+    assert_eq!(cluster.run_lifecycle("up", &[&"--json"]).assert_status(0).parse_json()["converged"], true);
+}

@@ -63,7 +63,7 @@ impl Launcher {
         Ok(())
     }
 
-    /// Starts every node that is not running, and returns the first status in which those are up.
+    /// Starts every node that is not running, and waits until those are up and the routes are stable.
     pub(super) fn start_cluster(&mut self, timeout: Duration) -> anyhow::Result<Status> {
         let deadline = Instant::now() + timeout;
         let client = Client::new(&self.config, &self.config.credentials().read_admin_token()?, None, STATUS_TIMEOUT)?;
@@ -76,7 +76,8 @@ impl Launcher {
             self.check_processes()?;
             let cause = match result {
                 Ok(status) => match self.list_pending_nodes(&status).as_slice() {
-                    [] => return Ok(status),
+                    [] if has_stable_routes(&status) => return Ok(status),
+                    [] => "the network has not converged".to_owned(),
                     pending => format!("not up yet: {}", summarize_list(pending)),
                 },
                 Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Timeout) => error.message,
@@ -151,6 +152,16 @@ impl Drop for Launcher {
                 print_diagnostic(format_args!("warning: cannot stop {id} (pid {}): {error}", child.id()));
             }
         }
+    }
+}
+
+/// A worker that is not up, such as one on another machine, may be missing from the routes.
+fn has_stable_routes(status: &Status) -> bool {
+    let workers = status.nodes.iter().filter(|node| node.role == Role::Worker);
+    match workers.map(|node| node.state == NodeState::Up).all_equal_value() {
+        _ if status.committed_version == 0 => true,
+        Ok(are_all_up) => !are_all_up || status.converged,
+        Err(_) => status.is_quiescent,
     }
 }
 
