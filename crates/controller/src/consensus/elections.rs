@@ -40,6 +40,12 @@ impl<S: ReplicatedState> Consensus<S> {
         self.reachable_worker_count.send_replace(worker_count);
     }
 
+    /// Returns another controller that hears more than `worker_count` workers.
+    pub(crate) fn find_peer_with_more_workers(&self, worker_count: usize) -> Option<ControllerId> {
+        let mut peers = self.list_current_reports().into_iter();
+        peers.find(|(_, peer)| peer.reachable_worker_count > worker_count).map(|(number, _)| number)
+    }
+
     /// Hands the leadership over while [`find_successor`] names a controller. Returns only if Raft has stopped.
     pub(super) async fn transfer_leadership(&self) -> anyhow::Result<()> {
         let (raft, settings) = (self.get_raft()?, self.network.config.settings);

@@ -14,7 +14,18 @@ impl Controller {
         timeout: Timeout,
     ) -> ApiResult<Result<RunningState, ReadError>> {
         let request = Request::Read { query, timeout: timeout.to_duration() };
-        expect_variant!(Response::Read, self.call_leader(&Caller::default(), request).await?)
+        let count_workers = || self.get_state().workers.keys().filter(|&&id| self.is_worker_reachable(id)).count();
+        let initial_count = count_workers();
+        let result = expect_variant!(Response::Read, self.call_leader(&Caller::default(), request).await?)?;
+        // The workers may have lost only this leader. The client repeats the request, and reaches its successor.
+        if result.as_ref().is_ok_and(|state| state.local.require_members().is_err())
+            && let Some(peer) = self.consensus.find_peer_with_more_workers(initial_count.min(count_workers()))
+        {
+            return Err(ApiError::unavailable(format!(
+                "the leader reaches no worker that hosts routes, but controller-{peer} reaches more workers"
+            )));
+        }
+        Ok(result)
     }
 
     /// Explains a route of `state`.

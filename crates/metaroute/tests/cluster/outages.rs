@@ -4,6 +4,9 @@ use crate::{common::*, fixture::*};
 use rustix::process::Signal;
 use serde_json::json;
 use std::{
+    io,
+    net::{Shutdown, TcpListener, TcpStream},
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
 };
@@ -80,4 +83,52 @@ fn commands_end_at_their_timeout_if_the_nodes_go_silent_meanwhile() {
         assert!((7..10).contains(&duration.as_secs()), "{duration:?}: {output:?}");
         output.assert_status(3);
     }
+}
+
+/// Forwards connections from the returned address to `target`, until the returned guard is dropped.
+fn start_proxy(target: String) -> (String, impl Sized) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, streams) = (listener.local_addr().unwrap().to_string(), Arc::new(Mutex::new(Some(Vec::new()))));
+    let open_streams = streams.clone();
+    thread::spawn(move || {
+        for client in listener.incoming().flatten().map(Arc::new) {
+            let mut open_streams = open_streams.lock().unwrap();
+            let Some(open_streams) = open_streams.as_mut() else { continue };
+            let Ok(server) = TcpStream::connect(&target).map(Arc::new) else { continue };
+            for (source, destination) in [(client.clone(), server.clone()), (server, client)] {
+                open_streams.push(source.clone());
+                thread::spawn(move || {
+                    io::copy(&mut &*source, &mut &*destination).ok();
+                    destination.shutdown(Shutdown::Both).ok();
+                });
+            }
+        }
+    });
+    let guard = scopeguard::guard(streams, |streams| {
+        streams.lock().unwrap().take().unwrap().iter().for_each(|stream| _ = stream.shutdown(Shutdown::Both));
+    });
+    (address, guard)
+}
+
+#[test]
+fn routes_are_read_through_the_next_leader_once_the_workers_lose_this_one() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let (root, controllers) = (cluster.directory.path(), cluster.list_nodes().into_iter().take(3));
+    let (mut config, mut proxies) = (std::fs::read_to_string(root.join("cluster.toml")).unwrap(), Vec::new());
+    for controller in controllers {
+        let (address, guard) = start_proxy(controller["address"].as_str().unwrap().to_owned());
+        config = config.replace(&controller["address"].to_string(), &format!("{address:?}"));
+        proxies.push(guard);
+    }
+    let old_worker = cluster.get_node("worker-1");
+    kill_nodes(std::slice::from_ref(&old_worker));
+    let _worker = start_node("worker-1", &cluster.write_file("proxied.toml", &config), &root.join("nodes/worker-1"));
+    wait_until(|| {
+        let worker = cluster.get_node("worker-1");
+        worker["state"] == "up" && worker["pid"] != old_worker["pid"]
+    });
+    let read_routes = || cluster.run_json(0, &[&"routes", &"--prefixes", &cluster.network.path().join("prefixes.txt")]);
+    let expected = read_routes();
+    drop(proxies.remove(cluster.list_nodes().iter().position(|node| node["is_leader"] == true).unwrap()));
+    assert!(read_routes() == expected);
 }

@@ -39,7 +39,7 @@ impl AuditArguments {
 
 fn find_audit_failure(report: &AuditReport, allows_partial: bool) -> Option<&'static str> {
     if report.workers.is_empty() && !report.outage.is_empty() {
-        Some("no worker hosts routes")
+        Some("no worker hosts routes, or the answering node reaches none that does")
     } else if !report.phase.converged {
         Some("the network did not converge before the timeout")
     } else if report.phase.violation_count > 0 {
