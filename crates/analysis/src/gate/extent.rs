@@ -7,7 +7,7 @@ use itertools::Itertools;
 use metaroute_network::{Network, RouterId};
 use serde::{Deserialize, Serialize};
 use std::borrow::Borrow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The most values that a printed selector lists.
 const VALUE_LIMIT: usize = 8;
@@ -58,6 +58,60 @@ impl Hull {
     fn new(prefix: IpNet) -> Self {
         Self { prefix, min_length: prefix.prefix_len(), max_length: prefix.prefix_len() }
     }
+
+    fn merge(&mut self, other: Self) {
+        while !self.prefix.contains(&other.prefix)
+            && let Some(supernet) = self.prefix.supernet()
+        {
+            self.prefix = supernet;
+        }
+        (self.min_length, self.max_length) =
+            (self.min_length.min(other.min_length), self.max_length.max(other.max_length));
+    }
+}
+
+/// The prefixes of one family, grouped into the longest blocks of which at most [`VALUE_LIMIT`] are needed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct HullSet {
+    host_bit_count: u8,
+    /// By block.
+    hulls: BTreeMap<IpNet, Hull>,
+}
+
+impl HullSet {
+    fn compute_block(&self, prefix: IpNet) -> IpNet {
+        IpNet::new_assert(prefix.addr(), prefix.prefix_len().min(prefix.max_prefix_len() - self.host_bit_count)).trunc()
+    }
+
+    /// `prefixes` must be in ascending order, so that a hull of the first and the last of a block covers all of them.
+    fn add_prefixes(&mut self, mut prefixes: &[IpNet]) {
+        while let Some(&prefix) = prefixes.first() {
+            let (block, mut hull, mut count) = (self.compute_block(prefix), Hull::new(prefix), 0);
+            for member in prefixes.iter().take_while(|&&member| self.compute_block(member) == block) {
+                let length = member.prefix_len();
+                (hull.min_length, hull.max_length) = (hull.min_length.min(length), hull.max_length.max(length));
+                count += 1;
+            }
+            hull.merge(Hull::new(prefixes[count - 1]));
+            self.add_hulls(vec![hull]);
+            prefixes = &prefixes[count..];
+        }
+    }
+
+    fn add_hulls(&mut self, hulls: Vec<Hull>) {
+        for hull in hulls {
+            self.hulls.entry(self.compute_block(hull.prefix)).or_insert(hull).merge(hull);
+        }
+        if self.hulls.len() > VALUE_LIMIT {
+            self.merge(Self { host_bit_count: self.host_bit_count + 1, ..Self::default() });
+        }
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.host_bit_count = self.host_bit_count.max(other.host_bit_count);
+        let hulls = std::mem::take(&mut self.hulls).into_values().chain(other.hulls.into_values());
+        self.add_hulls(hulls.collect());
+    }
 }
 
 /// It merges to the same value in any order.
@@ -67,7 +121,7 @@ pub(crate) struct Extent {
     regions: BoundedSet<String>,
     prefixes: BoundedSet<IpNet>,
     /// For IPv4 and IPv6.
-    hulls: [Option<Hull>; 2],
+    hulls: [HullSet; 2],
 }
 
 impl Extent {
@@ -85,35 +139,19 @@ impl Extent {
         self.names.0.is_some() || self.regions.0.is_some()
     }
 
-    /// `prefixes` must be in ascending order, so that a block that covers the first and the last of a family covers all.
+    /// `prefixes` must be in ascending order.
     pub(super) fn add_prefixes(&mut self, prefixes: &[IpNet]) {
         self.prefixes.add_values(prefixes.iter().map(Some));
         for family in prefixes.chunk_by(|left, right| left.max_prefix_len() == right.max_prefix_len()) {
-            let lengths = family.iter().map(IpNet::prefix_len);
-            let (min_length, max_length) =
-                lengths.fold((u8::MAX, 0), |(min, max), length| (length.min(min), length.max(max)));
-            [family[0], family[family.len() - 1]]
-                .into_iter()
-                .for_each(|prefix| self.add_hull(Hull { prefix, min_length, max_length }));
+            self.hulls[usize::from(family[0].addr().is_ipv6())].add_prefixes(family);
         }
-    }
-
-    fn add_hull(&mut self, other: Hull) {
-        let hull = self.hulls[usize::from(other.prefix.addr().is_ipv6())].get_or_insert(other);
-        while !hull.prefix.contains(&other.prefix)
-            && let Some(supernet) = hull.prefix.supernet()
-        {
-            hull.prefix = supernet;
-        }
-        (hull.min_length, hull.max_length) =
-            (hull.min_length.min(other.min_length), hull.max_length.max(other.max_length));
     }
 
     pub(super) fn merge(&mut self, other: Self) {
         self.names.merge(other.names);
         self.regions.merge(other.regions);
         self.prefixes.merge(other.prefixes);
-        other.hulls.into_iter().flatten().for_each(|hull| self.add_hull(hull));
+        self.hulls.iter_mut().zip(other.hulls).for_each(|(own, other)| own.merge(other));
     }
 }
 
@@ -128,10 +166,10 @@ pub(super) fn format_allowance<'a>(kind: FindingKind, extents: impl Iterator<Ite
     let columns = [("name", union.names.0), (REGION_COLUMN, union.regions.0)];
     let routers =
         columns.into_iter().find_map(|(column, values)| Some(format!("from {column}={}", values?.iter().join(","))));
-    let hulls = union
-        .prefixes
-        .0
-        .map_or(union.hulls.into_iter().flatten().collect_vec(), |set| set.into_iter().map(Hull::new).collect());
+    let hulls =
+        union.prefixes.0.map_or(union.hulls.into_iter().flat_map(|set| set.hulls.into_values()).collect_vec(), |set| {
+            set.into_iter().map(Hull::new).collect()
+        });
     let mut items = hulls.into_iter().map(|Hull { prefix, min_length, max_length }| PrefixItem::Range {
         prefix,
         min_length,
@@ -139,4 +177,28 @@ pub(super) fn format_allowance<'a>(kind: FindingKind, extents: impl Iterator<Ite
     });
     let prefixes = has_prefixes.then(|| format!("to {}", items.join(",")));
     [Some(kind.to_string()), routers.filter(|_| has_routers), prefixes].into_iter().flatten().join(" ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn allowance_for_distant_prefixes_is_narrow_in_any_order() {
+        let texts = (0..16).map(|index| format!("10.0.{index}.0/24")).chain(["192.0.2.0/25".into()]);
+        let prefixes = texts.map(|text| text.parse().unwrap()).collect_vec();
+        let create_extent = |prefixes| {
+            let mut extent = Extent::default();
+            extent.add_prefixes(prefixes);
+            extent
+        };
+        let blocks = [0, 4, 8, 12].map(|index| format!("10.0.{index}.0/22 ge 24 le 24")).join(",");
+        for chunk_size in 1..=prefixes.len() {
+            let extents = prefixes.rchunks(chunk_size).map(create_extent).collect_vec();
+            assert_eq!(
+                format_allowance(FindingKind::Loss, extents.iter()),
+                format!("loss to {blocks},192.0.2.0/25 exact")
+            );
+        }
+    }
 }
