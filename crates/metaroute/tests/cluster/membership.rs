@@ -84,3 +84,13 @@ fn evict_moves_no_router_to_a_stopped_worker() {
     cluster.run_json(0, &[&"cluster", &"evict", &"worker-3"]);
     assert_eq!(cluster.get_node("worker-2")["routers"], worker["routers"]);
 }
+
+#[test]
+fn add_worker_waits_for_a_leader_before_it_locks_the_cluster_directory() {
+    let directory = TempDir::new().unwrap();
+    metaroute_transport::create_local_cluster(directory.path(), 1, Default::default()).unwrap();
+    let lock = fs::File::open(&directory).unwrap();
+    lock.lock().unwrap();
+    let report = run_json(3, &[&"cluster", &"add-worker", &"--timeout=1", &"--cluster", &directory.path()]);
+    assert_contains(report, "no controller is the leader");
+}

@@ -36,6 +36,8 @@ pub(crate) struct AddArguments {
 impl AddArguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         let client = self.cluster.connect("Adding the worker")?;
+        // The lock would keep `cluster up` from starting the controllers that this waits for.
+        client.get_status()?;
         let _lock = self.cluster.lock_local_worker(self.id)?;
         let mut config = self.cluster.load_config()?;
         let node = match self.id {
