@@ -22,7 +22,8 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
-    pub(super) async fn compact_log(&self) -> anyhow::Result<()> {
+    /// Returns the index of the last entry that is no longer needed. Raft removes it later.
+    pub(super) async fn compact_log(&self) -> anyhow::Result<Option<u64>> {
         let (raft, applied_index) = (self.get_raft()?, self.watch_state().borrow().position.index);
         let find_excess_index = |max_bytes| self.log_store.find_excess_index(applied_index, max_bytes);
         let get_snapshot_index = || raft.metrics().borrow_watched().snapshot.map(|log_id| log_id.index);
@@ -42,7 +43,7 @@ impl<S: ReplicatedState> Consensus<S> {
         if let Some(index) = last_index.filter(|&index| self.log_store.get_log_id(index).is_some()) {
             raft.trigger().purge_log(index).await?;
         }
-        Ok(())
+        Ok(last_index)
     }
 
     /// As the leader, lists the last acknowledged entry of each follower that answers.

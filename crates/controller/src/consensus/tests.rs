@@ -260,7 +260,7 @@ fn leader_keeps_the_entries_that_a_running_follower_lacks() {
     (3..=MAX_LOG_ENTRY_COUNT as usize + 1).for_each(|length| _ = controllers.commit_command(length));
     let (runtime, node) = &controllers.nodes[&leader];
     wait_for(|| node.get_raft().unwrap().metrics().borrow_watched().snapshot);
-    runtime.block_on(node.compact_log()).unwrap();
+    assert!(runtime.block_on(node.compact_log()).unwrap() < Some(position.index));
     controllers.commit_command(0);
     assert!(node.log_store.get_log_id(position.index).is_some());
 
