@@ -10,8 +10,8 @@ policy can change the members and no route, so `CheckDifference` includes such l
 are visited if the edit can affect them. A fixed maximum over all links that might rank equal would be cheaper, but
 would refuse an idle backup.
 
-**Cost.** None without parallel links that differ in a measured column. Where their rank depends on the route, each
-packet class evaluates one path for each such bundle that it uses. This was not timed.
+**Cost.** None without parallel links that differ in a measured column. Where their rank depends on the route, the
+first version [made verdicts time out](few-parallel-links-slow-verdicts.md).
 
 **Test.** `sum_of_a_path_has_the_highest_value_of_the_parallel_links_that_rank_equal`,
 `policy_that_activates_a_slow_parallel_link_changes_the_sum_and_no_route`,

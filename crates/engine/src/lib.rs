@@ -52,6 +52,7 @@ mod varint;
 pub use classes::{ClassId, Classes};
 pub use lane_slots::{vectorize, visit_slot_lanes};
 pub use model::Model;
+pub use parallel_links::PrefixRanking;
 pub use progress::Progress;
 pub use shard::{
     BlockBases, Checkpoint, CheckpointId, InitialState, MissingSessions, RepairCosts, RepairStrategy, Shard,

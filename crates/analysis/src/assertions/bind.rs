@@ -94,7 +94,8 @@ impl Checks {
         let has_unknown_value =
             |(measure, _): &(_, _)| matches!(measure, Measure::Sum(costs) if costs.contains(&UNKNOWN_SUM));
         checks.has_unknown_values = checks.measures.iter().map(has_unknown_value).collect();
-        checks.mixed_arcs = find_mixed_arcs(table.network, checks.measures.iter().map(|(measure, _)| measure));
+        checks.measure_mixed_arcs = find_mixed_arcs(table.network, checks.measures.iter().map(|(measure, _)| measure));
+        checks.mixed_arcs = checks.measure_mixed_arcs.iter().flat_map(|arcs| arcs.ones()).collect();
         checks.delay_index = has_delays.then_some(index);
         checks.increase_limits.sort_by_key(|&(measure_index, ..)| measure_index);
         checks.measures.iter_mut().flat_map(|(_, sets)| sets).for_each(|set| set.sort_unstable());
@@ -127,6 +128,7 @@ impl<'a> Binder<'a> {
             checks: Checks {
                 tree,
                 owners,
+                measure_mixed_arcs: Vec::new(),
                 mixed_arcs: Default::default(),
                 column_types: table.types.clone(),
                 items,

@@ -26,7 +26,9 @@ pub(crate) struct Checks {
     pub(super) selection: SelectionIndex,
     /// Each measure with its bounds. The same assertions give the same indexes on every network.
     pub(super) measures: Vec<(Measure, Vec<BoundSet>)>,
-    /// The arcs for which a measure must read the parallel links too.
+    /// By measure: the arcs for which it must read the parallel links too.
+    pub(super) measure_mixed_arcs: Vec<FixedBitSet>,
+    /// The union of `measure_mixed_arcs`.
     pub(crate) mixed_arcs: FixedBitSet,
     /// By measure: whether it is a sum, and a link has no value.
     pub(crate) has_unknown_values: Vec<bool>,
@@ -203,7 +205,7 @@ impl Checks {
 
     /// Sets the value of each path of `forest` to that of the measure at `index`.
     pub(crate) fn measure_paths(&self, index: usize, forwarding: &Forwarding, forest: &mut PathForest) {
-        self.measures[index].0.measure_paths(&self.mixed_arcs, forwarding, forest);
+        self.measures[index].0.measure_paths(&self.measure_mixed_arcs[index], forwarding, forest);
     }
 
     /// Returns the value on `arcs` of the measure at `index`, which must be a sum.
@@ -287,14 +289,14 @@ impl Checks {
             }
             add_result(index, violations);
         }
-        for (measure, sets) in &self.measures {
+        for ((measure, sets), mixed_arcs) in self.measures.iter().zip(&self.measure_mixed_arcs) {
             let (mut maximum, mut margin) = (None, Some(u64::MAX));
             for set in sets {
                 let mut bounds = set.iter().filter(|&&(_, index)| is_selected(index)).peekable();
                 let Some(&&(limit, index)) = bounds.peek() else { continue };
                 let (check, mut highest) = (
                     &self.items[index],
-                    *maximum.get_or_insert_with(|| measure.measure_paths(&self.mixed_arcs, forwarding, forest)),
+                    *maximum.get_or_insert_with(|| measure.measure_paths(mixed_arcs, forwarding, forest)),
                 );
                 if limit < highest {
                     let checked = check

@@ -57,11 +57,11 @@ impl Measure {
     }
 }
 
-/// Returns the arcs whose hop has a value that depends on which parallel links carry the packets.
-pub(super) fn find_mixed_arcs<'a>(network: &Network, measures: impl Iterator<Item = &'a Measure>) -> FixedBitSet {
-    let (bundles, mut arcs) =
-        (list_bundles(network).filter(|bundle| bundle.len() > 1).collect_vec(), FixedBitSet::new());
-    for measure in measures {
+/// Returns, by measure, the arcs whose hop has a value that depends on which parallel links carry the packets.
+pub(super) fn find_mixed_arcs<'a>(network: &Network, measures: impl Iterator<Item = &'a Measure>) -> Vec<FixedBitSet> {
+    let bundles = list_bundles(network).filter(|bundle| bundle.len() > 1).collect_vec();
+    let find_arcs = |measure: &Measure| {
+        let mut arcs = FixedBitSet::new();
         // Two empty cells may stand for different values.
         let has_column = matches!(measure, Measure::Sum(costs) if costs.iter().any(|&cost| cost != UNKNOWN_SUM));
         for bundle in &bundles {
@@ -70,8 +70,9 @@ pub(super) fn find_mixed_arcs<'a>(network: &Network, measures: impl Iterator<Ite
                 arcs.extend(bundle.iter().map(|&arc| arc as usize));
             }
         }
-    }
-    arcs
+        arcs
+    };
+    measures.map(find_arcs).collect()
 }
 
 pub(super) fn merge_costs(costs: &[u64], members: &[ArcId]) -> u64 {

@@ -48,9 +48,16 @@ pub(crate) struct LaneOutcomes {
     sums: Vec<Vec<LaneValues>>,
     /// By measure: at least the value of any path of the last [`Self::fold_paths`].
     pub(super) maxima: Vec<LaneValues>,
+    /// Whether a hop whose members depend on the route has the worst value of all its links.
+    computes_upper_bounds: bool,
 }
 
 impl LaneOutcomes {
+    /// Returns a copy whose [`Self::fold_paths`] may give the measures higher values than the paths have.
+    pub(super) fn to_upper_bounds(&self) -> Self {
+        Self { computes_upper_bounds: true, ..self.clone() }
+    }
+
     /// Computes the outcomes of the sorted `paths`. The values of each measure are valid in its `measured_lanes`.
     pub(crate) fn fold_paths<'a, F: Borrow<Forwarding<'a>>>(
         &mut self,
@@ -62,11 +69,14 @@ impl LaneOutcomes {
         let visit_members = |step: &LaneStep, visit: &mut dyn FnMut(LaneMask, &[ArcId])| {
             for lane in iterate_lanes(step.lanes) {
                 let forwarding = get_forwarding(lane);
-                let members = forwarding.borrow().list_members(step.arc);
-                if !forwarding.borrow().classes.load_parallel_links().depends_on_route(step.arc) {
-                    return visit(step.lanes, &members);
+                let forwarding = forwarding.borrow();
+                if !forwarding.classes.load_parallel_links().depends_on_route(step.arc) {
+                    return visit(step.lanes, &forwarding.list_members(step.arc));
                 }
-                visit(1 << lane, &members);
+                if self.computes_upper_bounds {
+                    return visit(step.lanes, forwarding.network.find_arcs(step.receiver, step.sender));
+                }
+                visit(1 << lane, &forwarding.list_members(step.arc));
             }
         };
         self.masks.resize(paths.routers.len(), PathMasks::default());
@@ -84,7 +94,9 @@ impl LaneOutcomes {
         }
         self.sums.resize(checks.measures.len(), Vec::new());
         self.maxima.clear();
-        for (((measure, _), sums), &lanes) in checks.measures.iter().zip(&mut self.sums).zip(measured_lanes) {
+        for ((measure, _), mixed_arcs, sums, &lanes) in
+            itertools::izip!(&checks.measures, &checks.measure_mixed_arcs, &mut self.sums, measured_lanes)
+        {
             let mut maxima = LaneValues::default();
             match measure {
                 // There always is one such measure.
@@ -93,7 +105,7 @@ impl LaneOutcomes {
                     for step in paths.steps() {
                         let PathMasks { delivered, upstream, valley } = masks[step.sender as usize];
                         let [mut first, mut second] = triggers[step.arc as usize].map(to_mask);
-                        if checks.mixed_arcs.contains(step.arc as usize) {
+                        if mixed_arcs.contains(step.arc as usize) {
                             visit_members(step, &mut |lanes, members| {
                                 let merged = merge_triggers(triggers, members).map(|is_set| to_mask(is_set) & lanes);
                                 (first, second) = (first | merged[0], second | merged[1]);
@@ -118,7 +130,7 @@ impl LaneOutcomes {
                         });
                         values
                     };
-                    maxima = sum_costs(paths, costs, (&checks.mixed_arcs, &compute_mixed_costs), lanes, sums);
+                    maxima = sum_costs(paths, costs, (mixed_arcs, &compute_mixed_costs), lanes, sums);
                 }
                 Measure::Sum(_) => {}
             }

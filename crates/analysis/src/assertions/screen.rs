@@ -54,7 +54,14 @@ impl<'a> ViolationScreen<'a> {
             }
             (limits.iter().copied().min().unwrap_or(u64::MAX), limits)
         });
-        Self { checks, outcomes: intact.clone(), intact, watched_lanes, measured_lanes, limits: limits.collect_vec() }
+        Self {
+            checks,
+            outcomes: intact.to_upper_bounds(),
+            intact,
+            watched_lanes,
+            measured_lanes,
+            limits: limits.collect_vec(),
+        }
     }
 
     /// Returns a part of `changed_routers` that has all their violations. `paths` must differ from the intact ones only

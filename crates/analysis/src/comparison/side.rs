@@ -187,7 +187,7 @@ impl Side {
         // A policy can move packets between parallel links and change no table.
         let (checks, mut edited) = (&*self.state.checks, Vec::new());
         if CheckDifference::new(pair, [checks; 2], [&old.classes, &self.classes])
-            .is_some_and(|difference| !difference.arcs.is_clear())
+            .is_some_and(|difference| !difference.arcs.is_clear() || !difference.route_dependent_arcs.is_empty())
         {
             let destinations =
                 self.classes.simulations.iter().flat_map(|simulation| simulation.classes().iter().flatten());
@@ -274,3 +274,6 @@ impl Side {
         Groups::new(&destinations, |&destination| self.get_class(destination))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -18,7 +18,7 @@ impl Side {
     pub(super) fn has_comparable_flows(&self, base: &Self) -> bool {
         Arc::ptr_eq(&self.state, &base.state)
             && self.state.demand_index.is_some()
-            && self.load_parallel_links() == base.load_parallel_links()
+            && self.load_parallel_links().has_same_fixed_members(base.load_parallel_links())
     }
 
     pub(super) fn has_traffic(&self) -> bool {

@@ -9,6 +9,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_engine::{ClassId, Progress, Simulation, Table};
 use metaroute_network::{DestinationId, Network};
+use metaroute_policy::Fact;
 use std::sync::{Arc, OnceLock};
 
 /// An index into [`PacketClasses`].
@@ -127,6 +128,12 @@ impl PacketClasses {
         simulation.classes().get_destinations(class)[0]
     }
 
+    /// Returns the facts that hold for the destinations of a table.
+    pub(super) fn get_signature(&self, table_index: u32) -> &[Fact] {
+        let (simulation, class) = self.locate_table(table_index);
+        simulation.classes().get_signature(class)
+    }
+
     pub(crate) fn create_evaluator(&self) -> PathEvaluator<'_> {
         PathEvaluator::with_guards(self.simulations[0].model(), self.guards.clone())
     }
@@ -179,6 +186,7 @@ impl PacketClasses {
             owner: ownership.map_or(&[], |ownership| self.owners.get_origins(ownership.owner)),
             candidates: ownership.map_or(&[], |ownership| self.owners.get_origins(ownership.candidates)),
             is_assigned: ownership.is_some_and(|ownership| ownership.is_assigned),
+            replay_cache: Default::default(),
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::path::Path;
 pub(crate) use classes::{PacketClassId, PacketClasses};
 pub(crate) use forest::PathForest;
 pub(crate) use lanes::{ArcIndex, LanePaths, LaneStep, RouterLanes};
-pub(crate) use parallel_links::{Members, ParallelLinks};
+pub(crate) use parallel_links::{Members, ParallelLinks, ReplayCache, list_parallel_arcs};
 pub(crate) use zones::Zones;
 
 use metaroute_engine::{Selection, Table};
@@ -65,6 +65,7 @@ pub(crate) struct Forwarding<'a> {
     pub(crate) candidates: &'a [Origin],
     /// Whether a destination of the inventory other than a default route contains the addresses.
     pub(crate) is_assigned: bool,
+    pub(crate) replay_cache: ReplayCache,
 }
 
 impl Forwarding<'_> {

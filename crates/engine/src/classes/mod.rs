@@ -185,7 +185,7 @@ impl Classes {
     }
 
     /// Returns the facts that hold for the destinations of `class`.
-    pub(crate) fn get_signature(&self, class: ClassId) -> &[Fact] {
+    pub fn get_signature(&self, class: ClassId) -> &[Fact] {
         &self.signatures[self.classes[class as usize].signature as usize]
     }
 

@@ -141,7 +141,8 @@ impl<'a> GroupComparison<'a> {
         let owner = self.forwardings[OLD].owner.iter().map(|&origin| self.translate_origin(OLD, origin)).collect_vec();
         for (owner, is_former_owner) in [(&owner[..], true), (forwarding.owner, false)] {
             let (is_destination, tables) = (!forwarding.tables.is_empty(), forwarding.tables.iter().copied().collect());
-            let covering = Forwarding { owner, is_destination, tables, ..*forwarding };
+            let covering =
+                Forwarding { owner, is_destination, tables, replay_cache: Default::default(), ..*forwarding };
             forest.load_paths(&covering, routers);
             let results = checks.find_violations(&covering, forest, routers, |index| self.selected.contains(index));
             for (index, violations) in &results.violations {

@@ -34,7 +34,7 @@ struct Shift {
 pub(in crate::comparison) fn list_heads(
     pair: &SimulationPair,
     difference: &CheckDifference,
-    [old, new]: &[Forwarding; 2],
+    forwardings @ [old, new]: &[Forwarding; 2],
 ) -> Option<Vec<RouterId>> {
     let has_same_origins = |old: &[Origin], new: &[Origin]| {
         let translate_origin =
@@ -72,6 +72,9 @@ pub(in crate::comparison) fn list_heads(
         let old_router = pair.match_router(NEW, router).filter(|_| !difference.routers.contains(router as usize));
         old_router.zip(old_selection).is_none_or(|(router, selection)| old.find_match(router) != (selection, has_route))
     });
+    routers.extend(difference.list_rebalanced_routers(pair, forwardings));
+    routers.sort_unstable();
+    routers.dedup();
     (routers.len() <= new.network.router_count() / MAX_VISITED_FRACTION).then_some(routers)
 }
 
