@@ -109,3 +109,48 @@ fn queries_on_files_warn_of_an_unknown_name() {
         assert!(output.stderr.contains("Warning: ") && output.stderr.contains("typo"), "{output:?}");
     }
 }
+
+#[test]
+fn base_of_a_sweep_skips_an_event_that_names_a_new_link() {
+    let ([old, new], policy) = ([true, false].map(write_network), get_policy("rasmark"));
+    let events = write_file(&old, "events.txt", "link-set west site delay_us=2");
+    let run_sweep = |status, network: &TempDir, base: &TempDir| {
+        let [network, base] = [network.path(), base.path()];
+        run_json(status, &[&"sweep", &policy, &"--network", &network, &"--base-network", &base, &"--events", &events])
+    };
+    assert_eq!(run_sweep(0, &new, &old)["failures"][0]["kept_count"], 1);
+    assert!(run_sweep(2, &old, &new)["error"].as_str().unwrap().contains("events.txt:1"));
+}
+
+#[test]
+fn commands_on_files_refuse_an_isolate_that_selects_another_symbol() {
+    let (directory, policy) = (write_network(false), get_policy("rasmark"));
+    write_file(&directory, "routers.csv", "name,region\neast,x\nwest,X\nsite,y");
+    let (network, csv) = (directory.path(), write_file(&directory, "diff.csv", ""));
+    for (event, status) in [("isolate region=x", 2), ("isolate region=x,X", 0)] {
+        let events = write_file(&directory, "events.txt", event);
+        for report in [
+            run_json(status, &[&"sweep", &policy, &"--network", &network, &"--events", &events]),
+            run_json(
+                status,
+                &[&"diff", &policy, &"--base", &policy, &"--out", &csv, &"--network", &network, &"--events", &events],
+            ),
+            run_json(
+                status,
+                &[
+                    &"explain",
+                    &"west",
+                    &"10.0.0.0/8",
+                    &"--policy",
+                    &policy,
+                    &"--network",
+                    &network,
+                    &"--events",
+                    &events,
+                ],
+            ),
+        ] {
+            assert_eq!(report.to_string().contains("this would also select"), status == 2, "{report}");
+        }
+    }
+}

@@ -68,7 +68,7 @@ impl Arguments {
         };
         let filter =
             DiffFilter { kinds: self.kind.clone(), prefixes: self.prefixes.clone(), routers: self.routers.clone() };
-        match self.target.open_target()? {
+        match self.target.open_target(Some(&self.policy))? {
             Target::Cluster(cluster) => {
                 let (base, timeout) = (cluster.find_recorded_base(&policy)?, cluster.get_explicit_timeout());
                 cluster.connect("Comparing")?.write_diff(

@@ -31,7 +31,7 @@ impl Arguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         let policy = self.policy.as_deref().filter(|_| !self.allow_unsafe).map(load_accepted_sources).transpose()?;
         let query = ExplainQuery { router: self.router, destination: self.destination };
-        let explanation = match self.target.open_target()? {
+        let explanation = match self.target.open_target(self.policy.as_deref())? {
             Target::Cluster(cluster) => cluster.connect("Explaining")?.explain_route(&ExplainRequest {
                 policy_patch: None,
                 base: policy.as_ref().map(|policy| cluster.find_recorded_base(policy)).transpose()?.unwrap_or_default(),

@@ -43,7 +43,7 @@ impl Arguments {
         let assertions = load_assertions(self.assertions.as_deref())?;
         let compare = self.base.is_some() || self.base_network.is_some();
         let query = SweepQuery { kinds: self.failures, pairs: self.pairs, compare };
-        let report = match self.target.open_target()? {
+        let report = match self.target.open_target(self.policy.as_deref())? {
             Target::Cluster(cluster) => {
                 let assertions = self.assertions.as_deref().map(read_text).transpose()?;
                 cluster.connect("Sweeping")?.sweep_failures(&SweepRequest {
@@ -63,7 +63,7 @@ impl Arguments {
                 let progress_bar = start_progress("Sweeping", Some(1));
                 let policy = Arc::new(policy.context("--network requires a POLICY")?);
                 if let Some(directory) = &self.base_network {
-                    runner.base_network = self.target.load_network(directory)?;
+                    runner.base_network = self.target.load_base_network(directory)?;
                 }
                 ensure!(
                     compare || !assertions.needs_base(),

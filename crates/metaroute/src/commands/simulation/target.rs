@@ -1,12 +1,13 @@
 //! Where `explain`, `sweep` and `diff` run: on files in this process, or on a cluster.
 
-use super::input::{ThreadArguments, load_events};
+use super::input::{ThreadArguments, load_events, load_policy};
 use crate::commands::cluster::ClusterArguments;
 use crate::commands::warnings::print_policy_warnings;
+use crate::output::print_diagnostic;
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use metaroute_analysis::{Executor, Job, JobOutput, JobReport, NetworkState, Progress, Task};
-use metaroute_network::{Network, ScriptLineKind};
+use metaroute_network::{Event, EventScript, Network, Phase, ScriptLineKind};
 use rayon::prelude::*;
 use std::path::{Path, PathBuf};
 
@@ -33,28 +34,45 @@ pub(super) enum Target<'a> {
 }
 
 impl TargetArguments {
-    /// Loads the network in `directory`, and applies `--events`.
-    pub(super) fn load_network(&self, directory: &Path) -> anyhow::Result<Network> {
-        load_network(directory, self.events.as_deref())
+    /// Loads the network in `directory`, and applies those of `--events` that fit it, as the gate does.
+    pub(super) fn load_base_network(&self, directory: &Path) -> anyhow::Result<Network> {
+        apply_events(Network::load(directory)?, &load_events(self.events.as_deref())?, |error| {
+            print_diagnostic(format_args!(
+                "Warning: the base is compared without an event that does not fit it: {error:#}"
+            ));
+            Ok(())
+        })
     }
 
-    pub(super) fn open_target(&self) -> anyhow::Result<Target<'_>> {
+    /// On files, each `isolate` of `--events` must be unambiguous for the policy at `policy_path`.
+    pub(super) fn open_target(&self, policy_path: Option<&Path>) -> anyhow::Result<Target<'_>> {
         let Some(directory) = &self.network else {
             ensure!(self.cluster.cluster.is_some(), "pass --network DIR or --cluster FILE, or set METAROUTE_CLUSTER");
             return Ok(Target::Cluster(&self.cluster));
         };
         self.threads.start_thread_pool()?;
-        let network = self.load_network(directory)?;
+        let (inventory, events) = (Network::load(directory)?, load_events(self.events.as_deref())?);
+        let network = apply_events(inventory.clone(), &events, Err)?;
+        let mut steps: Vec<_> = events.phases.into_iter().flat_map(|phase| phase.steps).collect();
+        steps.retain(|step| matches!(step.kind, ScriptLineKind::Event(Event::Isolate { .. })));
+        if let Some(path) = policy_path.filter(|_| !steps.is_empty()) {
+            let isolates = EventScript { file: events.file, phases: vec![Phase { steps }] };
+            isolates.validate(&inventory, &[&load_policy(path)?.program], |_| true)?;
+        }
         Ok(Target::Files(LocalRunner { base_network: network.clone(), state: NetworkState { epoch: 0, network } }))
     }
 }
 
-fn load_network(directory: &Path, events_path: Option<&Path>) -> anyhow::Result<Network> {
-    let (mut network, events) = (Network::load(directory)?, load_events(events_path)?);
+/// `handle_error` gets the error of each event that does not fit `network`.
+fn apply_events(
+    mut network: Network,
+    events: &EventScript,
+    handle_error: fn(anyhow::Error) -> anyhow::Result<()>,
+) -> anyhow::Result<Network> {
     for step in events.phases.iter().flat_map(|phase| &phase.steps) {
         let format_location = || format!("{}:{}", events.file, step.line);
         match &step.kind {
-            ScriptLineKind::Event(event) => network.apply(event).with_context(format_location)?,
+            ScriptLineKind::Event(event) => network.apply(event).with_context(format_location).or_else(handle_error)?,
             ScriptLineKind::Rollout(_) | ScriptLineKind::Canary { .. } => {
                 bail!("{}: this command takes its policy as an argument, not from an event", format_location())
             }
