@@ -48,6 +48,10 @@ fn is_padding(byte: u8, delimiter: u8) -> bool {
     matches!(byte, b' ' | b'\t') && byte != delimiter
 }
 
+fn is_word(key: &str) -> bool {
+    !key.is_empty() && !key.contains([' ', '"'])
+}
+
 /// Tells whether a required cell is a known name, such as that of a router in `links.csv`.
 pub(super) type KeyPredicate<'a> = &'a (dyn Fn(&str) -> bool + Sync);
 
@@ -66,11 +70,15 @@ impl RowFormat<'_> {
         let text = format!("\"{}\"", cells[index]);
         let mut lines = text.lines().map(|line| line.split(char::from(self.delimiter)).collect_vec()).collect_vec();
         let last_index = lines.len() - 1;
-        let quoted_count = lines[last_index].len();
         lines[0].splice(..0, cells[..index].iter().copied());
         lines[last_index].extend(&cells[index + 1..]);
+        let suffix_count = cells.len() - index - 1;
+        for (line_index, line) in lines.iter_mut().enumerate() {
+            let quoted_count = line.len() - if line_index == last_index { suffix_count } else { 0 };
+            self.remove_note_cells(line, index, quoted_count);
+        }
         let (first_line, last_line) = (&lines[0], &lines[last_index]);
-        let is_word = |key: &str| !key.is_empty() && !key.contains([' ', '"']);
+        let quoted_count = last_line.len() - suffix_count;
         // In prose, a space follows each comma. A row with a padded quote has such spaces too.
         let count_cells = |line: &[&str]| line.iter().filter(|cell| is_padded || !cell.starts_with(' ')).count();
         let is_row = |line_index: usize| {
@@ -103,6 +111,22 @@ impl RowFormat<'_> {
         are_full_rows
             || opens_in_row && closes_after_keys
             || opens_in_row && (1..=last_index).any(|line| is_row(line) && (closes_in_row || is_evident(&lines[line])))
+    }
+
+    /// A delimiter in the note at `line[index]` adds cells. Removes the fewest, all before `quoted_count`, that leave a row with
+    /// a known key and no space after a delimiter.
+    fn remove_note_cells(&self, line: &mut Vec<&str>, index: usize, quoted_count: usize) {
+        let Some(is_known_key) = self.is_known_key else { return };
+        let filled_count = line.iter().rposition(|cell| !cell.trim().is_empty()).map_or(0, |last| last + 1);
+        let ends = (index + 1 + filled_count.saturating_sub(self.column_count)..=quoted_count).take(self.column_count);
+        let row = ends.map(|end| [&line[..=index], &line[end..]].concat()).find(|row| {
+            self.list_keys(row).all(is_word)
+                && self.list_keys(row).any(is_known_key)
+                && !row.iter().any(|cell| cell.starts_with(' '))
+        });
+        if let Some(row) = row {
+            *line = row;
+        }
     }
 
     fn list_keys<'a>(&self, line: &[&'a str]) -> impl Iterator<Item = &'a str> {

@@ -243,3 +243,23 @@ fn quoted_line_is_a_link_only_if_it_names_a_router() {
         assert_eq!(written.parse().unwrap().get_link_attribute(0, "note"), Some(note));
     }
 }
+
+#[test]
+fn stray_quotes_are_refused_if_their_notes_have_commas() {
+    for template in [
+        "FIRST,SECOND,note\nKEY,b,OPEN\nKEY,c,CLOSE",
+        "FIRST,SECOND,note,site\nKEY,b,OPEN,x\nKEY,c,CLOSE,x",
+        "FIRST,note,SECOND\nKEY,OPEN,b\nKEY,CLOSE,c",
+        "note,FIRST,SECOND,site\nOPEN,KEY,b\nCLOSE,KEY,c",
+    ] {
+        for [open, close] in [["\"new, untested", "19\""], ["\"new", "old, 19\""], ["\"a, b, c", "old, 19\""]] {
+            let text = template.replace("OPEN", open).replace("CLOSE", close);
+            let [links, destinations] = [["router", "neighbor", "a"], ["prefix", "router", "::/0"]]
+                .map(|[first, second, key]| text.replace("FIRST", first).replace("SECOND", second).replace("KEY", key));
+            for [links, destinations] in [[&*links, "prefix,router"], ["router,neighbor", &destinations]] {
+                let message = Network::from_csv("name\na\nb\nc", links, destinations).expect_err(&text).to_string();
+                assert!(message.contains(":2: a pair of quotes"), "{text}: {message}");
+            }
+        }
+    }
+}
