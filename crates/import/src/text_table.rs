@@ -3,7 +3,7 @@
 use crate::error::ParseError;
 use crate::prefix_table::PrefixTable;
 use itertools::Itertools;
-use metaroute_network::{list_content_lines, parse_integer, parse_prefix};
+use metaroute_network::{list_content_lines, normalize_line_ends, parse_integer, parse_prefix};
 use std::ops::Range;
 
 /// Names in a header, in lower case and with only their letters.
@@ -39,7 +39,7 @@ struct Header {
 }
 
 impl Header {
-    fn parse(line: u32, content: &str) -> Result<Option<Self>, ParseError> {
+    fn parse(line: u32, content: &str, indentation: usize) -> Result<Option<Self>, ParseError> {
         let delimiter = ['\t', ';', '|', ','].into_iter().find(|&delimiter| content.contains(delimiter)).unwrap_or(' ');
         let names = COMPOUND_NAMES
             .iter()
@@ -49,7 +49,7 @@ impl Header {
             return Ok(None);
         }
         let unnamed_indexes = columns.iter().positions(|name| name.trim().is_empty()).collect();
-        let word_ranges = locate_words(&names);
+        let word_ranges = locate_words(&names, indentation);
         let name_ranges = join_adjacent_words(&word_ranges);
         let is_partial_name = |index: usize| delimiter == ' ' && !name_ranges.contains(&word_ranges[index]);
         let names = columns.iter().map(|name| name.replace(|character: char| !character.is_alphabetic(), ""));
@@ -64,11 +64,11 @@ impl Header {
     }
 
     /// Returns the cells of a row and the index of its origins. White space may align it otherwise than the header.
-    fn split_row<'a>(&self, content: &'a str) -> Option<(Vec<&'a str>, usize)> {
+    fn split_row<'a>(&self, content: &'a str, indentation: usize) -> Option<(Vec<&'a str>, usize)> {
         let delimiter = if self.delimiter == '\t' && !content.contains('\t') { ' ' } else { self.delimiter };
         let cells = split_cells(content.trim_end_matches(delimiter), delimiter);
         if self.delimiter == ' ' && self.origin_index > 2 - usize::from(cells.first()?.contains('/')) {
-            return Some((cells, self.find_origin_word(content)?));
+            return Some((cells, self.find_origin_word(&locate_words(content, indentation))?));
         }
         let is_aligned = cells.len() == self.column_count
             && self.unnamed_indexes.iter().all(|&index| cells[index].trim().is_empty());
@@ -86,32 +86,44 @@ impl Header {
 
     /// Returns the index of the origins in a space-separated row in which they do not directly follow the prefix. An empty
     /// cell, or a space in a name or a cell, would shift a count of words.
-    fn find_origin_word(&self, content: &str) -> Option<usize> {
-        let (words, names) = (locate_words(content), join_adjacent_words(&self.word_ranges));
+    fn find_origin_word(&self, words: &[Range<usize>]) -> Option<usize> {
+        let names = join_adjacent_words(&self.word_ranges);
         let shares_edge =
             |left: &Range<usize>, right: &Range<usize>| left.start == right.start || left.end == right.end;
         let count_names_above =
             |word: &Range<usize>| names.iter().filter(|name| name.start < word.end && word.start < name.end).count();
-        let cells = join_adjacent_words(&words);
+        let cells = join_adjacent_words(words);
         let is_aligned = names.len() > 1
             && words.iter().all(|word| count_names_above(word) <= 1)
             && cells.iter().all(|cell| self.word_ranges.iter().any(|name| shares_edge(name, cell)));
         if is_aligned {
             return words.iter().position(|word| shares_edge(word, &self.word_ranges[self.origin_index]));
         }
-        let has_equal_columns = words.len() == self.column_count
-            && (names.len() == 1 || names.len() == words.len() && [1, words.len()].contains(&cells.len()));
-        has_equal_columns.then_some(self.origin_index)
+        // With `printf "%-8s "`, a cell that exceeds its column moves the later ones.
+        let has_minimum_widths = (words.windows(2).zip(self.word_ranges.windows(2))).all(|(word, name)| {
+            word[1].start - word[0].start == (name[1].start - name[0].start).max(word[0].len() + 1)
+        });
+        let matches_words = words.len() == self.column_count && (names.len() == 1 || has_minimum_widths);
+        let matches_names = words.len() == names.len()
+            && [1, words.len()].contains(&cells.len())
+            && names.get(self.origin_index) == Some(&self.word_ranges[self.origin_index]);
+        (matches_words || matches_names).then_some(self.origin_index)
     }
 
     /// Returns the prefix and the origins of a row, or `None` if it does not fit the header.
-    fn select_cells(&self, content: &str) -> Option<String> {
-        let (cells, origin_index) = self.split_row(content)?;
+    fn select_cells(&self, content: &str, indentation: usize) -> Option<String> {
+        let (cells, origin_index) = self.split_row(content, indentation)?;
         let origins = if self.delimiter == ',' && origin_index + 1 == self.column_count {
             cells.get(origin_index..)?.join(",")
         } else {
             let is_complete = |cell: &&&str| self.delimiter != ' ' || !cell.ends_with(',');
-            cells.get(origin_index).filter(is_complete).filter(|_| cells.len() <= self.column_count)?.to_string()
+            let is_separate_cell = || {
+                let words = locate_words(content, indentation);
+                self.find_origin_word(&words) == Some(origin_index)
+                    && join_adjacent_words(&words).contains(&words[origin_index])
+            };
+            let fits_header = cells.len() <= self.column_count || self.delimiter == ' ' && is_separate_cell();
+            cells.get(origin_index).filter(is_complete).filter(|_| fits_header)?.to_string()
         };
         let prefix_cell_count = if cells[0].contains('/') { 1 } else { origin_index.min(2) };
         Some(format!("{} {origins}", cells[..prefix_cell_count].join(" ")))
@@ -129,9 +141,9 @@ fn split_cells(content: &str, delimiter: char) -> Vec<&str> {
     cells.filter(|cell| delimiter != ' ' || !cell.is_empty()).collect()
 }
 
-/// Returns the positions, in characters, of the cells that spaces separate in `content`.
-fn locate_words(content: &str) -> Vec<Range<usize>> {
-    let (mut rest, mut end) = (content, 0);
+/// Returns the positions, in characters, of the cells that spaces separate in `content`, which starts at `indentation`.
+fn locate_words(content: &str, indentation: usize) -> Vec<Range<usize>> {
+    let (mut rest, mut end) = (content, indentation);
     let locate_word = |word: &str| {
         let gap_length = rest.len() - rest.trim_start_matches([' ', '\t']).len();
         let start = end + gap_length;
@@ -160,14 +172,17 @@ fn count_last_fields(content: &str) -> usize {
 /// Parses lines of `PREFIX ASN` (pyasn) or `ADDRESS LENGTH ASN` (CAIDA pfx2as), with any number of origins.
 pub(crate) fn parse_text_table(text: &str) -> Result<PrefixTable, ParseError> {
     let (mut table, mut header) = (PrefixTable::new(), None);
+    let indentations =
+        normalize_line_ends(text).lines().map(|line| line.len() - line.trim_start_matches(' ').len()).collect_vec();
     for (line, content) in list_content_lines(text).into_iter().filter(|(_, content)| !content.starts_with(';')) {
+        let indentation = indentations[line as usize - 1];
         if split_fields(&content).first().is_some_and(|field| field.eq_ignore_ascii_case("prefix")) {
-            header = Header::parse(line, &content)?;
+            header = Header::parse(line, &content, indentation)?;
             continue;
         }
         let content = match &header {
             Some(header) => header
-                .select_cells(&content)
+                .select_cells(&content, indentation)
                 .ok_or_else(|| ParseError::from_mismatch(line, "a row with the columns of the header", &content))?,
             None => content,
         };

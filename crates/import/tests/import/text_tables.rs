@@ -86,3 +86,18 @@ fn unaligned_row_is_refused_if_its_origin_could_be_another_word() {
         assert_refused(&[("topology", TOPOLOGY), ("destinations", table)], "expected a row with the columns");
     }
 }
+
+#[test]
+fn right_aligned_and_overflowing_rows_are_read() {
+    for [header, row] in [
+        ["      Prefix Registry  AS   Name", "192.0.2.0/24     arin   2 Cogent"],
+        ["      Prefix  Local Pref  ASN  Peers", "192.0.2.0/24         100    2      3"],
+        ["Prefix         Name     MED      ASN", "192.0.2.0/24   CLOUDFLARENET 3        2"],
+        ["Prefix         Name     Registry ASN", "192.0.2.0/24   CLOUDFLARENET arin     2"],
+        ["Prefix        ASN  Next Hop  Name", "192.0.2.0/24  2    10.0.0.1  Level 3"],
+        ["Prefix  Peers  ASN  Local Pref", "192.0.2.0/24\t3\t2\t100"],
+    ] {
+        let imported = import_files(&[("topology", TOPOLOGY), ("destinations", &format!("{header}\n{row}"))], false);
+        assert_eq!(list_rows(&imported.expect(header).files.destinations), ["192.0.2.0/24,AS2,customer,"], "{header}");
+    }
+}
