@@ -5,8 +5,8 @@ listed it as better or worse.
 
 **Cause.** It compared what the failure adds on each side, and ignored what each drops with no failure.
 
-**Fix.** One side's excess counts only as far as its total under the failure is higher too. A new loss that other
-restored traffic offsets is still listed, for its lost routes.
+**Fix.** A flow that the other side drops with and without the failure does not count. A first fix compared totals, which
+[hid new losses](restored-traffic-hides-dropped-traffic.md).
 
 **Test.** `failure_under_which_both_versions_drop_all_traffic_is_neither_worse_nor_better` in
 `crates/metaroute/tests/failures.rs`.

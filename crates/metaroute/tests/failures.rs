@@ -96,6 +96,23 @@ fn failure_under_which_both_versions_drop_all_traffic_is_neither_worse_nor_bette
 }
 
 #[test]
+fn restored_traffic_does_not_offset_other_traffic_that_a_failure_drops() {
+    let create_filter = |condition: &str| format!("policy example = filter({HOPS}) {{ deny {condition} }}");
+    let directory = write_files(&[
+        ("routers.csv", "name a b c"),
+        ("links.csv", "router,neighbor a,b a,c b,c"),
+        ("destinations.csv", "prefix,router 10.0.0.0/16,a 10.1.0.0/16,a"),
+        ("demands.csv", "router,destination,mbps c,10.0.0.1,100 b,10.1.0.1,50"),
+        ("old.mr", &create_filter("prefix in [10.0.0.0/16 exact]")),
+        ("new.mr", &create_filter("prefix in [10.1.0.0/16 exact] and neighbor.name == \"c\"")),
+    ]);
+    for (policies, field) in [("new.mr --base=old.mr", "traffic"), ("old.mr --base=new.mr", "base_traffic")] {
+        let report = run_in_directory(&directory, 0, &format!("sweep {policies} --failures=link"));
+        assert_eq!(report["failures"][0][field]["dropped_mbps"], 50.0, "{report}");
+    }
+}
+
+#[test]
 fn selector_that_excludes_every_spelling_of_a_value_is_an_error() {
     let directory = write_files(&[
         ("routers.csv", "name,role a,edge b,Edge"),

@@ -8,7 +8,7 @@ use super::loads::{IntactLoads, LoadChange};
 use super::members::{list_members, match_prefixes};
 use super::output::{FailureOutput, SweepOutput};
 use super::side::{CHANGE, Side, Version};
-use super::traffic::{BatchTraffic, TrafficInputs};
+use super::traffic::{BatchTraffic, DifferingFlows, TrafficInputs};
 use super::{increases, routes};
 use crate::correspondence::match_arc;
 use crate::diff::NEW;
@@ -108,6 +108,7 @@ impl<'a> Sweep<'a> {
             output.loads[index] =
                 counts_intact_loads.then(|| IntactLoads { loads: traffic[index].sum_loads(), ..Default::default() });
         }
+        let differing_flows = DifferingFlows::new(&traffic, &self.sides[CHANGE]);
         let mut checker = PathChecker::new(&self.sides, batch, &self.path_checks);
         for (position, &index) in indexes.iter().enumerate() {
             poll_cancellation();
@@ -118,6 +119,7 @@ impl<'a> Sweep<'a> {
             for (index, traffic) in traffic.iter_mut().enumerate() {
                 failure.loads[index] = traffic.move_flows(&sides[index]);
             }
+            failure.exempt_rates = differing_flows.sum_exempt_rates(&traffic);
             if is_judged || failure.loads != <[LoadChange; 2]>::default() {
                 output.failures.insert(index, failure);
             }

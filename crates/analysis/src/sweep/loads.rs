@@ -72,11 +72,6 @@ impl LoadEvaluator {
         evaluator
     }
 
-    /// Returns the traffic that is dropped with no failure.
-    pub(super) fn get_dropped_rate(&self) -> Rate {
-        self.intact.loads.dropped_rate
-    }
-
     /// A capacity of 0 counts as 1 bit/s.
     pub(super) fn get_utilization(&self, change: &LoadChange, arc: ArcId) -> Option<f64> {
         Some(

@@ -43,6 +43,8 @@ pub(super) struct FailureOutput {
     pub(super) prevented_violation_count: u64,
     /// For each side.
     pub(super) loads: [LoadChange; 2],
+    /// For each side: the part of its `dropped_rate` that a comparison omits.
+    pub(super) exempt_rates: [Rate; 2],
     /// Further loads of both sides.
     pub(super) shared_loads: LoadChange,
 }
@@ -53,6 +55,7 @@ impl FailureOutput {
         self.lost.count + self.kept_count + self.prevented_violation_count > 0
             || self.violations.has_violations()
             || self.loads[CHANGE] != self.loads[BASE]
+            || self.exempt_rates[CHANGE] != self.exempt_rates[BASE]
     }
 
     fn merge(&mut self, other: Self) {
@@ -62,6 +65,7 @@ impl FailureOutput {
         self.kept_count += other.kept_count;
         self.violations.merge(other.violations);
         self.shared_loads.merge(other.shared_loads);
+        self.exempt_rates.iter_mut().zip(other.exempt_rates).for_each(|(rate, other)| *rate += other);
         self.prevented_violation_count += other.prevented_violation_count;
         self.loads.iter_mut().zip(other.loads).for_each(|(loads, other)| loads.merge(other));
     }
@@ -154,7 +158,7 @@ struct Reporter<'a> {
 impl Reporter<'_> {
     /// Returns `None` if the failure is neither worse nor better.
     fn describe_failure(&self, case: &Case, output: FailureOutput) -> Option<FailureImpact> {
-        let [traffic, base_traffic] = self.summarize_traffic(&output.loads);
+        let [traffic, base_traffic] = self.summarize_traffic(&output);
         let has_results = output.violations.has_violations() || !self.limits.is_empty();
         let results = if has_results { output.violations.finish(self.assertions, true) } else { Vec::new() };
         let mut results = results.into_iter().map(|(result, _)| result).collect_vec();
@@ -196,7 +200,8 @@ impl Reporter<'_> {
     }
 
     /// Leaves out the busiest link.
-    fn summarize_traffic(&self, changes: &[LoadChange; 2]) -> [Option<FailureTraffic>; 2] {
+    fn summarize_traffic(&self, output: &FailureOutput) -> [Option<FailureTraffic>; 2] {
+        let changes = &output.loads;
         let overloads = self.evaluators[CHANGE].iter().flat_map(|evaluator| evaluator.list_overloads(&changes[CHANGE]));
         let shared = overloads.filter(|&(arc, _)| !self.is_reported(changes, arc));
         let shared_overload: Rate = shared.map(|(_, overload)| overload).sum();
@@ -204,25 +209,15 @@ impl Reporter<'_> {
             .compare_overloads(&changes[CHANGE], &LoadChange::default())
             .map(|[overload, added]| overload - added)
             .sum();
-        let dropped_rates = self.compute_dropped_rates(changes);
         [CHANGE, BASE].map(|side| {
             let omitted_overload = shared_overload + if side == CHANGE { restored_overload } else { 0 };
             let overloads = self.evaluators[side].as_ref()?.list_overloads(&changes[side]);
             Some(FailureTraffic {
-                dropped_mbps: to_mbps(dropped_rates[side]),
+                dropped_mbps: to_mbps(changes[side].dropped_rate - output.exempt_rates[side]),
                 overload_mbps: to_mbps(overloads.map(|(_, overload)| overload).sum::<Rate>() - omitted_overload),
                 busiest_link: None,
             })
         })
-    }
-
-    /// Returns what the failure drops on each side. One side's excess counts only as far as its total is higher too: the
-    /// other side may drop that traffic with no failure.
-    fn compute_dropped_rates(&self, changes: &[LoadChange; 2]) -> [Rate; 2] {
-        let rates = changes.each_ref().map(|change| change.dropped_rate);
-        let [Some(first), Some(second)] = &self.evaluators else { return rates };
-        let totals = [first.get_dropped_rate() + rates[0], second.get_dropped_rate() + rates[1]];
-        [0, 1].map(|side| rates[side].min(rates[1 - side] + (totals[side] - totals[1 - side]).max(0)))
     }
 
     /// Sums the overload that each link has beyond that of the base, so that one link's relief hides no other's overload.

@@ -3,9 +3,11 @@
 use super::failed_side::FailedSide;
 use super::groups::Group;
 use super::loads::LoadChange;
+use super::side::{BASE, CHANGE, Side};
 use crate::forwarding::{Forwarding, PacketClassId};
 use crate::traffic::DemandIndex;
 use fixedbitset::FixedBitSet;
+use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_engine::Selection;
 use metaroute_network::{ArcId, Network, Rate, RouterId};
@@ -36,7 +38,10 @@ struct Flow {
 
 /// The flows to one group that has demands.
 struct GroupFlows {
+    /// The index of the group in its batch.
+    group_index: usize,
     class: PacketClassId,
+    /// Sorted by router.
     flows: Vec<Flow>,
     /// Each router on the path of a flow, with the index of that flow. Sorted.
     visits: Vec<(RouterId, u32)>,
@@ -50,13 +55,15 @@ pub(super) struct BatchTraffic<'a> {
     hops: Vec<(ArcId, Rate)>,
     /// By arc. All are zero between calls.
     rates: Vec<Rate>,
+    /// The group index and router of each flow whose delivery the last [`Self::move_flows`] changed. Sorted.
+    changed_flows: Vec<(usize, RouterId)>,
 }
 
 impl<'a> BatchTraffic<'a> {
     /// `side` must have no failure.
     pub(super) fn new(inputs: &'a TrafficInputs, side: &FailedSide, side_index: usize, batch: &[Group]) -> Self {
         let (own_network, mut hops) = (side.intact.network(), Vec::new());
-        let list_flows = |group: &Group| {
+        let list_flows = |(group_index, group): (usize, &Group)| {
             let class = group.get_class(side_index)?;
             let destinations = group.members.iter().filter_map(|member| member.get_own_destination(side_index));
             let demands = destinations.flat_map(|destination| inputs.index.list_demands(destination as usize));
@@ -76,23 +83,22 @@ impl<'a> BatchTraffic<'a> {
             });
             let visits = visits.sorted_unstable().collect_vec();
             let visited_routers = visits.iter().rev().map(|&(router, _)| router as usize).collect();
-            (!flows.is_empty()).then_some(GroupFlows { class, flows, visits, visited_routers })
+            (!flows.is_empty()).then_some(GroupFlows { group_index, class, flows, visits, visited_routers })
         };
-        let groups = batch.iter().filter_map(list_flows).collect();
-        Self { inputs, groups, hops, rates: vec![0; own_network.arc_count()] }
+        let groups = batch.iter().enumerate().filter_map(list_flows).collect();
+        Self { inputs, groups, hops, rates: vec![0; own_network.arc_count()], changed_flows: Vec::new() }
     }
 
     /// Returns the loads with no failure, as a change from no traffic.
     pub(super) fn sum_loads(&mut self) -> LoadChange {
         self.hops.iter().for_each(|&(arc, rate)| self.rates[arc as usize] += rate);
-        let flows = self.groups.iter().flat_map(|group| &group.flows);
-        let dropped_rate = flows.filter(|flow| !flow.is_delivered).map(|flow| flow.rate).sum();
-        self.take_change((0..self.rates.len() as ArcId).collect(), dropped_rate)
+        self.take_change((0..self.rates.len() as ArcId).collect(), 0)
     }
 
     /// Returns what the failure of `side` changes.
     pub(super) fn move_flows(&mut self, side: &FailedSide) -> LoadChange {
         let (mut indexes, mut arcs, mut dropped_rate) = (Vec::new(), Vec::new(), 0);
+        self.changed_flows.clear();
         let mut add_rate = |arc: ArcId, rate| {
             arcs.extend((self.rates[arc as usize] == 0).then_some(arc));
             self.rates[arc as usize] += rate;
@@ -101,7 +107,7 @@ impl<'a> BatchTraffic<'a> {
         let bundles =
             side.failure.links.iter().map(|link| 2 * link).filter(|&arc| self.inputs.has_parallel_link[arc as usize]);
         let bundle_routers = bundles.map(|arc| side.intact.network().get_receiver(arc)).collect_vec();
-        for &GroupFlows { class, ref flows, ref visits, ref visited_routers } in &self.groups {
+        for &GroupFlows { group_index, class, ref flows, ref visits, ref visited_routers } in &self.groups {
             let routers = side.list_changed_routers(class).chain(bundle_routers.iter().copied());
             routers.filter(|&router| visited_routers.contains(router as usize)).for_each(|router| {
                 let visits = &visits[visits.partition_point(|visit| visit.0 < router)..];
@@ -117,14 +123,57 @@ impl<'a> BatchTraffic<'a> {
                 let is_delivered =
                     forward_rate(self.inputs, side, (class, &forwarding), (flow.router, flow.rate), &mut add_rate);
                 dropped_rate += flow.rate * (Rate::from(flow.is_delivered) - Rate::from(is_delivered));
+                self.changed_flows.extend((is_delivered != flow.is_delivered).then_some((group_index, flow.router)));
             }
         }
         self.take_change(arcs, dropped_rate)
     }
 
+    fn find_flow(&self, (group_index, router): (usize, RouterId)) -> Option<&Flow> {
+        let flows = &self.groups[self.groups.binary_search_by_key(&group_index, |group| group.group_index).ok()?].flows;
+        Some(&flows[flows.binary_search_by_key(&router, |flow| flow.router).ok()?])
+    }
+
     fn take_change(&mut self, arcs: Vec<ArcId>, dropped_rate: Rate) -> LoadChange {
         let rates = arcs.into_iter().map(|arc| (arc, std::mem::take(&mut self.rates[arc as usize])));
         LoadChange { rates: rates.filter(|&(_, rate)| rate != 0).sorted_unstable().collect(), dropped_rate }
+    }
+}
+
+/// The flows of one batch that exactly one side delivers with no failure.
+#[derive(Default)]
+pub(super) struct DifferingFlows {
+    /// For each side, by group index and router: that router on the other side, and the rate that both sides have. It is
+    /// negative on the side that drops the flow.
+    counterparts: [HashMap<(usize, RouterId), (RouterId, Rate)>; 2],
+}
+
+impl DifferingFlows {
+    /// `side` is that of the change.
+    pub(super) fn new(traffic: &[BatchTraffic], side: &Side) -> Self {
+        let ([change, base], mut result) = (traffic, Self::default()) else { return Self::default() };
+        for &GroupFlows { group_index, ref flows, .. } in &change.groups {
+            for flow in flows {
+                let old = side.find_counterpart(flow.router).and_then(|router| base.find_flow((group_index, router)));
+                let Some(old) = old.filter(|old| old.is_delivered != flow.is_delivered) else { continue };
+                let rate = flow.rate.min(old.rate) * if flow.is_delivered { 1 } else { -1 };
+                result.counterparts[CHANGE].insert((group_index, flow.router), (old.router, rate));
+                result.counterparts[BASE].insert((group_index, old.router), (flow.router, -rate));
+            }
+        }
+        result
+    }
+
+    /// Returns, for each side, the part of the `dropped_rate` of the last [`BatchTraffic::move_flows`] that is no difference
+    /// between the sides under that failure. A flow whose delivery changes on both sides counts once, where it is dropped.
+    pub(super) fn sum_exempt_rates(&self, traffic: &[BatchTraffic]) -> [Rate; 2] {
+        [CHANGE, BASE].map(|side| {
+            let find_exempt_rate = |key: &(usize, RouterId)| {
+                let &(router, rate) = self.counterparts[side].get(key)?;
+                (rate < 0 || traffic[1 - side].changed_flows.binary_search(&(key.0, router)).is_err()).then_some(rate)
+            };
+            traffic.get(side).map_or(0, |traffic| traffic.changed_flows.iter().filter_map(find_exempt_rate).sum())
+        })
     }
 }
 
