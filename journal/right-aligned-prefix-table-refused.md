@@ -9,6 +9,6 @@ generated tables, 64 were newly refused, most of them right-aligned or written b
 **Fix.** Positions include the indentation. A row also fits if each cell takes the greater of its column's width and its
 own, or if it is aligned and has further words in other cells.
 
-**Limit.** A few tables stay refused, such as one with both `Origin` and `Registry AS`, which has the form of `Peer AS`.
+**Limit.** 20 of the 900 stay refused, such as one with `Origin` and `Registry AS`, which has the form of `Peer AS`.
 
 **Test.** `right_aligned_and_overflowing_rows_are_read`.
