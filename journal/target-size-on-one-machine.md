@@ -1,0 +1,67 @@
+# The fault test of the target size on one machine
+
+An independent test of 0.5.0 noted that P2 was only partly shown at the target size. [The last run](fault-harness.md#release-050) had no
+pause, no lost worker and no rollout during a fault. Its first BGP rollout was refused, and `routes` timed out after recoveries.
+
+## Method
+
+`faults.remote.single_machine` ran release builds on one virtual AMD EPYC with 32 cores, AVX-512 and 64 GiB. Three controllers and the workers
+each had a network namespace. Settings were the defaults, except `thread_count = 2`. The clients and the simulations of the checks shared the cores.
+
+The network has 20,000 routers in a transit topology, and about 100 assertions were stored.
+
+- *rules*: 1,000,000 destinations, and one file of 31 MB with 27,000 rules and 1,700,000 prefixes.
+- *BGP*: 470,000 destinations, which give 1,994,504 entries in 1,862 files of 81 MB. More would exceed the target of 2,000,000 entries.
+
+A burst of 16 verdicts and 4 rollouts began 3 s before each fault, which is about four times the target rate. Each fault or repair lasted until
+both observers' audits covered their components, `routes` had answered, and 10 s had passed.
+
+**This is less than the target** of 1,000 workers, 50,000 rules, 10,000 files and 1,000 assertions. 32 workers already took 54 GiB with the clients.
+
+## Results
+
+Seconds, from the start of a fault to the first of an uninterrupted sequence of correct audits. The limit is 90. These are all the runs, in order.
+
+| | 1: rules | 2: BGP | 3: BGP | 4: rules | 5: BGP |
+|---|--:|--:|--:|--:|--:|
+| workers | 32 | 24 | 32 | 32 | 32 |
+| the first rollout | 35 | 47 | 46 | 29 | 49 |
+| a worker is paused; resumes | 28; 13 | 49; 17 | 22; 16 | 25; 14 | 20; 17 |
+| the leader is paused; resumes | 0.4; 1.7 | 0.7; 0.6 | 0.4; 0.3 | 0.1; 0.3 | 0.3; 0.1 |
+| a worker is lost; returns with an empty disk | 22; 17 | 46; 22 | 28; 20 | 20; 13 | 26; 18 |
+| the leader and a sixth of the workers are cut off; that heals | 36; 3.9 | 47; 3.3 | 46; 3.7 | 30; 2.5 | 52; 7.4 |
+| all nodes restart after SIGKILL | 35 | 49 | 43 | 30 | 52 |
+| the longest wait of 96 verdicts; of 25 rollouts | 37; 79 | 35; 83 | 38; 67 | 32; 58 | 40; 75 |
+| requests; states compared with `simulate` | 1,061; 14 | 1,102; 10 | 1,049; 11 | 1,044; 14 | 1,045; 10 |
+| violations | 0 | 0 | 0 | 0 | **7** |
+
+Runs 1 and 2 had the earlier, weaker checks. Run 1 shared the machine with a build, and run 2 had a first, larger estimate of the
+[tables of sets](group-size-omits-set-tables.md). In runs 3 to 5, samples every 2 s showed at most 1.7 GiB for a worker and 2.9 GiB for a controller.
+
+- With the default timeout, each first rollout deployed, and `routes` answered within 3 s after each recovery.
+- The earlier timeouts of `routes` are explained: `record` gives it 30 s, and it waits for convergence. That recurred here, in recoveries of over 30 s.
+- In each run, 15 or 16 verdicts failed with exit status 3, because all nodes were killed while they ran.
+- The refused first rollout did not recur, but these runs cannot show that it is gone on 96 slow machines, where a packet costs far more.
+- **Run 5 failed.** It was the first with the merge that finds shadowed edits through calls. After a new bogon, each preference for one
+  session from the earlier base conflicted with the network-wide filter. The same edits had merged in runs 2 and 3. No route was wrong.
+
+## Starts of 1,000 workers
+
+They had taken [up to 192 s](scale.md#1000-workers-on-one-machine), with changes of leader. That did not recur on `carrier`.
+`cluster up` took 12 s in both of two runs, and no leader stepped down. With the default timeouts, `benchmarks/partition.py` took 6.4, 4.4 and 5.9 s
+for its first rollout, which it times from the launch of the last process. The likely reason, which was not isolated, is that only 40 of the workers now host routers.
+
+That script had not been adapted to standby workers. It expected each to be a component of its own, so its partition step failed twice, and its
+cut left all routers on one side. It now alternates the sides, and compares the workers that host routers. The partition then took 5.7 s and
+its repair 1.1 s, with the digests of `simulate`.
+
+## Worker memory over 300 changes
+
+The independent test saw a worker grow from 310 to 415 MB. With the BGP policy on `carrier`, 300 edits were each verified and rolled out:
+
+| after change | 0 | 20 | 60 | 120 | 180 | 240 | 280 | 300 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| anonymous memory, the mean of 8 workers, in MiB | 230 | 268 | 308 | 316 | 315 | 335 | 327 | 341 |
+
+The first 60 changes add 1.3 MiB each, and the later ones 0.14 MiB, while the policy itself grows and single samples vary by 20 MiB. That fits
+caches that fill up to their limits. Reading them showed no leak, and nothing was changed. A run of this length cannot exclude a slow one.
