@@ -191,7 +191,14 @@ type Verdict = {
   warnings: string[];
   events: string[];
 };
-type VersionSource = { version: number; source: Sources; verdict?: Verdict };
+/** After a restore, another source can have the same `version`. `isDiscarded` is set once the history is known to lack this one. */
+type VersionSource = {
+  version: number;
+  source: Sources;
+  source_hash: string;
+  isDiscarded?: boolean;
+  verdict?: Verdict;
+};
 type VersionRecord = VersionSource & { author: string; message: string; time: string; verdict: Verdict };
 
 type SourceLine = { file: string; line: number; end_line: number; text: string };
@@ -243,7 +250,7 @@ type Submission = {
   overrides?: Overrides;
   assertions?: string;
 };
-type RequestFields = { expect_version?: number; [name: string]: unknown };
+type RequestFields = { expect_version?: number; request_id?: string; [name: string]: unknown };
 /** `sources` is an edit of `base`. */
 type SourceEdit = { base: VersionSource; sources: Sources };
 /** `overrides` and `submission` are for exactly these sources. */
@@ -252,6 +259,8 @@ type Draft = SourceEdit & {
   overrides: Overrides;
   submission: Submission;
   beforeMerge?: SourceEdit;
+  /** The ID of a rollout whose verdict was not seen. The next rollout reuses it, so that at most one of them commits. */
+  requestId?: string;
 };
 
 /** The content of an element. A string is always text, and a falsy value other than 0 is omitted. */

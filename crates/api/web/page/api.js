@@ -13,12 +13,17 @@ const MIN_UPLOAD_BYTES_PER_MS = 20;
 const NO_LEADER_MESSAGE =
   "The controller that serves this page has no contact with a leader. " +
   "An election is in progress, or a majority of the controllers is stopped or unreachable.";
+const REUSED_ID_MESSAGE =
+  "An earlier rollout of this draft reached the cluster late; see History. " +
+  'Copy your edits since then, select "Load the newest version", and repeat them.';
 
 /** Replaces the parts of a server's message that describe the request instead of the cause. @type {(kind: string, message: string) => string} */
 const describeCause = (kind, message) =>
   kind === "unavailable" && /leader|^the connection to/.test(message)
     ? NO_LEADER_MESSAGE
-    : message.replace(/^invalid request body: (.*?)(?: at line \d+ column \d+)?$/s, "A field has an invalid value: $1");
+    : message
+        .replace(/^request_id was already used.*/, REUSED_ID_MESSAGE)
+        .replace(/^invalid request body: (.*?)(?: at line \d+ column \d+)?$/s, "A field has an invalid value: $1");
 
 export class ApiError extends Error {
   /** @param {{ kind: string, message: string }} body */
@@ -27,6 +32,9 @@ export class ApiError extends Error {
     this.kind = kind;
   }
 }
+
+/** @param {string} message */
+export const createInputError = (message) => new ApiError({ kind: "bad_input", message });
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY) ?? "";
 
@@ -90,19 +98,48 @@ export async function fetchVersion(version) {
   return !version || record?.version === version ? record : undefined;
 }
 
-/**
- * Runs a verify or rollout request, with the retries of `retryRequest`.
- * @type {(path: string, body: object, onProgress: (update: ProgressUpdate) => void, signal: AbortSignal) => Promise<Verdict>}
- */
-export const requestVerdict = (path, body, onProgress, signal) =>
-  retryRequest(() => streamVerdict(path, body, onProgress, signal), onProgress, signal);
+/** Returns false if a restore discarded `base`. @param {VersionSource} base */
+export async function isInHistory({ version, source_hash }) {
+  if (!version) return true;
+  const [record] = (await requestWithIdleTimeout(`versions?limit=1&max_version=${version}`)).versions;
+  return record?.version === version && record.source_hash === source_hash;
+}
+
+/** @param {VersionSource} base */
+export const describeDiscardedBase = ({ version }) =>
+  `The draft's base version ${version} is not in the history: a restore discarded it. ` +
+  'Copy your edits, select "Load the newest version", and repeat them.';
+
+/** Must precede each request that names `base` by its number. @param {VersionSource} base */
+export async function requireBase(base) {
+  if (!(await isInHistory(base))) throw createInputError(describeDiscardedBase(base));
+}
 
 /**
- * As `requestJson`, with the retries of `retryRequest`.
- * @type {(path: string, body: object | undefined, onProgress: (update: ProgressUpdate) => void, signal: AbortSignal) => ReturnType<typeof requestJson>}
+ * Runs a verify or rollout request, with the retries of `retryRequest`. Each attempt calls `createBody`.
+ * @type {(path: string, createBody: () => Promise<object>, onProgress: (update: ProgressUpdate) => void, signal: AbortSignal) => Promise<Verdict>}
  */
-export const requestRepeatedly = (path, body, onProgress, signal) =>
-  retryRequest(() => requestJson(path, body, AbortSignal.timeout(getResponseTimeout(body))), onProgress, signal);
+export const requestVerdict = (path, createBody, onProgress, signal) =>
+  retryRequest(async () => streamVerdict(path, await createBody(), onProgress, signal), onProgress, signal);
+
+/**
+ * Polls for the verdict of a rollout, with no timeout. Returns nothing if `requestId` is unknown or `signal` aborts.
+ * @type {(requestId: string, signal: AbortSignal) => Promise<Verdict | undefined>}
+ */
+export const pollVerdict = async (requestId, signal) => {
+  while (!signal.aborted) {
+    try {
+      return await requestWithIdleTimeout(`verdict?request_id=${requestId}`);
+    } catch (error) {
+      if (error instanceof ApiError && error.kind === "bad_input") return;
+      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+    }
+  }
+};
+
+/** As `requestJson`, for a request that needs no simulation. @type {(path: string, body?: object) => ReturnType<typeof requestJson>} */
+export const requestWithIdleTimeout = (path, body) =>
+  requestJson(path, body, AbortSignal.timeout(getResponseTimeout(body)));
 
 /** Returns the milliseconds within which the response to `body` must start. */
 const getResponseTimeout = (body = {}) =>
@@ -126,7 +163,10 @@ const retryRequest = async (send, onProgress, signal) => {
   }
 };
 
-/** Makes one attempt, which fails if the controller goes silent. @type {typeof requestVerdict} */
+/**
+ * Makes one attempt, which fails if the controller goes silent.
+ * @type {(path: string, body: object, onProgress: (update: ProgressUpdate) => void, signal: AbortSignal) => Promise<Verdict>}
+ */
 const streamVerdict = async (path, body, onProgress, signal) => {
   const timeout = new AbortController();
   let timer = setTimeout(

@@ -54,7 +54,7 @@ function createControllerLinks(controllers) {
   return links.length > 0 && ["Other controllers:", links, notice];
 }
 
-/** Links to other controllers only if they are up and can have a majority. @param {Controller[]} controllers */
+/** A controller in a minority cannot tell whether the others are down, or have a majority without it. @param {Controller[]} controllers */
 function describeRemedy(controllers) {
   const down = controllers.filter((node) => node.state !== "up");
   const names = down.map(({ id, api_url }) => (api_url ? `${id} (${api_url})` : id)).join(", ");
@@ -64,8 +64,9 @@ function describeRemedy(controllers) {
   if (count && missingCount > 0) {
     return [
       count,
-      `Start or reconnect at least ${missingCount} of them. `,
-      "Until then, routers keep forwarding by the deployed version, and no change is possible.",
+      `Start or reconnect at least ${missingCount} of them. Routers keep forwarding. `,
+      "If those controllers are only cut off from this one, they may still deploy changes. ",
+      createControllerLinks(down),
     ];
   }
   return [count, createControllerLinks(controllers.filter((node) => node.state === "up"))];

@@ -6,7 +6,7 @@ import { NO_OVERRIDES, formatOverrides } from "./overrides.js";
 const createDraft = (base) => ({ base, sources: base.source, message: "", overrides: NO_OVERRIDES, submission: {} });
 
 /** @type {VersionSource} */
-let newest = { version: 0, source: { root: "", files: { "": "" } } };
+let newest = { version: 0, source: { root: "", files: { "": "" } }, source_hash: "" };
 let draft = createDraft(newest);
 /** @type {string[]} */
 let eventsInForce = [];
@@ -25,7 +25,10 @@ export const isEdited = () =>
 const isCommitted = () => (draft.submission.verdict?.version ?? 0) > draft.base.version;
 
 /** Returns whether the draft must not change, because the outcome of a rollout is outstanding. */
-export const isLocked = () => Boolean(draft.submission.progress && draft.submission.rollout) || isCommitted();
+export function isLocked() {
+  const { rollout, progress, mayComplete } = draft.submission;
+  return Boolean(rollout && (progress || mayComplete)) || isCommitted();
+}
 
 /** @param {() => void} listener Called after each change of the draft, the newest version or the events. */
 export const addDraftListener = (listener) => void listeners.add(listener);
@@ -39,7 +42,7 @@ function setDraft(value) {
   for (const listener of listeners) listener();
 }
 
-/** @param {Partial<Pick<Draft, "message" | "overrides" | "submission" | "beforeMerge">>} fields */
+/** @param {Partial<Pick<Draft, "message" | "overrides" | "submission" | "beforeMerge" | "requestId">>} fields */
 export const updateDraft = (fields) => setDraft({ ...draft, ...fields });
 
 /** Replaces the draft by one with `sources`, which is an edit of `base`. @param {VersionSource} base */
@@ -52,6 +55,7 @@ export const applyMerge = (base, sources) =>
     ...createDraft(base),
     sources,
     message: draft.message,
+    requestId: draft.requestId,
     beforeMerge: { base: draft.base, sources: draft.sources },
   });
 
@@ -61,15 +65,23 @@ export const applyMerge = (base, sources) =>
  */
 export function undoMerge() {
   if (!draft.beforeMerge || isLocked()) return false;
-  startDraft(draft.beforeMerge.base, draft.beforeMerge.sources, draft.message);
+  const { beforeMerge, message, requestId } = draft;
+  setDraft({ ...createDraft(beforeMerge.base), sources: beforeMerge.sources, message, requestId });
   return true;
 }
 
 /** @type {(name: string, text: string) => void} */
 export const editFile = (name, text) => {
   const sources = { ...draft.sources, files: { ...draft.sources.files, [name]: text } };
-  setDraft({ ...createDraft(draft.base), sources, message: draft.message });
+  setDraft({ ...createDraft(draft.base), sources, message: draft.message, requestId: draft.requestId });
 };
+
+/** Records that a restore discarded `base`. @param {VersionSource} base */
+export function discardBase(base) {
+  if (base !== draft.base) return;
+  if (!isEdited()) return startDraft(newest, newest.source, draft.message);
+  setDraft({ ...draft, base: { ...base, isDiscarded: true }, submission: {} });
+}
 
 /**
  * An unedited draft of the newest version follows it. Any other keeps its base and loses its overrides, because the

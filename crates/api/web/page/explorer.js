@@ -1,12 +1,13 @@
 // The route explorer: its form, and the lookup that the URL names.
 
-import { requestJson } from "./api.js";
+import { requestJson, requireBase } from "./api.js";
 import { findRuleEdit } from "./causes.js";
 import { createCard, createElement, createErrorNotice, getControl, getElement, setContent } from "./dom.js";
-import { getDraft, getNewestVersion } from "./draft.js";
+import { getDraft, getNewestVersion, isEdited } from "./draft.js";
 import { createExplanation } from "./explanation.js";
 import { hasWorkers } from "./incidents.js";
 import { formatUrl, parseLocation } from "./location.js";
+import { MERGE_ADVICE, replacePullAdvice } from "./verdict.js";
 
 /** @typedef {import("./map.js").RegionMap} RegionMap */
 
@@ -98,6 +99,16 @@ function refreshLookup() {
   }
 }
 
+/**
+ * Returns the merge to which the line numbers of an explanation refer, or nothing if the token may not merge.
+ * @type {(edit: SourceEdit, newest: VersionSource) => Promise<SourceEdit | undefined>}
+ */
+const fetchMergedEdit = ({ base, sources }, newest) =>
+  requestJson("merge", { policy: sources, base_version: base.version, target_version: newest.version }).then(
+    ({ policy }) => ({ base: newest, sources: policy }),
+    () => undefined,
+  );
+
 /** @param {object} query */
 async function showLookup(query) {
   if (!network) return;
@@ -108,10 +119,21 @@ async function showLookup(query) {
   setContent(output, createCard("Explaining…", createElement("progress")));
   const [newest, records] = [getNewestVersion(), recentVersions];
   const edit = policy ? getDraft() : { base: newest, sources: newest.source };
-  const content = await requestJson("explain", { query, policy }).then(
-    (explanation) => createExplanation(explanation, map, status, (rule) => findRuleEdit(rule, edit, records)),
-    (error) => createErrorNotice(error, repeatLookup),
-  );
-  const subject = policy ? "The policy in the editor, simulated with every worker up." : "The running network.";
+  // An unedited old version is explained as it is, because its merge is the newest version.
+  const base_version = policy && isEdited() ? edit.base.version : undefined;
+  const needsMerge = base_version !== undefined && base_version !== newest.version;
+  const fetchExplanation = async () => {
+    if (base_version) await requireBase(edit.base);
+    const explanation = await requestJson("explain", { query, policy, base_version });
+    const explained = needsMerge ? await fetchMergedEdit(edit, newest) : edit;
+    return createExplanation(explanation, map, status, (rule) => explained && findRuleEdit(rule, explained, records));
+  };
+  const content = await fetchExplanation().catch((error) => {
+    error.message = replacePullAdvice(error.message, MERGE_ADVICE);
+    return createErrorNotice(error, repeatLookup);
+  });
+  const subject = policy
+    ? `The policy in the editor, ${needsMerge ? `merged into version ${newest.version} and ` : ""}simulated with every worker up.`
+    : "The running network.";
   if (lookup === shownLookup) setContent(output, createElement("p.muted", subject), content);
 }

@@ -78,8 +78,12 @@ const rollBack = async (version, newestVersion) => {
   const message = `Roll back to version ${version}`;
   const request_id = crypto.randomUUID();
   const body = { rollback_version: version, expect_version: newestVersion, message, request_id, ...overrides };
-  await submitChange("rollouts", body, (submission) => {
-    getControl("history-actions").disabled = Boolean(submission.progress);
-    showSubmission(submission, output, overrideControls);
-  });
+  await submitChange(
+    request_id,
+    async () => body,
+    (submission) => {
+      getControl("history-actions").disabled = Boolean(submission.progress || submission.mayComplete);
+      showSubmission(submission, output, overrideControls);
+    },
+  );
 };

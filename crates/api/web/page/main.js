@@ -1,9 +1,17 @@
 // Signs in, switches between the views, and polls the cluster's state.
 
-import { ApiError, POLL_TIMEOUT_MS, fetchVersion, getToken, requestJson, setToken } from "./api.js";
+import { ApiError, POLL_TIMEOUT_MS, fetchVersion, getToken, isInHistory, requestJson, setToken } from "./api.js";
 import { showConnected, showDisconnected } from "./connection.js";
 import { getControl, getElement, retryFailedRequests, setContent } from "./dom.js";
-import { getNewestVersion, isEdited, setGateInputs, setNewestVersion, startDraft } from "./draft.js";
+import {
+  discardBase,
+  getDraft,
+  getNewestVersion,
+  isEdited,
+  setGateInputs,
+  setNewestVersion,
+  startDraft,
+} from "./draft.js";
 import { initializeEditor } from "./editor.js";
 import { initializeExplorer, setExploredNetwork, setRecentVersions } from "./explorer.js";
 import { initializeHistory, loadHistory } from "./history.js";
@@ -73,6 +81,8 @@ async function refreshState(identity) {
       status.committed_version !== getNewestVersion().version && fetchVersion(),
     ]);
     if (newest) setNewestVersion(newest);
+    const { base } = getDraft();
+    if (versions !== shownVersions && !(await isInHistory(base))) discardBase(base);
     const map = new RegionMap(graph, loads.overloads);
     showTotals(status, graph);
     showRegions(map, loads);

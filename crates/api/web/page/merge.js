@@ -1,6 +1,6 @@
 // The versions that were committed after the draft's base, and their merge into the draft.
 
-import { describeMissingRight, requestJson } from "./api.js";
+import { describeMissingRight, requestJson, requireBase } from "./api.js";
 import { createButton, createElement, createErrorNotice, getControl, getElement, setContent } from "./dom.js";
 import { addDraftListener, applyMerge, getDraft, getNewestVersion, isEdited, isLocked, undoMerge } from "./draft.js";
 import { focusEditor, openVersion } from "./editor.js";
@@ -31,7 +31,8 @@ export function initializeMerge(identity) {
 
 async function showNewerVersions() {
   const [{ base, sources, beforeMerge }, newest] = [getDraft(), getNewestVersion()];
-  const range = newest.version > base.version ? `${base.version}-${newest.version}` : "";
+  const range =
+    newest.version > base.version && !base.isDiscarded ? `${base.version}-${newest.version}-${newest.source_hash}` : "";
   getElement("newer-versions").hidden = !range;
   Object.assign(getElement("merge"), { hidden: !isEdited(), disabled: isLocked() || Boolean(missingRight) });
   Object.assign(getElement("undo-merge"), { hidden: !beforeMerge, disabled: isLocked() });
@@ -65,11 +66,9 @@ async function mergeDraft() {
   const [{ base, sources }, newest] = [getDraft(), getNewestVersion()];
   mergedSources = sources;
   /** @type {{ policy: Sources, their_policy: Sources | null, conflicts: string[] } | undefined} */
-  const merge = await requestJson("merge", {
-    policy: sources,
-    base_version: base.version,
-    target_version: newest.version,
-  }).catch((error) => void setContent(conflictOutput, createErrorNotice(error)));
+  const merge = await requireBase(base)
+    .then(() => requestJson("merge", { policy: sources, base_version: base.version, target_version: newest.version }))
+    .catch((error) => void setContent(conflictOutput, createErrorNotice(error)));
   if (!merge || sources !== getDraft().sources || isLocked()) return;
   /** @param {Sources} policy */
   const acceptMerge = (policy) => {

@@ -1,6 +1,12 @@
 // The draft's base, message, overrides and verdict, and the buttons that submit it.
 
-import { ApiError, describeMissingRight, requestRepeatedly } from "./api.js";
+import {
+  createInputError,
+  describeDiscardedBase,
+  describeMissingRight,
+  requestWithIdleTimeout,
+  requireBase,
+} from "./api.js";
 import { createElement, getControl, getElement, setContent } from "./dom.js";
 import {
   addDraftListener,
@@ -14,10 +20,8 @@ import {
   updateDraft,
 } from "./draft.js";
 import { OverrideControls, confirmChange, formatOverrides } from "./overrides.js";
-import { showSubmission, submitChange } from "./submission.js";
+import { resolveRollout, showSubmission, submitChange } from "./submission.js";
 import { MERGE_ADVICE } from "./verdict.js";
-
-/** @typedef {(path: string, body?: object) => ReturnType<typeof requestRepeatedly>} JsonRequester */
 
 const overrideControls = new OverrideControls(getElement("overrides"));
 let missingDeployRight = "";
@@ -38,52 +42,55 @@ export function initializeReview(identity) {
     if (!isEdited() && getDraft().base.version !== getNewestVersion().version)
       return updateDraft({ submission: { error: createInputError(describeMissingEdit()) } });
     const kind = getControl("failure-kind").value;
-    submitDraft("verify", kind ? { sweep: { kinds: [kind], compare: true } } : {});
+    submitDraft(kind ? { sweep: { kinds: [kind], compare: true } } : {});
   };
   getElement("roll-out").onclick = () => {
-    const { message, overrides } = getDraft();
+    const { message, overrides, requestId = crypto.randomUUID() } = getDraft();
     // Overrides accept the harm of a merge into this version, not that of a merge into a later one.
     const expect_version = formatOverrides(overrides) ? getNewestVersion().version : undefined;
     if (confirmChange("Verify this change and deploy it to every router?", overrides))
-      submitDraft("rollouts", { message, expect_version, request_id: crypto.randomUUID() });
+      submitDraft({ message, expect_version, request_id: requestId });
   };
   addDraftListener(showReview);
   showReview();
   // A request with a known ID joins that rollout, so a draft that was restored in this state is not deployed twice.
   const { rollout } = getDraft().submission;
-  if (rollout) submitDraft("rollouts", rollout);
+  if (rollout) submitDraft(rollout);
 }
 
-/** @param {string} message */
-const createInputError = (message) => new ApiError({ kind: "bad_input", message });
-
-/** @type {(path: "verify" | "rollouts", fields: RequestFields) => void} */
-const submitDraft = (path, fields) => {
+/** Rolls out the draft if `fields` has a `request_id`, and verifies it otherwise. @param {RequestFields} fields */
+const submitDraft = (fields) => {
+  const requestId = fields.request_id;
   const draft = getDraft();
   const { overrides } = draft;
   const { signal } = (pendingRequest = new AbortController());
   /** @type {Submission} */
-  const inputs = { overrides, rollout: path === "rollouts" ? { ...overrides, ...fields } : undefined };
+  const inputs = { overrides, rollout: requestId ? { ...overrides, ...fields } : undefined };
   /** @param {Submission} submission */
-  const onUpdate = (submission) => signal.aborted || updateDraft({ submission: { ...submission, ...inputs } });
-  /** @type {JsonRequester} */
-  const request = (path, body) => requestRepeatedly(path, body, (progress) => onUpdate({ progress }), signal);
+  const onUpdate = (submission) =>
+    signal.aborted ||
+    updateDraft({
+      submission: { ...submission, ...inputs },
+      ...(requestId && { requestId: submission.verdict ? undefined : requestId }),
+    });
   const createBody = async () => {
-    if (path === "verify") setStoredAssertions((inputs.assertions = (await request("assertions")).text));
-    return { ...(await preparePolicy(draft, fields.expect_version, request)), ...overrides, ...fields };
+    await requireBase(draft.base);
+    if (!requestId) setStoredAssertions((inputs.assertions = (await requestWithIdleTimeout("assertions")).text));
+    return { ...(await preparePolicy(draft, fields.expect_version)), ...overrides, ...fields };
   };
-  submitChange(path, createBody(), onUpdate, signal);
+  if (requestId && draft.submission.mayComplete) resolveRollout(requestId, onUpdate, signal);
+  else submitChange(requestId, createBody, onUpdate, signal);
 };
 
 /**
  * Returns the policy and the base to submit. The server does not merge into an `expectedVersion`, so this does.
- * @type {(draft: Draft, expectedVersion: number | undefined, request: JsonRequester) => Promise<object>}
+ * @type {(draft: Draft, expectedVersion: number | undefined) => Promise<object>}
  */
-const preparePolicy = async ({ base, sources }, expectedVersion, request) => {
+const preparePolicy = async ({ base, sources }, expectedVersion) => {
   // "Keep mine" keeps an edited file that the base lacks. The server refuses only unused edits of the base's files.
   const addedNames = Object.keys(sources.files).filter((name) => !(name in base.source.files));
   /** @type {string[]} */
-  const unusedNames = addedNames.length ? (await request("check", sources)).unused_files : [];
+  const unusedNames = addedNames.length ? (await requestWithIdleTimeout("check", sources)).unused_files : [];
   const policy = { ...sources, files: { ...sources.files } };
   for (const name of addedNames.filter((name) => unusedNames.includes(name))) {
     if (policy.files[name].trim()) {
@@ -96,7 +103,7 @@ const preparePolicy = async ({ base, sources }, expectedVersion, request) => {
   }
   const edit = { policy, base_version: base.version };
   if (expectedVersion === undefined || expectedVersion === base.version) return edit;
-  const merge = await request("merge", { ...edit, target_version: expectedVersion });
+  const merge = await requestWithIdleTimeout("merge", { ...edit, target_version: expectedVersion });
   if (merge.conflicts.length) {
     throw createInputError(
       `The draft conflicts with version ${expectedVersion}:\n${merge.conflicts.join("\n")}\n${MERGE_ADVICE}`,
@@ -107,8 +114,9 @@ const preparePolicy = async ({ base, sources }, expectedVersion, request) => {
 
 function showReview() {
   const { base, message, overrides, submission } = getDraft();
-  if (!submission.progress) pendingRequest.abort();
+  if (!submission.progress && !submission.mayComplete) pendingRequest.abort();
   setContent(getElement("draft-state"), `Based on version ${base.version}`, isEdited() && ", edited");
+  Object.assign(getElement("discarded-base"), { hidden: !base.isDiscarded, textContent: describeDiscardedBase(base) });
   getControl("message").value = message;
   overrideControls.showOverrides(overrides);
   getControl("editor-actions").disabled = isLocked() || Boolean(submission.progress);

@@ -4,6 +4,7 @@ import { fetchVersion } from "./api.js";
 import { getElement } from "./dom.js";
 import {
   addDraftListener,
+  discardBase,
   getDraft,
   getNewestVersion,
   isEdited,
@@ -15,8 +16,9 @@ import {
 
 /**
  * A file is null if it equals that of the base. `rollout` is that of a submission whose outcome is outstanding.
- * @typedef {{ version: number, root: string, files: [string, string | null][] }} StoredEdit
- * @typedef {StoredEdit & { message: string, rollout?: RequestFields, beforeMerge?: StoredEdit }} StoredDraft
+ * `hash` is that of the base. Release 0.5.0 stored none.
+ * @typedef {{ version: number, hash?: string, root: string, files: [string, string | null][] }} StoredEdit
+ * @typedef {StoredEdit & { message: string, rollout?: RequestFields, mayComplete?: boolean, requestId?: string, beforeMerge?: StoredEdit }} StoredDraft
  */
 
 /** Is stored instead of a draft that exceeds the quota. */
@@ -41,16 +43,27 @@ export function initializeStorage() {
 /** @type {(edit: SourceEdit) => StoredEdit} */
 const encodeEdit = ({ base, sources }) => ({
   version: base.version,
+  hash: base.source_hash,
   root: sources.root,
   files: Object.entries(sources.files).map(([name, text]) => [name, text === base.source.files[name] ? null : text]),
 });
 
 /** @type {(stored: StoredEdit, newest: VersionSource) => Promise<SourceEdit>} */
 const decodeEdit = async (stored, newest) => {
-  // A cluster that was restored from a backup may lack the base.
-  const base = (stored.version !== newest.version && (await fetchVersion(stored.version))) || newest;
-  const files = Object.fromEntries(stored.files.map(([name, text]) => [name, text ?? base.source.files[name] ?? ""]));
-  return { base, sources: { root: stored.root, files } };
+  const { version, hash, root } = stored;
+  const record = version === newest.version ? newest : await fetchVersion(version);
+  const base = record && (hash ?? record.source_hash) === record.source_hash ? record : undefined;
+  const getBaseText = (/** @type {string} */ name) => (base ?? newest).source.files[name] ?? "";
+  const sources = {
+    root,
+    files: Object.fromEntries(stored.files.map(([name, text]) => [name, text ?? getBaseText(name)])),
+  };
+  if (base) return { base, sources };
+  // The unedited files are lost with the base. The editor shows those of the newest version.
+  const files = Object.fromEntries(
+    stored.files.flatMap(([name, text]) => (text === null ? [[name, getBaseText(name)]] : [])),
+  );
+  return { base: { version, source_hash: hash ?? "", source: { root, files }, isDiscarded: true }, sources };
 };
 
 /** Replaces the draft by the stored one of `identity`, or else by the newest version. @param {Identity} identity */
@@ -69,12 +82,14 @@ export async function restoreDraft(identity) {
   setNewestVersion(newest);
   if (!stored || !edit) return startDraft(newest);
   startDraft(edit.base, edit.sources, stored.message);
-  updateDraft({ submission: { rollout: stored.rollout }, beforeMerge });
+  const { rollout, mayComplete, requestId } = stored;
+  updateDraft({ submission: { rollout, mayComplete }, beforeMerge, requestId });
+  if (edit.base.isDiscarded) discardBase(edit.base);
 }
 
 /** Stores the draft for its user's next session, and removes it from the page. Returns a notice if it had edits. */
 export function closeDraft() {
-  updateDraft({ submission: {} });
+  updateDraft({ submission: isLocked() ? { rollout: getDraft().submission.rollout, mayComplete: true } : {} });
   const notice = saveDraft()
     ? "Your draft stays in this tab, and returns when you sign in with a token of the same name."
     : OVERFLOW_NOTICE;
@@ -88,13 +103,19 @@ export function closeDraft() {
 function saveDraft() {
   if (!storageKey) return true;
   const draft = getDraft();
-  const { base, message, submission, beforeMerge } = draft;
+  const { base, message, submission, beforeMerge, requestId } = draft;
   getElement("storage-warning").hidden = true;
   getElement("lost-draft").hidden ||= isEdited();
   sessionStorage.removeItem(storageKey);
   if (!isEdited() && !message && !beforeMerge && base.version === getNewestVersion().version) return true;
   /** @type {StoredDraft} */
-  const stored = { ...encodeEdit(draft), message, rollout: isLocked() ? submission.rollout : undefined };
+  const stored = {
+    ...encodeEdit(draft),
+    message,
+    requestId,
+    rollout: isLocked() ? submission.rollout : undefined,
+    mayComplete: submission.mayComplete,
+  };
   if (
     (beforeMerge && storeText(JSON.stringify({ ...stored, beforeMerge: encodeEdit(beforeMerge) }))) ||
     storeText(JSON.stringify(stored))

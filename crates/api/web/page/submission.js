@@ -1,26 +1,44 @@
 // Sends a change to the gate, and shows the request's progress, error or verdict.
 
-import { ApiError, requestVerdict } from "./api.js";
+import { ApiError, createInputError, pollVerdict, requestVerdict } from "./api.js";
 import { createDiagnostic } from "./diagnostic.js";
 import { createCard, createElement, describeError, setContent } from "./dom.js";
 import { createVerdict } from "./verdict.js";
 
+/** These errors do not say whether an earlier attempt was received. */
+const INCONCLUSIVE_ERROR_KINDS = ["unavailable", "timeout", "internal", "busy", "unauthenticated"];
+
 /**
- * @param {"verify" | "rollouts"} path
- * @param {object | Promise<object>} body That of a rollout has a `request_id`.
+ * @param {string | undefined} requestId That of a rollout. Without one, the change is only verified.
+ * @param {() => Promise<object>} createBody
  * @param {(submission: Submission) => void} onUpdate Receives each progress update, and then the outcome.
  */
-export async function submitChange(path, body, onUpdate, signal = new AbortController().signal) {
+export async function submitChange(requestId, createBody, onUpdate, signal = new AbortController().signal) {
   onUpdate({ progress: { stage: "submitting", completed_count: 0, total_count: 0 } });
-  const sendChange = async () => requestVerdict(path, await body, (progress) => onUpdate({ progress }), signal);
-  await sendChange().then(
+  await requestVerdict(
+    requestId ? "rollouts" : "verify",
+    createBody,
+    (progress) => onUpdate({ progress }),
+    signal,
+  ).then(
     (verdict) => onUpdate({ verdict }),
     (error) => {
-      const isRefused = error instanceof ApiError && !["unavailable", "timeout", "internal"].includes(error.kind);
-      onUpdate({ error, mayComplete: path === "rollouts" && !isRefused });
+      const isRefused = error instanceof ApiError && !INCONCLUSIVE_ERROR_KINDS.includes(error.kind);
+      return requestId && !isRefused ? resolveRollout(requestId, onUpdate, signal, error) : onUpdate({ error });
     },
   );
 }
+
+/**
+ * Waits for the outcome of a rollout that failed with `error`. It does not resend it, because the user may have left.
+ * @type {(requestId: string, onUpdate: (submission: Submission) => void, signal: AbortSignal, error?: Error) => Promise<void>}
+ */
+export const resolveRollout = async (requestId, onUpdate, signal, error) => {
+  onUpdate({ error, mayComplete: true });
+  const verdict = await pollVerdict(requestId, signal);
+  const cause = error ? `\nIts last attempt failed: ${error.message}` : "";
+  onUpdate(verdict ? { verdict } : { error: createInputError(`The cluster has no record of the rollout.${cause}`) });
+};
 
 /** @type {(submission: Submission, output: HTMLElement, controls: import("./overrides.js").OverrideControls) => void} */
 export const showSubmission = ({ progress, verdict, error, mayComplete }, output, controls) => {
@@ -30,7 +48,8 @@ export const showSubmission = ({ progress, verdict, error, mayComplete }, output
     progress && createProgress(progress),
     verdict && createVerdict(verdict, (allowance) => controls.addAllowance(allowance)),
     error && createElement("div.notice.bad", createDiagnostic(describeError(error))),
-    mayComplete && createElement("p.notice.warning", "The rollout may still complete. See the history before a retry."),
+    mayComplete &&
+      createElement("p.notice.warning", "The rollout may still complete. The page is waiting for its outcome."),
   );
   if (!output.firstElementChild || (progress && wasInProgress)) return;
   // The button that started the request is disabled, and would drop the focus.

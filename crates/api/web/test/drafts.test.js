@@ -1,11 +1,14 @@
 // What the page says about a draft, a verdict or a version describes exactly that. Each test can run alone.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { before, test } from "node:test";
 import {
   clickButton,
   cluster,
   controllerUrls,
+  explainRoute,
   openPage,
   openView,
   page,
@@ -293,4 +296,99 @@ test("a revoked token's draft is announced, and returns with its name", async ()
   await waitForText("#alert", /revoked.*Your draft stays in this tab/);
   await signIn("alice", "deploy");
   assert.match(await readSource(), /max = 21/);
+});
+
+test("a lookup merges the draft into the newest version", async () => {
+  await resetPolicy(POLICY);
+  await editDraft("let blocked", "# A comment moves the rules.\nlet blocked");
+  const version = await waitForVersion(await deployFiles(editPolicy("10.0.0.0/8", "192.0.2.0/24")));
+  await explainRoute("edge", "192.0.2.1");
+  await page.check("#use-draft");
+  await waitForText("#explanation", "The policy in the editor");
+  assert.match(
+    await page.innerText("#explanation"),
+    new RegExp(`merged into version ${version}[^]*prohibited[^]*new in version ${version}`),
+  );
+});
+
+/**
+ * Selects Roll out, and fails its requests until the page stops repeating them. Queries of the verdict keep failing.
+ * Returns a function that delivers the request to the cluster.
+ * @param {import("node:test").TestContext} context
+ */
+async function interruptRollout(context) {
+  context.after(() => Promise.all([page.unrouteAll(), page.clock.setSystemTime(Date.now())]));
+  await page.route("**/v1/verdict?*", (route) => route.abort());
+  const request = interceptRequest("rollouts");
+  await clickButton("Roll out");
+  const route = await request;
+  await page.clock.setSystemTime(Date.now() + 3600_000);
+  await route.abort();
+  await waitForText("#verdict", "may still complete");
+  const headers = { authorization: route.request().headers().authorization, "content-type": "application/json" };
+  const options = { method: "POST", headers, body: route.request().postData() };
+  return async () => assert.equal((await (await fetch(route.request().url(), options)).json()).state, "deployed");
+}
+
+for (const reloadsPage of [false, true]) {
+  test(`an unconfirmed rollout becomes the base, ${reloadsPage ? "with" : "without"} a reload`, async (context) => {
+    const version = await resetPolicy(POLICY);
+    await editDraft("20", "21");
+    const deliverRequest = await interruptRollout(context);
+    if (reloadsPage) await page.reload();
+    await deliverRequest();
+    await waitForVersion(version + 1);
+    assert.equal(await page.getAttribute(".cm-content", "aria-readonly"), "true");
+    await page.unrouteAll();
+    await waitForText("#draft-state", new RegExp(`^Based on version ${version + 1}$`));
+    await waitForText("#verdict h2", `deployed site as version ${version + 1}`);
+  });
+}
+
+test("a rollout that arrives late is not merged with a later edit of its draft", async (context) => {
+  const version = await resetPolicy(POLICY);
+  await editDraft("[10.0.0.0/8]", "[10.0.0.0/8, 11.0.0.0/8]");
+  const deliverRequest = await interruptRollout(context);
+  await page.unrouteAll();
+  await editDraft("11.0.0.0/8", "12.0.0.0/8");
+  await deliverRequest();
+  await clickButton("Roll out");
+  assert.match(await page.innerText("#verdict .notice"), /^An earlier rollout of this draft reached the cluster late/);
+  assert.equal((await readNewestVersion()).version, version + 1);
+});
+
+test("a rollout that never arrived can be edited and repeated", async (context) => {
+  const version = await resetPolicy(POLICY);
+  await editDraft("20", "21");
+  await interruptRollout(context);
+  await page.unrouteAll();
+  await waitForText("#verdict", "no record of the rollout");
+  await editDraft("21", "22");
+  await clickButton("Roll out");
+  await waitForText("#verdict h2", `deployed site as version ${version + 1}`);
+});
+
+test("a base that a restore discarded is refused, before and after a reload", async () => {
+  // Only the admin token stays signed in across a restore.
+  const token = readFileSync(join(cluster.directory, "cluster/credentials/admin.token"), "utf8").trim();
+  await clickButton("Sign out");
+  await page.getByLabel("Token").fill(token);
+  await clickButton("Sign in");
+  await resetPolicy(POLICY);
+  await cluster.runCommand("cluster", "backup", "--out=backup");
+  const version = await resetPolicy(editPolicy("20", "21"));
+  await editDraft("21", "22");
+  await cluster.runCommand("cluster", "down", "--data-dir=cluster");
+  await cluster.runCommand("cluster", "restore", "backup", "--data-dir=cluster");
+  await cluster.runCommand("cluster", "up", "--data-dir=cluster");
+  await deployFiles(editPolicy("10.0.0.0/8", "11.0.0.0/8"));
+  for (const reloadsPage of [false, true, true]) {
+    if (reloadsPage) await page.reload();
+    await waitForText("#discarded-base", `version ${version} is not in the history`);
+    await clickButton("Roll out");
+    assert.match(await page.innerText("#verdict .notice"), /a restore discarded it/);
+    assert.match(await readSource(), /max = 22/);
+  }
+  await clickButton("Load the newest version");
+  assert.match(await readSource(), /11\.0\.0\.0/);
 });

@@ -261,7 +261,12 @@ test("without a quorum or the serving controller, the page gives the cause, the 
   for (const { id } of others) cluster.signalNode(id, "SIGKILL");
   await waitForText("#alert", /majority of the controllers.*\d+ s ago/);
   await waitForText("#alert", new RegExp(`2 of 3 controllers are down.*${others[0].id}.*${others[1].id}.*at least 1`));
-  assert.equal(await page.locator("#alert a").count(), 0);
+  // The serving controller has the same view if the others are only cut off from it, and still have a majority.
+  assert.doesNotMatch(await page.innerText("#alert"), /no change is possible/);
+  assert.deepEqual(
+    (await page.locator("#alert a").allTextContents()).sort(),
+    others.map((node) => node.api_url).sort(),
+  );
   assert.match(await page.locator("section:visible").evaluate((view) => getComputedStyle(view).filter), /grayscale/);
   await saveScreenshot("no-quorum");
   cluster.signalNode(controllers.find(isServing)?.id ?? "", "SIGKILL");
