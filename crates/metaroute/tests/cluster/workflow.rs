@@ -24,14 +24,15 @@ fn run_rollout_job(
     source: ClusterSource,
     repository: &TempDir,
     policy: &Path,
-    timeout: &str,
+    options: &[&str],
 ) -> Value {
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_metaroute")).parent().unwrap();
     let config_path = cluster.directory.path().join("cluster.toml");
     let mut command = Command::new(get_repository_path("deploy/ci/roll-out"));
     command
         .arg(policy)
-        .args(["--json", "--timeout", timeout])
+        .arg("--json")
+        .args(options)
         .current_dir(repository)
         .env("PATH", format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap()));
     match source {
@@ -52,7 +53,7 @@ fn a_commit_deploys_its_inventory_and_a_review_names_only_changes_from_outside_t
     fs::write(&destinations, format!("{rows}a::/16,{cells}\n")).unwrap();
     fs::write(&policy, format!("{original}# Committed\n")).unwrap();
     create_commit(&repository);
-    let verdict = run_rollout_job(&cluster, ClusterSource::Variable, &repository, &policy, "90");
+    let verdict = run_rollout_job(&cluster, ClusterSource::Variable, &repository, &policy, &[]);
     assert_eq!(verdict["inventory_diff"]["destinations"]["added_count"], 1);
 
     let token = cluster.run_command(&[&"token", &"create", &"review", &"--right=verify"]).stdout;
@@ -73,7 +74,7 @@ fn check_reruns(source: ClusterSource) {
     let (cluster, repository) = (TestCluster::start(), TempDir::new().unwrap());
     create_commit(&repository);
     let run_job = |timeout: &str| {
-        let verdict = run_rollout_job(&cluster, source, &repository, &get_policy("delay-first"), timeout);
+        let verdict = run_rollout_job(&cluster, source, &repository, &get_policy("delay-first"), &["--timeout", timeout]);
         json!([verdict["state"], verdict["version"]])
     };
 
@@ -87,6 +88,29 @@ fn check_reruns(source: ClusterSource) {
     assert_eq!(outcome[0], "deployed");
     assert_eq!(run_job("90"), outcome);
     assert_eq!(cluster.run_json(0, &[&"history"])["versions"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_job_deploys_its_commit_after_a_reset_and_after_a_run_with_other_options() {
+    let (cluster, repository) = (TestCluster::start(), TempDir::new().unwrap());
+    let original = fs::read_to_string(get_policy("rasmark")).unwrap();
+    let run_job = |comment: &str, options: &[&str]| {
+        let policy = cluster.write_file("rasmark.mr", &format!("{original}# {comment}\n"));
+        let verdict = run_rollout_job(&cluster, ClusterSource::Flag, &repository, &policy, options);
+        assert_eq!(verdict["state"], "deployed", "{verdict}");
+        verdict["version"].as_u64().unwrap()
+    };
+    create_commit(&repository);
+    assert_eq!(run_job("Good", &["--expect-version", "1"]), 2);
+    assert_eq!(run_job("Good", &["--expect-version", "1"]), 2);
+    assert_eq!(run_job("Good", &[]), 3);
+    create_commit(&repository);
+    assert_eq!(run_job("Bad", &[]), 4);
+    assert!(Command::new("git").args(["reset", "-q", "HEAD~"]).current_dir(&repository).status().unwrap().success());
+    assert_eq!(run_job("Good", &[]), 5);
+    // A rerun does not undo a version from outside the repository.
+    cluster.run_json(0, &[&"rollback", &"1"]);
+    assert_eq!(run_job("Good", &[]), 5);
 }
 
 #[test]
