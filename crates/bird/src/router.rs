@@ -15,16 +15,21 @@ use std::collections::HashSet;
 /// same prefix must outrank them, and Linux gives those a metric of up to 1024. All routes share the metric, because
 /// BIRD 2 leaves the old route behind when it replaces one by a route of another metric.
 const KERNEL_METRIC: u32 = 2048;
-const CONNECT_DELAY: &str = "connect delay time 1;";
+/// BIRD selects the next hops of a session once, so the connect delay, less up to 25% of jitter, must exceed the 2 s of
+/// IPv6 duplicate address detection. By default BIRD waits 60 s after an error such as `Bad peer AS`.
+const TIMERS: &str = "error wait time 1, 5;\nconnect delay time 5;";
+/// Those of earlier exports. A change restarts a session, so it keeps them until a change of its endpoints does that.
+const LEGACY_TIMERS: [&str; 2] = ["connect delay time 1;", "error wait time 1, 5;\nconnect delay time 1;"];
+const CONNECT_RETRY: &str = "connect retry time 5;";
 
 pub(crate) fn format_session_start(generation: u32, link_number: u32) -> String {
     format!("protocol bgp {}_link{link_number} {{", format_scope(generation))
 }
 
-/// Returns each session of a router's file, up to the line [`CONNECT_DELAY`].
+/// Returns each session of a router's file, up to the line [`CONNECT_RETRY`].
 fn list_session_heads(text: &str) -> HashSet<&str> {
     let tails = text.match_indices("protocol bgp ").map(|(index, _)| &text[index..]);
-    tails.filter_map(|tail| Some(tail.split_once(CONNECT_DELAY)?.0.trim_end())).collect()
+    tails.filter_map(|tail| Some(tail.split_once(CONNECT_RETRY)?.0.trim_end())).collect()
 }
 
 fn format_markers(generation: u32) -> [String; 2] {
@@ -104,13 +109,12 @@ impl Export<'_> {
         });
         let start = format_session_start(self.generation.number, number);
         let endpoints = format!("local {local};\nneighbor {neighbor};");
-        // BIRD waits 60 s after an error such as `Bad peer AS`. Shortening that restarts a session, so one that was
-        // exported without the option gets it only when a change of its endpoints restarts it anyway.
-        let keeps_default_wait =
-            previous_sessions.contains(&*format!("{start}\n  {}", endpoints.replace('\n', "\n  ")));
-        let error_wait = if keeps_default_wait { "" } else { "\nerror wait time 1, 5;" };
+        let was_exported = |timers: &&str| {
+            previous_sessions.contains(&*format!("{start}\n{endpoints}\n{timers}").replace('\n', "\n  "))
+        };
+        let timers = LEGACY_TIMERS.into_iter().find(was_exported).unwrap_or(TIMERS);
         let options = format!(
-            "{endpoints}{error_wait}\n{CONNECT_DELAY}\nconnect retry time 5;\n\
+            "{endpoints}\n{timers}\n{CONNECT_RETRY}\n\
              path metric off;\nmed metric on;\nenable extended messages on;"
         );
         // Between neighbors on one subnet, BGP would otherwise keep the next hop, and packets would skip this router.

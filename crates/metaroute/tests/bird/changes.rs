@@ -16,13 +16,15 @@ const DELAY_FIRST: &str = "\
     let delay = distance(max = 9999) { originate 0 extend add link.delay }
     let price = distance(max = 9999) { originate 0 extend add link.price }
     policy ring = filter(lex(delay, price)) { deny prefix in [192.168.0.0/16] }";
-/// A new session starts after one second.
 const STEP_DURATION: Duration = Duration::from_millis(1500);
+/// A new session starts after 5 s, so a step that adds sessions lasts this much longer.
+const SESSION_DELAY: Duration = Duration::from_secs(4);
 
 struct Rollout {
     comparison: Comparison,
     traffic: Traffic,
     counts: PacketCounts,
+    adds_sessions: bool,
 }
 
 impl Rollout {
@@ -35,7 +37,12 @@ impl Rollout {
         let destinations = format!("{}\n10.1.0.0/24,b\n10.1.0.0/24,g\n10.0.0.0/8,d", rows.format("\n"));
         let routers = format!("name\n{}", ROUTERS.join("\n"));
         let comparison = start_comparison(DELAY_FIRST, [&routers, LINKS], &destinations, Wiring::PointToPoint)?;
-        Some(Self { traffic: comparison.open_traffic(), comparison, counts: PacketCounts::default() })
+        Some(Self {
+            traffic: comparison.open_traffic(),
+            comparison,
+            counts: PacketCounts::default(),
+            adds_sessions: false,
+        })
     }
 
     fn configure_router(&self, router: &str) -> PacketCounts {
@@ -51,6 +58,10 @@ impl Rollout {
             let counts = self.configure_router(router);
             self.counts.sent_count += counts.sent_count;
             self.counts.lost_count += counts.lost_count;
+            if self.adds_sessions {
+                // These packets do not raise the number that may be lost.
+                self.counts.lost_count += self.traffic.count_packets(|| std::thread::sleep(SESSION_DELAY)).lost_count;
+            }
             self.comparison.wait_for_agreement(&format!("after router {router}"), || {
                 let counts = self.traffic.count_packets(|| ());
                 (counts.lost_count > 0).then(|| format!("{counts:?}"))
@@ -90,11 +101,13 @@ fn an_incompatible_version_runs_beside_the_old_one_and_replaces_it() {
     let uses_old_routes = |rollout: &Rollout| {
         rollout.comparison.get_daemon("a").run_birdc("show route primary where preference < 32768").contains("[g0_")
     };
+    rollout.adds_sessions = true;
     rollout.configure_routers(&ROUTERS[..1]);
     assert!(uses_old_routes(&rollout));
     rollout.configure_routers(&ROUTERS[1..]);
     rollout.comparison.assert_agreement("two generations");
     assert!(!uses_old_routes(&rollout));
+    rollout.adds_sessions = false;
     assert!(rollout.comparison.export_policy(&reorder_components(), &[&"--finish"])["old_generation"].is_null());
     rollout.configure_routers(&ROUTERS);
     rollout.assert_completion("incompatible change");
@@ -103,6 +116,7 @@ fn an_incompatible_version_runs_beside_the_old_one_and_replaces_it() {
 #[test]
 fn an_incompatible_canary_rolls_back() {
     let Some(mut rollout) = Rollout::start() else { return };
+    rollout.adds_sessions = true;
     for policy in [&reorder_components(), DELAY_FIRST] {
         rollout.comparison.export_policy(policy, &[]);
         rollout.configure_routers(&["a", "h", "g"]);

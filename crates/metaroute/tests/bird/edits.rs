@@ -115,6 +115,43 @@ fn an_export_of_format_1_upgrades_without_a_restart_and_a_new_asn_recovers_quick
 }
 
 #[test]
+fn a_new_session_waits_for_duplicate_address_detection_and_an_old_one_is_unchanged() {
+    let Some(mut comparison) = start_pair(HOPS) else { return };
+    let path = format!("{}/a.conf", comparison.export_policy(HOPS, &[])["directory"].as_str().unwrap());
+    let text = fs::read_to_string(&path).unwrap();
+    assert_eq!(text.matches("connect delay time 5;").count(), 2);
+    let old_text = text.replace("connect delay time 5;", "connect delay time 1;");
+    fs::write(&path, &old_text).unwrap();
+    comparison.export_policy(HOPS, &[]);
+    assert_eq!(fs::read_to_string(&path).unwrap(), old_text);
+    fs::remove_file(&path).unwrap();
+    comparison.export_policy(HOPS, &[]);
+    assert_eq!(fs::read_to_string(&path).unwrap(), text);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_session_uses_an_ipv6_address_that_is_added_later() {
+    let comparison = start_pair(HOPS).expect("the known issue needs BIRD");
+    let daemon = comparison.get_daemon("a");
+    let wait_for_text = |command, text, is_present| {
+        comparison.wait_for_agreement(command, || {
+            Some(daemon.run_birdc(command)).filter(|reply| reply.contains(text) != is_present)
+        });
+    };
+    daemon.run_birdc("disable g0_link0");
+    wait_for_text("show protocols g0_link0", "Established", false);
+    daemon.run_ip(["address delete fd00::/127 dev link0".to_owned()]);
+    wait_for_text("show interfaces", "fd00::/127", false);
+    daemon.run_birdc("enable g0_link0");
+    wait_for_text("show protocols g0_link0", "Established", true);
+    daemon.run_ip(["address add fd00::/127 nodad dev link0".to_owned()]);
+    wait_for_text("show interfaces", "fd00::/127", true);
+    let session = daemon.run_birdc("show protocols all g0_link0");
+    assert!(session.contains("fd00::"), "known issue: the session has no IPv6 next hop: {session}");
+}
+
+#[test]
 fn ties_are_broken_when_the_ranks_fill_every_attribute() {
     let component = |max: u32| format!("distance(max = {max}) {{ originate 0 extend add 1 }}");
     let policy = format!("policy wide = lex({})", [10_000, 4_000_000_000, 4_000_000_000].map(component).join(", "));

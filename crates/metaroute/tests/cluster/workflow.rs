@@ -74,7 +74,8 @@ fn check_reruns(source: ClusterSource) {
     let (cluster, repository) = (TestCluster::start(), TempDir::new().unwrap());
     create_commit(&repository);
     let run_job = |timeout: &str| {
-        let verdict = run_rollout_job(&cluster, source, &repository, &get_policy("delay-first"), &["--timeout", timeout]);
+        let verdict =
+            run_rollout_job(&cluster, source, &repository, &get_policy("delay-first"), &["--timeout", timeout]);
         json!([verdict["state"], verdict["version"]])
     };
 
