@@ -11,9 +11,15 @@ const CONTROLLERS_KEY = "metaroute-controller-states";
 /** @type {Date | undefined} */
 let refreshTime;
 
-/** @param {Controller[]} controllers */
-const saveControllers = (controllers) =>
-  sessionStorage.setItem(CONTROLLERS_KEY, JSON.stringify(controllers, ["id", "state", "api_url"]));
+/** @returns {Controller[]} */
+const loadControllers = () => JSON.parse(sessionStorage.getItem(CONTROLLERS_KEY) ?? "[]");
+
+/** A status has no address for a controller that is down, so that keeps its last one. @param {Controller[]} nodes */
+function saveControllers(nodes) {
+  const urls = new Map(loadControllers().map(({ id, api_url }) => [id, api_url]));
+  const controllers = nodes.map(({ id, state, api_url }) => ({ id, state, api_url: api_url ?? urls.get(id) ?? null }));
+  sessionStorage.setItem(CONTROLLERS_KEY, JSON.stringify(controllers));
+}
 
 /** Records a successful refresh. @param {Status} status */
 export function showConnected({ nodes }) {
@@ -25,8 +31,7 @@ export function showConnected({ nodes }) {
 
 /** Describes the controllers as the serving one sees them. If that does not answer, no state is known. */
 async function describeControllers() {
-  /** @type {Controller[]} */
-  const known = JSON.parse(sessionStorage.getItem(CONTROLLERS_KEY) ?? "[]");
+  const known = loadControllers();
   const states = await fetchControllerStates();
   if (!states) {
     const serving = known.find((node) => node.api_url === location.origin);
@@ -36,10 +41,8 @@ async function describeControllers() {
       createControllerLinks(known),
     ];
   }
-  const findUrl = (/** @type {string} */ id) => known.find((node) => node.id === id)?.api_url ?? null;
-  const controllers = Object.entries(states).map(([id, state]) => ({ id, state, api_url: findUrl(id) }));
-  saveControllers(controllers);
-  return describeRemedy(controllers);
+  saveControllers(Object.entries(states).map(([id, state]) => ({ id, state, api_url: null })));
+  return describeRemedy(loadControllers());
 }
 
 /** Each controller is another origin, with its own storage, so the links leave this tab open. @param {Controller[]} controllers */

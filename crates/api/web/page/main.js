@@ -82,7 +82,7 @@ async function refreshState(identity) {
     ]);
     if (newest) setNewestVersion(newest);
     const { base } = getDraft();
-    if (versions !== shownVersions && !(await isInHistory(base))) discardBase(base);
+    if (versions !== shownVersions && !base.isDiscarded && !(await isInHistory(base))) discardBase(base);
     const map = new RegionMap(graph, loads.overloads);
     showTotals(status, graph);
     showRegions(map, loads);
