@@ -93,7 +93,12 @@ impl Edit {
         let mut summary = Verdict {
             base_version: newest,
             merge_base_version,
-            reversals: policy.reversals.iter().chain(&inventory.reversals).map(Reversal::format_summary).collect(),
+            reversals: policy
+                .reversals
+                .iter()
+                .chain(&inventory.reversals)
+                .filter_map(Reversal::format_summary)
+                .collect(),
             inventory_diff: Some(diff_inventories(old_inventory.as_ref(), inventory.content.as_ref())?),
             rollback_version: self.rollback_version,
             request_id: self.request_id.clone(),
@@ -186,6 +191,16 @@ impl Edit {
         let network_flag =
             if inventory_version.is_some() && self.policy.is_some() { " --network DIR/network" } else { "" };
         Ok(policy_version.or(inventory_version).map(|version| {
+            if let Some(target) = self.rollback_version {
+                let (parts, advice) = match self.rollback_inventory {
+                    true => ("policy and inventory", ""),
+                    false => ("policy", " To undo a change of the inventory, pass `--inventory`."),
+                };
+                return format!(
+                    "versions {target} and {version} have the same {parts}, so the rollback would keep version {newest} \
+                     as it is.{advice}"
+                );
+            }
             format!(
                 "the files have no edit since their base, version {version}, so a rollout would keep version {newest} as it is. \
                  To deploy them in its place, pass `--base-version {newest}{network_flag}`, or use `rollback`."

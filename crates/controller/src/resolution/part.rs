@@ -25,6 +25,11 @@ pub(crate) trait Part: SharedValue {
 
     fn has_edits(old: &Self, new: &Self) -> bool;
 
+    /// Whether `new` is `old` without the unused files, as `pull` writes it.
+    fn omits_only_unused_files(_old: &Self, _new: &Self) -> bool {
+        false
+    }
+
     fn compare_versions(old: &Self, new: &Self) -> Comparison;
 
     /// See [`Comparison::from_renamed_sources`].
@@ -75,6 +80,10 @@ impl Part for Sources {
 
     fn has_edits(old: &Self, new: &Self) -> bool {
         has_changed_files(&old.normalize_paths(), &new.normalize_paths())
+    }
+
+    fn omits_only_unused_files(old: &Self, new: &Self) -> bool {
+        new.files.len() < old.files.len() && !Self::has_edits(&old.select_used_files(), new)
     }
 
     fn compare_versions(old: &Self, new: &Self) -> Comparison {

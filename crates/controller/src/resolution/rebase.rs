@@ -122,7 +122,7 @@ impl Edit {
         };
         let base: &P = base.load_value()?;
         let merge = P::merge_edits(base, local, deployed);
-        rebased.is_edited = P::has_edits(base, local);
+        rebased.is_edited = P::has_edits(base, local) && !P::omits_only_unused_files(base, local);
         rebased.merge_base_version = Some(*base_version);
         let result = merge.result.map(Arc::new);
         rebased.content = result.as_ref().ok().cloned().map(Content::from).or(rebased.content);

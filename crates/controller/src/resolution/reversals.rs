@@ -16,12 +16,14 @@ pub(super) struct Reversal {
     /// Such as `version 2 by ada`.
     name: String,
     lines: Vec<String>,
+    /// The version's author, if a review cannot tell whether that token will deploy the submission too.
+    required_token: Option<String>,
 }
 
 impl Reversal {
     /// Returns the line for the start of a verdict.
-    pub(super) fn format_summary(&self) -> String {
-        format!("It undoes {}: {}", self.name, self.lines.join("; "))
+    pub(super) fn format_summary(&self) -> Option<String> {
+        self.required_token.is_none().then(|| format!("It undoes {}: {}", self.name, self.lines.join("; ")))
     }
 
     fn format_section(&self, verb: &str) -> String {
@@ -85,10 +87,20 @@ impl Edit {
             if !merged_lines.is_empty() || !lines.is_empty() {
                 let record = history.read_version(version)?;
                 let name = record.describe_version();
+                let lines = lines.into_iter().chain(merged_lines.clone()).unique().collect();
+                let has_other_deployer =
+                    history.state.tokens.values().any(|token| token.name != author && token.right >= Right::Deploy);
+                let is_listed = reversals.iter().any(|other: &Reversal| other.required_token.as_ref() == Some(&author));
                 if author != self.author && !(is_review && record.is_from_commit()) {
-                    reversals.push(Reversal { name, lines: lines.into_iter().chain(merged_lines).unique().collect() });
+                    reversals.push(Reversal { name, lines, required_token: None });
                 } else if is_replacement && !merged_lines.is_empty() {
-                    reversals.push(Reversal { name: format!("the merge in {name}"), lines: merged_lines });
+                    reversals.push(Reversal {
+                        name: format!("the merge in {name}"),
+                        lines: merged_lines,
+                        required_token: None,
+                    });
+                } else if is_replacement && author != self.author && has_other_deployer && !is_listed {
+                    reversals.push(Reversal { name, lines, required_token: Some(author) });
                 }
             }
         }
@@ -112,7 +124,12 @@ pub(super) fn describe_incomplete_search<P: Part>(comparison: &Comparison) -> Op
 
 /// Returns the reason to refuse a submission with no base, if it has `reversals`.
 pub(super) fn describe_reversals<P: Part>(reversals: &[Reversal], newest: u64) -> Option<String> {
-    (!reversals.is_empty()).then(|| {
+    let conditions = reversals.iter().filter_map(|reversal| {
+        let (token, section) = (reversal.required_token.as_ref()?, reversal.format_section("undoes"));
+        Some(format!("CI can deploy this {} only with the token `{token}`.\n{}", P::NAME, section.trim_end()))
+    });
+    let reversals = reversals.iter().filter(|reversal| reversal.required_token.is_none()).collect_vec();
+    let reason = (!reversals.is_empty()).then(|| {
         format!(
             "the {} has no base version, and a rollout would undo a change that another author deployed.\n{}\
              To keep that change, edit the files of `pull --out DIR`, or pass `--base-version N` with the version that \
@@ -120,7 +137,8 @@ pub(super) fn describe_reversals<P: Part>(reversals: &[Reversal], newest: u64) -
             P::NAME,
             reversals.iter().map(|reversal| reversal.format_section("undoes")).format("")
         )
-    })
+    });
+    Some(reason.into_iter().chain(conditions).join("\n")).filter(|text| !text.is_empty())
 }
 
 /// Returns the reason to refuse files that still have an edit that was deployed from `checkout` and then rolled back.
@@ -168,7 +186,7 @@ pub(super) fn describe_rolled_back_edits<P: Part>(
                 || (later.changes.reverses_part(&edit.changes) && verdict.rollback_version.is_some())
                 || undone_versions.is_some_and(|versions| versions.contains(&version));
             if is_rollback {
-                let reversal = Reversal { name: format!("the edit of version {version}"), lines };
+                let reversal = Reversal { name: format!("the edit of version {version}"), lines, required_token: None };
                 return Ok(Some(format!(
                     "the {} still has an edit that {} undid, and a merge would not deploy it again.\n{}\
                      Run `pull --out DIR`, which removes that edit from the files. To deploy it again, repeat it afterwards.",

@@ -97,6 +97,20 @@ fn edits_of_one_version_merge_and_none_is_undone() {
 }
 
 #[test]
+fn an_unedited_pull_of_a_version_with_an_unused_file_and_an_empty_rollback_are_refused() {
+    let cluster = start_cluster();
+    let policy = json!({ "root": "p.mr", "files": { "p.mr": POLICY, "unused.txt": "a::/16" } });
+    let body = json!({ "policy": policy, "request_id": "unused" }).to_string();
+    let token = cluster.directory.path().join("credentials/admin.token");
+    assert_eq!(send_request(&cluster.get_node("controller-1"), &token, "POST /v1/rollouts", &body), 200);
+    let [ada, bob] = ["ada", "bob"].map(|name| Engineer::new(&cluster, name));
+    bob.roll_out_edit(0, "add 1", "add 2");
+    assert_contains(&ada.run_json(1, &[&"rollout", &ada.policy])["reason"], "no edit since their base, version 3");
+    let rollback = ada.run_json(1, &[&"rollback", &"2", &"--base-version=3"]);
+    assert_contains(&rollback["reason"], "versions 2 and 3 have the same policy");
+}
+
+#[test]
 fn a_bad_edit_in_a_burst_refuses_only_itself() {
     let cluster = &start_cluster();
     let prefixes = ["1::/16", "2::/16", "0.0.0.0/0", "3::/16", "4::/16", "5::/16"];
