@@ -6,8 +6,8 @@ Found by an independent test of the clients and connectors.
 
 **Cause.** It took two unreachable controllers for a lost majority. A controller cannot distinguish that from its own partition.
 
-**Fix.** The page names both possibilities, and links to the others. That alone showed no link, because the last status had no
-address for a controller that is down. The page now keeps the last known address.
+**Fix.** The page names both possibilities, and links to the others. It also saves their addresses as soon as the status
+arrives, because a partition can interrupt the rest of its first refresh.
 
 **Test.** "without a quorum or the serving controller, ..." in `crates/api/web/test/incidents.test.js`. It required the absence of
 links, which was this bug. It now requires exactly the two links.

@@ -14,17 +14,16 @@ let refreshTime;
 /** @returns {Controller[]} */
 const loadControllers = () => JSON.parse(sessionStorage.getItem(CONTROLLERS_KEY) ?? "[]");
 
-/** A status has no address for a controller that is down, so that keeps its last one. @param {Controller[]} nodes */
-function saveControllers(nodes) {
+/** A controller without an `api_url` keeps its last one. @param {Controller[]} nodes */
+export function saveControllers(nodes) {
   const urls = new Map(loadControllers().map(({ id, api_url }) => [id, api_url]));
   const controllers = nodes.map(({ id, state, api_url }) => ({ id, state, api_url: api_url ?? urls.get(id) ?? null }));
   sessionStorage.setItem(CONTROLLERS_KEY, JSON.stringify(controllers));
 }
 
-/** Records a successful refresh. @param {Status} status */
-export function showConnected({ nodes }) {
+/** Records a successful refresh. */
+export function showConnected() {
   refreshTime = new Date();
-  saveControllers(nodes.filter((node) => node.role === "controller"));
   document.body.classList.remove("stale");
   setContent(getElement("alert"));
 }

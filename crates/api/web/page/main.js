@@ -1,7 +1,7 @@
 // Signs in, switches between the views, and polls the cluster's state.
 
 import { ApiError, POLL_TIMEOUT_MS, fetchVersion, getToken, isInHistory, requestJson, setToken } from "./api.js";
-import { showConnected, showDisconnected } from "./connection.js";
+import { saveControllers, showConnected, showDisconnected } from "./connection.js";
 import { getControl, getElement, retryFailedRequests, setContent } from "./dom.js";
 import {
   discardBase,
@@ -65,6 +65,7 @@ async function refreshState(identity) {
     fetchState("refusals"),
     fetchState("assertions"),
   ]);
+  saveControllers(status.nodes.filter((node) => node.role === "controller"));
   const versions = `${status.committed_version} ${status.deployed_version}`;
   const routesKey = JSON.stringify([versions, status.state_id, status.events, status.outage, hasWorkers(status)]);
   const loads = pollLoads(status, hasWorkers(status));
@@ -91,7 +92,7 @@ async function refreshState(identity) {
     if (!shownVersions) showHistoryDetail();
     [shownState, shownVersions] = [state, versions];
   }
-  showConnected(status);
+  showConnected();
   retryFailedRequests();
 }
 
