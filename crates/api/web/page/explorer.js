@@ -39,6 +39,13 @@ export const setExploredNetwork = (status, map, routesKey) => {
   refreshLookup();
 };
 
+/** Removes the lookup of an earlier state while the map of this one loads. @type {(status: Status, routesKey: string) => void} */
+export const clearOutdatedLookup = (status, routesKey) => {
+  if (network?.key === routesKey + status.is_quiescent) return;
+  shownLookup = undefined;
+  setContent(getElement("explanation"));
+};
+
 const listRouters = () => [...(network?.map.routerRegions.keys() ?? [])];
 
 export function initializeExplorer() {

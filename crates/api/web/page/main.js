@@ -13,7 +13,7 @@ import {
   startDraft,
 } from "./draft.js";
 import { initializeEditor } from "./editor.js";
-import { initializeExplorer, setExploredNetwork, setRecentVersions } from "./explorer.js";
+import { clearOutdatedLookup, initializeExplorer, setExploredNetwork, setRecentVersions } from "./explorer.js";
 import { initializeHistory, loadHistory } from "./history.js";
 import { hasWorkers, showIncidents } from "./incidents.js";
 import { pollLoads } from "./loads.js";
@@ -71,6 +71,7 @@ async function refreshState(identity) {
   const loads = pollLoads(status, hasWorkers(status));
   const state = JSON.stringify([status, samples, refusals, assertions, loads.notice]);
   if (state !== shownState) {
+    clearOutdatedLookup(status, routesKey);
     showIncidents(status, loads);
     showStatus(status);
     showRollouts(status.rollouts);
