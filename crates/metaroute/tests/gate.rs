@@ -663,6 +663,14 @@ fn failure_of_a_parallel_link_is_compared_with_the_same_link() {
 }
 
 #[test]
+fn filling_in_a_capacity_is_refused_only_if_the_load_rises() {
+    let (unknown, known) = (create_bundle(&["1,10,"], 150), create_bundle(&["1,10,100"], 150));
+    assert_findings_in_any_order([&unknown, &known], "max utilization 80%", &[]);
+    let shared = create_bundle(&["1,10,", "1,20,"], 150);
+    assert_findings_in_any_order([&shared, &known], "", &["overload"]);
+}
+
+#[test]
 fn sum_of_a_path_has_the_highest_value_of_the_parallel_links_that_rank_equal() {
     let [single, active, standby] = [&["1,10,100"][..], &["1,10,100", "1,900,100"], &["1,10,100", "2,900,100"]]
         .map(|links| create_bundle(links, 50));

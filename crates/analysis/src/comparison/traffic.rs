@@ -204,8 +204,11 @@ impl TrafficComparison<'_> {
             .collect()
     }
 
+    /// Filling in the capacity of a link does not change it, so a link that had none is judged by its new one.
     fn get_old_utilization(&self, arc: ArcId) -> f64 {
-        self.old.as_ref().and_then(|old| old.get_utilization(arc)).unwrap_or(0.0)
+        let Some(old) = &self.old else { return 0.0 };
+        let scale_utilization = || Some(self.new.get_utilization(arc)? * (old.get_mbps(arc) / self.new.get_mbps(arc)));
+        old.get_utilization(arc).or_else(|| scale_utilization().filter(|value| value.is_finite())).unwrap_or(0.0)
     }
 
     fn get_increase(&self, arc: ArcId) -> Option<f64> {
