@@ -9,7 +9,7 @@ author replaced the new rule, and the merge deployed both rules.
 
 **Fix.** The draft stays locked while the page polls for the verdict, also after a reload or a new sign-in. Resending without a limit was
 rejected, because it could deploy long after the author has left. An ID that the cluster does not know may still arrive late, so the
-draft keeps the ID until it sees a verdict. The cluster then accepts only one of the two rollouts.
+draft keeps the ID until it sees a verdict or a stored refusal. The cluster then accepts only one of the two rollouts.
 
 **Cost.** The draft cannot be edited until its controller answers again.
 

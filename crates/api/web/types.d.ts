@@ -245,6 +245,8 @@ type Submission = {
   verdict?: Verdict;
   error?: Error;
   mayComplete?: boolean;
+  /** The cluster has stored a refusal under the request ID, so the next rollout needs another ID. */
+  isRefusalStored?: boolean;
   rollout?: RequestFields;
   /** The overrides of the request, and the text of the stored assertions before it. */
   overrides?: Overrides;
@@ -259,7 +261,7 @@ type Draft = SourceEdit & {
   overrides: Overrides;
   submission: Submission;
   beforeMerge?: SourceEdit;
-  /** The ID of a rollout whose verdict was not seen. The next rollout reuses it, so that at most one of them commits. */
+  /** The ID of a rollout whose outcome was not seen. The next rollout reuses it, so that at most one of them commits. */
   requestId?: string;
 };
 

@@ -123,15 +123,32 @@ export const requestVerdict = (path, createBody, onProgress, signal) =>
   retryRequest(async () => streamVerdict(path, await createBody(), onProgress, signal), onProgress, signal);
 
 /**
- * Polls for the verdict of a rollout, with no timeout. Returns nothing if `requestId` is unknown or `signal` aborts.
- * @type {(requestId: string, signal: AbortSignal) => Promise<Verdict | undefined>}
+ * Fetches the verdict of a rollout, or its error if the policy did not compile. Returns nothing if `requestId` is unknown.
+ * @type {(requestId: string) => Promise<Submission | undefined>}
  */
-export const pollVerdict = async (requestId, signal) => {
+const fetchOutcome = async (requestId) => {
+  try {
+    const verdict = await requestWithIdleTimeout(`verdict?request_id=${requestId}`);
+    return { verdict, isRefusalStored: !verdict.version };
+  } catch (error) {
+    if (!(error instanceof ApiError && error.kind === "bad_input")) throw error;
+    return error.message.startsWith("no verdict has the request ID") ? undefined : { error, isRefusalStored: true };
+  }
+};
+
+/** Returns true only if the cluster confirms that `requestId` can never create a version. @param {string} requestId */
+export const hasStoredRefusal = async (requestId) =>
+  Boolean((await fetchOutcome(requestId).catch(() => undefined))?.isRefusalStored);
+
+/**
+ * Repeats `fetchOutcome` until it succeeds, with no timeout. Returns nothing if `signal` aborts.
+ * @type {(requestId: string, signal: AbortSignal) => Promise<Submission | undefined>}
+ */
+export const pollOutcome = async (requestId, signal) => {
   while (!signal.aborted) {
     try {
-      return await requestWithIdleTimeout(`verdict?request_id=${requestId}`);
-    } catch (error) {
-      if (error instanceof ApiError && error.kind === "bad_input") return;
+      return await fetchOutcome(requestId);
+    } catch {
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
     }
   }

@@ -71,7 +71,7 @@ const submitDraft = (fields) => {
     signal.aborted ||
     updateDraft({
       submission: { ...submission, ...inputs },
-      ...(requestId && { requestId: submission.verdict ? undefined : requestId }),
+      ...(requestId && { requestId: submission.verdict || submission.isRefusalStored ? undefined : requestId }),
     });
   const createBody = async () => {
     await requireBase(draft.base);

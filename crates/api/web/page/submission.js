@@ -1,6 +1,6 @@
 // Sends a change to the gate, and shows the request's progress, error or verdict.
 
-import { ApiError, createInputError, pollVerdict, requestVerdict } from "./api.js";
+import { ApiError, createInputError, hasStoredRefusal, pollOutcome, requestVerdict } from "./api.js";
 import { createDiagnostic } from "./diagnostic.js";
 import { createCard, createElement, describeError, setContent } from "./dom.js";
 import { createVerdict } from "./verdict.js";
@@ -22,9 +22,11 @@ export async function submitChange(requestId, createBody, onUpdate, signal = new
     signal,
   ).then(
     (verdict) => onUpdate({ verdict }),
-    (error) => {
+    async (error) => {
+      if (!requestId) return onUpdate({ error });
       const isRefused = error instanceof ApiError && !INCONCLUSIVE_ERROR_KINDS.includes(error.kind);
-      return requestId && !isRefused ? resolveRollout(requestId, onUpdate, signal, error) : onUpdate({ error });
+      if (isRefused) onUpdate({ error, isRefusalStored: await hasStoredRefusal(requestId) });
+      else await resolveRollout(requestId, onUpdate, signal, error);
     },
   );
 }
@@ -35,9 +37,9 @@ export async function submitChange(requestId, createBody, onUpdate, signal = new
  */
 export const resolveRollout = async (requestId, onUpdate, signal, error) => {
   onUpdate({ error, mayComplete: true });
-  const verdict = await pollVerdict(requestId, signal);
+  const outcome = await pollOutcome(requestId, signal);
   const cause = error ? `\nIts last attempt failed: ${error.message}` : "";
-  onUpdate(verdict ? { verdict } : { error: createInputError(`The cluster has no record of the rollout.${cause}`) });
+  onUpdate(outcome ?? { error: createInputError(`The cluster has no record of the rollout.${cause}`) });
 };
 
 /** @type {(submission: Submission, output: HTMLElement, controls: import("./overrides.js").OverrideControls) => void} */

@@ -304,10 +304,9 @@ test("a lookup merges the draft into the newest version", async () => {
   const version = await waitForVersion(await deployFiles(editPolicy("10.0.0.0/8", "192.0.2.0/24")));
   await explainRoute("edge", "192.0.2.1");
   await page.check("#use-draft");
-  await waitForText("#explanation", "The policy in the editor");
-  assert.match(
-    await page.innerText("#explanation"),
-    new RegExp(`merged into version ${version}[^]*prohibited[^]*new in version ${version}`),
+  await waitForText(
+    "#explanation",
+    new RegExp(`The policy in the editor, merged into version ${version}[^]*prohibited[^]*new in version ${version}`),
   );
 });
 
@@ -327,7 +326,10 @@ async function interruptRollout(context) {
   await waitForText("#verdict", "may still complete");
   const headers = { authorization: route.request().headers().authorization, "content-type": "application/json" };
   const options = { method: "POST", headers, body: route.request().postData() };
-  return async () => assert.equal((await (await fetch(route.request().url(), options)).json()).state, "deployed");
+  return async (expectedOutcome = "deployed") => {
+    const { state, kind } = await (await fetch(route.request().url(), options)).json();
+    assert.equal(state ?? kind, expectedOutcome);
+  };
 }
 
 for (const reloadsPage of [false, true]) {
@@ -352,8 +354,14 @@ test("a rollout that arrives late is not merged with a later edit of its draft",
   await page.unrouteAll();
   await editDraft("11.0.0.0/8", "12.0.0.0/8");
   await deliverRequest();
-  await clickButton("Roll out");
-  assert.match(await page.innerText("#verdict .notice"), /^An earlier rollout of this draft reached the cluster late/);
+  for (const prefix of ["13.0.0.0/8", "14.0.0.0/8"]) {
+    await clickButton("Roll out");
+    assert.match(
+      await page.innerText("#verdict .notice"),
+      /^An earlier rollout of this draft reached the cluster late/,
+    );
+    await editDraft("[", `[${prefix}, `);
+  }
   assert.equal((await readNewestVersion()).version, version + 1);
 });
 
@@ -367,6 +375,22 @@ test("a rollout that never arrived can be edited and repeated", async (context) 
   await clickButton("Roll out");
   await waitForText("#verdict h2", `deployed site as version ${version + 1}`);
 });
+
+for (const isInterrupted of [false, true]) {
+  test(`a draft that did not compile can be corrected, ${isInterrupted ? "with" : "without"} an outage`, async (context) => {
+    const version = await resetPolicy(POLICY);
+    await editDraft("filter(hops)", "filter(hop_count)");
+    if (isInterrupted) {
+      const deliverRequest = await interruptRollout(context);
+      await deliverRequest("bad_input");
+      await page.unrouteAll();
+    } else await clickButton("Roll out");
+    await waitForText("#verdict .notice.bad", "hop_count");
+    await editDraft("let hops", "let hop_count");
+    await clickButton("Roll out");
+    await waitForText("#verdict h2", `deployed site as version ${version + 1}`);
+  });
+}
 
 test("a base that a restore discarded is refused, before and after a reload", async () => {
   // Only the admin token stays signed in across a restore.
