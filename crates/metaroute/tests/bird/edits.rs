@@ -5,7 +5,6 @@ use crate::comparison::{Comparison, start_comparison};
 use crate::wiring::Wiring;
 use itertools::Itertools;
 use std::fs;
-use std::time::{Duration, Instant};
 
 const HOPS: &str = "policy hops = distance(max = 99) { originate 0 extend add 1 }";
 const ROUTERS: &str = "name,asn\na,64501\nb,64502";
@@ -108,10 +107,16 @@ fn an_export_of_format_1_upgrades_without_a_restart_and_a_new_asn_recovers_quick
     comparison.export_policy(HOPS, &[]);
     comparison.get_daemon("a").reload_configuration();
     wait_for_sessions(&comparison, "Bad peer AS");
-    let start = Instant::now();
     comparison.get_daemon("b").reload_configuration();
-    wait_for_sessions(&comparison, "Established");
-    assert!(start.elapsed() < Duration::from_secs(30), "{:?}", start.elapsed());
+    comparison.wait_for_agreement("recovery", || {
+        let sessions = ["a", "b"].map(|router| comparison.get_daemon(router).run_birdc("show protocols all")).concat();
+        // A timer is shown as `REMAINING/TOTAL` seconds. BIRD's default error wait is 60 s.
+        for timer in sessions.lines().filter(|line| line.contains("Error wait:") || line.contains("Connect delay:")) {
+            assert!(timer.rsplit_once('/').unwrap().1.trim().parse::<u32>().unwrap() <= 5, "{sessions}");
+        }
+        let states = sessions.lines().filter(|line| line.contains("BGP state:") && line.contains("Established"));
+        (states.count() < 4).then_some(sessions)
+    });
 }
 
 #[test]
