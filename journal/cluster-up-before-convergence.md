@@ -11,3 +11,9 @@ on the others suffice.
 **Cost.** The command takes one convergence longer, within the same `--timeout`. After a timeout it exits with 3, and the nodes keep running.
 
 **Test.** `start_after_a_restore_returns_once_the_network_has_converged`.
+
+## Workers that already ran
+
+An independent check of that fix repeated `cluster up` after a timeout. It exited with 0 while every worker was `recovering`, because
+it waited only for its own processes. It now also waits for a running worker of its directory, unless that is paused or unreachable.
+The test is `repeated_start_waits_for_the_workers_of_the_first`.

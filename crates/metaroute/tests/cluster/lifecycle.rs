@@ -105,3 +105,19 @@ fn start_after_a_restore_returns_once_the_network_has_converged() {
     cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
     assert_eq!(cluster.run_lifecycle("up", &[&"--json"]).assert_status(0).parse_json()["converged"], true);
 }
+
+#[test]
+fn repeated_start_waits_for_the_workers_of_the_first() {
+    let cluster = TestCluster::start();
+    for _ in 0..3 {
+        cluster.run_lifecycle("down", &[]).assert_status(0);
+        cluster.run_lifecycle("up", &[&"--timeout=0.001"]);
+        let status = cluster.run_lifecycle("up", &[&"--json"]).assert_status(0).parse_json();
+        let has_unreachable_worker = status["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|node| node["role"] == "worker" && node["state"] == "unreachable");
+        assert!(status["converged"] == true || has_unreachable_worker, "{status}");
+    }
+}

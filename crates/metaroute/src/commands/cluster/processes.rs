@@ -4,7 +4,7 @@ use super::text::summarize_list;
 use crate::output::print_diagnostic;
 use anyhow::Context;
 use itertools::Itertools;
-use metaroute_api::{ApiError, Client, ErrorKind, NodeState, Status};
+use metaroute_api::{ApiError, Client, ErrorKind, NodeState, NodeStatus, Status};
 use metaroute_transport::{ClusterConfig, NodeConfig, NodeId, Role, find_running_pid};
 use rustix::{
     io::Errno,
@@ -109,12 +109,11 @@ impl Launcher {
     fn list_pending_nodes(&self, status: &Status) -> Vec<NodeId> {
         let pending = status.nodes.iter().filter(|node| match self.children.get(&node.id) {
             Some(child) => node.state != NodeState::Up || node.pid != Some(child.id()),
-            None => self
-                .config
-                .get_node(node.id)
-                .ok()
-                .and_then(|node| self.config.get_data_directory(node))
-                .is_some_and(|data_directory| !is_node_alive(&data_directory)),
+            None => {
+                self.config.get_node(node.id).ok().and_then(|node| self.config.get_data_directory(node)).is_some_and(
+                    |data_directory| !is_node_alive(&data_directory) || is_worker_starting(node, &data_directory),
+                )
+            }
         });
         pending.map(|node| node.id).collect()
     }
@@ -172,9 +171,20 @@ fn is_node_alive(data_directory: &Path) -> bool {
         && find_running_pid(data_directory).is_some()
 }
 
-/// Returns false on a system without `/proc`.
+/// A new process counts as `stopped` until the leader has recorded it. A paused or unreachable worker may never be up.
+fn is_worker_starting(node: &NodeStatus, data_directory: &Path) -> bool {
+    node.role == Role::Worker
+        && matches!(node.state, NodeState::Recovering | NodeState::Stopped)
+        && find_running_pid(data_directory).is_none_or(|pid| !read_process_status(pid).contains("State:\tT"))
+}
+
+/// Returns an empty string on a system without `/proc`.
+fn read_process_status(pid: u32) -> String {
+    fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default()
+}
+
 fn has_pending_sigkill(pid: u32) -> bool {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let status = read_process_status(pid);
     let mask = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
     mask.is_some_and(|mask| mask & (1 << (Signal::KILL.as_raw() - 1)) != 0)
 }
