@@ -28,8 +28,8 @@ pub(crate) type Cluster = crate::cluster::Cluster<Controllers>;
 #[derive(Clone, Default)]
 struct Archive {
     records: Arc<Mutex<BTreeMap<String, Bytes>>>,
-    /// In the copy of a leader, the age of each rollout at its election, by request ID.
-    rollout_ages: BTreeMap<String, Duration>,
+    /// The age of each rollout at the current step of a leader, by request ID.
+    rollout_ages: Arc<Mutex<BTreeMap<String, Duration>>>,
 }
 
 impl Environment for Archive {
@@ -38,7 +38,7 @@ impl Environment for Archive {
     }
 
     fn get_rollout_age(&self, rollout: &Rollout) -> Duration {
-        self.rollout_ages.get(&rollout.request_id).copied().unwrap_or_default()
+        self.rollout_ages.lock().unwrap().get(&rollout.request_id).copied().unwrap_or_default()
     }
 
     fn get_timestamp(&self) -> Timestamp {
@@ -142,9 +142,7 @@ impl Cluster {
         }
         self.leader.position = LogPosition { term, index: self.leader.position.index + 1 };
         let config = Arc::new(self.leader.create_config());
-        let rollout_ids = self.leader.state.rollouts.iter().map(|rollout| &rollout.request_id);
-        let rollout_ages = rollout_ids.map(|id| (id.clone(), self.now - self.leader.submission_times[id])).collect();
-        let environment = Arc::new(Archive { rollout_ages, ..self.leader.archive.clone() });
+        let environment = Arc::new(self.leader.archive.clone());
         let options = LeaderOptions { config, term, first_number: term << 32, environment };
         let leader = Leader::new(self.now, options, self.leader.position, self.leader.state.clone());
         self.leader.leaders.insert(controller, (term, leader));
@@ -191,6 +189,9 @@ impl Cluster {
     /// Gives `input` to the leader of `term`, if it still runs, and returns its next timeout.
     pub(crate) fn drive_leader(&mut self, term: u64, input: Option<Input>) -> Option<Duration> {
         let (&controller, (_, leader)) = self.leader.leaders.iter_mut().find(|(_, leader)| leader.0 == term)?;
+        let rollout_ids = self.leader.state.rollouts.iter().map(|rollout| &rollout.request_id);
+        *self.leader.archive.rollout_ages.lock().unwrap() =
+            rollout_ids.map(|id| (id.clone(), self.now - self.leader.submission_times[id])).collect();
         input.into_iter().for_each(|input| leader.handle_input(self.now, input));
         let (outputs, timeout) = (leader.poll_outputs(self.now), leader.poll_timeout());
         outputs.into_iter().for_each(|output| self.handle_leader_output(controller, term, output));

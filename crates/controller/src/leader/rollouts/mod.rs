@@ -78,10 +78,11 @@ impl RolloutQueue {
         let mut actions: Vec<_> = finished.map(|(request_id, _)| Action::CancelDryRun { request_id }).collect();
         for rollout in &context.state.rollouts {
             let age = context.options.environment.get_rollout_age(rollout);
-            let deadline = context.now + rollout.timeout.saturating_sub(age);
+            let deadline = (context.now + rollout.timeout).saturating_sub(age);
             let entry = self.attempts.entry(rollout.request_id.clone());
             let attempt = entry.or_insert_with(|| Attempt::new(context.now, deadline));
-            attempt.deadline = attempt.deadline.min(deadline);
+            // A pause between the measurements of `now` and `age` makes `deadline` too early, so no step keeps the previous one.
+            attempt.deadline = deadline.clamp(attempt.start_time, attempt.start_time + rollout.timeout);
         }
         let (chain, mut changes) = self.verify_chain(context, &mut actions);
         if !context.can_propose {

@@ -46,18 +46,33 @@ fn run_with_context(test: impl FnOnce(&Context, &Mutex<Duration>)) {
     test(&context, &age);
 }
 
+fn has_refusal(actions: &[Action]) -> bool {
+    actions.iter().any(
+        |action| matches!(action, Action::Propose(changes) if matches!(changes[..], [Change::FinishRollout { .. }])),
+    )
+}
+
 #[test]
 fn age_that_is_learned_after_the_election_counts_toward_the_timeout() {
     run_with_context(|context, age| {
         let mut queue = RolloutQueue::default();
-        let mut is_refused = || {
-            queue.poll_actions(context).iter().any(|action| {
-                matches!(action, Action::Propose(changes) if matches!(changes[..], [Change::FinishRollout { .. }]))
-            })
-        };
+        let mut is_refused = || has_refusal(&queue.poll_actions(context));
         assert!(!is_refused());
         *age.lock().unwrap() = TIMEOUT;
         assert!(is_refused());
+    });
+}
+
+#[test]
+fn pause_within_a_step_does_not_shorten_the_timeout() {
+    run_with_context(|context, age| {
+        let mut queue = RolloutQueue::default();
+        // The first step starts at time 0, and reads the age after a pause of 10 s.
+        for (now_seconds, age_seconds, is_refusal_expected) in [(0, 10, false), (14, 14, false), (15, 15, true)] {
+            *age.lock().unwrap() = Duration::from_secs(age_seconds);
+            let actions = queue.poll_actions(&Context { now: Duration::from_secs(now_seconds), ..*context });
+            assert_eq!(has_refusal(&actions), is_refusal_expected, "at {now_seconds} s");
+        }
     });
 }
 
