@@ -97,14 +97,14 @@ impl Submission {
     }
 }
 
-/// Returns the name in the `policy` declaration, which only the root file can have. Names ignore case.
+/// Returns the name in the `policy` declaration, which only the root file can have.
 fn find_policy_name(sources: &Sources) -> Option<String> {
     let text: &str = sources.files.get(&sources.root)?;
     let tokens = list_tokens(text).filter(|token| token.kind != TokenKind::Comment);
     let mut windows = tokens.map(|token| &text[token.span.start as usize..token.span.end as usize]).tuple_windows();
     let (_, name, _) =
         windows.find(|&(keyword, _, operator)| keyword.eq_ignore_ascii_case("policy") && operator == "=")?;
-    Some(name.to_ascii_lowercase())
+    Some(name.to_owned())
 }
 
 /// The name of the root file is no part of it.

@@ -94,7 +94,7 @@ fn a_burst_of_edits_shares_its_log_entries_and_its_prepare() {
 #[test]
 fn an_edit_that_times_out_before_its_merge_is_still_proved() {
     let mut cluster = start_cluster();
-    for (name, step, state) in [("tie", "keep", VerdictState::Rejected), ("hops", "add 1", VerdictState::Refused)] {
+    for (name, step, state) in [("Tie", "keep", VerdictState::Rejected), ("hops", "add 1", VerdictState::Refused)] {
         let mut policy = add_definitions(&cluster.leader.state.get_committed_policy().unwrap(), &[]).unwrap();
         let text = format!("policy {name} = distance(max = 99) {{ originate 0  extend {step} }}");
         policy.files = [(policy.root.clone(), text.into())].into();
