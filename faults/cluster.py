@@ -190,6 +190,10 @@ class Cluster:
         self.full_disk_nodes.add(node)
         self._limit_file_size(node, 0)
 
+    def free_disk(self, node: str) -> None:
+        """Lets later writes of `node` succeed. It may still exit for an earlier one, until `repair_faults`."""
+        self._limit_file_size(node, resource.RLIM_INFINITY)
+
     def delay_fsync(self, node: str, milliseconds: int) -> None:
         self.slow_disk_nodes.add(node)
         self._get_fsync_delay_path(node).write_bytes(bytes(milliseconds))
@@ -220,7 +224,7 @@ class Cluster:
             self.resume_node(node)
         self.kill_nodes(*self.full_disk_nodes.intersection(self.list_exited_nodes()))
         for node in self.full_disk_nodes.intersection(self.processes):
-            self._limit_file_size(node, resource.RLIM_INFINITY)
+            self.free_disk(node)
         self.full_disk_nodes.clear()
         while self.slow_disk_nodes:
             self._get_fsync_delay_path(self.slow_disk_nodes.pop()).unlink()

@@ -1,7 +1,9 @@
 """The faults. Each method of `Injector` injects one and holds it; the caller repairs the cluster."""
 
+import contextlib
 import random
 import signal
+import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -48,6 +50,8 @@ class Injector:
     def fill_disk(self) -> None:
         self._cluster.fill_disk(node := self._choose_node())
         self._hold_fault(f"full-disk {node}")
+        if node in CONTROLLERS and node not in self._cluster.list_exited_nodes():
+            self._free_disk(node)
 
     def fill_disk_during_catch_up(self) -> None:
         """Restarts an empty controller with more space after each exit, so that its disk fills at each step in turn."""
@@ -66,6 +70,7 @@ class Injector:
                 raise RunAbortedError(f"{node} still exits with a file size limit of {max_file_bytes} bytes")
             cluster.kill_nodes(node)
             cluster.start_node(node, max_file_bytes)
+        self._free_disk(node)
 
     def delay_fsync(self) -> None:
         """Slows the disks of all controllers and some workers. A verdict must follow, also after an election."""
@@ -224,6 +229,12 @@ class Injector:
         is_transient = self._generator.random() < TRANSIENT_PROBABILITY
         self._monitor.begin_interval(description, expects_convergence=not is_transient)
         self._monitor.sleep(self._generator.uniform(0, DETECTION_SECONDS if is_transient else 3))
+
+    def _free_disk(self, node: str) -> None:
+        """A write may have just failed. The exit of `node` must precede the repair, which restarts it."""
+        self._cluster.free_disk(node)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self._cluster.processes[node].wait(DETECTION_SECONDS)
 
     def _count_confirmed_writes(self) -> int:
         writes = self._monitor.client.recorder.history.select_results("inject", "assertions set", "token create")
