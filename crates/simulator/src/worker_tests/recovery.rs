@@ -55,6 +55,18 @@ fn an_empty_or_marked_disk_without_a_quorum_hosts_routes_only_while_it_has_a_spo
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn workers_that_were_all_stopped_cleanly_converge_without_a_quorum() {
+    let mut cluster = Cluster::start_converged();
+    cluster.partition_nodes(&[1, 2, 3, 4], &[LEADER]);
+    (1..=4).for_each(|worker| cluster.get_disk(worker).is_marked_stopped = true);
+    (1..=4).for_each(|worker| cluster.start_worker(worker));
+    cluster.run_seconds(90);
+    let report = cluster.read_component(1, Query::Audit).expect("known issue: no worker hosts routes");
+    assert_eq!((report.is_version_unconfirmed, report.has_quorum), (true, false));
+}
+
+#[test]
 fn a_directive_from_before_a_pause_does_not_end_the_recovery() {
     let mut cluster = Cluster::start_converged();
     let directive = Directive { admitted: Some(cluster.get_status(1).incarnation), ..cluster.leader.directive.clone() };
