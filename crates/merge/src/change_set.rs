@@ -7,7 +7,7 @@ use crate::source_diff::{
     FileVersions, MAX_LINE_COUNT, abbreviate_text, align_files, count_region_lines, diff_sequences, list_hunks,
 };
 use crate::source_merge::is_module;
-use crate::text_differences::list_changed_regions;
+use crate::text_differences::{ChangedRegion, list_changed_regions};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_network::{DEMANDS_FILE, InventoryRow, Network, hash_text};
@@ -19,6 +19,8 @@ use std::{borrow::Cow, collections::BTreeSet, sync::LazyLock};
 const MAX_DESCRIPTION_COUNT: usize = 5;
 /// Bounds memory and the size of a stored [`ChangeSet`].
 const MAX_ELEMENT_COUNT: usize = 500_000;
+/// A file with more changed bytes is compared last, so that it does not displace the elements of the others.
+const LARGE_CHANGE_BYTES: usize = 1 << 20;
 
 /// The hashes of the *elements* that a change added and removed: lines, prefixes within a line, rows and cells.
 /// The history stores them, so the text that is hashed must not change.
@@ -31,6 +33,23 @@ pub struct ChangeSet {
     positions: [BTreeSet<u64>; 2],
     /// Whether the change has more elements than these.
     is_truncated: bool,
+    /// The keys of the files that have the missing elements. Releases up to 0.5.0 stored none.
+    #[serde(default)]
+    truncated_files: BTreeSet<String>,
+}
+
+/// Restricts a [`Comparison`] to the elements of other comparisons. The result is never truncated.
+#[derive(Clone, Default)]
+pub struct ElementFilter {
+    hashes: HashSet<u64>,
+    files: BTreeSet<String>,
+}
+
+impl ElementFilter {
+    pub fn add_comparison(&mut self, comparison: &Comparison) {
+        self.hashes.extend(comparison.elements.keys());
+        self.files.extend(comparison.files.iter().cloned());
+    }
 }
 
 impl ChangeSet {
@@ -40,14 +59,24 @@ impl ChangeSet {
             added: &self.added - &other.added,
             removed: &self.removed - &other.removed,
             positions: [0, 1].map(|side| &self.positions[side] - &other.positions[side]),
-            is_truncated: false,
+            ..Self::default()
         }
+    }
+
+    /// Whether this change may have an element of `filter` that it does not list.
+    pub fn can_omit_elements(&self, filter: &ElementFilter) -> bool {
+        self.is_truncated && (self.truncated_files.is_empty() || !self.truncated_files.is_disjoint(&filter.files))
     }
 
     /// Returns this change without the elements that it only moves.
     pub fn subtract_moves(&self) -> Self {
         let positions = [1, 0].map(|side| self.positions[side].clone());
-        self.subtract_changes(&Self { added: self.removed.clone(), removed: self.added.clone(), positions, ..*self })
+        self.subtract_changes(&Self {
+            added: self.removed.clone(),
+            removed: self.added.clone(),
+            positions,
+            ..Self::default()
+        })
     }
 
     /// Whether this change removes everything that `earlier` added and restores what it removed, and adds nothing else.
@@ -81,6 +110,8 @@ impl ChangeSet {
 #[derive(Default)]
 pub struct ElementIndex {
     versions: BTreeSet<u64>,
+    /// These may have changed any element.
+    truncated_versions: BTreeSet<u64>,
     /// By hash: the last version that added or removed the element, and the last that moved it.
     last_versions: [HashMap<u64, u64>; 2],
 }
@@ -92,6 +123,8 @@ impl ElementIndex {
 
     /// Versions may be added in any order.
     pub fn add_version<'a>(&mut self, version: u64, change_sets: impl IntoIterator<Item = &'a ChangeSet>) {
+        let change_sets = change_sets.into_iter().collect_vec();
+        self.truncated_versions.extend(change_sets.iter().any(|changes| changes.is_truncated).then_some(version));
         for (hash, is_added, is_removed) in change_sets.into_iter().flat_map(ChangeSet::list_hashes) {
             let last_version = self.last_versions[usize::from(is_added && is_removed)].entry(hash).or_default();
             *last_version = version.max(*last_version);
@@ -105,7 +138,7 @@ impl ElementIndex {
             return self.versions.clone();
         }
         let find_element = |hash| self.last_versions.iter().filter_map(move |versions| versions.get(hash).copied());
-        comparison.elements.keys().flat_map(find_element).collect()
+        comparison.elements.keys().flat_map(find_element).chain(self.truncated_versions.iter().copied()).collect()
     }
 }
 
@@ -120,6 +153,10 @@ pub struct Comparison {
     hunk: HashMap<u64, HunkElement>,
     descriptions: Vec<String>,
     is_truncated: bool,
+    /// The keys of the changed files.
+    files: BTreeSet<String>,
+    truncated_files: BTreeSet<String>,
+    filter: Option<ElementFilter>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -159,7 +196,11 @@ const SIGNS: [i64; 2] = [-1, 1];
 
 impl Comparison {
     pub fn from_sources(old: &Sources, new: &Sources) -> Self {
-        Self::compare_files(old, new, None)
+        Self::default().compare_files(old, new, None)
+    }
+
+    pub fn from_filtered_sources(old: &Sources, new: &Sources, filter: ElementFilter) -> Self {
+        Self { filter: Some(filter), ..Self::default() }.compare_files(old, new, None)
     }
 
     /// As [`Self::from_sources`], without the files that only have a new name. Returns `None` if there is no such file.
@@ -189,7 +230,7 @@ impl Comparison {
     ) -> Vec<Self> {
         let changed = align_files(earlier_versions).filter(|file| file.texts[0] != file.texts[1]).collect_vec();
         let compare_as = |file: &FileVersions<2>| {
-            let mut comparison = Self::compare_files(old, new, Some(file.name.unwrap_or_default()));
+            let mut comparison = Self::default().compare_files(old, new, Some(file.name.unwrap_or_default()));
             comparison.elements.retain(|hash, element| {
                 element.indexes[1].is_none() && earlier.removed.contains(hash) && !earlier.added.contains(hash)
             });
@@ -211,36 +252,67 @@ impl Comparison {
     }
 
     /// With `file_key`, the elements of all files are hashed as those of that file.
-    fn compare_files(old: &Sources, new: &Sources, file_key: Option<&str>) -> Self {
+    fn compare_files(mut self, old: &Sources, new: &Sources, file_key: Option<&str>) -> Self {
         metaroute_policy::poll_cancellation();
-        let mut comparison = Self::default();
-        for FileVersions { name, texts } in align_files([old, new]).filter(|file| file.texts[0] != file.texts[1]) {
-            let regions = list_changed_regions(texts);
-            if count_region_lines(&regions).iter().any(|&count| count > MAX_LINE_COUNT) {
-                comparison.is_truncated = true;
-                continue;
-            }
-            let lines = [0, 1].map(|side| {
-                let lines = (regions.iter()).flat_map(|region| {
-                    region.texts[side].lines().map(str::trim).zip(region.skipped_line_counts[side] + 1..)
-                });
-                lines.filter(|(line, _)| line.contains(char::is_alphanumeric)).collect_vec()
+        let files = align_files([old, new])
+            .filter(|file| self.is_selected_file(file.name.unwrap_or_default()) && file.texts[0] != file.texts[1])
+            .map(|file| (list_changed_regions(file.texts), file))
+            .sorted_by_cached_key(|(regions, _)| {
+                LARGE_CHANGE_BYTES.max(regions.iter().flat_map(|region| &region.texts).map(|text| text.len()).sum())
             });
-            comparison.add_file(
-                file_key.or(name).unwrap_or_default(),
-                [old, new].map(|policy| name.unwrap_or(&policy.root)),
-                &lines,
-                texts.map(|text| {
+        for (regions, FileVersions { name, texts }) in files {
+            let key = file_key.or(name).unwrap_or_default();
+            let names = [old, new].map(|policy| name.unwrap_or(&policy.root));
+            if count_region_lines(&regions).iter().all(|&count| count <= MAX_LINE_COUNT) {
+                let module_texts = texts.map(|text| {
                     text.filter(|_| name.is_none_or(is_module)).map(SourceText::to_text).unwrap_or_default()
-                }),
-            );
+                });
+                self.add_file(key, names, &[0, 1].map(|side| list_lines(&regions, side).collect()), module_texts);
+            } else if self.filter.is_some() {
+                self.add_replaced_file(key, &regions);
+            } else {
+                self.is_truncated = true;
+            }
+            self.record_file(key);
         }
-        comparison
+        self
+    }
+
+    fn is_selected_file(&self, key: &str) -> bool {
+        self.filter.as_ref().is_none_or(|filter| filter.files.contains(key))
+    }
+
+    /// Must follow the addition of elements of the file `key`.
+    fn record_file(&mut self, key: &str) {
+        self.files.insert(key.to_owned());
+        self.truncated_files.extend(self.is_truncated.then(|| key.to_owned()));
+    }
+
+    /// Adds `regions` as one hunk with no descriptions, which needs no memory for a diff.
+    fn add_replaced_file(&mut self, key: &str, regions: &[ChangedRegion]) {
+        let old_codes = HashSet::default();
+        for (side, sign) in SIGNS.into_iter().enumerate() {
+            for (line, _) in list_lines(regions, side) {
+                self.add_elements(list_elements(key, line, None, &old_codes), sign, String::new());
+            }
+        }
+        self.finish_hunk();
     }
 
     pub fn from_inventories(old: &Network, new: &Network) -> Self {
-        let mut comparison = Self::default();
+        Self::compare_inventories(old, new, None)
+    }
+
+    pub fn from_filtered_inventories(old: &Network, new: &Network, filter: ElementFilter) -> Self {
+        Self::compare_inventories(old, new, Some(filter))
+    }
+
+    fn compare_inventories(old: &Network, new: &Network, filter: Option<ElementFilter>) -> Self {
+        let mut comparison = Self { filter, ..Self::default() };
         for (old, new) in old.to_differing_tables(new).iter().zip(&new.to_differing_tables(old)) {
+            if !comparison.is_selected_file(new.file) {
+                continue;
+            }
             for sides in align_rows([old, new]).into_iter().filter(|[old, new]| old != new) {
                 for (rows, sign) in sides.iter().zip(SIGNS) {
                     for row in rows {
@@ -254,6 +326,7 @@ impl Comparison {
                 if sides.iter().any(|rows| rows.len() > 1) {
                     comparison.add_parallel_links(new.file, &sides);
                 }
+                comparison.record_file(new.file);
             }
         }
         // A traffic matrix is one element, as in a merge.
@@ -262,6 +335,7 @@ impl Comparison {
                 let description = format!("{DEMANDS_FILE}: a matrix of {} demands", network.list_demands().count());
                 comparison.add_elements(network.format_demands().as_deref().map(create_content_key), sign, description);
             }
+            comparison.record_file(DEMANDS_FILE);
         }
         comparison.finish_hunk();
         comparison
@@ -326,7 +400,8 @@ impl Comparison {
     fn finish_hunk(&mut self) {
         let hunk = std::mem::take(&mut self.hunk);
         for (&hash, &HunkElement { count, description_index, kind, content_hash }) in &hunk {
-            let is_changed = count != 0 && content_hash.is_none_or(|hash| hunk[&hash].count != 0);
+            let is_changed =
+                count != 0 && content_hash.is_none_or(|hash| hunk.get(&hash).is_some_and(|content| content.count != 0));
             self.position_count -=
                 usize::from(kind == ElementKind::Position && (!is_changed || self.elements.contains_key(&hash)));
             if is_changed {
@@ -337,10 +412,16 @@ impl Comparison {
     }
 
     fn add_elements(&mut self, keys: impl IntoIterator<Item = ElementKey>, sign: i64, description: String) {
+        metaroute_policy::poll_cancellation();
+        let mut needs_description = self.filter.is_none();
         for (hash, kind, content_hash) in keys {
+            if self.filter.as_ref().is_some_and(|filter| !filter.hashes.contains(&hash)) {
+                continue;
+            }
+            needs_description = true;
             let element_count = self.elements.len() + self.hunk.len() - self.position_count;
-            self.is_truncated |=
-                element_count.max(self.descriptions.len()).max(self.position_count / 2) >= MAX_ELEMENT_COUNT;
+            self.is_truncated |= self.filter.is_none()
+                && element_count.max(self.descriptions.len()).max(self.position_count / 2) >= MAX_ELEMENT_COUNT;
             if self.is_truncated {
                 return;
             }
@@ -350,7 +431,7 @@ impl Comparison {
             });
             element.count += sign;
         }
-        self.descriptions.push(abbreviate_text(&description, MAX_EXCERPT_BYTES));
+        self.descriptions.extend(needs_description.then(|| abbreviate_text(&description, MAX_EXCERPT_BYTES)));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -376,7 +457,13 @@ impl Comparison {
                 elements.map(|(&hash, _)| hash).collect()
             })
         });
-        ChangeSet { added, removed, positions, is_truncated: self.is_truncated }
+        ChangeSet {
+            added,
+            removed,
+            positions,
+            is_truncated: self.is_truncated,
+            truncated_files: self.truncated_files.clone(),
+        }
     }
 
     /// Describes the first lines or rows in which this change undoes `earlier`, and forgets the elements of `earlier`.
@@ -412,6 +499,13 @@ impl Comparison {
             .take(MAX_DESCRIPTION_COUNT)
             .collect()
     }
+}
+
+/// Yields the text and number of each line on `side` of `regions` that can have an element.
+fn list_lines<'a>(regions: &'a [ChangedRegion], side: usize) -> impl Iterator<Item = (&'a str, usize)> {
+    let lines = (regions.iter())
+        .flat_map(move |region| region.texts[side].lines().map(str::trim).zip(region.skipped_line_counts[side] + 1..));
+    lines.filter(|(line, _)| line.contains(char::is_alphanumeric))
 }
 
 /// Splits `line` as the stored hashes require, which differs from the compiler's tokens.

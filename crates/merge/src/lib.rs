@@ -23,7 +23,7 @@ mod source_diff;
 mod source_merge;
 mod text_differences;
 
-pub use change_set::{ChangeSet, Comparison, ElementIndex};
+pub use change_set::{ChangeSet, Comparison, ElementFilter, ElementIndex};
 pub use conflict::{Conflict, Excerpt, Merge};
 pub use inventory_diff::{InventoryDiff, TableDiff};
 pub use inventory_merge::{MergedInventory, merge_inventories};

@@ -1,7 +1,7 @@
 //! Which version of a history a change undoes.
 
 use itertools::Itertools;
-use metaroute_merge::{Comparison, ElementIndex};
+use metaroute_merge::{Comparison, ElementFilter, ElementIndex};
 use metaroute_network::Network;
 use metaroute_policy::Sources;
 
@@ -90,5 +90,26 @@ fn an_exchange_of_cells_between_parallel_links_is_a_change() {
     ] {
         let undone = find_undone_versions(&versions, &create_network(links), Comparison::from_inventories, true);
         assert_eq!(undone == [2], is_reversal, "{links}");
+    }
+}
+
+#[test]
+fn a_filter_recovers_the_elements_that_a_large_change_omits() {
+    let create_policy = |feed: &str, urgent: &str| {
+        let files = [("a.mr", ""), ("feed.txt", feed), ("urgent.txt", urgent)];
+        Sources::new("a.mr", files.map(|(name, text)| (name.to_owned(), text.to_owned())).into())
+    };
+    let feed = (0..260_000).map(|index| format!("1:{:x}:{:x}::/48\n", index >> 16, index & 0xffff)).join("");
+    let (first, newest) = (create_policy("", ""), create_policy(&format!("{feed}2::/16\n"), "3::/16\n"));
+    let stored = Comparison::from_sources(&first, &newest).to_change_set();
+    for (outdated, is_omitted, expected) in [
+        (create_policy(&feed, "3::/16\n"), true, "removes feed.txt:260001: 2::/16"),
+        (create_policy(&format!("{feed}2::/16\n"), ""), false, "removes urgent.txt:1: 3::/16"),
+    ] {
+        let (mut comparison, mut filter) = (Comparison::from_sources(&newest, &outdated), ElementFilter::default());
+        filter.add_comparison(&comparison);
+        assert_eq!(stored.can_omit_elements(&filter), is_omitted);
+        let recomputed = is_omitted.then(|| Comparison::from_filtered_sources(&first, &newest, filter).to_change_set());
+        assert_eq!(comparison.take_reversals(recomputed.as_ref().unwrap_or(&stored), true), [expected]);
     }
 }

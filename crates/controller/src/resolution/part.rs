@@ -2,7 +2,7 @@
 
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_merge::{
-    ChangeSet, Comparison, InventoryDiff, Merge, has_changed_files, merge_inventories, merge_policies,
+    ChangeSet, Comparison, ElementFilter, InventoryDiff, Merge, has_changed_files, merge_inventories, merge_policies,
 };
 use metaroute_network::{Network, NetworkError};
 use metaroute_policy::Sources;
@@ -31,6 +31,8 @@ pub(crate) trait Part: SharedValue {
     }
 
     fn compare_versions(old: &Self, new: &Self) -> Comparison;
+
+    fn compare_filtered_versions(old: &Self, new: &Self, filter: ElementFilter) -> Comparison;
 
     /// See [`Comparison::from_renamed_sources`].
     fn compare_renamed_versions(_versions: [&Self; 2]) -> Option<Comparison> {
@@ -90,6 +92,10 @@ impl Part for Sources {
         Comparison::from_sources(&old.normalize_paths(), &new.normalize_paths())
     }
 
+    fn compare_filtered_versions(old: &Self, new: &Self, filter: ElementFilter) -> Comparison {
+        Comparison::from_filtered_sources(&old.normalize_paths(), &new.normalize_paths(), filter)
+    }
+
     fn compare_renamed_versions([old, new]: [&Self; 2]) -> Option<Comparison> {
         Comparison::from_renamed_sources(&old.normalize_paths(), &new.normalize_paths())
     }
@@ -139,6 +145,10 @@ impl Part for Network {
 
     fn compare_versions(old: &Self, new: &Self) -> Comparison {
         Comparison::from_inventories(old, new)
+    }
+
+    fn compare_filtered_versions(old: &Self, new: &Self, filter: ElementFilter) -> Comparison {
+        Comparison::from_filtered_inventories(old, new, filter)
     }
 
     fn merge_edits(base: &Self, local: &Self, deployed: &Self) -> Merge<Result<Self, NetworkError>> {

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use metaroute_api::ApiResult;
-use metaroute_merge::{ChangeSet, Comparison};
+use metaroute_merge::{ChangeSet, Comparison, ElementFilter};
 use metaroute_policy::poll_cancellation;
 use metaroute_protocol::{Checkout, Right};
 
@@ -52,6 +52,9 @@ impl Edit {
         let read_step = |version| read_edit::<P>(history, version).map(|(_, previous, edit)| (previous, edit));
         let versions =
             history.environment.get_change_index().find_versions(P::NAME, newest, &comparison, &read_step)?;
+        // A truncated comparison is refused or has a warning, whatever an earlier version omits.
+        let (mut filter, is_complete) = (ElementFilter::default(), !comparison.is_truncated());
+        filter.add_comparison(&comparison);
         let (mut reversals, mut comparisons) = (Vec::new(), vec![comparison]);
         // The index has only the last change of each element, so the search for an earlier one reads every version.
         let (mut next_version, mut is_indexed) = (versions.last().copied(), true);
@@ -61,6 +64,13 @@ impl Edit {
         {
             poll_cancellation();
             let (author, previous_version, mut edit) = read_edit::<P>(history, version)?;
+            if is_complete
+                && author != self.author
+                && edit.changes.can_omit_elements(&filter)
+                && let Some([old, new]) = read_contents::<P>(history, [previous_version, version])?
+            {
+                edit.changes = P::compare_filtered_versions(&old, &new, filter.clone()).to_change_set();
+            }
             let mut moved_comparisons = Vec::new();
             // What an author restores with a rollback, or moves to another file, stays the edit of whoever wrote it.
             if is_replacement
@@ -81,6 +91,7 @@ impl Edit {
                     .flat_map(|comparison| comparison.take_reversals(changes, is_replacement))
                     .collect_vec()
             });
+            moved_comparisons.iter().for_each(|comparison| filter.add_comparison(comparison));
             comparisons.extend(moved_comparisons);
             next_version =
                 if is_indexed { versions.range(..version).next_back().copied() } else { Some(previous_version) };
@@ -208,10 +219,17 @@ fn read_edit<P: Part>(history: HistoryReader, version: u64) -> ApiResult<(String
     }
     let (record, mut edit) = (history.read_version(version)?, PartEdit::default());
     let previous_version = record.verdict.base_version;
-    if previous_version > 0
-        && let Some((old, new)) = P::read_blob(history, previous_version)?.zip(P::read_blob(history, version)?)
-    {
-        edit.changes = P::compare_versions(&decode_blob(&old)?, &decode_blob(&new)?).to_change_set();
+    if let Some([old, new]) = read_contents::<P>(history, [previous_version, version])? {
+        edit.changes = P::compare_versions(&old, &new).to_change_set();
     }
     Ok((record.author, previous_version, edit))
+}
+
+/// Returns `None` if `previous_version` is 0, or if this part of either version was not stored.
+fn read_contents<P: Part>(history: HistoryReader, [previous_version, version]: [u64; 2]) -> ApiResult<Option<[P; 2]>> {
+    if previous_version == 0 {
+        return Ok(None);
+    }
+    let blobs = P::read_blob(history, previous_version)?.zip(P::read_blob(history, version)?);
+    blobs.map(|(old, new)| Ok([decode_blob(&old)?, decode_blob(&new)?])).transpose()
 }

@@ -40,3 +40,18 @@ fn a_rolled_back_edit_is_refused_after_a_colleague_changed_it() {
     ada.roll_out(0, &[]);
     assert_eq!(list_deployed_edits(&cluster), ["2::/16", "3::/16"]);
 }
+
+#[test]
+fn an_outdated_file_undoes_no_part_of_a_change_that_was_too_large_to_store() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    let flags: Arguments = &[&"--timeout=280"];
+    let long_list = "\n".repeat(2_200_000) + "1::/16\n";
+    bob.edit_file("list.txt", "\n", &long_list).add_rule("2::/16").roll_out(0, flags);
+    ada.run_pull(0, &[]);
+    ada.edit_file("list.txt", "1::/16\n", "").run_shell("rm .metaroute-base");
+    assert_contains(&ada.roll_out(1, flags)["reason"], "removes list.txt:2200001: 1::/16");
+    ada.run_shell("echo 1::/16 >> list.txt; echo 3::/16 >> list.txt");
+    ada.roll_out(0, flags);
+    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "2::/16", "3::/16"]);
+}
