@@ -408,3 +408,40 @@ fn an_edit_of_a_list_conflicts_if_its_rules_no_longer_read_it() {
         assert_eq!(!conflicts.is_empty(), is_conflict, "{deployed}: {conflicts:?}");
     }
 }
+
+#[test]
+fn a_new_call_merges_with_an_edit_of_its_definition() {
+    let base = "let bogons = [9::/16] let b = [8::/16] let prefer(x) = if prefix in x then add 1 else keep \
+                let rank(x, y) = if prefix in x then add 5 else if prefix in y then add 1 else keep \
+                let c(x) = if prefix in bogons then prohibit else if prefix in x then add 7 else if n.a > 9 then add 9 else keep \
+                let z = if n.c == 1 then keep else match n.b { 1 => c([1::/16]), 3 => prefer(b), _ => keep }";
+    let with_call = base.replace("_ =>", "2 => c([2::/16]), _ =>");
+    for (local, deployed, is_conflict) in [
+        (base.replace("9::/16", "9::/16, a::/16"), with_call.clone(), false),
+        (base.replace("add 9", "add 8"), with_call.clone(), false),
+        (base.replace("9::/16", "9::/16, 2::/16"), with_call.clone(), true),
+        (base.replace("add 9", "add 8"), with_call.replace("1::/16", "1::/16, 3::/16"), true),
+        (base.replace("8::/16", "8::/16, 4:1::/32"), base.replace("prefer(b)", "rank([4::/16], b)"), true),
+    ] {
+        let conflicts = merge_template("@", [base, &local, &deployed]).conflicts;
+        assert_eq!(!conflicts.is_empty(), is_conflict, "{local}\n{deployed}: {conflicts:?}");
+    }
+}
+
+#[test]
+fn a_branch_that_also_runs_the_edited_action_takes_no_routes_from_it() {
+    for (rules, is_conflict) in [
+        ("do { add 2, t } else t", false),
+        ("do { add 2, t } else do { add 3, t }", false),
+        ("do { add 2, drain(b) } else drain(b)", false),
+        ("do { add 2, if n.b == 1 then t else keep } else t", true),
+        ("add 2 else do { add 3, t }", true),
+    ] {
+        let template = format!(
+            "let a = [9::/16<] let b = [1>] let drain(x) = if n.a in x then add 5 else keep let t = drain(b) \
+             let z = if prefix in a then {rules}"
+        );
+        let conflicts = merge_insertions(&template, [", 2::/16", ", 2"]).conflicts;
+        assert_eq!(!conflicts.is_empty(), is_conflict, "{rules}: {conflicts:?}");
+    }
+}

@@ -1,7 +1,7 @@
 //! The branches of `if` and the rows of `match`, and which of them get only the routes that others leave.
 
 use super::policy_index::{Expression, PolicyIndex, list_code};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_policy::syntax::ast::ExprKind;
 
@@ -63,6 +63,20 @@ pub(super) fn list_branches<'a>(owner: &'a str, parent: Expression<'a>) -> impl 
 pub(super) fn list_owned_branches<'a>(policy: &'a PolicyIndex<'a>, owner: &'a str) -> impl Iterator<Item = Branch<'a>> {
     let expressions = policy.find_body(owner).into_iter().flat_map(Expression::list_descendants);
     expressions.flat_map(move |expression| list_branches(owner, expression))
+}
+
+/// Yields `action` and the actions that it runs unconditionally, through `do` and names.
+pub(super) fn list_steps(action: Expression<'_>) -> impl Iterator<Item = Expression<'_>> {
+    let (mut pending, mut visited_names) = (vec![action], HashSet::default());
+    std::iter::from_fn(move || {
+        let action = pending.pop()?;
+        match &action.node.kind {
+            ExprKind::Do(steps) => pending.extend(steps.iter().map(|step| action.with_node(step))),
+            ExprKind::Name(name) if visited_names.insert(name) => pending.extend(action.policy.find_body(name)),
+            _ => {}
+        }
+        Some(action)
+    })
 }
 
 /// Returns the last `else` of an `if`, or the action of the row `_` of a `match`.

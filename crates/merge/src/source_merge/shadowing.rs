@@ -1,6 +1,6 @@
 //! Finds a branch that takes the routes of the other side's edit, where one of the edits is outside the text of its `if`.
 
-use super::branches::{Branch, list_branches, list_default_branches, list_owned_branches};
+use super::branches::{Branch, list_branches, list_default_branches, list_owned_branches, list_steps};
 use super::condition_changes::{PolicyChange, has_equal_code, restrict_conditions};
 use super::exclusion::Definitions;
 use super::expansion::{inline_changed_calls, qualify_paths};
@@ -11,7 +11,8 @@ use crate::source_diff::abbreviate_text;
 use crate::{Conflict, Excerpt};
 use itertools::Itertools;
 use metaroute_policy::Sources;
-use std::collections::HashMap;
+use metaroute_policy::syntax::ast::ExprKind;
+use std::collections::{HashMap, HashSet};
 
 const MAX_CONDITION_BYTES: usize = 60;
 
@@ -25,6 +26,8 @@ struct BranchEdit<'a> {
     targets: Vec<String>,
     /// Whether the side may have changed a definition, file or argument that the branch uses.
     is_indirect: bool,
+    /// Whether the side added the whole `if`, as a new call does.
+    is_in_new_if: bool,
 }
 
 /// The branches of one definition before the edit of a side.
@@ -34,6 +37,8 @@ struct OldBranches<'a> {
     replaced_by_action: HashMap<String, Vec<Branch<'a>>>,
     /// How many branches of the merged definition have each key.
     new_counts: HashMap<String, usize>,
+    /// Whether the merged definition has each old `if`, with the same conditions.
+    keeps_conditions: bool,
 }
 
 /// One side of a merge. Its edit is the change from `other` to `merged`, which have their changed calls inlined.
@@ -44,6 +49,8 @@ struct Side<'a> {
     change: &'a PolicyChange<'a>,
     /// By the name of the definition. It is filled on demand.
     old_branches: HashMap<&'a str, OldBranches<'a>>,
+    /// The keys of the conditions in `other` that are in a definition with parameters and use none of them.
+    fixed_keys: HashSet<String>,
 }
 
 /// `policies` are the local, the deployed and the merged one. `definitions` are those of the first two.
@@ -76,6 +83,7 @@ fn search_policies(policies: [&Sources; 3], modules: &Modules, definitions: &Def
         merged,
         change: &changes[index],
         old_branches: HashMap::new(),
+        fixed_keys: list_fixed_keys(&indexes[1 - index]),
     });
     let owners = merged.list_names().filter(|name| changes.iter().all(|change| change.is_changed(name)));
     let parents = owners.flat_map(|owner| {
@@ -86,6 +94,18 @@ fn search_policies(policies: [&Sources; 3], modules: &Modules, definitions: &Def
         find_conflict(&branches, &list_default_branches(owner, parent, is_changed), &mut sides, definitions)
     });
     conflicts.dedup().take(MAX_CONFLICT_COUNT).collect()
+}
+
+fn list_fixed_keys<'a>(policy: &'a PolicyIndex<'a>) -> HashSet<String> {
+    let mut keys = HashSet::new();
+    for name in policy.list_names() {
+        let parameters = policy.list_parameters(name);
+        if !parameters.is_empty() {
+            let is_fixed = |branch: &Branch| !branch.condition.list_references().any(|name| parameters.contains(&name));
+            keys.extend(list_owned_branches(policy, name).filter(is_fixed).map(|branch| branch.format_key()));
+        }
+    }
+    keys
 }
 
 /// Searches the `branches` of one `if` or `match`, which precede `default_branches`.
@@ -121,9 +141,16 @@ fn find_conflict<'a>(
     let (local, deployed) = edits[0].iter().cartesian_product(&edits[1]).find(|&(local, deployed)| {
         metaroute_policy::poll_cancellation();
         let (earlier, later) = if local.index < deployed.index { (local, deployed) } else { (deployed, local) };
+        // No route reached a new `if` before, and the author of a new call chose only its arguments.
+        let is_new_call = || {
+            let fixed_keys = &sides[usize::from(local.index < deployed.index)].fixed_keys;
+            earlier.is_in_new_if || (later.is_in_new_if && fixed_keys.contains(&later.branch.format_key()))
+        };
+        let is_default = later.index == branches.len();
         earlier.index < later.index
-            && (later.index == branches.len() || (is_if && (earlier.is_indirect || later.is_indirect)))
+            && (is_default || (is_if && (earlier.is_indirect || later.is_indirect) && !is_new_call()))
             && !has_equal_code(earlier.branch.action, later.branch.action)
+            && !(is_default && list_steps(earlier.branch.action).any(|step| has_equal_code(step, later.branch.parent)))
             && (earlier.additions.iter().cartesian_product(&later.targets))
                 .filter(|(addition, target)| {
                     earlier.branch.is_comparable(target) && later.branch.is_comparable(addition)
@@ -145,7 +172,13 @@ impl<'a> OldBranches<'a> {
         let new_counts = list_owned_branches(new, owner).counts_by(|branch| branch.format_key());
         let replaced = by_key.iter().filter(|(key, _)| !new_counts.contains_key(*key)).flat_map(|(_, old)| old);
         let replaced_by_action = replaced.copied().into_group_map_by(|branch| branch.action.format_code());
-        Self { by_key, replaced_by_action, new_counts }
+        let [old_ifs, new_ifs] = [old, new].map(|policy| {
+            let parents = policy.find_body(owner).into_iter().flat_map(Expression::list_descendants);
+            let ifs = parents.filter(|parent| matches!(parent.node.kind, ExprKind::If { .. }));
+            ifs.counts_by(|parent| list_branches(owner, parent).map(|branch| branch.format_key()).collect_vec())
+        });
+        let keeps_conditions = old_ifs.iter().all(|(keys, count)| new_ifs.get(keys) >= Some(count));
+        Self { by_key, replaced_by_action, new_counts, keeps_conditions }
     }
 
     /// Lists the old branches of which `branch` may be an edit. They have equal conditions.
@@ -187,6 +220,8 @@ impl<'a> Side<'a> {
         let old_branches =
             self.old_branches.entry(owner).or_insert_with(|| OldBranches::build(owner, self.other, self.merged));
         let (predecessors, text) = (old_branches.list_predecessors(&branch), branch.format_condition());
+        let is_in_new_if =
+            predecessors.is_empty() && old_branches.keeps_conditions && self.merged.has_inlined_calls(owner);
         let additions = match predecessors.first() {
             Some(old) if branch.get_subject().is_none() => self.change.list_additions(old.condition, condition, 0),
             Some(_) if !self.change.has_changed_reference(condition) => Vec::new(),
@@ -203,7 +238,7 @@ impl<'a> Side<'a> {
             targets = restrict_conditions(&targets, &row.format_condition());
         }
         let is_indirect = self.has_indirect_edit(&branch);
-        (!targets.is_empty()).then_some(BranchEdit { index, branch, additions, targets, is_indirect })
+        (!targets.is_empty()).then_some(BranchEdit { index, branch, additions, targets, is_indirect, is_in_new_if })
     }
 
     /// The excerpt has a line number if this side has the branch in `file`.
