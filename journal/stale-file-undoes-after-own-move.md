@@ -11,6 +11,6 @@ no refusal. The verdict of the renaming said that it undid Bob's version.
 moves between files. A file that only has a new name undoes nothing. The stored hashes did not change.
 
 **Cost.** After such a rollback or move, the search reads the earlier edit records in order instead of using the index. It also
-compares the two policies of each own version that it undoes and that removed something.
+compares the two policies of each own version that it undoes and that moved something.
 
 **Test.** `an_outdated_file_undoes_no_entry_that_its_author_only_restored_or_moved`.

@@ -228,15 +228,20 @@ impl Comparison {
         earlier: &ChangeSet,
         earlier_versions: [&Sources; 2],
     ) -> Vec<Self> {
-        let changed = align_files(earlier_versions).filter(|file| file.texts[0] != file.texts[1]).collect_vec();
-        let compare_as = |file: &FileVersions<2>| {
-            let mut comparison = Self::default().compare_files(old, new, Some(file.name.unwrap_or_default()));
+        let compare_as = |key| {
+            let mut comparison = Self::default().compare_files(old, new, Some(key));
             comparison.elements.retain(|hash, element| {
                 element.indexes[1].is_none() && earlier.removed.contains(hash) && !earlier.added.contains(hash)
             });
             Self { is_truncated: false, ..comparison }
         };
-        // A file is compared only if another file gained what it lost.
+        let origins = Self::list_move_origins(earlier_versions).into_iter();
+        origins.map(compare_as).filter(|comparison| !comparison.is_empty()).collect()
+    }
+
+    /// Lists the key of each file that lost an element between `versions` that another file gained.
+    pub fn list_move_origins(versions: [&Sources; 2]) -> Vec<&str> {
+        let changed = align_files(versions).filter(|file| file.texts[0] != file.texts[1]).collect_vec();
         let compare_alone = |file: &FileVersions<2>| {
             let [before, after] = file.texts.map(|text| {
                 Sources::from_texts("", text.map(|text| (String::new(), text.clone())).into_iter().collect())
@@ -247,8 +252,7 @@ impl Comparison {
         let added = HashSet::from_iter(changes.iter().flat_map(|change| &change.added));
         let origins =
             changed.iter().zip(&changes).filter(|(_, change)| change.removed.iter().any(|hash| added.contains(hash)));
-        let origins = origins.map(|(file, _)| file);
-        origins.map(compare_as).filter(|comparison| !comparison.is_empty()).collect()
+        origins.map(|(file, _)| file.name.unwrap_or_default()).collect()
     }
 
     /// With `file_key`, the elements of all files are hashed as those of that file.

@@ -65,4 +65,6 @@ pub(crate) struct PartEdit {
     pub(crate) changes: ChangeSet,
     /// The part of `changes` that the merge created, in lines that another version had also edited.
     pub(crate) merged_changes: ChangeSet,
+    /// Whether `changes` moves an element to another file. Releases up to 0.5.0 did not store that.
+    pub(crate) has_moves: Option<bool>,
 }

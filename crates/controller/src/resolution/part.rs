@@ -39,6 +39,11 @@ pub(crate) trait Part: SharedValue {
         None
     }
 
+    /// Whether the change between `versions` moves an element to another file.
+    fn has_moves(_versions: [&Self; 2]) -> bool {
+        false
+    }
+
     /// See [`Comparison::list_moved_removals`]. `changes` is the difference between the two `earlier_versions`.
     fn list_moved_removals(
         _history: HistoryReader,
@@ -98,6 +103,10 @@ impl Part for Sources {
 
     fn compare_renamed_versions([old, new]: [&Self; 2]) -> Option<Comparison> {
         Comparison::from_renamed_sources(&old.normalize_paths(), &new.normalize_paths())
+    }
+
+    fn has_moves([old, new]: [&Self; 2]) -> bool {
+        !Comparison::list_move_origins([&old.normalize_paths(), &new.normalize_paths()]).is_empty()
     }
 
     fn list_moved_removals(

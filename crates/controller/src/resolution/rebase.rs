@@ -79,6 +79,11 @@ impl Edit {
                 }
             }
         }
+        if let Some(merged) =
+            rebased.content.as_ref().filter(|_| !self.is_dry_run && rebased.edit.changes.has_removals())
+        {
+            rebased.edit.has_moves = Some(P::has_moves([parent.load_value()?, merged.load_value()?]));
+        }
         if !self.is_dry_run && (checkout.is_some() || submission_id.is_some()) {
             let checkout = checkout.cloned().unwrap_or_default();
             rebased.edit.submission_id = submission_id.cloned();

@@ -79,7 +79,7 @@ impl Edit {
             {
                 if history.read_version(version)?.verdict.rollback_version.is_some() {
                     (edit, is_indexed) = (PartEdit::default(), false);
-                } else if edit.changes.has_removals() {
+                } else if edit.has_moves.unwrap_or(edit.changes.has_removals()) {
                     moved_comparisons =
                         P::list_moved_removals(history, contents, &edit.changes, [previous_version, version])?;
                     is_indexed &= moved_comparisons.is_empty();
