@@ -5,7 +5,7 @@ use super::condition_changes::{PolicyChange, has_equal_code, restrict_conditions
 use super::exclusion::Definitions;
 use super::expansion::{inline_changed_calls, qualify_paths};
 use super::list_conflicts::MAX_PAIR_COUNT;
-use super::policy_index::{Expression, Modules, PolicyIndex};
+use super::policy_index::{Expression, Modules, PolicyIndex, list_code};
 use crate::conflict::MAX_CONFLICT_COUNT;
 use crate::source_diff::abbreviate_text;
 use crate::{Conflict, Excerpt};
@@ -28,6 +28,8 @@ struct BranchEdit<'a> {
     is_indirect: bool,
     /// Whether the side added the whole `if`, as a new call does.
     is_in_new_if: bool,
+    /// Whether a row of a `match` in the last `else` leads to the branch.
+    is_in_row: bool,
 }
 
 /// The branches of one definition before the edit of a side.
@@ -108,6 +110,15 @@ fn list_fixed_keys<'a>(policy: &'a PolicyIndex<'a>) -> HashSet<String> {
     keys
 }
 
+/// Whether both `conditions` name one attribute, such as `router.name`.
+fn has_common_attribute(conditions: [&str; 2]) -> bool {
+    let [left, right] = conditions.map(|condition| {
+        let fields = list_code(condition).tuple_windows().filter(|(_, dot, _)| *dot == ".");
+        fields.map(|(scope, _, name)| format!("{scope}.{name}").to_lowercase()).collect::<HashSet<_>>()
+    });
+    !left.is_disjoint(&right)
+}
+
 /// Searches the `branches` of one `if` or `match`, which precede `default_branches`.
 fn find_conflict<'a>(
     branches: &[Branch<'a>],
@@ -147,13 +158,21 @@ fn find_conflict<'a>(
             earlier.is_in_new_if || (later.is_in_new_if && fixed_keys.contains(&later.branch.format_key()))
         };
         let is_default = later.index == branches.len();
+        // A `prohibit` before a table or a call is a filter for all its rules, as `deny` is.
+        let is_common_filter = is_default
+            && earlier.branch.action.get_text().eq_ignore_ascii_case("prohibit")
+            && (later.is_in_row || sides[0].merged.has_inlined_calls(earlier.branch.owner));
+        let has_prefix_test = |target: &str| list_code(target).any(|token| token.eq_ignore_ascii_case("prefix"));
         earlier.index < later.index
             && (is_default || (is_if && (earlier.is_indirect || later.is_indirect) && !is_new_call()))
             && !has_equal_code(earlier.branch.action, later.branch.action)
             && !(is_default && list_steps(earlier.branch.action).any(|step| has_equal_code(step, later.branch.parent)))
             && (earlier.additions.iter().cartesian_product(&later.targets))
                 .filter(|(addition, target)| {
-                    earlier.branch.is_comparable(target) && later.branch.is_comparable(addition)
+                    earlier.branch.is_comparable(target)
+                        && later.branch.is_comparable(addition)
+                        && (has_prefix_test(target)
+                            || (!is_common_filter && (!later.is_in_row || has_common_attribute([addition, target]))))
                 })
                 .any(|(addition, target)| {
                     pair_count += 1;
@@ -238,7 +257,15 @@ impl<'a> Side<'a> {
             targets = restrict_conditions(&targets, &row.format_condition());
         }
         let is_indirect = self.has_indirect_edit(&branch);
-        (!targets.is_empty()).then_some(BranchEdit { index, branch, additions, targets, is_indirect, is_in_new_if })
+        (!targets.is_empty()).then_some(BranchEdit {
+            index,
+            branch,
+            additions,
+            targets,
+            is_indirect,
+            is_in_new_if,
+            is_in_row: !rows.is_empty(),
+        })
     }
 
     /// The excerpt has a line number if this side has the branch in `file`.
