@@ -10,7 +10,33 @@ use super::{
 };
 use anyhow::Context;
 use metaroute_protocol::encode_value;
-use std::fs::File;
+use std::{fs::File, io, os::unix::fs::FileExt};
+
+/// A temporary file, which must not wait for the fsync of a stalled disk.
+#[derive(Debug)]
+struct UnsyncedFile(File);
+
+impl redb::StorageBackend for UnsyncedFile {
+    fn len(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn set_len(&self, length: u64) -> io::Result<()> {
+        self.0.set_len(length)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+}
 
 impl<S: ReplicatedState> Consensus<S> {
     /// Returns a function that writes a backup with every applied entry to an empty file. It blocks on the disk.
@@ -18,7 +44,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let Checkpoint { meta, state, transaction, recent_records } = self.state_machine.create_checkpoint().await?;
         let (database, cluster_id) = (self.database.clone(), self.network.config.cluster_id.clone());
         Ok(move |file| {
-            let store = redb::Builder::new().set_cache_size(CACHE_BYTES).create_file(file)?;
+            let store = redb::Builder::new().set_cache_size(CACHE_BYTES).create_with_backend(UnsyncedFile(file))?;
             let (target, mut last_key) = (store.begin_write()?, None::<String>);
             initialize_tables(&target)?;
             loop {

@@ -15,6 +15,7 @@ use tokio::sync::{oneshot, watch};
 
 /// Versions 2 to 4 added kinds of commands, 5 blobs that are trees, and 6 snapshots in chunks. Older encodings are read, so
 /// no data is converted. Version 7 added the checksums of rows, which the first start computes, and the cluster ID.
+/// It also has `chunk-patch/ID` records, and compresses JSON records of 8 KiB or more.
 const FORMAT_VERSION: u32 = 7;
 pub(crate) const FILE_NAME: &str = "controller.redb";
 pub(super) const CLUSTER_ID_KEY: &str = "cluster_id";

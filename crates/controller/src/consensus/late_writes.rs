@@ -13,12 +13,12 @@ use metaroute_protocol::{ControllerId, LogPosition};
 use std::{collections::BTreeMap, io};
 
 pub(super) const ABSENT_PEERS_KEY: &str = "absent_peer_writes";
-/// The key of the [`Lineage`] of the entries that a pending restore keeps.
-pub(super) const RESTORED_LINEAGE_KEY: &str = "restored_lineage";
+/// The key of the [`Lineage`] of each database that a pending restore has read.
+pub(super) const KNOWN_LINEAGES_KEY: &str = "known_lineages";
 pub(super) const RESTORE_BLOCKED_KEY: &str = "is_restore_blocked";
 
-/// The controllers that may have had a pending restore when a client wrote, and have not reported otherwise since.
-/// Each has the position of the last such write.
+/// The controllers that may have had a pending restore when a client wrote, each with the position of the last such write.
+/// It stays if the controller returns without a restore, because an older disk with one may return later.
 pub(super) type AbsentPeers = BTreeMap<ControllerId, LogPosition>;
 
 impl<S: ReplicatedState> Consensus<S> {
@@ -62,7 +62,7 @@ impl<S: ReplicatedState> Consensus<S> {
             let is_changed = if may_restore {
                 self.find_new_write().is_some_and(|position| peers.insert(peer, position) != Some(position))
             } else {
-                peers.remove(&peer).is_some()
+                last_report.is_some_and(|report| report.is_restore_blocked) && peers.remove(&peer).is_some()
             };
             if is_changed {
                 let peers = peers.clone();
@@ -77,13 +77,13 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     /// Blocks this controller's pending restore if `report` shows a write that may have followed `cluster restore`.
-    /// One that the restored file has cannot have.
+    /// One that the restored file or a replaced database has cannot have.
     pub(super) async fn detect_late_writes(&self, report: &PeerReport) -> io::Result<()> {
         let transaction = self.database.begin_read()?;
-        let lineage: Lineage =
-            read_value(&transaction, RESTORED_LINEAGE_KEY).map_err(io::Error::other)?.unwrap_or_default();
+        let lineages: Vec<Lineage> =
+            read_value(&transaction, KNOWN_LINEAGES_KEY).map_err(io::Error::other)?.unwrap_or_default();
         let last_write = report.new_write.max(report.absent_peers.get(&self.id.number).copied());
-        if last_write.is_some_and(|position| lineage.has_entry(position) != Some(true))
+        if last_write.is_some_and(|position| lineages.iter().all(|lineage| lineage.has_entry(position) != Some(true)))
             && !*self.is_restore_blocked.borrow()
         {
             self.database.commit_edit(|transaction| write_value(transaction, RESTORE_BLOCKED_KEY, &true)).await?;

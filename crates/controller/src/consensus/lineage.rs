@@ -35,6 +35,11 @@ impl Lineage {
             .then(|| self.0.iter().any(|last| last.term == position.term && position.index <= last.index))
     }
 
+    /// Whether `position` is of a term before the first known one, as in a history that a restore has superseded.
+    pub(super) fn is_superseded(&self, position: LogPosition) -> bool {
+        self.0.front().is_some_and(|first| position.term < first.term)
+    }
+
     pub(super) fn to_record(&self) -> Record {
         (LINEAGE_KEY.to_owned(), encode_value(self))
     }

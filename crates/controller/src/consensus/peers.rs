@@ -101,7 +101,8 @@ impl<S: ReplicatedState> Consensus<S> {
         let pending_history_id = *self.pending_history_id.borrow();
         // Read before `new_write`, which then covers every confirmed write.
         let awaits_restore = self.check_restore().is_err();
-        let absent_peers = self.absent_peers.borrow().clone();
+        let mut absent_peers = self.absent_peers.borrow().clone();
+        absent_peers.retain(|_, position| !self.state_machine.get_applied_lineage().is_superseded(*position));
         let term = self.log_store.get_vote().map_or(0, |vote| vote.leader_id.term);
         let position = self.log_store.get_last_log_id().map(to_position);
         let (raft, witness_sets) = (self.raft.get(), self.get_witness_sets());

@@ -8,6 +8,7 @@ use super::{
     Consensus, Counters, ReplicatedState,
     checksums::TableWriter,
     database::VALUES,
+    lineage::Lineage,
     log_store::LogStore,
     restart_gate::PeerReport,
     startup::NO_CONTROLLER,
@@ -35,12 +36,15 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 pub(crate) struct HistorySummary {
     pub(crate) counters: Counters,
     pub(super) ids: BTreeSet<HistoryId>,
+    /// The entries of each database that `cluster restore` read, all of which preceded it.
+    pub(super) lineages: Vec<Lineage>,
 }
 
 impl HistorySummary {
     pub(crate) fn merge(&mut self, other: Self) {
         self.counters = self.counters.merge(other.counters);
         self.ids.extend(other.ids);
+        self.lineages.extend(other.lineages);
     }
 
     pub(super) fn add_worker(&mut self, status: &WorkerStatus) {

@@ -3,7 +3,7 @@
 use super::{
     CommitEvidence, Counters, HistorySummary, Record, ReplicatedState,
     database::{Database, read_value, write_value},
-    late_writes::{ABSENT_PEERS_KEY, AbsentPeers, RESTORE_BLOCKED_KEY, RESTORED_LINEAGE_KEY},
+    late_writes::{ABSENT_PEERS_KEY, AbsentPeers, KNOWN_LINEAGES_KEY, RESTORE_BLOCKED_KEY},
     lineage::Lineage,
     log_store::LogStore,
     restore::{HistoryStart, PENDING_HISTORY_KEY},
@@ -19,7 +19,6 @@ pub(crate) struct StoredHistory<S> {
     database: Database,
     log_store: LogStore,
     machine: StateMachine<S>,
-    has_skipped_entry: bool,
 }
 
 impl<S: ReplicatedState> StoredHistory<S> {
@@ -29,7 +28,6 @@ impl<S: ReplicatedState> StoredHistory<S> {
             log_store: LogStore::load(database.clone())?,
             machine: StateMachine::load(database.clone())?,
             database,
-            has_skipped_entry: false,
         })
     }
 
@@ -46,14 +44,21 @@ impl<S: ReplicatedState> StoredHistory<S> {
         Ok(HistorySummary {
             counters: positions.into_iter().flatten().map(Counters::from).fold(counters, Counters::merge),
             ids: self.machine.list_history_ids().into_iter().chain(pending_id).collect(),
+            lineages: vec![self.build_lineage()],
         })
+    }
+
+    /// Returns a lineage with every entry of the snapshot and of the log.
+    fn build_lineage(&self) -> Lineage {
+        let (mut lineage, applied) = (self.machine.get_applied_lineage(), self.machine.get_last_log_id());
+        self.log_store.list_entries(applied).iter().for_each(|entry| lineage.add_entry(to_position(entry.log_id)));
+        lineage
     }
 
     /// `owner` is the controller whose database this is, if that is known. Call it before [`Self::apply_log`].
     pub(crate) fn collect_evidence(&self, owner: Option<ControllerId>) -> anyhow::Result<CommitEvidence> {
         let (transaction, applied) = (self.database.begin_read()?, self.machine.get_last_log_id());
-        let mut lineage = self.machine.get_applied_lineage();
-        self.log_store.list_entries(applied).iter().for_each(|entry| lineage.add_entry(to_position(entry.log_id)));
+        let lineage = self.build_lineage();
         let commands = self.log_store.list_commands::<S::Command>(applied)?;
         let proven_command = commands.iter().enumerate().rfind(|(index, (_, command))| {
             S::needs_commit_proof(command)
@@ -85,7 +90,6 @@ impl<S: ReplicatedState> StoredHistory<S> {
 
     /// Applies the log, any entry of which may have been confirmed, except the entries at `skipped_positions`.
     pub(crate) fn apply_log(&mut self, skipped_positions: &[LogPosition]) -> anyhow::Result<()> {
-        self.has_skipped_entry = !skipped_positions.is_empty();
         let entries = self.log_store.list_entries(self.machine.get_last_log_id()).into_iter();
         entries
             .filter(|entry| !skipped_positions.contains(&to_position(entry.log_id)))
@@ -105,10 +109,9 @@ impl<S: ReplicatedState> StoredHistory<S> {
     pub(crate) fn store_state(self, state: S, records: Vec<Record>, superseded: HistorySummary) -> anyhow::Result<()> {
         let counters = superseded.counters.merge(Counters::estimate_from_clock()).plan_successor();
         let start = HistoryStart { counters, history_ids: Vec::from_iter(superseded.ids), state, records };
-        let lineage = if self.has_skipped_entry { Lineage::default() } else { self.machine.get_applied_lineage() };
         let mark_pending = move |transaction: &redb::WriteTransaction| {
             write_value(transaction, RESTORE_BLOCKED_KEY, &false)?;
-            write_value(transaction, RESTORED_LINEAGE_KEY, &lineage)?;
+            write_value(transaction, KNOWN_LINEAGES_KEY, &superseded.lineages)?;
             write_value(transaction, ABSENT_PEERS_KEY, &AbsentPeers::new())?;
             write_value(transaction, PENDING_HISTORY_KEY, &rand::random::<HistoryId>())
         };

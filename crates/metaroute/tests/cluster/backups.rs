@@ -425,3 +425,18 @@ fn backup_replaces_only_an_earlier_backup() {
         assert_eq!(path.metadata().unwrap().ino(), inode, "{path:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn worker_that_was_added_after_the_backup_is_listed_after_the_restore() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let backup = cluster.directory.path().join("backup");
+    cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
+    cluster.run_json(0, &[&"cluster", &"add-worker"]);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
+    let processes = cluster.start_nodes(&[&CONTROLLERS, &WORKERS[..1]].concat());
+    let is_listed = cluster.list_nodes().iter().any(|node| node["id"] == "worker-2");
+    drop((processes, cluster));
+    assert!(is_listed, "known issue: rollouts do not wait for a worker that may still host routes");
+}

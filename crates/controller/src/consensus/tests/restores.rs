@@ -293,3 +293,38 @@ fn committed_entry_of_a_legacy_leader_is_restored_if_the_other_controllers_have_
     wait_for(|| controllers.find_leader());
     controllers.wait_for_state(&[UNPROVEN_LENGTH]);
 }
+
+/// Abandons a restore with an empty disk, writes, and returns whether the restored disk is blocked when it returns.
+fn is_abandoned_restore_blocked(has_write_during_absence: bool) -> bool {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    controllers.restore_backup(1, &backup, 0);
+    let restored_disk = fs::read(controllers.get_database_path(1)).unwrap();
+    fs::remove_file(controllers.get_database_path(1)).unwrap();
+    controllers.start_without_first();
+    if has_write_during_absence {
+        controllers.commit_command(3);
+    }
+    controllers.start_node(1);
+    for number in [2, 3] {
+        wait_for(|| controllers.nodes[&number].1.list_current_reports().get(&1).map(drop));
+    }
+    (3..=4).for_each(|length| _ = controllers.commit_command(length));
+    controllers.wait_for_state(&[1, 2, 3, 4]);
+    (1..=3).for_each(|number| controllers.kill_node(number));
+    fs::write(controllers.get_database_path(1), restored_disk).unwrap();
+    (1..=3).for_each(|number| controllers.start_node(number));
+    let is_blocked = || *controllers.nodes[&1].1.is_restore_blocked.borrow();
+    wait_for(|| (is_blocked() || controllers.nodes[&1].1.get_history_id().is_some()).then_some(()));
+    is_blocked()
+}
+
+#[test]
+fn old_disk_with_an_abandoned_restore_discards_no_write() {
+    assert!(is_abandoned_restore_blocked(true));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn old_disk_with_a_restore_that_was_abandoned_before_any_write_discards_none() {
+    assert!(is_abandoned_restore_blocked(false), "known issue: the abandoned restore takes effect");
+}
