@@ -39,7 +39,7 @@ impl<S: ReplicatedState> Consensus<S> {
     /// Returns once the evidence of every applied write is durable.
     pub(super) async fn store_absences(&self) -> io::Result<()> {
         self.track_absences();
-        if self.absent_peers.borrow().is_empty() {
+        if *self.unsynced_absence_count.borrow() == 0 {
             return Ok(());
         }
         // Writes are ordered.
@@ -65,12 +65,13 @@ impl<S: ReplicatedState> Consensus<S> {
                 last_report.is_some_and(|report| report.is_restore_blocked) && peers.remove(&peer).is_some()
             };
             if is_changed {
-                let peers = peers.clone();
+                let (peers, unsynced_count) = (peers.clone(), self.unsynced_absence_count.clone());
+                unsynced_count.send_modify(|count| *count += 1);
                 // A failure stops the controller.
-                drop(
-                    self.database
-                        .submit_edit(move |transaction| write_value(transaction, ABSENT_PEERS_KEY, &peers), drop),
-                );
+                drop(self.database.submit_edit(
+                    move |transaction| write_value(transaction, ABSENT_PEERS_KEY, &peers),
+                    move |result| unsynced_count.send_modify(|count| *count -= usize::from(result.is_ok())),
+                ));
             }
             is_changed
         });

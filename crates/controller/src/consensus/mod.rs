@@ -97,6 +97,8 @@ pub(crate) struct Consensus<S: ReplicatedState> {
     pending_history_id: watch::Sender<Option<HistoryId>>,
     is_restore_blocked: watch::Sender<bool>,
     absent_peers: watch::Sender<late_writes::AbsentPeers>,
+    /// The number of changes of `absent_peers` that are not durable.
+    unsynced_absence_count: watch::Sender<usize>,
     /// The newest entry that any node knew when this process passed the gate.
     start_position: OnceLock<LogPosition>,
     /// Covers every status of a worker since this process started.
@@ -170,6 +172,7 @@ impl<S: ReplicatedState> Consensus<S> {
             pending_history_id: watch::Sender::new(pending_history_id),
             is_restore_blocked: watch::Sender::new(is_restore_blocked && pending_history_id.is_some()),
             absent_peers: watch::Sender::new(absent_peers),
+            unsynced_absence_count: watch::Sender::default(),
             start_position: OnceLock::new(),
             worker_summary: watch::Sender::default(),
             verified_term: watch::Sender::default(),

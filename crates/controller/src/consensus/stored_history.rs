@@ -41,10 +41,14 @@ impl<S: ReplicatedState> StoredHistory<S> {
         ];
         let counters = self.machine.compute_counters(&self.log_store)?;
         let pending_id: Option<HistoryId> = read_value(&transaction, PENDING_HISTORY_KEY)?;
+        let mut lineages = vec![self.build_lineage()];
+        if pending_id.is_some() {
+            lineages.extend(read_value::<Vec<Lineage>>(&transaction, KNOWN_LINEAGES_KEY)?.unwrap_or_default());
+        }
         Ok(HistorySummary {
             counters: positions.into_iter().flatten().map(Counters::from).fold(counters, Counters::merge),
             ids: self.machine.list_history_ids().into_iter().chain(pending_id).collect(),
-            lineages: vec![self.build_lineage()],
+            lineages,
         })
     }
 

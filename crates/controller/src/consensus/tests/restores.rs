@@ -303,6 +303,8 @@ fn is_abandoned_restore_blocked(has_write_during_absence: bool) -> bool {
     controllers.start_without_first();
     if has_write_during_absence {
         controllers.commit_command(3);
+        controllers.wait_for_state(&[1, 2, 3]);
+        controllers.nodes.values().for_each(|(runtime, node)| runtime.block_on(node.store_absences()).unwrap());
     }
     controllers.start_node(1);
     for number in [2, 3] {
@@ -327,4 +329,43 @@ fn old_disk_with_an_abandoned_restore_discards_no_write() {
 #[should_panic(expected = "known issue")]
 fn old_disk_with_a_restore_that_was_abandoned_before_any_write_discards_none() {
     assert!(is_abandoned_restore_blocked(false), "known issue: the abandoned restore takes effect");
+}
+
+#[test]
+fn durable_evidence_of_a_write_needs_no_further_fsync() {
+    let (mut controllers, _) = Controllers::create_with_backup();
+    controllers.start_without_first();
+    controllers.commit_command(3);
+    controllers.wait_for_state(&[1, 2, 3]);
+    let (runtime, node) = &controllers.nodes[&2];
+    runtime.block_on(node.store_absences()).unwrap();
+    assert!(node.absent_peers.borrow().contains_key(&1));
+    // The database writer blocks until `_sender` is dropped.
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    node.database.submit_edit(|_| Ok(()), move |_| _ = receiver.recv()).unwrap();
+    assert!(matches!(futures_util::FutureExt::now_or_never(node.store_absences()), Some(Ok(()))));
+}
+
+#[test]
+fn write_that_the_replaced_database_had_does_not_block_a_repeated_restore() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    controllers.start_without_first();
+    controllers.confirm_write_and_restart();
+    controllers.start_node(1);
+    controllers.wait_for_state(&[1, 2, 3]);
+    let (runtime, node) = &controllers.nodes[&1];
+    runtime.block_on(node.database.commit_edit(|_| Ok(()))).unwrap();
+    (1..=3).for_each(|number| controllers.kill_node(number));
+    for _ in 0..2 {
+        let superseded = controllers.load_history(1).summarize_history().unwrap();
+        controllers.kill_node(1);
+        fs::write(controllers.get_database_path(1), &backup).unwrap();
+        let history = controllers.load_history(1);
+        let state = history.get_state();
+        history.store_state(state, Vec::new(), superseded).unwrap();
+        controllers.kill_node(1);
+    }
+    (1..=3).for_each(|number| controllers.start_node(number));
+    wait_for(|| controllers.find_leader());
+    controllers.wait_for_state(&[1]);
 }
