@@ -151,3 +151,53 @@ fn event_does_not_multiply_the_work_of_a_failing_survives_assertion() {
     });
     assert!(event_time < 8.0 * intact_time + 0.2, "CPU seconds: {event_time} with the event, {intact_time} without");
 }
+
+#[test]
+fn policy_from_a_pipe_is_read_once() {
+    let directory = write_files(&[
+        ("routers.csv", "name a b"),
+        ("links.csv", "router,neighbor a,b"),
+        ("events.txt", "isolate name=b"),
+    ]);
+    for arguments in ["diff --base=hops.mr", "sweep", "explain b 10.0.0.1 --allow-unsafe --policy"] {
+        let script = format!("\"$0\" {arguments} <(cat hops.mr) --network=. --events=events.txt");
+        let mut command = std::process::Command::new("bash");
+        let output =
+            command.args(["-c", &script, env!("CARGO_BIN_EXE_metaroute")]).current_dir(&directory).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn filled_capacity_makes_no_failure_worse() {
+    let [base, changed] = ["", "100"].map(|capacity| {
+        write_files(&[
+            ("routers.csv", "name a b c"),
+            ("links.csv", &format!("router,neighbor,bandwidth_mbps a,b,1000 a,c,{capacity} b,c,1000")),
+            ("demands.csv", "router,destination,mbps b,10.0.0.1,500"),
+        ])
+    });
+    let report = run_in_directory(&changed, 0, &format!("sweep hops.mr --base-network={}", base.path().display()));
+    assert_eq!(report["failures"], json!([]), "known issue: no load has changed");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn switch_to_an_idle_parallel_link_moves_its_traffic() {
+    let [old, new] = ["old", "new"].map(|column| {
+        format!(
+            "attribute link.{column}: 1..9\npolicy example = {}",
+            HOPS.replace("add 1", &format!("add link.{column}"))
+        )
+    });
+    let directory = write_files(&[
+        ("routers.csv", "name a b"),
+        ("links.csv", "router,neighbor,old,new a,b,1,2 a,b,2,1"),
+        ("demands.csv", "router,destination,mbps b,10.0.0.1,500"),
+        ("old.mr", &old),
+        ("new.mr", &new),
+    ]);
+    let report = run_in_directory(&directory, 0, "simulate new.mr --base=old.mr");
+    assert_eq!(report["diff"]["traffic"]["moved_mbps"].as_f64().unwrap(), 500.0, "known issue: all traffic moves");
+}

@@ -68,7 +68,7 @@ impl Arguments {
         };
         let filter =
             DiffFilter { kinds: self.kind.clone(), prefixes: self.prefixes.clone(), routers: self.routers.clone() };
-        match self.target.open_target(Some(&self.policy))? {
+        match self.target.open_target(Some(&policy))? {
             Target::Cluster(cluster) => {
                 let (base, timeout) = (cluster.find_recorded_base(&policy)?, cluster.get_explicit_timeout());
                 cluster.connect("Comparing")?.write_diff(
@@ -87,7 +87,12 @@ impl Arguments {
                         &Progress::default(),
                     );
                     let destinations = Vec::from_iter(list_destinations_within(network, &filter.prefixes));
-                    let rows = DiffRows::new(&base, &converge_policy(&self.policy, network)?, &destinations, &filter)?;
+                    let rows = DiffRows::new(
+                        &base,
+                        &converge_policy(metaroute_policy::compile(&policy)?.into(), network)?,
+                        &destinations,
+                        &filter,
+                    )?;
                     writer.write_all(DIFF_CSV_HEADER.as_bytes())?;
                     return Ok(rows.into_csv_chunks(network.clone()).try_for_each(|chunk| writer.write_all(&chunk))?);
                 }

@@ -1,6 +1,6 @@
 //! `metaroute explain`.
 
-use super::input::load_accepted_sources;
+use super::input::{load_accepted_policy, load_policy};
 use super::plain::converge_policy;
 use super::target::{Target, TargetArguments};
 use crate::output::{ExitStatus, Output};
@@ -29,9 +29,11 @@ pub(crate) struct Arguments {
 
 impl Arguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
-        let policy = self.policy.as_deref().filter(|_| !self.allow_unsafe).map(load_accepted_sources).transpose()?;
+        let load = if self.allow_unsafe { load_policy } else { load_accepted_policy };
+        let compiled = self.policy.as_deref().map(load).transpose()?;
+        let policy = compiled.as_ref().map(|policy| policy.sources.clone());
         let query = ExplainQuery { router: self.router, destination: self.destination };
-        let explanation = match self.target.open_target(self.policy.as_deref())? {
+        let explanation = match self.target.open_target(policy.as_ref())? {
             Target::Cluster(cluster) => cluster.connect("Explaining")?.explain_route(&ExplainRequest {
                 policy_patch: None,
                 base: policy.as_ref().map(|policy| cluster.find_recorded_base(policy)).transpose()?.unwrap_or_default(),
@@ -40,8 +42,7 @@ impl Arguments {
                 timeout: cluster.timeout,
             })?,
             Target::Files(runner) if self.allow_unsafe => {
-                let simulation =
-                    converge_policy(&self.policy.context("--network requires --policy")?, runner.network())?;
+                let simulation = converge_policy(compiled.context("--network requires --policy")?, runner.network())?;
                 explain_simulated_route(&simulation, &query)?
             }
             Target::Files(runner) => {

@@ -1,6 +1,5 @@
 //! Runs the phases of `simulate` with ordinary path-vector, which also runs rejected policies.
 
-use super::input::load_policy;
 use super::run_types::{FinalRoutes, Inputs, Outcome};
 use super::supervisor::describe_timeout;
 use crate::commands::warnings::print_policy_warnings;
@@ -10,9 +9,9 @@ use metaroute_api::Timeout;
 use metaroute_engine::{self as engine, Model, Progress};
 use metaroute_network::{Network, ScriptLineKind};
 use metaroute_plain::{Options, Simulation};
-use metaroute_policy::compile;
+use metaroute_policy::{Policy, compile};
 use metaroute_prover::is_accepted;
-use std::{path::Path, sync::Arc, time::Instant};
+use std::{sync::Arc, time::Instant};
 
 /// Returns whether the prover rejects the policy, or that of a `rollout` event.
 pub(super) fn has_rejected_policy(inputs: &Inputs) -> bool {
@@ -21,9 +20,8 @@ pub(super) fn has_rejected_policy(inputs: &Inputs) -> bool {
         || steps.any(|step| matches!(&step.kind, ScriptLineKind::Rollout(sources) if compile(sources).is_ok_and(|policy| !is_accepted(&policy))))
 }
 
-/// Returns the stable state that the policy at `path`, which may be rejected, reaches in synchronous rounds.
-pub(super) fn converge_policy(path: &Path, network: &Network) -> anyhow::Result<engine::Simulation> {
-    let policy = load_policy(path)?;
+/// Returns the stable state that `policy`, which may be rejected, reaches in synchronous rounds.
+pub(super) fn converge_policy(policy: Arc<Policy>, network: &Network) -> anyhow::Result<engine::Simulation> {
     print_policy_warnings(&policy, network);
     let (model, timeout) = (Model::new(policy, network.clone())?, Timeout::default().to_duration());
     let simulation =

@@ -43,7 +43,7 @@ impl Arguments {
         let assertions = load_assertions(self.assertions.as_deref())?;
         let compare = self.base.is_some() || self.base_network.is_some();
         let query = SweepQuery { kinds: self.failures, pairs: self.pairs, compare };
-        let report = match self.target.open_target(self.policy.as_deref())? {
+        let report = match self.target.open_target(policy.as_ref())? {
             Target::Cluster(cluster) => {
                 let assertions = self.assertions.as_deref().map(read_text).transpose()?;
                 cluster.connect("Sweeping")?.sweep_failures(&SweepRequest {

@@ -1,6 +1,6 @@
 //! Where `explain`, `sweep` and `diff` run: on files in this process, or on a cluster.
 
-use super::input::{ThreadArguments, load_events, load_policy};
+use super::input::{ThreadArguments, load_events};
 use crate::commands::cluster::ClusterArguments;
 use crate::commands::warnings::print_policy_warnings;
 use crate::output::print_diagnostic;
@@ -8,6 +8,7 @@ use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use metaroute_analysis::{Executor, Job, JobOutput, JobReport, NetworkState, Progress, Task};
 use metaroute_network::{Event, EventScript, Network, Phase, ScriptLineKind};
+use metaroute_policy::{Sources, compile};
 use rayon::prelude::*;
 use std::path::{Path, PathBuf};
 
@@ -44,8 +45,8 @@ impl TargetArguments {
         })
     }
 
-    /// On files, each `isolate` of `--events` must be unambiguous for the policy at `policy_path`.
-    pub(super) fn open_target(&self, policy_path: Option<&Path>) -> anyhow::Result<Target<'_>> {
+    /// On files, each `isolate` of `--events` must be unambiguous for `policy`.
+    pub(super) fn open_target(&self, policy: Option<&Sources>) -> anyhow::Result<Target<'_>> {
         let Some(directory) = &self.network else {
             ensure!(self.cluster.cluster.is_some(), "pass --network DIR or --cluster FILE, or set METAROUTE_CLUSTER");
             return Ok(Target::Cluster(&self.cluster));
@@ -55,9 +56,9 @@ impl TargetArguments {
         let network = apply_events(inventory.clone(), &events, Err)?;
         let mut steps: Vec<_> = events.phases.into_iter().flat_map(|phase| phase.steps).collect();
         steps.retain(|step| matches!(step.kind, ScriptLineKind::Event(Event::Isolate { .. })));
-        if let Some(path) = policy_path.filter(|_| !steps.is_empty()) {
+        if let Some(sources) = policy.filter(|_| !steps.is_empty()) {
             let isolates = EventScript { file: events.file, phases: vec![Phase { steps }] };
-            isolates.validate(&inventory, &[&load_policy(path)?.program], |_| true)?;
+            isolates.validate(&inventory, &[&compile(sources)?.program], |_| true)?;
         }
         Ok(Target::Files(LocalRunner { base_network: network.clone(), state: NetworkState { epoch: 0, network } }))
     }
