@@ -40,7 +40,6 @@ class SplitCluster:
         self.hosts = dict(zip(CONTROLLERS, ["east", "east", "west"], strict=True))
         # In a large cluster only the first workers host routers, so the sides alternate.
         self.hosts |= {worker: "west" if index % 2 else "east" for index, worker in enumerate(self.workers)}
-        self.standby_workers: set[str] = set()
         self.namespaces = Namespaces()
         self._binary = binary
         self._config_path = directory / "config/cluster.toml"
@@ -89,11 +88,11 @@ class SplitCluster:
         return self.run_command("rollout", path, "--allow-loss", *flags, timeout=timeout)
 
     def wait_for_audit(self, workers: list[str], *flags: object) -> Measurement:
-        """Returns the first audit that covers exactly `workers`, besides any standby workers."""
+        """Returns the first audit that covers exactly `workers`."""
         deadline = time.monotonic() + CONVERGENCE_LIMIT_SECONDS
         while time.monotonic() < deadline:
             audit = self.run_command("audit", "--partial", *flags)
-            if set(workers) <= set(audit.report["workers"]) <= self.standby_workers.union(workers):
+            if set(audit.report["workers"]) == set(workers):
                 return audit
             time.sleep(1)
         raise TimeoutError(f"no audit with {flags} covered the expected {len(workers)} workers")
@@ -125,10 +124,13 @@ def time_partition(cluster: SplitCluster, network: Network, oracle: SimulationOr
     placement = {node["id"]: node["routers"] for node in nodes if node["role"] == "worker"}
     owners = invert_placement(placement)
     sessions = {(owners[router], owners[neighbor]) for router, neighbor in network.links}
+    # As in `Placement::connect_components`, a binary tree joins the standby workers to the others.
+    roots = [min(part, key=cluster.workers.index) for part in find_components(set(cluster.workers), sessions)]
+    roots.sort(key=cluster.workers.index)
+    sessions |= {(roots[index], roots[(index - 1) // 2]) for index in range(1, len(roots))}
     intact_sessions = {(first, second) for first, second in sessions if cluster.hosts[first] == cluster.hosts[second]}
-    cluster.standby_workers = set(cluster.workers) - set(owners.values())
-    components = find_components(set(owners.values()), intact_sessions)
-    quorum_side = [worker for worker in cluster.workers if cluster.hosts[worker] == "east" and placement[worker]]
+    components = find_components(set(cluster.workers), intact_sessions)
+    quorum_side = [worker for worker in cluster.workers if cluster.hosts[worker] == "east"]
     with cluster.time_step(f"partition into {len(components)} components"):
         cluster.namespaces.drop_packets([("east", "west"), ("west", "east")])
         with ThreadPoolExecutor(CONCURRENT_AUDIT_COUNT) as pool:
