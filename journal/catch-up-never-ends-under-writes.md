@@ -7,7 +7,7 @@ entries after the snapshot were gone when it ended, and the next transfer began.
 
 **Fix.** The leader keeps the entries that a follower lacks while that follower answers.
 
-**Cost.** Up to 128 MiB more log in the leader's memory. A transfer still has the whole archive: sending only the missing records
+**Cost.** Up to 384 MiB more log in the leader's memory, for three of the largest policies. A transfer still has the whole archive: sending only the missing records
 would be faster, and was not tried.
 
 **Test.** `leader_keeps_the_entries_that_a_running_follower_lacks`.

@@ -47,8 +47,8 @@ the described behavior was compared with the brief.
 | 9 | `routes` may omit a returning worker, and fails if the state changes. `audit --partial` and `--node` pass on a part. | Kept. The answer is a stable state whose routes are still in use. The brief defines both flags so. | Ran without two workers: `audit` exits with 1, and with either flag 0. Manual for `routes`. |
 | 10 | A timeout leaves the outcome unknown. `diff` and `sweep` have no default deadline. An interrupted `inject` keeps its phases. | Kept. The brief has exit status 3 and request IDs for this, and makes events durable in order. A sweep's length depends on its input. | Ran a `verify` that exits with 3; manual. |
 | 11 | Cut-off workers miss revocations. Certificates do not expire. Loopback is plain HTTP. | Kept. The brief requires reads with no controller, and workers serve only reads. It asks nothing of certificates; the runbook replaces them. | Manual. |
-| 12 | Version 1 has no author. A change of over 500,000 lines is searched in part for what it undoes. Edits of two definitions merge. A batch's `phases` describe its last version. | **Bug** for large changes: the history also keeps only a part, so a later stale file undoes the rest with no warning. The others are kept: no copy predates version 1, such a merge has exactly both edits, and `phases` must describe the running network. | Ran: a filter deployed with 510,000 prefixes was undone; with 1,000 that was refused. Manual for the others. |
-| 13 | Taking packets from a default route only warns. A printed override widens beyond 8 prefixes. Standing exceptions cover new routers. `simulate` fails on findings only with `--gate`. | **Bug** for the override, which must be narrow: for 9 prefixes it was `to 0.0.0.0/0 ge 16 le 24`. The first was [fixed](hijack-under-default-route-passes.md) as far as the brief asks: declared traffic, or a /8. The others are kept: a selector matches in either version, and the report starts with the decision. | Ran, except standing exceptions. |
+| 12 | Version 1 has no author. A change of over 500,000 lines is searched in part for what it undoes. Edits of two definitions merge. A batch's `phases` describe its last version. | [Fixed](stale-file-undoes-part-of-large-change.md) for large changes: the history also kept only a part, so a later stale file undid the rest with no warning. The others are kept: no copy predates version 1, such a merge has exactly both edits, and `phases` must describe the running network. | Ran: a filter deployed with 510,000 prefixes was undone; with 1,000 that was refused. Manual for the others. |
+| 13 | Taking packets from a default route only warns. A printed override widens beyond 8 prefixes. Standing exceptions cover new routers. `simulate` fails on findings only with `--gate`. | [Fixed](printed-override-covers-all-addresses.md) for the override, which must be narrow: for 9 prefixes it was `to 0.0.0.0/0 ge 16 le 24`. The first was [fixed](hijack-under-default-route-passes.md) as far as the brief asks: declared traffic, or a /8. The others are kept: a selector matches in either version, and the report starts with the decision. | Ran, except standing exceptions. |
 | 14 | Assertions may be undecided, or only warn with no base or no matching prefix. | Kept. They are never shown as holding, and the gate judges the change that removes what they name. | Ran `only-change` and `max utilization`. |
 | 15 | Diffs count only next hops at live routers, and sample causes. `explain` sees 500 stops. Overloads drop nothing. Sweeps omit removed prefixes. | Kept. The brief defines the counts and delivery so. Estimates are marked, and the gate refuses a removed router or prefix as a loss. | Ran a removal of prefixes; manual. |
 | 16 | BIRD loses packets while it converges, and a mix of versions has routes of neither. An incompatible export to an empty directory exchanges no routes with the installed one. | Kept. Real routers cannot switch at one instant, and an empty directory has no record of them. The brief's promises are about the simulated network. | Manual. |

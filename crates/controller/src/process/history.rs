@@ -3,7 +3,9 @@
 use super::Controller;
 use crate::history::{HistoryReader, StoredVersion, decode_blob};
 use crate::resolution::{CheckoutBases, Part};
-use crate::state::{decode_json, format_bad_input_key, format_dry_run_key, format_rollout_key, format_version_key};
+use crate::state::{
+    decode_json, format_bad_input_key, format_dry_run_key, format_rollout_key, format_version_key, measure_json,
+};
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::Network;
 use metaroute_policy::{Sources, poll_cancellation};
@@ -55,7 +57,7 @@ impl Controller {
         {
             poll_cancellation();
             let record = history.complete_record(decode_json(&bytes)?)?;
-            byte_count += bytes.len().max(record.source.files.values().map(|text| text.len()).sum());
+            byte_count += measure_json(&bytes)?.max(record.source.files.values().map(|text| text.len()).sum());
             versions.push(record);
         }
         Ok(History { versions })

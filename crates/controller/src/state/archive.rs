@@ -70,6 +70,12 @@ pub(crate) fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> ApiResult<T> {
     .map_err(ApiError::internal)
 }
 
+/// Returns the length of the JSON that [`decode_json`] reads.
+pub(crate) fn measure_json(bytes: &[u8]) -> ApiResult<usize> {
+    let [ZLIB_FIRST_BYTE, ..] = bytes else { return Ok(bytes.len()) };
+    Ok(std::io::copy(&mut ZlibDecoder::new(bytes), &mut std::io::sink()).map_err(ApiError::internal)? as usize)
+}
+
 pub(crate) fn compress_verdict(verdict: &Verdict) -> Bytes {
     compress_bytes(&serialize_json(verdict))
 }
@@ -96,5 +102,11 @@ mod tests {
         for record in [plain, stored] {
             assert_eq!(decode_json::<Vec<String>>(&record).unwrap(), assertions);
         }
+    }
+
+    #[test]
+    fn compressed_record_has_the_length_of_its_json() {
+        let json = serialize_json(&"x".repeat(9998));
+        assert_eq!([measure_json(&json), measure_json(&compress_bytes(&json))], [Ok(10_000), Ok(10_000)]);
     }
 }
