@@ -168,36 +168,67 @@ fn policy_from_a_pipe_is_read_once() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn filled_capacity_makes_no_failure_worse() {
-    let [base, changed] = ["", "100"].map(|capacity| {
+/// Compares two triangles in which a failure moves 500 Mb/s to the link from `c` to `a`, which has one of `capacities`.
+fn compare_capacities(capacities: [&str; 2], expected_status: i32) -> Value {
+    let [base, changed] = capacities.map(|capacity| {
         write_files(&[
             ("routers.csv", "name a b c"),
             ("links.csv", &format!("router,neighbor,bandwidth_mbps a,b,1000 a,c,{capacity} b,c,1000")),
             ("demands.csv", "router,destination,mbps b,10.0.0.1,500"),
+            ("intent.txt", "max utilization 80%"),
         ])
     });
-    let report = run_in_directory(&changed, 0, &format!("sweep hops.mr --base-network={}", base.path().display()));
-    assert_eq!(report["failures"], json!([]), "known issue: no load has changed");
+    let arguments = format!("sweep hops.mr --assertions=intent.txt --base-network={}", base.path().display());
+    run_in_directory(&changed, expected_status, &arguments)["failures"].take()
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+fn filled_capacity_makes_no_failure_worse() {
+    assert_eq!(compare_capacities(["1000", "100"], 1)[0]["added_overload_mbps"], 400.0);
+    assert_eq!(compare_capacities(["", "100"], 0), json!([]));
+}
+
+#[test]
+fn removed_capacity_makes_no_failure_better() {
+    assert_eq!(compare_capacities(["100", "1000"], 0)[0]["base_traffic"]["overload_mbps"], 400.0);
+    assert_eq!(compare_capacities(["100", ""], 0), json!([]));
+}
+
+#[test]
 fn switch_to_an_idle_parallel_link_moves_its_traffic() {
-    let [old, new] = ["old", "new"].map(|column| {
-        format!(
-            "attribute link.{column}: 1..9\npolicy example = {}",
-            HOPS.replace("add 1", &format!("add link.{column}"))
-        )
-    });
+    // The second rule makes the ranking of the links of `d` depend on the prefix.
+    for rule in ["", "if link.old == 3 and prefix in [10.1.0.0/16 exact] then add 4 else"] {
+        let [old, new] = ["old", "new"].map(|column| {
+            let algebra = HOPS.replace("add 1", &format!("{rule} add link.{column}"));
+            format!("attribute link.old: 1..9\nattribute link.new: 1..9\npolicy example = {algebra}")
+        });
+        let [directory, edited] = ["old,new", "new,old"].map(|columns| {
+            let links = "a,b,c1,1,2 a,b,c2,2,1 b,c,c3,1,1 a,d,c4,3,3 a,d,c5,4,4";
+            write_files(&[
+                ("routers.csv", "name a b c d"),
+                ("links.csv", &format!("router,neighbor,circuit,{columns} {links}")),
+                ("destinations.csv", "prefix,router 10.0.0.0/16,a 10.1.0.0/16,a"),
+                ("demands.csv", "router,destination,mbps b,10.0.0.1,500 c,10.0.0.1,40 b,10.1.0.1,3 d,10.1.0.1,9"),
+                ("old.mr", &old),
+                ("new.mr", &new),
+            ])
+        });
+        for change in ["new.mr --base=old.mr", &format!("old.mr --base-network={}", edited.path().display())] {
+            let report = run_in_directory(&directory, 0, &format!("simulate {change}"));
+            assert_eq!(report["diff"]["traffic"]["moved_mbps"], 543.0, "{change}, {rule}");
+        }
+    }
+}
+
+#[test]
+fn standing_exception_accepts_a_simulation_and_hides_no_violation_from_a_sweep() {
     let directory = write_files(&[
-        ("routers.csv", "name a b"),
-        ("links.csv", "router,neighbor,old,new a,b,1,2 a,b,2,1"),
-        ("demands.csv", "router,destination,mbps b,10.0.0.1,500"),
-        ("old.mr", &old),
-        ("new.mr", &new),
+        ("routers.csv", "name a b c"),
+        ("links.csv", "router,neighbor a,b b,c"),
+        ("intent.txt", "max hops 1\nallow assertion from name=c"),
     ]);
-    let report = run_in_directory(&directory, 0, "simulate new.mr --base=old.mr");
-    assert_eq!(report["diff"]["traffic"]["moved_mbps"].as_f64().unwrap(), 500.0, "known issue: all traffic moves");
+    for (command, expected_status) in [("simulate", 0), ("sweep", 1)] {
+        let arguments = format!("{command} hops.mr --assertions=intent.txt");
+        assert_eq!(run_in_directory(&directory, expected_status, &arguments)["assertions"][0]["violation_count"], 1);
+    }
 }

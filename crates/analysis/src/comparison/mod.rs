@@ -98,7 +98,7 @@ fn compare_with_base(
     let versions = [(changed, &new.state.checks), (&base.simulation, &old.state.checks)];
     counts.violations.merge(check_survival(&versions, assertions, exemptions, progress)?);
     if new.has_traffic() {
-        demand_changes.rates.moved += comparison.sum_rebalanced_rate();
+        demand_changes.rates.moved += comparison.sum_rebalanced_rate(&demand_changes.switched_prefixes);
     }
     Ok(ComparisonOutput {
         diff: Some(count_changes(&pair, [&old.classes, &new.classes], &prefixes)),

@@ -10,10 +10,22 @@ use itertools::Itertools;
 use metaroute_network::{ArcId, Rate};
 use metaroute_policy::poll_cancellation;
 use rayon::prelude::*;
+use std::collections::BTreeSet;
 
 impl PathComparison<'_> {
-    /// Returns the rate that moves. It can do so while no table changes.
-    pub(super) fn sum_rebalanced_rate(&self) -> Rate {
+    /// Returns the rate that moves, of `switched_prefixes` and of those whose selected arcs get other members.
+    pub(super) fn sum_rebalanced_rate(&self, switched_prefixes: &BTreeSet<PrefixPair>) -> Rate {
+        let mut prefixes = self.list_rebalancing_candidates();
+        prefixes.retain(|prefix| !switched_prefixes.contains(prefix));
+        prefixes.extend(switched_prefixes);
+        let groups = Groups::new(&prefixes, |prefix| [NEW, OLD].map(|side| self.classify_prefix(side, prefix)));
+        let create_forests = || self.pair.networks.map(PathForest::new);
+        let sum_group = |forests: &mut _, members| self.sum_rebalanced_group(members, forests).unwrap_or(0);
+        groups.par_iter().map_init(create_forests, sum_group).sum()
+    }
+
+    /// Returns at least the prefixes whose traffic moves while no table changes.
+    fn list_rebalancing_candidates(&self) -> Vec<PrefixPair> {
         let links = self.sides.map(|side| side.load_parallel_links());
         // `None` if the members depend on the route, on either side.
         let has_same_members = |(side, arc): (usize, ArcId)| {
@@ -26,18 +38,14 @@ impl PathComparison<'_> {
             (OLD..=NEW).flat_map(|side| (0..self.pair.networks[side].arc_count() as ArcId).map(move |arc| (side, arc)));
         if arcs.filter(|&(side, arc)| links[side].has_parallel_link(arc)).all(|arc| has_same_members(arc) == Some(true))
         {
-            return 0;
+            return Vec::new();
         }
-        let prefixes = match self.sides[OLD].load_traffic().filter(|_| self.has_comparable_flows) {
+        match self.sides[OLD].load_traffic().filter(|_| self.has_comparable_flows) {
             Some((flows, _)) => (flows.list_weighted_destinations().into_iter())
                 .map(|id| PrefixPair { prefix: self.pair.networks[NEW].get_prefix(id), destinations: [Some(id); 2] })
                 .collect(),
             None => self.pair.list_prefixes(),
-        };
-        let groups = Groups::new(&prefixes, |prefix| [NEW, OLD].map(|side| self.classify_prefix(side, prefix)));
-        let create_forests = || self.pair.networks.map(PathForest::new);
-        let sum_group = |forests: &mut _, members| self.sum_rebalanced_group(members, forests).unwrap_or(0);
-        groups.par_iter().map_init(create_forests, sum_group).sum()
+        }
     }
 
     fn sum_rebalanced_group(&self, members: &[PrefixPair], forests: &mut [PathForest; 2]) -> Option<Rate> {

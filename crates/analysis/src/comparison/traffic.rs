@@ -2,13 +2,13 @@
 
 use super::moved_demands::{ExplainedMoves, LargestMoves};
 use super::side::Side;
-use crate::diff::{NEW, OLD, SimulationPair};
+use crate::diff::{NEW, OLD, PrefixPair, SimulationPair};
 use crate::traffic::{Flows, LinkStates, Loads, has_same_demands};
 use crate::{LinkLoad, Traffic, TrafficChange, UtilizationIncrease};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, Rate, to_mbps};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 const LINK_LIMIT: usize = 5;
 /// A smaller difference of utilizations is an error of rounding, such as that of a division among parallel links.
@@ -37,6 +37,8 @@ pub(super) struct DemandChanges {
     pub(super) largest_moves: LargestMoves,
     /// The new flows minus the old ones, if [`Side::has_comparable_flows`].
     pub(super) flows: Flows,
+    /// The prefixes with a demand whose path has the same routers and selects another parallel link.
+    pub(super) switched_prefixes: BTreeSet<PrefixPair>,
 }
 
 impl DemandChanges {
@@ -44,6 +46,7 @@ impl DemandChanges {
         self.rates.merge(other.rates);
         self.largest_moves.merge(other.largest_moves);
         self.flows.merge(&other.flows);
+        self.switched_prefixes.extend(other.switched_prefixes);
     }
 }
 

@@ -52,6 +52,18 @@ pub(super) struct IntactLoads {
     pub(super) own_arcs: Vec<Option<ArcId>>,
 }
 
+impl IntactLoads {
+    /// Gives this base the capacity that `change` has, or lacks, for each link whose capacity only one of them has.
+    /// Filling in or emptying that cell does not change the link.
+    pub(super) fn align_unknown_capacities(&mut self, change: &Self) {
+        for (&own_arc, &capacity) in self.own_arcs.iter().zip(&change.capacities) {
+            if let Some(arc) = own_arc.filter(|&arc| self.capacities[arc as usize].is_none() || capacity.is_none()) {
+                self.capacities[arc as usize] = capacity;
+            }
+        }
+    }
+}
+
 /// Answers for any failure at a cost that follows the number of links whose load it changes.
 pub(super) struct LoadEvaluator {
     intact: IntactLoads,

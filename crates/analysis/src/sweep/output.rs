@@ -96,6 +96,9 @@ impl SweepOutput {
             failure.loads[BASE].merge(shared_loads.clone());
             failure.loads[CHANGE].merge(shared_loads);
         }
+        if let [Some(change), Some(base)] = &mut self.loads {
+            base.align_unknown_capacities(change);
+        }
         let (mut evaluators, mut base_counterparts) =
             (self.loads.map(|loads| loads.map(LoadEvaluator::new)), Vec::new());
         if let [Some(evaluator), Some(base)] = &mut evaluators {

@@ -48,7 +48,9 @@ impl GroupComparison<'_> {
                 if old_arcs.clone().eq(new.list_arcs(router).map(Some)) {
                     return;
                 }
-                if !has_same_routers(pair, forests, [old_router, router]) {
+                if has_same_routers(pair, forests, [old_router, router]) {
+                    changes.switched_prefixes.insert(*member);
+                } else {
                     changes.rates.moved += rate;
                 }
             }
