@@ -31,6 +31,9 @@ pub(crate) fn format_links(graph: &Graph, names: &[String], assumptions: &mut As
             assumptions.record_value("relation", reason, subject.clone(), relation);
             relation
         });
+        if edge.delay_us.is_some() && edge.length_km.is_some() {
+            assumptions.record_omission("the link has a delay, which takes precedence", format!("length of {subject}"));
+        }
         let mut limit_delay = |delay_us: f64| {
             if delay_us.round() > MAX_DELAY_US {
                 let reason = "reduced to 500,000, the most that rasmark.mr declares";

@@ -53,10 +53,19 @@ impl Header {
         let name_ranges = join_adjacent_words(&word_ranges);
         let is_partial_name = |index: usize| delimiter == ' ' && !name_ranges.contains(&word_ranges[index]);
         let names = columns.iter().map(|name| name.replace(|character: char| !character.is_alphabetic(), ""));
-        // Beside an AS column, `origin` is the BGP attribute.
+        // Beside an AS column, `origin` is the BGP attribute. The end of a name such as `peer AS` may be no such column.
+        let is_ambiguous = |index: usize, name: &str| {
+            let is_suffix =
+                is_partial_name(index) && name_ranges.iter().all(|range| range.start != word_ranges[index].start);
+            is_suffix
+                && index > 1
+                && (name == "as" || name_ranges.len() > 1)
+                && !name.starts_with("origin")
+                && columns.contains(&"origin")
+        };
         let candidates = names.enumerate().filter(|(_, name)| ORIGIN_COLUMNS.contains(&name.as_str()));
         match candidates.min_set_by_key(|(index, name)| (is_partial_name(*index), name == "origin"))[..] {
-            [(origin_index, _)] => {
+            [(origin_index, ref name)] if !is_ambiguous(origin_index, name) => {
                 Ok(Some(Self { delimiter, column_count: columns.len(), origin_index, unnamed_indexes, word_ranges }))
             }
             _ => Err(ParseError::from_mismatch(line, "a header with one column named `asn`", content)),

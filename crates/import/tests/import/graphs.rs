@@ -83,6 +83,16 @@ fn opposite_edges_keep_their_lengths_and_list_one_way_values() {
 }
 
 #[test]
+fn a_length_that_gives_no_delay_is_listed() {
+    for (edges, is_listed) in
+        [(&["delay_us 7 length_km 10"][..], true), (&["delay_us 7", "length_km 10"], true), (&["length_km 10"], false)]
+    {
+        let assumptions = import_text(&format_gml(true, edges)).assumptions.format_csv();
+        assert_eq!(assumptions.contains("length of link a b,omitted,"), is_listed, "{assumptions}");
+    }
+}
+
+#[test]
 fn a_delay_beyond_the_example_declaration_is_reduced_and_listed() {
     for values in ["delay_ms 600", "length_km 120000"] {
         let imported = import_text(&format_gml(false, &[values]));

@@ -101,3 +101,15 @@ fn right_aligned_and_overflowing_rows_are_read() {
         assert_eq!(list_rows(&imported.expect(header).files.destinations), ["192.0.2.0/24,AS2,customer,"], "{header}");
     }
 }
+
+#[test]
+fn the_last_word_of_another_name_is_not_preferred_to_origin() {
+    for name in [" peer AS", "peer ASN"] {
+        let table = format!("      prefix  {name}  origin next hop\n192.0.2.0/24         1       2 10.0.0.1");
+        assert_refused(&[("topology", TOPOLOGY), ("destinations", &table)], "one column named `asn`");
+    }
+    for table in ["prefix asn origin\n192.0.2.0/24 2 IGP", "prefix        AS origin\n192.0.2.0/24  2  IGP"] {
+        let imported = import_files(&[("topology", TOPOLOGY), ("destinations", table)], false).unwrap();
+        assert_eq!(list_rows(&imported.files.destinations), ["192.0.2.0/24,AS2,customer,"], "{table}");
+    }
+}
