@@ -37,10 +37,11 @@ pub(crate) fn write_output_file(
 
 /// Parses the path of a report. Imports, events and the environment name inputs too, so an existing file must be a report.
 pub(crate) fn create_report_path_parser() -> impl TypedValueParser<Value = PathBuf> {
-    PathBufValueParser::new().try_map(check_report_path)
+    PathBufValueParser::new().try_map(|path| check_report_path(path, false))
 }
 
-fn check_report_path(path: PathBuf) -> Result<PathBuf, &'static str> {
+/// With `is_markdown`, `path` may also be any `.md` file, though not a link to one: the user has named that very file.
+fn check_report_path(path: PathBuf, is_markdown: bool) -> Result<PathBuf, &'static str> {
     let Some(file) = path.canonicalize().ok().filter(|file| file.is_file()) else { return Ok(path) };
     let is_inventory = file.with_file_name(ROUTERS_FILE).exists()
         && [ROUTERS_FILE, LINKS_FILE, DESTINATIONS_FILE, DEMANDS_FILE].iter().any(|name| file.ends_with(name));
@@ -55,8 +56,11 @@ fn check_report_path(path: PathBuf) -> Result<PathBuf, &'static str> {
     {
         return Err("the report would replace an input file");
     }
+    let is_named_markdown =
+        is_markdown && path.extension().is_some_and(|extension| extension == "md") && !path.is_symlink();
     // A path such as /dev/stdout may resolve to the file that the shell redirects to.
     if !["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|stream| path.starts_with(stream))
+        && !is_named_markdown
         && !is_report_file(&file)
     {
         return Err("the file is not a report and may be an input; remove it, or choose another path");
@@ -67,16 +71,14 @@ fn check_report_path(path: PathBuf) -> Result<PathBuf, &'static str> {
 fn is_report_file(path: &Path) -> bool {
     let mut head = Vec::new();
     let is_readable = File::open(path).and_then(|file| file.take(64).read_to_end(&mut head)).is_ok();
-    path.extension().is_some_and(|extension| extension == "md")
-        || (is_readable && head.is_empty())
-        || REPORT_PREFIXES.iter().any(|prefix| head.starts_with(prefix.as_bytes()))
+    (is_readable && head.is_empty()) || REPORT_PREFIXES.iter().any(|prefix| head.starts_with(prefix.as_bytes()))
 }
 
 /// The `--markdown` option.
 #[derive(clap::Args)]
 pub(crate) struct MarkdownFile {
     /// Also write the report as Markdown, for a pull request
-    #[arg(long, value_name = "FILE", value_parser = create_report_path_parser())]
+    #[arg(long, value_name = "FILE", value_parser = PathBufValueParser::new().try_map(|path| check_report_path(path, true)))]
     markdown: Option<PathBuf>,
 }
 

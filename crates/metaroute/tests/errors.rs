@@ -61,5 +61,10 @@ fn a_report_replaces_only_an_earlier_report() {
         assert_eq!((simulate(&list), &*std::fs::read_to_string(&list).unwrap()), (2, "203.0.113.0/24"), "{flag}");
         let report = network.path().join(format!("report{flag}"));
         assert_eq!([simulate(&report), simulate(&report)], [0, 0], "{flag}");
+        let notes = write_file(&network, "notes.md", "# Notes");
+        let link = network.path().join(format!("link{flag}.md"));
+        std::os::unix::fs::symlink(&notes, &link).unwrap();
+        assert_eq!((simulate(&link), &*std::fs::read_to_string(&notes).unwrap()), (2, "# Notes"), "{flag}");
+        assert_eq!(simulate(&notes), if flag == "--markdown" { 0 } else { 2 }, "{flag}");
     }
 }
