@@ -11,5 +11,6 @@ the controllers' CPU time for one rollout grew from about 0.7 s to about 2 s wit
 
 **Cost.** A rollout that changes several files and removes something compares those files twice.
 
-**Test.** No result changes, so there is no new test. `an_outdated_file_undoes_no_entry_that_its_author_only_restored_or_moved`
+**Test.** `a_refresh_of_a_feed_reads_no_policy_of_the_earlier_refreshes_that_it_undoes` counts the policies that are read: none,
+and 16 without the fix. `an_outdated_file_undoes_no_entry_that_its_author_only_restored_or_moved`
 checks that moves are still followed.

@@ -34,9 +34,30 @@ impl SourceReport {
 
 /// Returns the compiled policy and a verdict that is `passed` or `rejected`. A syntax or type error is `BadInput`.
 pub fn check_policy(sources: &Sources) -> ApiResult<(Policy, Verdict)> {
-    let policy = time_stage("leader: compile", || compile_submission(sources));
-    let policy = policy.map_err(|diagnostics| ApiError::bad_input(diagnostics.to_string()))?;
-    time_stage("leader: prove", || prove_policy(policy))
+    check_edited_policy(sources, || Ok(None))
+}
+
+/// As [`check_policy`], but a defect that `sources` keep from the policy that `load_stored` returns is only a warning.
+pub fn check_edited_policy(
+    sources: &Sources,
+    load_stored: impl FnOnce() -> ApiResult<Option<Sources>>,
+) -> ApiResult<(Policy, Verdict)> {
+    let (policy, defects) = match time_stage("leader: compile", || compile_submission(sources)) {
+        Ok(policy) => (policy, Vec::new()),
+        Err(errors) => {
+            let new_errors =
+                load_stored()?.map_or_else(|| errors.clone(), |stored| errors.subtract_stored_defects(&stored));
+            if !new_errors.items.is_empty() {
+                return Err(ApiError::bad_input(new_errors.to_string()));
+            }
+            (compile(sources).map_err(ApiError::internal)?, errors.to_reports())
+        }
+    };
+    let (policy, mut verdict) = time_stage("leader: prove", || prove_policy(policy))?;
+    let format_warning =
+        |defect: DiagnosticReport| format!("{}: {}, as in the deployed policy", defect.location, defect.message);
+    verdict.report.warnings.extend(defects.into_iter().map(format_warning));
+    Ok((policy, verdict))
 }
 
 /// As [`check_policy`] for a stored version, to which the rules for new submissions do not apply.

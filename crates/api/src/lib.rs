@@ -15,7 +15,7 @@ mod uploads;
 mod validation;
 
 pub use async_trait::async_trait;
-pub use check::{SourceReport, check_policy, check_stored_policy};
+pub use check::{SourceReport, check_edited_policy, check_policy, check_stored_policy};
 pub use client::{Client, CommandTimer};
 pub use compatibility::describe_incompatibility;
 pub use computation::run_computation;

@@ -59,6 +59,7 @@ mod sanitize;
 mod signature;
 mod source_text;
 mod sources;
+mod stored_defects;
 pub mod syntax;
 mod text_chunks;
 mod timings;

@@ -103,7 +103,12 @@ fn find_semicolon_comment(text: &SourceText) -> Option<u32> {
     let mut line_end = 0;
     text.get_range(0..text.len()).split_inclusive(['\n', '\r']).find_map(|line| {
         line_end += line.len();
-        let content = line.trim_start_matches(|character: char| character.is_whitespace() || is_invisible(character));
-        content.strip_prefix(';')?.split('#').next()?.contains('/').then(|| (line_end - content.len()) as u32)
+        strip_semicolon_comment(line).map(|content| (line_end - content.len() - 1) as u32)
     })
+}
+
+/// Returns what follows the `;` that starts `line`, if that has a prefix.
+pub(crate) fn strip_semicolon_comment(line: &str) -> Option<&str> {
+    let content = line.trim_start_matches(|character: char| character.is_whitespace() || is_invisible(character));
+    content.strip_prefix(';').filter(|content| content.split('#').next().is_some_and(|code| code.contains('/')))
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use metaroute_api::{ApiError, ApiResult, check_policy};
+use metaroute_api::{ApiError, ApiResult, check_edited_policy};
 use metaroute_merge::{InventoryDiff, SourceDiff};
 use metaroute_network::NetworkFiles;
 use metaroute_policy::syntax::{TokenKind, list_tokens};
@@ -46,6 +46,7 @@ impl Submission {
     /// Checks the policy and parses the inventory, which may take seconds. `committed` is any committed policy.
     pub fn prepare(author: String, mut request: RolloutRequest, committed: Option<Blob>) -> ApiResult<Self> {
         let content_id = compute_content_id(&request);
+        let check_policy = |policy| check_edited_policy(policy, || committed.as_ref().map(decode_blob).transpose());
         let (policy, check) =
             request.policy.as_ref().filter(|_| !request.is_proved_after_merge()).map(check_policy).transpose()?.unzip();
         let policy_name = request.policy.as_ref().filter(|_| check.is_none()).and_then(find_policy_name);

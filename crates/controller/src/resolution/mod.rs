@@ -6,6 +6,8 @@ mod part;
 mod proof;
 mod rebase;
 mod reversals;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use metaroute_api::{ApiResult, ErrorKind, check_policy, describe_incompatibility};
+use metaroute_api::{ApiResult, ErrorKind, check_edited_policy, describe_incompatibility};
 use metaroute_merge::SourceDiff;
 use metaroute_policy::Sources;
 use metaroute_protocol::{Blob, BlobId, Bytes, Verdict, VerdictState};
@@ -62,10 +62,12 @@ impl MergedEdit {
     /// Returns the verdict before the dry run. It fails with `BadInput` if the submitted policy does not compile.
     pub(crate) fn prove_policy(&self, history: HistoryReader) -> ApiResult<Verdict> {
         let policy = self.policy.load_value()?;
-        let Verdict { state, reason, policy_name, properties, culprit, witness, .. } = self.check_result(history)?;
+        let Verdict { state, reason, policy_name, properties, culprit, witness, report, .. } =
+            self.check_result(history)?;
         let source_diff = Some(SourceDiff::compute(&self.old_policy, policy));
         let mut verdict =
             Verdict { state, reason, policy_name, properties, culprit, witness, source_diff, ..self.summary.clone() };
+        verdict.report.warnings.extend(report.warnings);
         if verdict.base_version > 0 && state == VerdictState::Passed {
             verdict.incompatibility = describe_incompatibility(policy, &self.old_policy)?;
             verdict.is_compatible = verdict.incompatibility.is_none();
@@ -102,6 +104,7 @@ impl MergedEdit {
     /// Proves the merged policy. Only after a failure is the submitted one checked too, since its errors come first.
     fn check_result(&self, history: HistoryReader) -> ApiResult<Verdict> {
         let (policy, newest) = (self.policy.load_value()?, self.summary.base_version);
+        let check_policy = |policy| check_edited_policy(policy, || Ok(Some(Sources::clone(&self.old_policy))));
         let check_merged = || check_policy(policy).map(|(_, verdict)| verdict);
         let merged = match (self.is_merged && self.refusal.is_none()).then(check_merged) {
             Some(Ok(verdict)) if verdict.state == VerdictState::Passed => return Ok(verdict),
@@ -113,7 +116,7 @@ impl MergedEdit {
             (None, Some(_)) => check_merged()?,
             (None, None) => {
                 let stored = history.read_version(self.edit.rollback_version.unwrap_or(newest))?.verdict;
-                Verdict { state: VerdictState::Passed, reason: None, ..stored }
+                Verdict { state: VerdictState::Passed, reason: None, report: Default::default(), ..stored }
             }
         };
         let reason = match (self.refusal.clone(), merged) {
