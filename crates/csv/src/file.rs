@@ -30,6 +30,7 @@ pub struct CsvFile<'a, P> {
     number_layout: Option<NumberLayout>,
     checks_quotes: bool,
     is_known_key: Option<KeyPredicate<'a>>,
+    address_index: Option<usize>,
     problem_type: PhantomData<fn() -> P>,
 }
 
@@ -110,6 +111,11 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
         Self { is_known_key: Some(is_known_key), ..self }
     }
 
+    /// A line within quotes then counts as a row only if it can have an address in the column `required[index]`.
+    pub fn with_address_key(self, index: usize) -> Self {
+        Self { address_index: Some(self.required_indexes[index]), ..self }
+    }
+
     /// Returns, by line, a [`CsvProblem::PossibleSplitNumber`] for each row that has been read and has two valid readings.
     pub fn list_warnings(&self) -> BTreeMap<u32, CsvProblem> {
         self.number_layout.as_ref().map(NumberLayout::list_warnings).unwrap_or_default()
@@ -167,6 +173,7 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
             column_count: columns.len(),
             required_indexes: &required_indexes,
             is_known_key: None,
+            address_index: None,
         };
         if checks_quotes && let Err(problem) = check_quotes(texts, record.as_byte_record(), &format) {
             return Some(Err(P::from(problem).into_error(name, header_line)));
@@ -181,6 +188,7 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
             number_layout: None,
             checks_quotes,
             is_known_key: None,
+            address_index: None,
             problem_type: PhantomData,
         }))
     }
@@ -240,6 +248,7 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
             column_count: self.columns.len(),
             required_indexes: &self.required_indexes,
             is_known_key: self.is_known_key,
+            address_index: self.address_index,
         };
         let mut record = ByteRecord::new();
         let mut start = reader.position().clone();

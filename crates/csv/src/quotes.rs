@@ -61,6 +61,8 @@ pub(super) struct RowFormat<'a> {
     pub(super) column_count: usize,
     pub(super) required_indexes: &'a [usize],
     pub(super) is_known_key: Option<KeyPredicate<'a>>,
+    /// The required column that holds an address or a prefix.
+    pub(super) address_index: Option<usize>,
 }
 
 impl RowFormat<'_> {
@@ -81,9 +83,13 @@ impl RowFormat<'_> {
         let quoted_count = last_line.len() - suffix_count;
         // In prose, a space follows each comma. A row with a padded quote has such spaces too.
         let count_cells = |line: &[&str]| line.iter().filter(|cell| is_padded || !cell.starts_with(' ')).count();
+        // No key starts with `#`.
+        let is_comment = |line: &[&str]| self.required_indexes.contains(&0) && line[0].starts_with('#');
         let is_row = |line_index: usize| {
             let line = &lines[line_index];
             self.list_keys(line).all(is_word)
+                && !is_comment(line)
+                && (self.address_index).is_none_or(|index| line[index].contains(['.', ':', '/']))
                 && line.iter().skip(self.column_count).all(|cell| cell.trim().is_empty())
                 && match self.is_known_key {
                     // The cells before the opening quote are keys in both readings.
@@ -99,6 +105,7 @@ impl RowFormat<'_> {
         };
         // The required cells of an export may have spaces.
         let are_full_rows = self.is_known_key.is_none()
+            && !is_comment(last_line)
             && [first_line, last_line].iter().all(|line| count_cells(line) == self.column_count.max(2));
         let opens_in_row = self.required_indexes.iter().all(|&key_index| key_index <= index) || is_row(0);
         let closes_in_row =
@@ -106,7 +113,7 @@ impl RowFormat<'_> {
         let is_evident = |line: &[&str]| self.is_known_key.is_some() && count_cells(line) == line.len();
         let closes_after_keys = self.is_known_key.is_some_and(|is_known_key| {
             let mut keys = self.list_keys(&last_line[..quoted_count]).map(|key| key.trim_end_matches('"'));
-            is_evident(last_line) && keys.all(|key| is_word(key) && is_known_key(key))
+            self.address_index.is_none() && is_evident(last_line) && keys.all(|key| is_word(key) && is_known_key(key))
         });
         are_full_rows
             || opens_in_row && closes_after_keys

@@ -3,7 +3,7 @@
 use crate::{NetworkError, Problem};
 use itertools::Itertools;
 use metaroute_csv::{RowProblem, normalize_file};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use metaroute_csv::{Chunk, Row};
 
@@ -42,11 +42,40 @@ pub fn quote_ambiguous_file(text: String, key_columns: &[&str]) -> String {
         if warnings.as_ref().is_ok_and(|warnings| !warnings.contains_key(&(start.line() as u32))) {
             output += &text[start.byte() as usize..reader.position().byte() as usize];
         } else {
-            output += &format!("\"{}\"\n", record.iter().map(|cell| cell.replace('"', "\"\"")).format("\",\""));
+            output += &format_quoted_row(&record);
         }
         start = reader.position().clone();
     }
     output
+}
+
+/// Quotes every cell of each row of the comma-separated `text` whose cells of several lines are all cells of `stored`.
+pub(crate) fn quote_stored_cells(text: &str, stored: &str) -> String {
+    let create_reader = |text| {
+        let mut builder = csv::ReaderBuilder::new();
+        builder.has_headers(false).flexible(true).terminator(csv::Terminator::Any(b'\n'));
+        builder.from_reader(str::as_bytes(text))
+    };
+    let stored_rows =
+        create_reader(stored).into_records().flatten().filter(|row| row.as_slice().contains('\n')).collect_vec();
+    let stored_cells = BTreeSet::from_iter(stored_rows.iter().flatten());
+    let (mut reader, mut record, mut start, mut output) =
+        (create_reader(text), csv::StringRecord::new(), 0, String::new());
+    while reader.read_record(&mut record).expect("a flexible reader accepts any text") {
+        let (end, mut cells) =
+            (reader.position().byte() as usize, record.iter().filter(|cell| cell.contains('\n')).peekable());
+        if cells.peek().is_some() && cells.all(|cell| stored_cells.contains(cell)) {
+            output += &format_quoted_row(&record);
+        } else {
+            output += &text[start..end];
+        }
+        start = end;
+    }
+    output + &text[start..]
+}
+
+fn format_quoted_row(record: &csv::StringRecord) -> String {
+    format!("\"{}\"\n", record.iter().map(|cell| cell.replace('"', "\"\"")).format("\",\""))
 }
 
 /// The line of a row, and its non-empty cells by column name.

@@ -100,7 +100,7 @@ impl Network {
         let Some(text) = text.map(normalize_file) else { return Ok(self) };
         self.validate_capacities()?;
         let is_router = |name: &str| self.find_router(name).is_some();
-        let file = CsvFile::open(DEMANDS_FILE, &text, &COLUMNS)?.with_known_keys(&is_router);
+        let file = CsvFile::open(DEMANDS_FILE, &text, &COLUMNS)?.with_known_keys(&is_router).with_address_key(1);
         let chunks = file.parse_chunks(|chunk| {
             let mut rows = Vec::new();
             let result = file.for_each_row_in(chunk, |row| {

@@ -1,5 +1,6 @@
 //! Conversion between a [`Network`] and its CSV files.
 
+use crate::csv_file::quote_stored_cells;
 use crate::destinations::{OriginTable, PrefixTable};
 use crate::links::parse_links;
 use crate::load_destinations::parse_destinations;
@@ -67,6 +68,17 @@ impl NetworkFiles {
         let required =
             [(ROUTERS_FILE, &*self.routers), (LINKS_FILE, &self.links), (DESTINATIONS_FILE, &self.destinations)];
         required.into_iter().chain(self.demands.as_deref().map(|text| (DEMANDS_FILE, text))).collect()
+    }
+
+    /// Releases up to 0.5.0 wrote a note that resembles rows without quoting the other cells of its row. If the files are
+    /// invalid, and valid with those quotes around the notes that `stored` has, returns them with those.
+    pub fn quote_stored_notes(&self, stored: &Self) -> Option<Self> {
+        let mut stored_texts = stored.list_texts();
+        let quoted = self.clone().map_texts(|text| match stored_texts.next() {
+            Some(stored) if stored.contains('"') => quote_stored_cells(&text, stored),
+            _ => text,
+        });
+        (quoted != *self && self.parse().is_err() && quoted.parse().is_ok()).then_some(quoted)
     }
 
     /// Parses and validates the texts.

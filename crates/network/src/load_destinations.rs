@@ -92,7 +92,8 @@ impl Runs {
 
 pub(crate) fn parse_destinations(text: &str, routers: &Routers) -> Result<(PrefixTable, OriginTable), NetworkError> {
     let is_router = |name: &str| routers.find_router(name).is_some();
-    let file = CsvFile::open(DESTINATIONS_FILE, text, &["prefix", "router"])?.with_known_keys(&is_router);
+    let file =
+        CsvFile::open(DESTINATIONS_FILE, text, &["prefix", "router"])?.with_known_keys(&is_router).with_address_key(0);
     let chunks = file.parse_chunks(|chunk| parse_chunk(&file, chunk, routers))?;
     let (prefixes, mut origins) = Runs::merge_chunks(chunks).group_by_prefix();
     origins.attributes.warning = summarize_warnings(&file);

@@ -263,3 +263,41 @@ fn stray_quotes_are_refused_if_their_notes_have_commas() {
         }
     }
 }
+
+#[test]
+fn a_line_of_a_note_is_no_row_if_a_key_has_the_wrong_form() {
+    let routers = "name\nams\nfra\nlon";
+    for note in ["x\n#fra,lon\nend", "x\n# fra,lon", "x\n#fra,lon"] {
+        let links = format!("router,neighbor,note\nams,fra,\"{note}\"\n");
+        let network = Network::from_csv(routers, &links, "prefix,router").unwrap();
+        assert_eq!(network.get_link_attribute(0, "note"), Some(note));
+        let network = parse_routers(&format!("name,note\nams,\"{note}\"\n")).unwrap();
+        assert_eq!(network.get_router_attribute(0, "note"), Some(note));
+    }
+    for (note, is_row) in [("x\nfra,lon", false), ("x\nfra,lon,5\nend", false), ("x\n1::/16,lon,5,y", true)] {
+        let [destinations, demands] = ["prefix,router,med", "destination,router,mbps"]
+            .map(|columns| format!("{columns},note\n::/0,ams,5,\"{note}\"\n"));
+        for (destinations, demands) in [(destinations, None), ("prefix,router".to_owned(), Some(demands))] {
+            let files =
+                NetworkFiles { routers: routers.into(), links: "router,neighbor".into(), destinations, demands };
+            assert_eq!(files.parse().is_err(), is_row, "{files:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_split_number_before_a_column_of_numbers_is_not_silently_misread() {
+    let is_misread = parse_links("delay_us,metric\na,b,1,500\na,b,400,7").is_ok_and(|network| {
+        network.get_link_attribute(0, "delay_us") != Some("1500") && network.list_file_warnings().next().is_none()
+    });
+    assert!(!is_misread, "known issue: a delay of 1,500 is read as a delay and a metric");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn stray_quotes_do_not_silently_join_two_unlinked_routers() {
+    let is_misread =
+        parse_routers("name,note\na,\"new\nb, rack 19\"\n").is_ok_and(|network| network.router_count() != 2);
+    assert!(!is_misread, "known issue: the second row is read as a line of the note");
+}

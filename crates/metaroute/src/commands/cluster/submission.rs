@@ -137,6 +137,8 @@ impl ClusterArguments {
                 .pull_version(&request)?
                 .base_network
                 .context("the pulled version has no inventory")?;
+            let network = network.map_texts(|text| text.to_string());
+            let network = network.quote_stored_notes(&submitted).unwrap_or(network);
             let diff = InventoryDiff::compute(&submitted.parse()?, &network.parse()?);
             ensure!(
                 diff.is_empty(),
@@ -221,9 +223,10 @@ impl LocalFiles {
     }
 
     /// Asks the cluster whether `network` may differ from its base or, without `base_version`, from the pulled version.
-    /// The cluster refuses an omitted inventory if the result depends on another possible base.
-    fn has_inventory_edit(&self, cluster: &ClusterArguments) -> anyhow::Result<bool> {
-        let Some((network, checkout)) = self.network.as_ref().zip(self.base.network_checkout.clone()) else {
+    /// The cluster refuses an omitted inventory if the result depends on another possible base. Adds to `network` the
+    /// quotes that an earlier release did not write.
+    fn has_inventory_edit(&mut self, cluster: &ClusterArguments) -> anyhow::Result<bool> {
+        let Some((network, checkout)) = self.network.as_mut().zip(self.base.network_checkout.clone()) else {
             return Ok(false);
         };
         let version = self.base.base_version.is_none().then_some(checkout.version);
@@ -233,6 +236,9 @@ impl LocalFiles {
             Err(error) if error.kind == ErrorKind::BadInput => return Ok(true),
             result => result?,
         };
+        if let Some(quoted) = files.base_network.as_ref().and_then(|base| network.quote_stored_notes(base)) {
+            *network = quoted;
+        }
         let (local, pulled) = (network.parse()?, version.and(files.network));
         for base in files.base_network.into_iter().chain(pulled).dedup() {
             if !InventoryDiff::compute(&base.parse()?, &local).is_empty() {

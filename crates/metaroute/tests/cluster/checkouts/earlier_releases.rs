@@ -59,3 +59,30 @@ fn a_copied_record_of_format_1_has_an_ambiguous_base() {
     ada.roll_out(0, &[]);
     assert_eq!(list_deployed_edits(&cluster), ["2::/16"]);
 }
+
+#[test]
+fn a_note_that_resembles_a_row_needs_no_quotes_in_a_directory_of_format_1() {
+    // Those releases quoted only the note.
+    const LINKS: &str = "router,neighbor,metric,note\na,b,10,\"backup of\nb,c\"\na,c,10,\nb,c,10,\n";
+    let cluster = start_cluster();
+    let ada = PulledDirectory::new(&cluster, "ada");
+    write_file(&ada.path, "network/links.csv", LINKS.replace("a,b,10", r#""a","b","10""#));
+    ada.roll_out(0, &[]);
+    let [bob, cleo, dan] = ["bob", "cleo", "dan"].map(|name| {
+        let directory = PulledDirectory::new(&cluster, name);
+        let cluster_id = &directory.read_record()["cluster_id"];
+        let record = json!({ "cluster_id": cluster_id, "policy": "p.mr", "version": 2, "network_version": 2 });
+        write_file(&directory.path, RECORD_FILE, record.to_string());
+        write_file(&directory.path, "network/links.csv", LINKS);
+        directory
+    });
+    bob.run_pull(0, &[]);
+    bob.add_rule("1::/16").roll_out(0, &[]);
+    cleo.add_rule("2::/16").roll_out(0, &[]);
+    cleo.edit_file("network/links.csv", "a,c,10", "a,c,77").roll_out(0, &[]);
+    dan.edit_file("network/links.csv", "a,b,10", "a,b,88").run_pull(0, &[]);
+    dan.roll_out(0, &[]);
+    bob.run_pull(0, &[]);
+    let expected = LINKS.replace("a,b,10", "a,b,88").replace("a,c,10", "a,c,77");
+    assert_eq!(bob.read_file("network/links.csv").replace('"', ""), expected.replace('"', ""));
+}

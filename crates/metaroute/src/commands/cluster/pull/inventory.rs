@@ -16,11 +16,15 @@ impl Plan {
                 .list_files()
                 .iter()
                 .try_for_each(|(name, text)| self.add_write(&directory.join(name), Some(text)));
-        } else if base == Some(target) {
+        }
+        let local_files = NetworkFiles::read(directory);
+        let quoted = local_files.as_ref().ok().and_then(|files| files.quote_stored_notes(base?));
+        if base == Some(target) && quoted.is_none() {
             return Ok(());
         }
-        let local_files = NetworkFiles::read(directory)?;
-        let local = local_files.parse().with_context(|| format!("cannot merge into {}", directory.display()))?;
+        let local_files = local_files?;
+        let valid_files = quoted.as_ref().unwrap_or(&local_files);
+        let local = valid_files.parse().with_context(|| format!("cannot merge into {}", directory.display()))?;
         let Some(base) = base else {
             let diff = InventoryDiff::compute(&target.parse()?, &local);
             ensure!(
@@ -36,12 +40,14 @@ impl Plan {
         for (name, _) in
             [merge.result.files.list_files(), canonical.list_files()].concat().into_iter().unique_by(|&(name, _)| name)
         {
-            let [merged, canonical, written] = [&merge.result.files, &canonical, &local_files]
+            let [merged, canonical, valid, written] = [&merge.result.files, &canonical, valid_files, &local_files]
                 .map(|files| files.list_files().into_iter().find_map(|(other, text)| (other == name).then_some(text)));
             if merged != canonical {
                 // The merged file has no comments, and its own order of rows.
-                self.backups.extend((written != canonical).then(|| directory.join(name)));
+                self.backups.extend((valid != canonical).then(|| directory.join(name)));
                 self.add_write(&directory.join(name), merged)?;
+            } else if valid != written {
+                self.add_write(&directory.join(name), valid)?;
             }
         }
         Ok(())
