@@ -445,3 +445,27 @@ fn a_branch_that_also_runs_the_edited_action_takes_no_routes_from_it() {
         assert_eq!(!conflicts.is_empty(), is_conflict, "{rules}: {conflicts:?}");
     }
 }
+
+#[test]
+fn a_narrowed_condition_conflicts_with_an_edit_of_its_action_for_the_routes_that_it_loses() {
+    for (rules, [old, new], is_conflict) in [
+        ("if not prefix in a then (if prefix in b then add 2 else keep)", ["9::/16", "9::/16, 1::/16"], true),
+        ("if not prefix in a then y", ["9::/16", "9::/16, 1::/16"], true),
+        ("if not prefix in a then y", ["9::/16", "9::/16, 2::/16"], false),
+        ("if prefix in [1::/16, 2::/16] then y", ["1::/16, ", ""], true),
+        ("if prefix in [1::/16, 2::/16] then y", [", 2::/16", ""], false),
+        ("if n.a == 7 then y", ["== 7", "== 7 and not prefix in [1::/16]"], true),
+        ("if n.a in c then y", ["3, 4", "3"], false),
+        ("if n.a in c then (if n.a == 4 then add 50 else keep)", ["3, 4", "3"], true),
+        ("if n.a in c then (if n.a == 4 then add 50 else keep)", ["3, 4", "4"], false),
+        ("if n.a in c then add 50", ["3, 4", "3"], false),
+    ] {
+        let base = format!(
+            "let x = {rules} else add 9 let y = if prefix in b then add 2 else keep \
+             let a = [9::/16] let b = [8::/16] let c = [3, 4]"
+        );
+        let edited = base.replace("8::/16", "8::/16, 1:5::/32").replace("add 50", "add 60");
+        let conflicts = merge_template("@", [&base, &base.replace(old, new), &edited]).conflicts;
+        assert_eq!(!conflicts.is_empty(), is_conflict, "{rules} with {new}: {conflicts:?}");
+    }
+}

@@ -20,16 +20,15 @@ impl Role {
     }
 }
 
+pub(super) fn is_arithmetic_verb(word: &str) -> bool {
+    [Verb::Add, Verb::Limit, Verb::Raise, Verb::Multiply].iter().any(|verb| verb.as_str().eq_ignore_ascii_case(word))
+}
+
 /// Returns the role of each of the `tokens` of `text`. A comparison with a field counts only if `is_known_field` holds.
 pub(super) fn list_roles(text: &str, tokens: &[Token], is_known_field: impl Fn(&str) -> bool) -> Vec<Role> {
     let (mut previous, mut list_role) = ([""; 3], Role::Unknown);
     let create_value_role = |field: &str| {
         Some(field.to_lowercase()).filter(|field| is_known_field(field)).map_or(Role::Unknown, Role::Value)
-    };
-    let is_arithmetic = |word: &str| {
-        [Verb::Add, Verb::Limit, Verb::Raise, Verb::Multiply]
-            .iter()
-            .any(|verb| verb.as_str().eq_ignore_ascii_case(word))
     };
     let find_role = |token: &Token| {
         let code = &text[token.span.range()];
@@ -44,7 +43,7 @@ pub(super) fn list_roles(text: &str, tokens: &[Token], is_known_field: impl Fn(&
         let role = match previous {
             _ if !matches!(token.kind, TokenKind::Integer | TokenKind::String) => Role::Unknown,
             [".", field, "==" | "!=" | "<" | "<=" | ">" | ">="] => create_value_role(field),
-            [.., verb] if is_arithmetic(verb) => Role::Amount,
+            [.., verb] if is_arithmetic_verb(verb) => Role::Amount,
             _ => list_role.clone(),
         };
         previous = [previous[1], previous[2], code];

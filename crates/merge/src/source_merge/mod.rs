@@ -21,6 +21,8 @@ mod moved_terms;
 mod policy_conflicts;
 mod policy_index;
 mod records;
+mod reordering;
+mod rule_effects;
 mod shadowing;
 mod tree;
 

@@ -9,6 +9,7 @@ use super::list_conflicts::is_keyword;
 use super::literal_roles::{Role, list_roles};
 use super::merger::{BASE, DEPLOYED, LOCAL, MERGED, SIDE_PAIRS};
 use super::policy_index::{Modules, PolicyIndex, can_name_same_file, list_code};
+use super::rule_effects::Effects;
 use super::tree::{Kind, ListKind, Node, Tree};
 use super::{FileKind, classify_file, is_module, parse_file};
 use crate::conflict::MAX_CONFLICT_COUNT;
@@ -57,6 +58,8 @@ struct Usage {
     is_subject: bool,
     /// The distinct roles of the term, in any version.
     roles: Vec<Role>,
+    /// Those of the rules that have the term in each version.
+    effects: [Effects; 4],
 }
 
 /// A term that one side removed.
@@ -64,6 +67,15 @@ struct Removal {
     file_index: usize,
     /// Empty for a prefix or a record.
     roles: HashSet<Role>,
+    effects: Effects,
+}
+
+/// What encloses an item.
+#[derive(Clone, Copy)]
+struct Scope {
+    /// The hash of the keys of the item and of those around it.
+    path: u64,
+    effects: Effects,
 }
 
 struct TermIndex<'a> {
@@ -73,6 +85,8 @@ struct TermIndex<'a> {
     usages: HashMap<(usize, u64, Term), Usage>,
     /// The names of the attributes and components in the base. Any other may be one of those after a renaming.
     base_fields: HashSet<String>,
+    /// The effects of the rules in the base, by the hash of their condition.
+    base_effects: HashMap<u64, Effects>,
 }
 
 /// `policies` end with the merged one, and `known` are its conflicts so far.
@@ -146,8 +160,9 @@ fn has_common_removal(counts: &[u32; 4]) -> bool {
 
 impl<'a> TermIndex<'a> {
     fn build(root: &'a str, files: Vec<FileVersions<'a, 4>>, base_fields: HashSet<String>) -> Self {
-        let mut index = Self { root, files, usages: HashMap::default(), base_fields };
-        for (file_index, version) in (0..index.files.len()).cartesian_product(0..4) {
+        let mut index = Self { root, files, usages: HashMap::default(), base_fields, base_effects: HashMap::default() };
+        for (version, file_index) in [BASE, LOCAL, DEPLOYED, MERGED].into_iter().cartesian_product(0..index.files.len())
+        {
             metaroute_policy::poll_cancellation();
             let (file, location) = (&index.files[file_index], [file_index, version]);
             let (kind, Some(text)) = (get_kind(file), file.texts[version]) else { continue };
@@ -159,11 +174,19 @@ impl<'a> TermIndex<'a> {
                         if record.asn.is_some() { Term::Record(record) } else { Term::Prefix(record.range.prefix) };
                     let usage = index.usages.entry((file_index, 0, term)).or_default();
                     (usage.counts[version], usage.is_subject) = (usage.counts[version] + 1, true);
+                    usage.effects[version] = Effects::UNKNOWN;
                 }
             } else {
                 let tree = parse_file(kind, text).unwrap_or_else(|| Tree::from_tokens(text));
                 let roles = list_roles(tree.text, &tree.tokens, |field| index.base_fields.contains(field));
-                index.add_item(location, &tree, &roles, &tree.root, tree.root.tokens.end, 0);
+                index.add_item(
+                    location,
+                    &tree,
+                    &roles,
+                    &tree.root,
+                    tree.root.tokens.end,
+                    Scope { path: 0, effects: Effects::UNKNOWN },
+                );
             }
         }
         index
@@ -171,6 +194,17 @@ impl<'a> TermIndex<'a> {
 
     fn get_name(&self, file_index: usize) -> &'a str {
         self.files[file_index].name.unwrap_or(self.root)
+    }
+
+    /// Returns `effects` and those that the condition of `rule` had in the base, because it may only have a new action.
+    fn add_rule(&mut self, version: usize, tree: &Tree, rule: &Node, mut effects: Effects) -> Effects {
+        let hash = FixedState::default().hash_one(tree.format_code(&rule.children[0].tokens));
+        let base_effects = self.base_effects.entry(hash).or_default();
+        match version {
+            BASE => base_effects.add_effects(effects),
+            _ => effects.add_effects(*base_effects),
+        }
+        effects
     }
 
     /// Counts the terms of `item`, whose key ends at the token `key_end`, and those of the items within it.
@@ -181,30 +215,28 @@ impl<'a> TermIndex<'a> {
         roles: &[Role],
         item: &Node,
         key_end: usize,
-        path: u64,
+        Scope { path, effects }: Scope,
     ) {
         let max_specificity = (item.tokens.start..key_end).filter_map(|index| classify_token(tree, index)).max();
-        let mut pending = vec![item];
-        while let Some(node) = pending.pop() {
+        let mut pending = vec![(item, effects)];
+        while let Some((node, effects)) = pending.pop() {
+            let effects = Effects::from_rules(tree, node).unwrap_or(effects);
             if let Kind::List(kind) = node.kind {
                 for child in &node.children {
                     let key_end = if kind == ListKind::Declarations { child.tokens.end } else { child.key_end };
-                    self.add_item(
-                        location,
-                        tree,
-                        roles,
-                        child,
-                        key_end,
-                        FixedState::default().hash_one((path, tree.format_key(child))),
-                    );
+                    let path = FixedState::default().hash_one((path, tree.format_key(child)));
+                    let is_rule = matches!(kind, ListKind::Denials | ListKind::Branches);
+                    let effects = if is_rule { self.add_rule(version, tree, child, effects) } else { effects };
+                    self.add_item(location, tree, roles, child, key_end, Scope { path, effects });
                 }
                 continue;
             }
-            pending.extend(&node.children);
+            pending.extend(node.children.iter().map(|child| (child, effects)));
             for index in (0..=node.children.len()).flat_map(|index| node.get_gap(index)) {
                 let Some(specificity) = classify_token(tree, index) else { continue };
                 let usage = self.usages.entry((file_index, path, Term::parse(tree.get_token(index)))).or_default();
                 usage.counts[version] += 1;
+                usage.effects[version].add_effects(effects);
                 if tree.tokens[index].kind != TokenKind::Prefix && !usage.roles.contains(&roles[index]) {
                     usage.roles.push(roles[index].clone());
                 }
@@ -229,27 +261,31 @@ impl<'a> TermIndex<'a> {
             totals.entry(term).or_default().iter_mut().zip(usage.counts).for_each(|(total, count)| *total += count);
         }
         let (mut removed, mut removed_alone) = (HashMap::default(), Vec::new());
-        let mut add_removal = |term: &Term, file_index, roles: &[Role]| {
-            let removal =
-                removed.entry(term.clone()).or_insert_with(|| Removal { file_index, roles: HashSet::default() });
+        let mut add_removal = |term: &Term, file_index, roles: &[Role], effects| {
+            let removal = removed.entry(term.clone()).or_insert_with(|| Removal {
+                file_index,
+                roles: HashSet::default(),
+                effects,
+            });
+            removal.effects.add_effects(effects);
             removal.roles.extend(roles.iter().cloned());
         };
         let (mut common_references, mut mover_references) = (Vec::new(), Vec::new());
-        for &(&(file_index, _, ref term), Usage { counts, is_reference, is_subject, roles, .. }) in &changed {
+        for &(&(file_index, _, ref term), Usage { counts, is_reference, is_subject, roles, effects, .. }) in &changed {
             let is_removed = |side: usize| counts[side] < counts[BASE] && totals[term][side] < totals[term][BASE];
             // At a conflict, the merge keeps a local item that only the deployed side removed.
             let is_conflict = counts[LOCAL] >= counts[BASE]
                 && known.iter().any(|conflict| conflict.file == self.get_name(file_index));
             let is_common = has_common_removal(counts) && has_common_removal(&totals[term]) && !is_conflict;
             if is_common && *is_subject {
-                add_removal(term, file_index, roles);
+                add_removal(term, file_index, roles, effects[BASE]);
             }
             removed_alone.extend((is_removed(remover) && *is_subject).then_some((term, file_index, roles)));
             common_references.extend((is_common && *is_reference).then_some((term, file_index)));
             mover_references.extend((is_removed(mover) && *is_reference).then_some((term, file_index)));
         }
         for (term, file_index, role) in expand_references(base, common_references) {
-            add_removal(&term, file_index, role.as_slice());
+            add_removal(&term, file_index, role.as_slice(), Effects::UNKNOWN);
         }
         let mut unused = HashMap::<_, HashSet<_>>::default();
         for (term, _, role) in expand_references(base, mover_references) {
@@ -257,7 +293,7 @@ impl<'a> TermIndex<'a> {
         }
         for (term, file_index, roles) in removed_alone {
             if unused.get(term).is_some_and(|unused_roles| has_matching_role(unused_roles, roles)) {
-                add_removal(term, file_index, roles);
+                add_removal(term, file_index, roles, Effects::UNKNOWN);
             }
         }
         removed
@@ -265,18 +301,23 @@ impl<'a> TermIndex<'a> {
 
     /// Returns a conflict for each of the first lines in which `mover` adds one of `removed`, or an overlapping prefix.
     fn list_conflicts(&self, [remover, mover]: [usize; 2], removed: &HashMap<Term, Removal>) -> Vec<Conflict> {
-        let blocks = Blocks::from_iter(removed.keys().filter_map(Term::to_prefix));
+        let blocks_by_effect = [0, 1].map(|index| {
+            let terms = removed.iter().filter(|(_, removal)| removal.effects.0[index]);
+            Blocks::from_iter(terms.filter_map(|(term, _)| term.to_prefix()))
+        });
         let paths = removed.keys().filter_map(Term::to_path).collect_vec();
-        let is_removed = |term: &Term, roles: &[Role]| match (term.to_prefix(), term.to_path()) {
-            (Some(prefix), _) => blocks.overlaps(&prefix),
+        let is_removed = |term: &Term, roles: &[Role], effects: Effects| match (term.to_prefix(), term.to_path()) {
+            (Some(prefix), _) => (0..2).any(|index| effects.0[index] && blocks_by_effect[index].overlaps(&prefix)),
             (_, Some(path)) => paths.iter().any(|other| can_name_same_file(path, other)),
-            _ => removed.get(term).is_some_and(|removal| has_matching_role(&removal.roles, roles)),
+            _ => removed
+                .get(term)
+                .is_some_and(|removal| removal.effects.can_match(effects) && has_matching_role(&removal.roles, roles)),
         };
         let added = self.usages.iter().filter(|((file_index, _, term), usage)| {
             // A file that `mover` did not change is in the merge because it has a new use.
             usage.counts[MERGED] > usage.counts[remover]
                 && self.files[*file_index].texts[mover] != self.files[*file_index].texts[BASE]
-                && is_removed(term, &usage.roles)
+                && is_removed(term, &usage.roles, usage.effects[MERGED])
         });
         let added =
             added.map(|((file_index, _, term), usage)| (*file_index, usage.offsets[mover], term)).sorted_unstable();
