@@ -14,6 +14,7 @@
 //! ```
 
 mod change_set;
+mod common_additions;
 mod conflict;
 mod inventory_check;
 mod inventory_diff;
@@ -24,6 +25,7 @@ mod source_merge;
 mod text_differences;
 
 pub use change_set::{ChangeSet, Comparison, ElementFilter, ElementIndex};
+pub use common_additions::find_common_addition;
 pub use conflict::{Conflict, Excerpt, Merge};
 pub use inventory_diff::{InventoryDiff, TableDiff};
 pub use inventory_merge::{MergedInventory, merge_inventories};

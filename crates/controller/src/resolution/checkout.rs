@@ -168,6 +168,24 @@ impl<'a, P: Part> CheckoutBases<'a, P> {
         }
         Ok(None)
     }
+
+    /// Returns the reason for a refusal if `local` lacks a part of `merged`, and has a deployed addition that neither `base`
+    /// nor another possible base explains. It may then descend from files that the record cannot know.
+    pub(super) fn describe_possible_copy(
+        &self,
+        history: HistoryReader,
+        base: &Content<P>,
+        [local, deployed, merged]: [&Content<P>; 3],
+    ) -> ApiResult<Option<String>> {
+        if local.is_equal(merged)? {
+            return Ok(None);
+        }
+        let other_bases = self.list_other_bases().map(|&(_, id)| decode_blob(&history.read_content(id)?));
+        let other_bases = other_bases.collect::<ApiResult<Vec<P>>>()?;
+        let bases = Vec::from_iter([&**base.load_value()?].into_iter().chain(&other_bases));
+        let addition = P::find_common_addition(&bases, local.load_value()?, deployed.load_value()?);
+        Ok(addition.map(|addition| self.checkout.describe_possible_copy(&addition)))
+    }
 }
 
 /// Whether the merge of `local` into `deployed` is not `merged` if its base is the content `base`.

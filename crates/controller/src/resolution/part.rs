@@ -2,7 +2,8 @@
 
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_merge::{
-    ChangeSet, Comparison, ElementFilter, InventoryDiff, Merge, has_changed_files, merge_inventories, merge_policies,
+    ChangeSet, Comparison, ElementFilter, InventoryDiff, Merge, find_common_addition, has_changed_files,
+    merge_inventories, merge_policies,
 };
 use metaroute_network::{Network, NetworkError};
 use metaroute_policy::Sources;
@@ -52,6 +53,11 @@ pub(crate) trait Part: SharedValue {
         _earlier_versions: [u64; 2],
     ) -> ApiResult<Vec<Comparison>> {
         Ok(Vec::new())
+    }
+
+    /// See [`find_common_addition`]. Two authors often add the same row or set the same cell, so an inventory has none.
+    fn find_common_addition(_bases: &[&Self], _local: &Self, _deployed: &Self) -> Option<String> {
+        None
     }
 
     fn merge_edits(base: &Self, local: &Self, deployed: &Self) -> Merge<Result<Self, NetworkError>>;
@@ -120,6 +126,11 @@ impl Part for Sources {
         let (before, after) = (before?, after?);
         let [old, new, before, after] = [old, new, &before, &after].map(Self::normalize_paths);
         Ok(Comparison::list_moved_removals([&old, &new], changes, [&before, &after]))
+    }
+
+    fn find_common_addition(bases: &[&Self], local: &Self, deployed: &Self) -> Option<String> {
+        let bases = Vec::from_iter(bases.iter().map(|base| base.normalize_paths()));
+        find_common_addition(&bases, &local.normalize_paths(), &deployed.normalize_paths())
     }
 
     fn merge_edits(base: &Self, local: &Self, deployed: &Self) -> Merge<Result<Self, NetworkError>> {

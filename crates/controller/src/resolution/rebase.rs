@@ -58,7 +58,7 @@ impl Edit {
             None => bases.as_ref().map(|bases| bases.read_base(history)).transpose()?,
         };
         let base = base.map(|(version, blob)| (version, Content::from(blob)));
-        let mut rebased = self.merge_part(history, newest, base, [submitted, parent])?;
+        let mut rebased = self.merge_part(history, newest, base.as_ref(), [submitted, parent])?;
         if let Some(bases) = &bases {
             if let Some(version) = submission_id.and_then(|id| bases.find_superseding_version(id)) {
                 rebased.refusal = Some(format!(
@@ -66,6 +66,9 @@ impl Edit {
                 ));
             } else if let (None, None, Some(merged)) = (&rebased.refusal, self.base.base_version, &rebased.content) {
                 rebased.refusal = bases.describe_ambiguity(history, [submitted, parent, merged])?;
+                if let (None, Some((_, base))) = (&rebased.refusal, &base) {
+                    rebased.refusal = bases.describe_possible_copy(history, base, [submitted, parent, merged])?;
+                }
                 if let (Some((version, base)), None) = (bases.concurrent_submission, &rebased.warning)
                     && rebased.is_edited
                     && has_other_result(history, base, [submitted, parent, merged])?
@@ -100,7 +103,7 @@ impl Edit {
         &self,
         history: HistoryReader,
         newest: u64,
-        base: Option<(u64, Content<P>)>,
+        base: Option<&(u64, Content<P>)>,
         [submitted, parent]: [&Content<P>; 2],
     ) -> ApiResult<Rebased<P>> {
         let (local, deployed): (&P, &P) = (submitted.load_value()?, parent.load_value()?);
@@ -110,8 +113,8 @@ impl Edit {
         }
         let mut rebased = Rebased { content: Some(submitted.clone()), ..Rebased::default() };
 
-        let needs_merge = !base.as_ref().map_or(Ok(true), |(_, base)| base.is_equal(parent))?;
-        let Some((base_version, base)) = base.as_ref().filter(|_| needs_merge) else {
+        let needs_merge = !base.map_or(Ok(true), |(_, base)| base.is_equal(parent))?;
+        let Some((base_version, base)) = base.filter(|_| needs_merge) else {
             let comparison = P::compare_versions(deployed, local);
             rebased.edit.changes = comparison.to_change_set();
             rebased.warning = describe_incomplete_search::<P>(&comparison);

@@ -60,6 +60,10 @@ pub(crate) fn is_module(name: &str) -> bool {
     classify_file(name) == FileKind::Module
 }
 
+pub(crate) fn is_export(name: &str) -> bool {
+    classify_file(name) == FileKind::Records
+}
+
 fn parse_file(kind: FileKind, text: &str) -> Option<Tree<'_>> {
     let is_supported = kind != FileKind::Records && count_lines(text) <= MAX_LINE_COUNT;
     is_supported.then(|| Tree::parse(text, kind == FileKind::PrefixFile))?

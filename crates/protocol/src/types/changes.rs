@@ -57,6 +57,16 @@ impl Checkout {
             self.version
         )
     }
+
+    /// Returns the message for a policy that has the later deployed `addition`, but not all that was deployed since its base.
+    pub fn describe_possible_copy(&self, addition: &str) -> String {
+        format!(
+            "the base of the policy is ambiguous: it may be a copy of a later version, because it has a part of what other \
+             files have deployed since its base:\n  {addition}\nA merge would restore the rest, even if you removed it. Run \
+             `pull --out DIR --base-version {}`, which adds the rest to the files, and then repeat any such removal.",
+            self.version
+        )
+    }
 }
 
 /// What a submission was edited from. If that is not the newest version, the edit is merged into the newest.

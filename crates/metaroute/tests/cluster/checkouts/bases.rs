@@ -341,6 +341,35 @@ fn a_file_that_a_shared_token_deployed_and_that_was_copied_in_drops_no_removal()
 }
 
 #[test]
+fn a_copy_of_the_files_of_a_colleague_that_keeps_one_of_their_additions_drops_no_removal() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    bob.add_rule("1::/16").roll_out(0, &[]);
+    bob.edit_file("list.txt", "\n", "\n2::/16\n").roll_out(0, &[]);
+    ada.run_shell("cp ../bob/p.mr ../bob/list.txt .");
+    let refusal = ada.edit_file("list.txt", "2::", "3::").roll_out(1, &[]);
+    assert_contains(&refusal["reason"], "p.mr: deny prefix in [1::/16]");
+    assert_contains(ada.run_pull(1, &[]), "`pull --out DIR --base-version 1`");
+    ada.run_pull(0, &[&"--base-version=1"]);
+    ada.edit_file("list.txt", "2::/16\n", "").roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "3::/16"]);
+
+    // A copy that lacks nothing has one result for every base.
+    bob.run_shell("cp ../ada/list.txt .");
+    bob.add_rule("4::/16").roll_out(0, &[]);
+    ada.run_shell("cp ../bob/p.mr .");
+    ada.run_pull(0, &[]);
+
+    // An addition that a draft explains is no sign of another copy.
+    ada.deploy_policy_copy("draft", "5::/16", &[]);
+    bob.edit_file("list.txt", "\n", "\n6::/16\n").roll_out(0, &[]);
+    ada.run_shell("cp draft/p.mr .");
+    ada.run_json(0, &[&"verify", &ada.add_rule("7::/16").path.join("p.mr")], &[]);
+    ada.run_pull(0, &[]);
+    assert_eq!(list_edits(&ada.path), ["1::/16", "3::/16", "4::/16", "5::/16", "6::/16", "7::/16"]);
+}
+
+#[test]
 fn a_base_version_does_not_undo_a_draft_inventory() {
     let cluster = start_cluster();
     let ada = PulledDirectory::new(&cluster, "ada");

@@ -11,6 +11,8 @@ use crate::output::{ExitStatus, Output, StatusError, replace_controls};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_api::{Checkout, CheckoutSubmission, ErrorKind, PullRequest, VersionFiles, generate_request_id};
+use metaroute_merge::find_common_addition;
+use metaroute_policy::Sources;
 use plan::{Plan, complete_writes};
 use serde::Serialize;
 use std::{collections::BTreeMap, fs, path::PathBuf};
@@ -144,6 +146,17 @@ impl Arguments {
                 plan.conflicts.iter().join("\n")
             );
             return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
+        }
+        if let Some((checkout, local)) = policy_checkout.zip(plan.replaced_policy.as_ref())
+            && self.base_versions.is_empty()
+            && files.version > checkout.version
+        {
+            let bases = files.base_policy.iter().chain(files.other_base_policies.values());
+            let bases = bases.map(Sources::normalize_paths).collect_vec();
+            if let Some(addition) = find_common_addition(&bases, local, &policy.normalize_paths()) {
+                let message = checkout.describe_possible_copy(&addition);
+                return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
+            }
         }
         let backup_files = plan.write_backups()?;
         file_hashes.extend(plan.file_hashes);

@@ -5,6 +5,7 @@ use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_merge::Conflict;
 use metaroute_network::hash_text;
+use metaroute_policy::Sources;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -24,6 +25,8 @@ pub(super) struct Plan {
     /// Files to copy before they are rewritten in another format.
     pub(super) backups: Vec<PathBuf>,
     pub(super) conflicts: Vec<Conflict>,
+    /// The local policy, if the merge changes it.
+    pub(super) replaced_policy: Option<Sources>,
 }
 
 /// As [`fs::canonicalize`], for a `path` whose last components may not exist. A dangling symbolic link is an error.

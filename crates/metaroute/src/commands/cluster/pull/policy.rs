@@ -5,7 +5,7 @@ use crate::commands::cluster::record::BaseRecord;
 use crate::output::{ExitStatus, StatusError};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use metaroute_merge::{Conflict, Excerpt, find_invalid_file, merge_sources};
+use metaroute_merge::{Conflict, Excerpt, find_invalid_file, has_changed_files, merge_sources};
 use metaroute_network::hash_text;
 use metaroute_policy::{SourceText, Sources, read_source_file};
 use std::collections::{BTreeMap, BTreeSet};
@@ -100,6 +100,7 @@ impl Plan {
             return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
         }
         self.conflicts.extend(merge.conflicts);
+        self.replaced_policy = has_changed_files(&local, &merge.result).then(|| local.clone());
         let mut kept_paths = BTreeSet::new();
         for (name, text) in &merge.result.files {
             let is_unchanged = local.files.get(name) == Some(text);
