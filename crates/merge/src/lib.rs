@@ -30,4 +30,4 @@ pub use conflict::{Conflict, Excerpt, Merge};
 pub use inventory_diff::{InventoryDiff, TableDiff};
 pub use inventory_merge::{MergedInventory, merge_inventories};
 pub use source_diff::{SourceDiff, has_changed_files};
-pub use source_merge::{find_invalid_file, merge_policies, merge_sources, rename_root};
+pub use source_merge::{find_invalid_file, merge_policies, merge_sources, merge_with_local_precedence, rename_root};

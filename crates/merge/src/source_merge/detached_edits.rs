@@ -29,11 +29,11 @@ struct PolicyVersion<'a> {
     use_counts: OnceCell<HashMap<&'a str, usize>>,
 }
 
-/// `policies` end with the merged one, and `modules` has their modules.
-pub(super) fn find_detached_edits(policies: [&Sources; 4], modules: &Modules) -> Vec<Conflict> {
+/// `policies` end with the merged one, and `modules` has their modules. Returns the detached local edits, and the deployed ones.
+pub(super) fn find_detached_edits(policies: [&Sources; 4], modules: &Modules) -> [Vec<Conflict>; 2] {
     let indexes = policies.map(|policy| modules.build_index(policy));
     let versions = [0, 1, 2, 3].map(|index| PolicyVersion::new(policies[index], &indexes[index]));
-    let (base, mut conflicts) = (&versions[BASE], Vec::new());
+    let (base, mut conflicts) = (&versions[BASE], [Vec::new(), Vec::new()]);
     for (side, other_side) in SIDE_PAIRS {
         let (own, other) = (&versions[side], &versions[other_side]);
         for (&name, edited) in &own.referents {
@@ -53,7 +53,7 @@ pub(super) fn find_detached_edits(policies: [&Sources; 4], modules: &Modules) ->
             excerpts.rotate_left(side - LOCAL);
             let [local, deployed] = excerpts;
             let (Referent::Definition(Expression { file, .. }) | Referent::File(file, _)) = edited;
-            conflicts.push(Conflict { file: file.to_string(), local, deployed });
+            conflicts[side - LOCAL].push(Conflict { file: file.to_string(), local, deployed });
         }
     }
     conflicts

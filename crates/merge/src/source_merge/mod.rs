@@ -80,8 +80,18 @@ struct PolicyMerger<'a> {
 
 /// Applies the edit from `base` to `local` to `deployed`. The root file has the name that it has in `local`.
 pub fn merge_sources(base: &Sources, local: &Sources, deployed: &Sources) -> Merge<Sources> {
+    merge_with_local_precedence(base, local, deployed).0
+}
+
+/// As [`merge_sources`]. Also returns the conflicts for which the result is not just the local side: it lacks the effect of
+/// the local edit, or every deployed edit of a file.
+pub fn merge_with_local_precedence(
+    base: &Sources,
+    local: &Sources,
+    deployed: &Sources,
+) -> (Merge<Sources>, Vec<Conflict>) {
     let merger = PolicyMerger { root: &local.root, definitions: Definitions::new([local, deployed]) };
-    let mut conflicts = Vec::new();
+    let (mut conflicts, mut unresolved) = (Vec::new(), Vec::new());
     let (versions, mut files) = (align_files([base, local, deployed]).collect_vec(), BTreeMap::new());
     for &FileVersions { name, texts } in &versions {
         let (file, kind) = (name.unwrap_or(&local.root), name.map_or(FileKind::Module, classify_file));
@@ -89,6 +99,7 @@ pub fn merge_sources(base: &Sources, local: &Sources, deployed: &Sources) -> Mer
             (Some(None), _) => None,
             (None, [Some(base), Some(local), Some(deployed)]) => {
                 let merge = (merger.merge_file(file, kind, [base, local, deployed]))
+                    .inspect_err(|conflict| unresolved.push(conflict.clone()))
                     .unwrap_or_else(|conflict| Merge { result: local.clone(), conflicts: vec![conflict] });
                 conflicts.extend(merge.conflicts);
                 Some(merge.result)
@@ -107,13 +118,17 @@ pub fn merge_sources(base: &Sources, local: &Sources, deployed: &Sources) -> Mer
         conflicts.extend(restore_used_files(&mut result, [base, local, deployed], &versions));
         let policies = [base, local, deployed, &result];
         let modules = &policy_index::Modules::parse(&policies);
-        conflicts.extend(moved_terms::find_moved_terms(policies, modules, &conflicts));
-        conflicts.extend(detached_edits::find_detached_edits(policies, modules));
+        let moved_terms = moved_terms::find_moved_terms(policies, modules, &conflicts);
+        for conflicts_by_side in [moved_terms, detached_edits::find_detached_edits(policies, modules)] {
+            unresolved.extend_from_slice(&conflicts_by_side[0]);
+            conflicts.extend(conflicts_by_side.concat());
+        }
         conflicts.extend(policy_conflicts::find_outdated_calls(&local.root, &versions));
         conflicts.extend(shadowing::find_shadowed_edits([local, deployed, &result], modules, &merger.definitions));
     }
     conflicts.truncate(MAX_CONFLICT_COUNT);
-    Merge { result, conflicts }
+    unresolved.truncate(MAX_CONFLICT_COUNT);
+    (Merge { result, conflicts }, unresolved)
 }
 
 /// As [`merge_sources`], but the root file has the name that it has in `deployed` unless `local` renamed it.

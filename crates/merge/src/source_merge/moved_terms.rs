@@ -89,15 +89,16 @@ struct TermIndex<'a> {
     base_effects: HashMap<u64, Effects>,
 }
 
-/// `policies` end with the merged one, and `known` are its conflicts so far.
-pub(super) fn find_moved_terms(policies: [&Sources; 4], modules: &Modules, known: &[Conflict]) -> Vec<Conflict> {
+/// `policies` end with the merged one, and `known` are its conflicts so far. Returns the conflicts of the local
+/// removals, and those of the deployed ones.
+pub(super) fn find_moved_terms(policies: [&Sources; 4], modules: &Modules, known: &[Conflict]) -> [Vec<Conflict>; 2] {
     let files = align_files(policies).filter(|file| !file.texts.iter().all_equal()).collect_vec();
     if !has_related_removals(&files) {
-        return Vec::new();
+        return Default::default();
     }
     let index = TermIndex::build(&policies[LOCAL].root, files, list_fields(policies[BASE]));
     let base = modules.build_index(policies[BASE]);
-    let conflicts = SIDE_PAIRS.into_iter().flat_map(|(remover, mover)| {
+    let conflicts = SIDE_PAIRS.map(|(remover, mover)| {
         index.list_conflicts([remover, mover], &index.list_removed_terms([remover, mover], &base, known))
     });
     let is_known = |conflict: &Conflict| {
@@ -107,7 +108,7 @@ pub(super) fn find_moved_terms(policies: [&Sources; 4], modules: &Modules, known
             pairs.any(|(left, right)| left.line.is_some() && left.line == right.line)
         })
     };
-    conflicts.filter(|conflict| !is_known(conflict)).collect()
+    conflicts.map(|conflicts| conflicts.into_iter().filter(|conflict| !is_known(conflict)).collect())
 }
 
 /// Whether both sides remove one token, or one removes a token and the other a name or path. Only changed lines are read.

@@ -205,3 +205,27 @@ fn a_rollout_after_a_pull_keeps_the_new_name_of_the_root() {
     assert_eq!(bob.read_file("q.mr").matches("::/16").count(), 3);
     assert!(!bob.path.join("p.mr").exists());
 }
+
+#[test]
+fn keep_local_loses_no_local_edit_and_no_unrelated_deployed_one() {
+    let cluster = start_cluster();
+    let branches = ["a", "b"].map(|name| format!("if neighbor.name == \"{name}\" then add 20 else "));
+    let bob = PulledDirectory::new(&cluster, "bob");
+    bob.edit_file("p.mr", "extend ", &format!("extend {}", branches.concat())).add_rule("1::/16").add_rule("named");
+    bob.edit_file("p.mr", "policy", "let named = [2::/16]\npolicy").roll_out(0, &[]);
+    let directories @ [ada, cleo, dan, eve] =
+        &["ada", "cleo", "dan", "eve"].map(|name| PulledDirectory::new(&cluster, name));
+    bob.edit_file("p.mr", "deny prefix in [1::/16]", "").edit_file("list.txt", "\n", "\n1::/16\n");
+    bob.edit_file("p.mr", "[named]", "[2::/16]").edit_file("p.mr", "add 20", "add 30").roll_out(0, &[]);
+
+    ada.edit_file("p.mr", "deny prefix in [1::/16]", "");
+    cleo.edit_file("p.mr", &branches.concat(), &format!("{}{}", branches[1], branches[0]));
+    dan.edit_file("p.mr", "2::/16", "2::/16, 3::/16");
+    eve.edit_file("p.mr", "add 20", "add 40");
+    let outputs = directories
+        .each_ref()
+        .map(|directory| cluster.run_command(&[&"pull", &"--keep-local", &"--out", &directory.path]));
+    assert_eq!(outputs.each_ref().map(|output| output.status), [1, 1, 1, 0]);
+    outputs[..3].iter().for_each(|output| assert_contains(&output.stderr, "--keep-local would lose"));
+    assert_eq!(eve.read_file("p.mr"), bob.read_file("p.mr").replace("add 30", "add 40"));
+}

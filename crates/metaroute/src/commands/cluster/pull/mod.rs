@@ -138,6 +138,16 @@ impl Arguments {
             )?;
             plan.add_plan(network_plan)?;
         }
+        if !plan.unresolved_conflicts.is_empty() {
+            let conflicts = if self.keep_local { &plan.unresolved_conflicts } else { &plan.conflicts };
+            let message = format!(
+                "local edits conflict with version {}, so nothing was written:\n{}\n\
+                 Undo these edits, and repeat them after `pull`. --keep-local would lose one of them, or other deployed edits.",
+                files.version,
+                conflicts.iter().join("\n")
+            );
+            return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
+        }
         if !plan.conflicts.is_empty() && !self.keep_local {
             let message = format!(
                 "local edits conflict with version {}, so nothing was written:\n{}\n\

@@ -25,6 +25,8 @@ pub(super) struct Plan {
     /// Files to copy before they are rewritten in another format.
     pub(super) backups: Vec<PathBuf>,
     pub(super) conflicts: Vec<Conflict>,
+    /// The conflicts of the policy that `--keep-local` cannot resolve.
+    pub(super) unresolved_conflicts: Vec<Conflict>,
     /// The local policy, if the merge changes it.
     pub(super) replaced_policy: Option<Sources>,
 }

@@ -5,7 +5,7 @@ use crate::commands::cluster::record::BaseRecord;
 use crate::output::{ExitStatus, StatusError};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use metaroute_merge::{Conflict, Excerpt, find_invalid_file, has_changed_files, merge_sources};
+use metaroute_merge::{Conflict, Excerpt, find_invalid_file, has_changed_files, merge_with_local_precedence};
 use metaroute_network::hash_text;
 use metaroute_policy::{SourceText, Sources, read_source_file};
 use std::collections::{BTreeMap, BTreeSet};
@@ -92,7 +92,8 @@ impl Plan {
     ) -> anyhow::Result<()> {
         let (base, target) = (base.map(Sources::select_used_files).unwrap_or_default(), target.normalize_paths());
         let local = load_local_policy(&self.directory.join(root), &base)?;
-        let merge = merge_sources(&base, &local, &target);
+        let (merge, unresolved_conflicts) = merge_with_local_precedence(&base, &local, &target);
+        self.unresolved_conflicts = unresolved_conflicts;
         if let Some(file) = find_invalid_file(&local, &merge.conflicts) {
             let message = format!(
                 "{file} has a syntax error and cannot be merged, so nothing was written: fix it, then run `pull` again"
