@@ -232,3 +232,17 @@ fn standing_exception_accepts_a_simulation_and_hides_no_violation_from_a_sweep()
         assert_eq!(run_in_directory(&directory, expected_status, &arguments)["assertions"][0]["violation_count"], 1);
     }
 }
+
+#[test]
+fn failure_that_restores_traffic_has_a_negative_dropped_rate() {
+    // `b` has only default routes, and prefers that of `a`, which drops the packets.
+    let directory = write_files(&[
+        ("routers.csv", "name a b c"),
+        ("links.csv", "router,neighbor,bandwidth_mbps a,b,1000 b,c,10"),
+        ("destinations.csv", "prefix,router 0.0.0.0/0,a 0.0.0.0/0,c 10.0.0.0/16,c"),
+        ("demands.csv", "router,destination,mbps b,10.0.0.1,100"),
+        ("filter.mr", &format!("policy example = filter({HOPS}) {{ deny prefix in [10.0.0.0/16 exact] }}")),
+    ]);
+    let report = run_in_directory(&directory, 0, "sweep filter.mr --failures=link");
+    assert_eq!(report["failures"][0]["traffic"]["dropped_mbps"], -100.0, "{report}");
+}
