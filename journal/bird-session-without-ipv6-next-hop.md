@@ -20,7 +20,18 @@ had shortened the connect delay to 1 s. BIRD then logs `Missing next hop address
 until its endpoints or its generation change, or its file is deleted before an export.
 
 **Still open.** An IPv6 address that is added after the session is established is not used. The export cannot set `next hop address`,
-because the inventory has only one address for each end of a link.
+because the inventory has only one address for each end of a link. Two other channel options were tried, once each on two routers
+with BIRD 2.0.12. The cells say whether the kernel got the IPv6 route:
+
+| option of the IPv6 channel | global address added later | global address, no link-local one |
+|---|---|---|
+| none, as exported | no | yes |
+| `extended next hop on` | no | no |
+| `next hop address fe80::1` | yes | no |
+
+With the first, Linux refuses the IPv4 gateway. With the second, BIRD ignores the given address and advertises only the interface's own
+link-local one. That was not adopted: it would take all IPv6 routes from an interface that is set up as documented and has no link-local
+address. BIRD also reads that address only once, so the race would remain.
 
 **Test.** `a_new_session_waits_for_duplicate_address_detection_and_an_old_one_is_unchanged` in `crates/metaroute/tests/bird/edits.rs` checks the exported
 delay, because a test of the race would depend on speed. `a_session_uses_an_ipv6_address_that_is_added_later` is expected to fail.

@@ -133,3 +133,47 @@ fn an_incompatible_export_without_the_manifest_is_isolated() {
     println!("isolated canary: {counts:?}");
     assert!(counts.lost_count * 20 > counts.sent_count, "{counts:?}");
 }
+
+/// Applies a compatible edit to a triangle in which `c` reaches `a` through `b`. Returns the number of times that BIRD
+/// then withdraws a route from a kernel. Every router has a route before and after the edit.
+fn count_kernel_withdrawals(policy: &str) -> Option<u32> {
+    let files = ["name\na\nb\nc", "router,neighbor,delay,price\na,b,1,1\nb,c,1,1\na,c,9,9"];
+    let mut comparison = start_comparison(DELAY_FIRST, files, "10.0.0.0/8,a\n2001:db8::/32,a", Wiring::PointToPoint)?;
+    let read_counters = |comparison: &Comparison| {
+        let replies =
+            ["a", "b", "c"].map(|name| comparison.get_daemon(name).run_birdc("show protocols all \"kernel*\""));
+        let rows = replies.iter().flat_map(|reply| reply.lines()).filter(|line| line.contains("Export withdraws:"));
+        let counts = rows.map(|row| row.rsplit(' ').next().unwrap().parse::<u32>().unwrap()).collect_vec();
+        assert_eq!(counts.len(), 6, "{replies:?}");
+        counts.into_iter().sum::<u32>()
+    };
+    // The selected routes agree before the session of the unused link is established.
+    comparison.wait_for_agreement("alternative routes", || {
+        let counts = ["b", "c"].map(|name| {
+            comparison.get_daemon(name).run_birdc("show route table master4 table master6").matches("_link").count()
+        });
+        (counts != [2, 4]).then(|| format!("b and c have {counts:?} routes"))
+    });
+    let initial_count = read_counters(&comparison);
+    assert!(comparison.export_policy(policy, &[])["old_generation"].is_null());
+    comparison.reload_configurations();
+    comparison.assert_agreement("after the edit");
+    Some(read_counters(&comparison) - initial_count)
+}
+
+#[test]
+fn a_compatible_change_to_an_advertised_route_withdraws_none() {
+    let policy = (DELAY_FIRST.replacen("originate 0", "originate 3", 1))
+        .replace("prefix in [192.168.0.0/16]", r#"router.name == "c" and neighbor.name == "b""#);
+    let Some(count) = count_kernel_withdrawals(&policy) else { return };
+    assert_eq!(count, 0);
+}
+
+/// `c` advertises its direct route only after `b` has withdrawn its own.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_compatible_change_that_reverses_a_hop_withdraws_no_route() {
+    let policy = DELAY_FIRST.replace("prefix in [192.168.0.0/16]", r#"router.name == "b" and neighbor.name == "a""#);
+    let count = count_kernel_withdrawals(&policy).expect("the known issue needs BIRD");
+    assert_eq!(count, 0, "known issue: a router has no route until its neighbor advertises another");
+}

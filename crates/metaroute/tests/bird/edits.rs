@@ -169,3 +169,32 @@ fn ties_are_broken_when_the_ranks_fill_every_attribute() {
         comparison.assert_packet_path("10.0.0.1", &["a", "b"]);
     }
 }
+
+/// Fails on the releases of BIRD 3 that `docs/bird.md` excludes.
+#[test]
+fn routes_that_replace_scanned_ones_reach_the_kernel_before_the_next_scan() {
+    let create_filter = |prefix| {
+        format!(
+            "policy hops = filter(distance(max = 9) {{ originate 0 extend add 1 }}) {{ deny prefix in [{prefix}] }}"
+        )
+    };
+    let destinations = (0..10).map(|index| format!("10.1.{index}.0/24,b\n10.2.{index}.0/24,b")).join("\n");
+    let comparison =
+        start_comparison(&create_filter("10.2.0.0/16"), [ROUTERS, LINKS], &destinations, Wiring::PointToPoint);
+    let Some(mut comparison) = comparison else { return };
+    // A reload starts a scan, which deletes the stale route.
+    let daemon = comparison.get_daemon("a");
+    daemon.run_ip(["route add unreachable 10.9.0.0/16 protocol bird metric 2048".to_owned()]);
+    let is_version_2 = daemon.run_birdc("show status").contains("BIRD 2.");
+    daemon.run_birdc(if is_version_2 { "reload out kernel1" } else { "reload filters out kernel1" });
+    comparison.assert_agreement("scan");
+    deploy_policy(&mut comparison, &create_filter("10.0.0.0/8"));
+
+    comparison.export_policy(&create_filter("10.1.0.0/16"), &[]);
+    comparison.reload_configurations();
+    let daemon = comparison.get_daemon("a");
+    comparison.wait_for_agreement("export to the kernel protocol", || {
+        Some(daemon.run_birdc("show protocols all kernel1")).filter(|reply| !reply.contains(" 10 exported"))
+    });
+    assert_eq!(daemon.read_kernel_routes().len(), 10);
+}
