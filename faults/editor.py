@@ -86,7 +86,8 @@ class Editor:
         target = generator.choice(self._pulls[-2:])
         flags = ["--inventory"] if generator.random() < 0.5 else []
         submitted = target["content"] if flags else {"policy": target["content"]["policy"]}
-        self._deploy_change("rollback", {"submitted": submitted}, [target["version"], *flags], generator)
+        request = {"submitted": submitted, "target_version": target["version"]}
+        self._deploy_change("rollback", request, [target["version"], *flags], generator)
         self.pull_newest()
 
     def submit_copy(self, generator: random.Random) -> None:

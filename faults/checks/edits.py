@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from faults.contents import Content, apply_change, has_rolled_back_edit, has_undone_edit
 from faults.expectations import (
     compute_contents,
-    find_rollback_versions,
     list_version_records,
+    map_rollbacks_to_targets,
     map_serials_to_first_attempts,
 )
 from faults.history import History, Json
@@ -20,7 +20,7 @@ def is_conflict(verdict: Json) -> bool:
 
 
 def list_required_refusals(
-    request: Json, newest_version: int, contents: dict[int, Content], rollback_versions: set[int]
+    request: Json, newest_version: int, contents: dict[int, Content], rollback_targets: dict[int, int]
 ) -> list[str]:
     """Returns a part of each reason for which `request` must be refused at `newest_version`."""
     if request.get("expect_version", newest_version) != newest_version:
@@ -28,7 +28,7 @@ def list_required_refusals(
     if (newest := contents.get(newest_version)) is None:
         return []
     changed = apply_change(request, newest)
-    is_rolled_back = has_rolled_back_edit(request, newest_version, contents, rollback_versions)
+    is_rolled_back = has_rolled_back_edit(request, newest_version, contents, rollback_targets)
     reasons = {
         CONFLICT_REASON: changed is None,
         UNDONE_EDIT_REASON: has_undone_edit(request, newest) or is_rolled_back,
@@ -40,7 +40,7 @@ def list_required_refusals(
 def check_merges(history: History, _oracle: object) -> Iterator[str]:
     contents, attempts = compute_contents(history), map_serials_to_first_attempts(history)
     records = {verdict["version"]: (serial, verdict) for _, serial, verdict in list_version_records(history)}
-    previous_version, rollbacks = 0, find_rollback_versions(history)
+    previous_version, rollbacks = 0, map_rollbacks_to_targets(history)
     for version, (serial, verdict) in sorted(records.items()):
         if verdict["base_version"] < previous_version:
             yield f"version {version} was judged against version {verdict['base_version']}, not {previous_version}"

@@ -7,12 +7,12 @@ from faults.checks.edits import list_required_refusals
 from faults.contents import apply_change, get_variants
 from faults.expectations import (
     compute_contents,
-    find_rollback_versions,
     is_same_state,
     list_commits,
     list_deployments,
     list_newest_versions,
     list_running_states,
+    map_rollbacks_to_targets,
     map_serials_to_first_attempts,
     map_versions_to_serials,
 )
@@ -36,7 +36,7 @@ def check_acknowledgments(history: History, _oracle: object) -> Iterator[str]:
 
 def check_refusals(history: History, _oracle: object) -> Iterator[str]:
     """A refusal for an audit violation or a digest mismatch hides a wrong table from every other checker."""
-    contents, rollback_versions = compute_contents(history), find_rollback_versions(history)
+    contents, rollback_targets = compute_contents(history), map_rollbacks_to_targets(history)
     attempts = history.select_operations("verify", *CHANGE_COMMANDS)
     for refusal in (attempt for attempt in attempts if attempt.reply.get("state") == "refused"):
         deadline = min(
@@ -49,7 +49,7 @@ def check_refusals(history: History, _oracle: object) -> Iterator[str]:
             if "expect_version" in refusal.request:
                 # The refusal keeps the dry run against the expected version, if another version followed that.
                 newest_version = max(list_newest_versions(history, refusal))
-            expected = list_required_refusals(refusal.request, newest_version, contents, rollback_versions)
+            expected = list_required_refusals(refusal.request, newest_version, contents, rollback_targets)
             if not any(reason in refusal.reply["reason"] for reason in expected):
                 yield f"{refusal}: refused for a reason other than its timeout or a conflict: {refusal.reply['reason']}"
         elif refusal.end < deadline:

@@ -21,8 +21,8 @@ from faults.history import History, Json, Recorder, read_history_file
 from faults.network import Network
 from faults.policies import Policies
 from faults.remote.checks import find_convergence_time, find_violations
-from faults.remote.load import Workload, run_load
-from faults.remote.samples import Sampler
+from faults.remote.load import Workload, list_accepted_changes, run_load
+from faults.remote.samples import Sampler, get_state_key
 from faults.topology import create_interval
 
 PRINTED_CHARACTER_COUNT = 600
@@ -70,6 +70,7 @@ def record_clients(arguments: argparse.Namespace) -> int:
         record_newest_content()
     sampling.result()
     sampler.simulate_required_states()
+    sampler.simulate_accepted_changes(arguments.gate_seconds)
     return 0
 
 
@@ -118,6 +119,9 @@ def check_record(arguments: argparse.Namespace) -> int:
         print_waits(history, command)
     print(f"requests: {sum('timeout' in operation.request for operation in history.operations)}")
     print(f"states compared with simulate: {len(history.select_results('simulate'))}")
+    gate_keys = [gate.request["key"] for gate in history.select_results("simulate --gate")]
+    are_simulated = [get_state_key(change) in gate_keys for change in list_accepted_changes(history)]
+    print(f"accepted edits compared with simulate --gate: {sum(are_simulated)} of {len(are_simulated)}")
     print(f"false suspicions: {len(false_suspicions)}\nviolations: {len(violations)}")
     return 1 if violations or false_suspicions else 0
 
@@ -136,6 +140,7 @@ def main() -> int:
     record.add_argument("--observers", nargs="+", required=True, help="workers to audit: one on each side of any cut")
     record.add_argument("--duration", type=float, default=3600, help="in seconds; SIGTERM ends it earlier")
     record.add_argument("--burst-interval", type=float, default=240, help="in seconds; SIGUSR1 starts a burst")
+    record.add_argument("--gate-seconds", type=float, default=math.inf, help="limits the simulations of accepted edits")
     record.set_defaults(run=record_clients)
     check = commands.add_parser("check", help="check a record against each promise")
     check.add_argument("directory", type=Path)

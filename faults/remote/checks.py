@@ -1,6 +1,5 @@
 """The checkers for a history of generated edits, for which only a sample of the expected routes is known."""
 
-import dataclasses
 from collections.abc import Callable, Iterator
 
 from faults.checks import availability, durability, rollouts, routes
@@ -14,10 +13,14 @@ from faults.expectations import (
     map_serials_to_first_attempts,
     map_versions_to_serials,
 )
-from faults.history import History, Interval, Operation
-from faults.remote.load import NO_EDIT_REASON, is_refused_for_assertion
+from faults.history import History, Interval, Json, Operation
+from faults.remote.conflicts import predict_conflict
+from faults.remote.load import NO_EDIT_REASON, is_refused_for_assertion, list_accepted_changes
 from faults.remote.samples import get_state_key
 from faults.remote.sources import can_conflict
+
+# A request that spans an outage must finish in any period of this length in which a version can commit.
+COMPLETION_LIMIT_SECONDS = 30
 
 
 def find_convergence_time(history: History, interval: Interval, observers: list[str]) -> float | None:
@@ -97,23 +100,56 @@ def check_contents(history: History, _oracle: object) -> Iterator[str]:
             yield f"{content}: the version differs from its edits in {sorted(differences)}"
 
 
+def list_operational_periods(history: History) -> Iterator[tuple[float, float]]:
+    """Yields the start and end of each period in which a leader reaches every worker of a converged network."""
+    had_quorum = True
+    for interval in history.intervals:
+        if interval.has_quorum and not interval.isolated_workers and interval.converged_at is not None:
+            election_seconds = availability.DEADLINE_MARGIN_SECONDS if interval.faulty_nodes or not had_quorum else 0
+            yield max(interval.converged_at, interval.start + election_seconds), interval.end
+        had_quorum = interval.has_quorum
+
+
+def is_blocked_by_outage(history: History, start: float, end: float) -> bool:
+    """Whether no operational period covers all the time from `start` to `end`, or `COMPLETION_LIMIT_SECONDS` of it."""
+    overlaps = (min(end, until) - max(start, since) for since, until in list_operational_periods(history))
+    return all(overlap < min(COMPLETION_LIMIT_SECONDS, end - start) for overlap in overlaps)
+
+
+def check_completion(history: History, _oracle: object) -> Iterator[str]:
+    """Clients repeat a request whose outcome is unknown, which would hide its timeout from `check_verdicts`."""
+    for operation in history.operations:
+        is_committed = operation.command == "rollout" and operation.reply.get("state") == "committed"
+        is_unfinished = is_committed or "error" in operation.reply
+        if is_unfinished and not is_blocked_by_outage(history, operation.start, operation.end):
+            yield f"{operation}: no outage explains the reply: {operation.reply.get('error', 'committed')}"
+
+
+def map_serials_to_spans(history: History) -> dict[int, list[Json]]:
+    return {edit.request["serial"]: edit.reply["spans"] for edit in history.select_results("edit")}
+
+
+def list_span_pairs(history: History, change: Operation) -> list[tuple[Json, Json]]:
+    """Pairs each span of the edit of `change` with each span of the edits that it was merged with."""
+    spans, base_version = map_serials_to_spans(history), change.reply["base_version"]
+    committed = (serial for version, serial in map_versions_to_serials(history).items() if version <= base_version)
+    committed_spans = [span for serial in committed for span in spans.get(serial, [])]
+    return [(span, other) for span in spans.get(change.request["serial"], []) for other in committed_spans]
+
+
 def is_refusal_predicted(history: History, refusal: Operation) -> bool:
     """Judges `refusal` by the recorded edits, faults and simulations, and by no claim of the cluster."""
-    serial, reason, base_version = refusal.request["serial"], refusal.reply["reason"], refusal.reply["base_version"]
-    spans = {edit.request["serial"]: edit.reply["spans"] for edit in history.select_results("edit")}
+    serial, reason = refusal.request["serial"], refusal.reply["reason"]
     if reason.startswith("the timeout of"):
         first_attempt = map_serials_to_first_attempts(history).get(serial, refusal)
-        interval = history.find_converged_interval(dataclasses.replace(refusal, start=first_attempt.start))
-        has_fault = interval is None or bool(interval.faulty_nodes)
-        return has_fault and refusal.end >= first_attempt.start + first_attempt.request["timeout"]
+        deadline = first_attempt.start + first_attempt.request["timeout"]
+        return refusal.end >= deadline and is_blocked_by_outage(history, first_attempt.start, deadline)
     if CONFLICT_REASON in reason:
-        committed = (other for version, other in map_versions_to_serials(history).items() if version <= base_version)
-        committed_spans = [span for other in committed for span in spans.get(other, [])]
-        return any(can_conflict(span, other) for span in spans.get(serial, []) for other in committed_spans)
+        return any(can_conflict(*pair) for pair in list_span_pairs(history, refusal))
     if is_refused_for_assertion(refusal.reply):
         gates = history.select_results("simulate --gate")
         return any(gate.request["key"] == get_state_key(refusal) and gate.reply["is_refused"] for gate in gates)
-    return NO_EDIT_REASON in reason and spans.get(serial) == []
+    return NO_EDIT_REASON in reason and map_serials_to_spans(history).get(serial) == []
 
 
 def check_verdicts(history: History, _oracle: object) -> Iterator[str]:
@@ -123,10 +159,29 @@ def check_verdicts(history: History, _oracle: object) -> Iterator[str]:
             yield f"{change}: no edit, fault or simulation predicts the refusal: {change.reply['reason']}"
         elif state != "refused" and (state == "rejected") != ("unsafe" in change.request["edit"]):
             yield f"{change}: {state}: {change.reply['reason']}"
+    for change in list_accepted_changes(history):
+        for span, other in list_span_pairs(history, change):
+            if predict_conflict(span, other):
+                yield f"{change}: {change.reply['state']}, although {span} conflicts with {other}"
     bases = {commit.reply["version"]: commit.reply["base_version"] for commit in list_commits(history)}
     for previous, version in zip(sorted(bases), sorted(bases)[1:], strict=False):
         if bases[version] != previous:
             yield f"version {version} was judged against version {bases[version]}, not {previous}"
+
+
+def check_accepted_changes(history: History, _oracle: object) -> Iterator[str]:
+    """An edit that the cluster accepted passes `simulate --gate` with the stored assertions, and has its diff."""
+    gates = {str(gate.request["key"]): gate.reply for gate in history.select_results("simulate --gate")}
+    changes = [change for change in list_accepted_changes(history) if str(get_state_key(change)) in gates]
+    if not changes:
+        yield "no accepted edit was compared with a simulation of the gate"
+    for change in changes:
+        gate, diff = gates[str(get_state_key(change))], change.reply["diff"]
+        if gate["decision"] != "passed" or gate["diff"] != diff:
+            yield f"{change}: {change.reply['state']} with {diff}, but the simulated gate gave {gate}"
+        # The phases of a rollout describe the last version of its batch.
+        elif change.command == "verify" and not is_same_state(change.reply["phases"][0], gate["phase"]):
+            yield f"{change}: the dry run gave {change.reply['phases'][0]}, but the simulated gate gave {gate}"
 
 
 CHECKERS: dict[str, Callable[[History, None], Iterator[str]]] = {
@@ -135,6 +190,8 @@ CHECKERS: dict[str, Callable[[History, None], Iterator[str]]] = {
     "route tables": check_route_tables,
     "contents": check_contents,
     "verdicts": check_verdicts,
+    "accepted changes": check_accepted_changes,
+    "completion": check_completion,
     "convergence time": routes.check_convergence_time,
     "loops and stale paths": routes.check_loops_and_stale_paths,
     "unmixed versions": routes.check_unmixed_versions,

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from faults.checks.edits import is_conflict
 from faults.client import Client
-from faults.history import Json, Operation
+from faults.history import History, Json, Operation
 from faults.job import read_final_verdicts, require_deployment
 from faults.readers import read_history, read_routes
 from faults.workload import RequestLoop
@@ -30,6 +30,11 @@ class Workload:
     policy: Path
     network: Path
     edits: list[Path]
+
+
+def list_accepted_changes(history: History) -> list[Operation]:
+    changes = history.select_results("verify", "rollout")
+    return [change for change in changes if change.reply["state"] in ("passed", "committed", "deployed")]
 
 
 def is_refused_for_assertion(verdict: Json) -> bool:

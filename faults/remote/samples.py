@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import tempfile
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,7 +14,7 @@ from faults.client import Client
 from faults.expectations import STATE_FIELDS, list_running_states
 from faults.history import Json, Operation
 from faults.network import read_rows
-from faults.remote.load import OVERRIDES, Workload, is_refused_for_assertion
+from faults.remote.load import OVERRIDES, Workload, is_refused_for_assertion, list_accepted_changes
 from faults.remote.sources import compute_edit, list_changed_spans, merge_edit
 from faults.replies import hash_routers, hash_routes
 
@@ -44,11 +45,11 @@ class Sampler:
 
     def record_edits(self) -> None:
         recorded_serials = {edit.request["serial"] for edit in self._history.select_operations("edit")}
-        changes = self._history.select_results("verify", "rollout")
-        serials = {change.request["serial"] for change in changes if change.reply["state"] != "passed"}
-        for serial in serials - recorded_serials:
+        changes = {change.request["serial"]: change for change in self._history.select_results("verify", "rollout")}
+        for serial in changes.keys() - recorded_serials:
             directories = self._workload.policy.parent, self._workload.edits[serial]
-            edit = {"records": sorted(compute_edit(*directories)), "spans": list_changed_spans(*directories)}
+            records = sorted(compute_edit(*directories)) if changes[serial].command == "rollout" else []
+            edit = {"records": records, "spans": list_changed_spans(*directories)}
             self._record_result("edit", {"serial": serial}, edit)
 
     def simulate_required_states(self) -> None:
@@ -58,6 +59,13 @@ class Sampler:
                 self._simulate_running_state(version, workers)
         for change in self._history.select_results("verify", "rollout"):
             if is_refused_for_assertion(change.reply):
+                self._simulate_gate(change)
+
+    def simulate_accepted_changes(self, duration_seconds: float) -> None:
+        """Starts with the edits that change the most routes, since those are the likeliest to violate an assertion."""
+        deadline, changes = time.monotonic() + duration_seconds, list_accepted_changes(self._history)
+        for change in sorted(changes, key=lambda change: -sum(change.reply["diff"].values())):
+            if time.monotonic() < deadline:
                 self._simulate_gate(change)
 
     def record_content(self, version: int, directory: Path) -> None:
@@ -118,18 +126,27 @@ class Sampler:
             self._record_state([version, workers], directory, "--events", directory / "events.txt")
 
     def _simulate_gate(self, change: Operation) -> None:
-        """If Git cannot merge the edit of `change`, compares it with version 1 instead."""
+        """If Git cannot merge the edit of `change`, compares a refused one with version 1, and skips a passed one."""
         policy, edit = self._workload.policy, self._workload.edits[change.request["serial"]]
         with tempfile.TemporaryDirectory() as name:
             base, merged, assertions = (Path(name, child) for child in ("base", "merged", "assertions.txt"))
             self.record_content(change.reply["base_version"], base)
             assertions.write_text(self._client.run_command("assertions show", {})[1]["text"])
-            if not merge_edit(policy.parent, edit, shutil.copytree(base, merged)):
+            if change.reply["state"] in ("committed", "deployed"):
+                self.record_content(change.reply["version"], merged)
+            elif not merge_edit(policy.parent, edit, shutil.copytree(base, merged)):
+                if change.reply["state"] == "passed":
+                    return
                 base, merged = policy.parent, edit
             arguments = ["--base", base / policy.name, "--assertions", assertions, "--gate", *OVERRIDES]
             report = self._run_simulation(merged, *arguments)
-        is_refused = is_refused_for_assertion({"reason": report.get("gate_reason")})
-        self._record_result("simulate --gate", {"key": get_state_key(change)}, {"is_refused": is_refused})
+        gate = {
+            "decision": report["state"],
+            "is_refused": is_refused_for_assertion({"reason": report.get("gate_reason")}),
+            "diff": {key: value for key, value in report["diff"].items() if key.endswith("_count")},
+            "phase": {field: report["phases"][0][field] for field in STATE_FIELDS},
+        }
+        self._record_result("simulate --gate", {"key": get_state_key(change)}, gate)
 
     def _record_state(self, key: list[object], directory: Path, *arguments: object) -> None:
         (directory / ".prefixes").write_text("\n".join(self._client.network.sample_prefixes))

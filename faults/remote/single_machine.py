@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import math
 import signal
 import subprocess
 import sys
@@ -149,7 +150,8 @@ def run_test(arguments: argparse.Namespace, cluster: Cluster, namespaces: Namesp
     sequence.deploy_workload(arguments.policy, arguments.network, arguments.assertions)
     program = [sys.executable, "-m", "faults.remote"]
     options = [f"--{name}={getattr(arguments, name).resolve()}" for name in ("binary", "policy", "network", "edits")]
-    options += [f"--cluster={cluster.config_path}", "--observers", *sequence.observers]
+    options += [f"--cluster={cluster.config_path}", f"--gate-seconds={arguments.gate_seconds}"]
+    options += ["--observers", *sequence.observers]
     command = [*namespaces.get_command_prefix("hub"), *program, "record", str(sequence.record_directory), *options]
     with subprocess.Popen(command) as recorder:
         try:
@@ -174,6 +176,7 @@ def main() -> int:
     parser.add_argument("--assertions", type=Path, required=True)
     parser.add_argument("--edits", type=Path, required=True, help="has 121 or more edited copies of that directory")
     parser.add_argument("--workers", type=int, default=32)
+    parser.add_argument("--gate-seconds", type=float, default=math.inf, help="limits the simulations of accepted edits")
     arguments = parser.parse_args()
     if arguments.workers < MIN_WORKER_COUNT:
         parser.error(f"--workers is {arguments.workers}, expected at least {MIN_WORKER_COUNT}")

@@ -9,6 +9,7 @@ import subprocess
 from pathlib import Path
 
 from faults.history import Json
+from faults.remote.conflicts import describe_line_edit, predict_conflict
 
 # A file's path, and one of its lines or of the entries of a bgpq4 list.
 Record = tuple[str, str]
@@ -40,7 +41,8 @@ def list_changed_sources(old: Path, new: Path) -> list[Path]:
     return [
         path
         for path in list_sources(new)
-        if not (old / path).exists() or (old / path).read_bytes() != (new / path).read_bytes()
+        if not (old / path).exists()
+        or not ((old / path).samefile(new / path) or (old / path).read_bytes() == (new / path).read_bytes())
     ]
 
 
@@ -67,12 +69,17 @@ def list_changed_spans(old: Path, new: Path) -> list[Json]:
         span = {"path": str(path), "start": start, "end": len(before) - suffix_length, "is_new": not before}
         span["has_branch"] = bool(re.search(r"\bif\b", f"{removed}\n{added}"))
         span["removed_files"] = sorted({*FILE_NAME_PATTERN.findall(removed)} - {*FILE_NAME_PATTERN.findall(added)})
+        if path.suffix == ".mr" and before:
+            added_lines = after[start : len(after) - suffix_length]
+            span["line_edit"] = describe_line_edit(before, start, len(before) - suffix_length, added_lines)
         spans.append(span)
     return spans
 
 
 def can_conflict(first: Json, second: Json) -> bool:
-    """Whether two spans touch, change branches in one file, or one removes a use of the file of the other."""
+    """Without a prediction: whether two spans touch, change branches in one file, or one stops using the other's."""
+    if (is_conflict := predict_conflict(first, second)) is not None:
+        return is_conflict
     if first["path"] != second["path"]:
         return any(
             Path(one["path"]).name in other["removed_files"] for one, other in ((first, second), (second, first))

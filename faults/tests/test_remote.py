@@ -4,10 +4,16 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from faults.history import Interval
+from faults.history import History, Interval, Operation
 from faults.remote import checks
 from faults.remote.sources import can_conflict, compute_edit, list_changed_spans
 from faults.tests.fixtures import PLACEMENT, WORKERS, HistoryTest, create_phase
+
+
+def format_violations(history: History) -> str:
+    """Runs every checker. `check_contents` needs a pulled version."""
+    content = Operation("version content", {"version": 1, "node": "client"}, 0, 0, 0, {"records": []})
+    return "\n".join(checks.find_violations(History([*history.operations, content], history.intervals)))
 
 
 class RemoteTest(HistoryTest):
@@ -60,7 +66,7 @@ class RefusalTest(HistoryTest):
         for change, line in ((self.rollout, 10), (self.refusal, 20)):
             change.request["edit"] = f"edit-{line}"
             self.spans = [{"path": "main.mr", "start": line, "end": line + 1, "has_branch": False}]
-            self.add_operation("edit", 50, {"spans": self.spans}, serial=change.request["serial"])
+            self.add_operation("edit", 50, {"spans": self.spans, "records": []}, serial=change.request["serial"])
         self.assert_no_violation(checks.check_verdicts)
 
     def assert_unpredicted(self) -> None:
@@ -69,6 +75,45 @@ class RefusalTest(HistoryTest):
     def test_timeout_without_a_fault(self) -> None:
         self.refusal.start, self.refusal.end = 20, 21
         self.assert_unpredicted()
+
+    def test_timeout_while_only_one_controller_is_down(self) -> None:
+        self.partition.isolated_workers, self.partition.faulty_nodes = [], ["controller-1"]
+        self.refusal.request["timeout"], self.refusal.start, self.refusal.end = 90, 27, 117
+        self.assert_unpredicted()
+        # An election can take all of a short timeout.
+        self.refusal.request["timeout"], self.refusal.start, self.refusal.end = 3, 35, 38
+        self.assert_no_violation(checks.check_verdicts)
+
+    def test_timeout_long_after_the_recovery(self) -> None:
+        self.partition.end = 40
+        self.history.intervals.append(repair := Interval("heal", 40, PLACEMENT, [WORKERS], converged_at=45))
+        self.refusal.request["timeout"], self.refusal.end = 90, 127
+        self.assert_unpredicted()
+        repair.converged_at = 120
+        self.assert_no_violation(checks.check_verdicts)
+
+    def test_timeout_with_a_fault_only_at_its_end(self) -> None:
+        self.history.intervals[0].end = self.partition.start = 125
+        self.refusal.request["timeout"], self.refusal.end = 90, 127
+        self.assert_unpredicted()
+
+    def test_unknown_outcome_without_a_fault(self) -> None:
+        for reply in ({"error": "timed out"}, {**self.rollout.reply, "state": "committed"}):
+            self.refusal.reply, self.refusal.start, self.refusal.end = reply, 37, 38
+            self.assertNotIn("no outage explains", format_violations(self.history))
+            self.refusal.start, self.refusal.end = 20, 21
+            self.assertIn("no outage explains", format_violations(self.history))
+
+    def test_passed_edit_requires_a_simulation_that_agrees(self) -> None:
+        gate = {"is_refused": True, "decision": "refused", "diff": dict(self.rollout.reply["diff"])}
+        self.add_operation("simulate --gate", 60, gate, key=[1, "edit-10"])
+        self.assertIn("the simulated gate", format_violations(self.history))
+        gate.update(is_refused=False, decision="passed")
+        self.assertNotIn("the simulated gate", format_violations(self.history))
+        self.rollout.reply["diff"]["lost_count"] = 1
+        self.assertIn("the simulated gate", format_violations(self.history))
+        self.history.operations.pop()
+        self.assertIn("no accepted edit was compared", format_violations(self.history))
 
     def test_early_timeout(self) -> None:
         self.refusal.request["timeout"] = 2
@@ -95,6 +140,78 @@ class RefusalTest(HistoryTest):
         self.assert_unpredicted()
         self.spans.clear()
         self.assert_no_violation(checks.check_verdicts)
+
+
+class ConflictTest(HistoryTest):
+    BASE = """let cost =
+  if router.name == "a" then add 1 else
+  if router.name == "b" then add 2 else
+  keep
+let groups = match link.group { full => add 3, partial => add 4 }
+let regions = cost {
+  "r1": 5,
+  _: 6
+}
+let drained =
+  false
+policy main = filter(cost) {
+  deny prefix in [10.0.0.0/8, 11.0.0.0/8]
+}
+"""
+    FIRST_BRANCH = '  if router.name == "a" then add 1 else\n'
+
+    def list_permitted_states(self, *edits: str) -> list[str]:
+        """Returns which verdicts of the second edit are no violation, after the first was deployed."""
+        self.history.operations, self.rollout.reply["reason"] = [self.rollout, self.refusal], None
+        for change, text in zip((self.rollout, self.refusal), edits, strict=True):
+            with tempfile.TemporaryDirectory() as old, tempfile.TemporaryDirectory() as new:
+                Path(old, "main.mr").write_text(self.BASE)
+                Path(new, "main.mr").write_text(text)
+                spans = list_changed_spans(Path(old), Path(new))
+            change.request["edit"] = "edit"
+            self.add_operation("edit", 50, {"spans": spans, "records": []}, serial=change.request["serial"])
+        states = []
+        for state, reason in (("passed", None), ("refused", "the edit of version 1 cannot be merged")):
+            self.refusal.reply.update(state=state, reason=reason)
+            if not list(checks.check_verdicts(self.history, None)):
+                states.append(state)
+        return states
+
+    def insert_line(self, line: str, before: str) -> str:
+        return self.BASE.replace(before, f"  {line}\n{before}")
+
+    def test_one_value_changed_twice(self) -> None:
+        first, second = self.BASE.replace("add 3", "add 7"), self.BASE.replace("add 3", "add 8")
+        self.assertEqual(self.list_permitted_states(first, second), ["refused"])
+        self.assertIn("passed", self.list_permitted_states(first, first))
+        self.assertIn("passed", self.list_permitted_states(first, self.BASE.replace("add 4", "add 8")))
+
+    def test_change_against_removal(self) -> None:
+        change, removal = self.BASE.replace("add 1", "add 7"), self.BASE.replace(self.FIRST_BRANCH, "")
+        self.assertEqual(self.list_permitted_states(change, removal), ["refused"])
+        self.assertEqual(self.list_permitted_states(removal, change), ["refused"])
+        self.assertIn("passed", self.list_permitted_states(removal, removal))
+
+    def test_inserted_branches(self) -> None:
+        first = self.insert_line('if router.name == "c" then add 7 else  # NET-1', self.FIRST_BRANCH)
+        for branch, expected in {
+            'if router.name == "c" and link.group == full then add 8 else': ["refused"],
+            'if router.name == "c" and link.group == full then add 7 else': ["passed"],
+            'if router.name == "d" then add 8 else': ["passed"],
+            'if router.name == "d" and ebgp or drained then add 8 else': ["passed", "refused"],
+        }.items():
+            with self.subTest(branch):
+                self.assertEqual(self.list_permitted_states(first, self.insert_line(branch, "  keep")), expected)
+
+    def test_inserted_rows(self) -> None:
+        first, same_key, other_key = (self.insert_line(row, "  _: 6") for row in ('"r2": 7,', '"r2": 8,', '"r3": 8,'))
+        self.assertEqual(self.list_permitted_states(first, same_key), ["refused"])
+        self.assertEqual(self.list_permitted_states(first, other_key), ["passed"])
+
+    def test_unordered_insertions_at_one_position(self) -> None:
+        for template, before in (('deny router.name == "{}"', "  deny"), ('router.name == "{}" or', "  false")):
+            edits = (self.insert_line(template.format(name), before) for name in "cd")
+            self.assertEqual(self.list_permitted_states(*edits), ["passed"])
 
 
 class SourcesTest(unittest.TestCase):
