@@ -12,7 +12,7 @@ use metaroute_policy::{Comparison, DataFile, Sources};
 use std::cell::{Cell, OnceCell};
 use std::ops::RangeInclusive;
 
-/// Bounds the time and the recursion depth of one comparison.
+/// Bounds the time and the recursion depth of one comparison, apart from the alternatives that it has excluded.
 const MAX_STEP_COUNT: usize = 500;
 
 /// What the names in a condition can stand for, on either side of a merge.
@@ -46,6 +46,8 @@ struct Search<'a> {
     /// `None` treats every name as unknown.
     definitions: Option<&'a Definitions<'a>>,
     step_count: Cell<usize>,
+    /// Bounds all steps together, in proportion to the length of the conditions.
+    remaining_step_count: Cell<usize>,
 }
 
 impl<'a> Definitions<'a> {
@@ -55,11 +57,13 @@ impl<'a> Definitions<'a> {
 
     /// Whether no route satisfies both `conditions`, which are in one definition.
     pub(super) fn are_exclusive(&self, [left, right]: [String; 2]) -> bool {
+        let step_limit = MAX_STEP_COUNT + left.len() + right.len();
         let Some(module) = parse_module(&format!("let left = {left}\nlet right = {right}")) else { return false };
         let [left, right] = [0, 1].map(|index| (&module.definitions[index].body, false));
-        [None, Some(self)]
-            .into_iter()
-            .any(|definitions| Search { definitions, step_count: Cell::new(0) }.excludes(left, right))
+        [None, Some(self)].into_iter().any(|definitions| {
+            Search { definitions, step_count: Cell::new(0), remaining_step_count: Cell::new(step_limit) }
+                .excludes(left, right)
+        })
     }
 
     fn build_index(&self) -> Option<Index> {
@@ -80,6 +84,7 @@ impl<'a> Definitions<'a> {
 
 impl<'a> Search<'a> {
     fn take_step(&self) -> Option<()> {
+        self.remaining_step_count.set(self.remaining_step_count.get().checked_sub(1)?);
         (self.step_count.replace(self.step_count.get() + 1) < MAX_STEP_COUNT).then_some(())
     }
 
@@ -100,7 +105,11 @@ impl<'a> Search<'a> {
             return match (&condition.kind, is_negated) {
                 (ExprKind::Not(operand), _) => self.excludes((operand, !is_negated), other),
                 (ExprKind::Or(operands), false) | (ExprKind::And(operands), true) => {
-                    operands.iter().all(excludes_other)
+                    let step_count = self.step_count.get();
+                    operands.iter().all(|operand| {
+                        self.step_count.set(step_count);
+                        excludes_other(operand)
+                    })
                 }
                 (ExprKind::And(operands) | ExprKind::Or(operands), _) => operands.iter().any(excludes_other),
                 (ExprKind::Name(name), _) => {

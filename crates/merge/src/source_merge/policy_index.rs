@@ -10,6 +10,8 @@ use metaroute_policy::{SourceText, Sources};
 
 /// Bounds what inlining adds to a text, which could otherwise double at each level of calls.
 const MAX_INLINED_BYTES: usize = 16 << 10;
+/// The arguments of a call may add this multiple of the length of its definition.
+const MAX_GROWTH_FACTOR: usize = 8;
 const MAX_INLINING_DEPTH: usize = 4;
 
 /// The distinct modules of several policies, each with its file name and text. One with a syntax error is absent.
@@ -92,14 +94,27 @@ impl ParsedExpression {
 }
 
 impl<'a> PolicyIndex<'a> {
-    /// Returns `condition` with its calls of definitions inlined, or `None` if it has none or grows too long.
-    pub(super) fn inline_calls(&self, condition: &str) -> Option<String> {
-        let inline_outer_calls = |text: &str| {
+    /// Inlines the calls in `condition`, which may come from either of `policies`, until it grows too long. A call
+    /// remains if it is too long itself, or if both policies define it, and differently.
+    pub(super) fn inline_unambiguous_calls(policies: [&PolicyIndex; 2], condition: &str) -> String {
+        let inline_outer_calls = |text: &str, index: usize| {
             let parsed = (text.len() <= MAX_INLINED_BYTES).then(|| ParsedExpression::parse(text))??;
-            parsed.to_expression(self).inline_outer_calls(|_| true, &mut (2 * MAX_INLINED_BYTES))
+            let other = policies[1 - index];
+            let is_unambiguous = |call: &Expression| {
+                let ExprKind::Call(node) = &call.node.kind else { return false };
+                let code = call.substitute_arguments(&mut { MAX_INLINED_BYTES });
+                code.as_ref().is_some_and(|code| code.len() <= MAX_INLINED_BYTES)
+                    && (other.find_body(&node.callee.text).is_none()
+                        || Expression { policy: other, ..*call }.inline_call() == code)
+            };
+            parsed.to_expression(policies[index]).inline_outer_calls(is_unambiguous, &mut (2 * MAX_INLINED_BYTES))
         };
-        let results = std::iter::successors(inline_outer_calls(condition), |text| inline_outer_calls(text));
-        results.take(MAX_INLINING_DEPTH).last()
+        let inline_in_both = |text: &String| {
+            let result = inline_outer_calls(text, 0);
+            inline_outer_calls(result.as_ref().unwrap_or(text), 1).or(result)
+        };
+        let results = std::iter::successors(Some(condition.to_owned()), inline_in_both);
+        results.take(1 + MAX_INLINING_DEPTH).last().unwrap_or_default()
     }
 
     pub(super) fn with_bodies(&self, bodies: &'a ExpandedBodies) -> Self {
@@ -155,7 +170,9 @@ impl<'a> Expression<'a> {
 
     /// Returns the code of the callee with its arguments substituted, if the expression is a call of a definition.
     pub(super) fn inline_call(self) -> Option<String> {
-        self.substitute_arguments(&mut { MAX_INLINED_BYTES })
+        let ExprKind::Call(call) = &self.node.kind else { return None };
+        let body_length = self.policy.find_body(&call.callee.text)?.get_text().len();
+        self.substitute_arguments(&mut MAX_INLINED_BYTES.max(MAX_GROWTH_FACTOR * body_length))
     }
 
     /// Returns the text with its outermost calls that satisfy `is_selected` inlined. Subtracts their length from

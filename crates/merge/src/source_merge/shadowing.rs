@@ -131,12 +131,8 @@ fn has_prefix_test(condition: &str) -> bool {
     list_code(condition).any(|token| token.eq_ignore_ascii_case("prefix"))
 }
 
-/// A condition may come from either of `policies`, so a call is inlined only if both agree on its meaning.
 fn are_exclusive(conditions: [&String; 2], policies: [&PolicyIndex; 2], definitions: &Definitions) -> bool {
-    let inline_calls = |condition: &String| {
-        let [local, deployed] = policies.map(|policy| policy.inline_calls(condition));
-        local.filter(|local| Some(local) == deployed.as_ref()).unwrap_or_else(|| condition.clone())
-    };
+    let inline_calls = |condition: &String| PolicyIndex::inline_unambiguous_calls(policies, condition);
     definitions.are_exclusive(conditions.map(String::clone)) || definitions.are_exclusive(conditions.map(inline_calls))
 }
 
