@@ -19,6 +19,7 @@ from faults.namespaces import Namespaces
 
 CONTROLLERS = ["controller-1", "controller-2", "controller-3"]
 SLOW_FSYNC_SOURCE = Path(__file__).with_name("slow_fsync.c")
+FULL_DISK_MESSAGE = b"File too large"
 
 
 @dataclass
@@ -63,6 +64,9 @@ class Cluster:
         self._binary = binary
         self._namespaces = namespaces
         self._host_count = 0
+        self._log_threads: dict[str, threading.Thread] = {}
+        # The nodes whose latest process has logged `FULL_DISK_MESSAGE`.
+        self._nodes_with_failed_write: set[str] = set()
         self._environment = dict(os.environ)
         self._port = find_free_port()
 
@@ -143,12 +147,15 @@ class Cluster:
             restore_signals=False,
             start_new_session=True,
         )
-        threading.Thread(target=self._copy_log, args=(node, process.stdout)).start()
+        self._nodes_with_failed_write.discard(node)
+        self._log_threads[node] = threading.Thread(target=self._copy_log, args=(node, process.stdout))
+        self._log_threads[node].start()
 
     def kill_nodes(self, *nodes: str) -> None:
         for node in nodes:
             self.processes[node].kill()
         for node in nodes:
+            self._log_threads[node].join()
             self.processes.pop(node).wait()
             self.paused_nodes.discard(node)
 
@@ -222,9 +229,11 @@ class Cluster:
         self.is_cut_one_way = False
         for node in sorted(self.paused_nodes):
             self.resume_node(node)
-        self.kill_nodes(*self.full_disk_nodes.intersection(self.list_exited_nodes()))
         for node in self.full_disk_nodes.intersection(self.processes):
-            self.free_disk(node)
+            if self.processes[node].poll() is None:
+                self.free_disk(node)
+            elif self._has_exited_after_failed_write(node):
+                self.kill_nodes(node)
         self.full_disk_nodes.clear()
         while self.slow_disk_nodes:
             self._get_fsync_delay_path(self.slow_disk_nodes.pop()).unlink()
@@ -237,6 +246,10 @@ class Cluster:
         if self._namespaces:
             self._namespaces.delete_namespaces()
 
+    def _has_exited_after_failed_write(self, node: str) -> bool:
+        self._log_threads[node].join()
+        return node in self._nodes_with_failed_write
+
     def _copy_log(self, node: str, source: IO[bytes]) -> None:
         with source, (self.directory / "logs" / f"{node}.log").open("ab", buffering=0) as log:
             for line in source:
@@ -244,6 +257,8 @@ class Cluster:
                     self.pause_trigger = None
                     self.pause_node(node)
                 self.delayed_fsync_count += b"delaying an fsync" in line
+                if FULL_DISK_MESSAGE in line:
+                    self._nodes_with_failed_write.add(node)
                 log.write(line)
 
     def _limit_file_size(self, node: str, byte_count: int) -> None:

@@ -8,4 +8,7 @@ repair ends the process just after it.
 **Fix.** `full-disk` and `full-catch-up` lift the limit first, and wait up to 5 s for that exit. A controller that keeps running is
 not restarted, and must still recover.
 
-**Test.** None besides those two faults.
+**Review.** An independent review found the wait right, but less strict: it excused an exit for any cause in those 5 s. The repair now
+restarts a controller only if that process logged a failed write. Any other exit is a violation.
+
+**Test.** Those two faults, and `faults/tests/test_cluster.py`.
