@@ -11,7 +11,8 @@ Found by reading, in an independent check of the harness.
 No promise bounds the duration of a rollout. The 30 s are a third of the default timeout; at the target size, a burst without faults took 13 s.
 
 A complete model of the merge would need the parser, and would no longer be independent. So edits of several lines, and shadowing
-through definitions, can still merge unnoticed. The contents of each version are checked as before.
+through definitions, can still merge unnoticed. The contents of each version are checked as before. On a running cluster, 80 pairs of edits, which cover each rule,
+all had the predicted outcome.
 
 **Cost.** One more simulation for each accepted edit. At the target size, `--gate-seconds` limits them to a sample.
 

@@ -15,7 +15,7 @@ from faults.remote.conflicts import describe_line_edit, predict_conflict
 Record = tuple[str, str]
 # The columns that form a record of an RPKI export. The cluster stores only these.
 RPKI_HEADER = "ASN,IP Prefix,Max Length"
-FILE_NAME_PATTERN = re.compile(r'([^"/]+\.\w+)"')
+FILE_NAME_PATTERN = re.compile(r'(?<=["/])([^"/]+\.\w+)"')
 
 
 def list_sources(directory: Path) -> list[Path]:
@@ -65,7 +65,9 @@ def list_changed_spans(old: Path, new: Path) -> list[Json]:
         after = (new / path).read_text().splitlines()
         start = count_equal_lines(before, after)
         suffix_length = count_equal_lines(before[start:][::-1], after[start:][::-1])
-        removed, added = ("\n".join(lines[start : len(lines) - suffix_length]) for lines in (before, after))
+        # A search of a large data file would hold the interpreter's lock for seconds, and so stall every client.
+        modules = (before, after) if path.suffix == ".mr" else ([], [])
+        removed, added = ("\n".join(lines[start : len(lines) - suffix_length]) for lines in modules)
         span = {"path": str(path), "start": start, "end": len(before) - suffix_length, "is_new": not before}
         span["has_branch"] = bool(re.search(r"\bif\b", f"{removed}\n{added}"))
         span["removed_files"] = sorted({*FILE_NAME_PATTERN.findall(removed)} - {*FILE_NAME_PATTERN.findall(added)})

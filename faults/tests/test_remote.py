@@ -224,6 +224,12 @@ class SourcesTest(unittest.TestCase):
         self.assertTrue(can_conflict({"path": "lists/b.txt", "removed_files": []}, span))
         self.assertFalse(can_conflict({"path": "lists/c.txt", "removed_files": []}, span))
 
+    def test_data_file_is_not_searched_for_file_names(self) -> None:
+        with tempfile.TemporaryDirectory() as old, tempfile.TemporaryDirectory() as new:
+            Path(old, "a.txt").write_text('10.0.0.0/8  # from "b.txt"\n')
+            Path(new, "a.txt").write_text("11.0.0.0/8\n")
+            self.assertEqual(list_changed_spans(Path(old), Path(new))[0]["removed_files"], [])
+
     def test_edit_ignores_the_layout_of_json(self) -> None:
         with tempfile.TemporaryDirectory() as old, tempfile.TemporaryDirectory() as new:
             Path(old, "a.json").write_text('{"NN": [{"prefix": "a"}]}')
