@@ -469,3 +469,14 @@ fn a_narrowed_condition_conflicts_with_an_edit_of_its_action_for_the_routes_that
         assert_eq!(!conflicts.is_empty(), is_conflict, "{rules} with {new}: {conflicts:?}");
     }
 }
+
+#[test]
+fn a_use_of_another_file_with_the_same_name_hides_no_detached_edit() {
+    let base = "import \"d/m.mr\" policy p = filter(h) { deny prefix in prefixes(\"l.txt\") deny prefix in b deny prefix in c }\
+                |d/m.mr|let b = prefixes(\"l.txt\") let c = prefixes(\"../d/l.txt\")|l.txt|9::/16|d/l.txt|1::/16";
+    let edited = base.replace("1::/16", "1::/16\n2::/16");
+    for (removed, is_conflict) in [("deny prefix in b deny prefix in c", true), ("deny prefix in b", false)] {
+        let conflicts = merge_template("@", [base, &edited, &base.replace(removed, "")]).conflicts;
+        assert_eq!(!conflicts.is_empty(), is_conflict, "{removed}: {conflicts:?}");
+    }
+}

@@ -2,9 +2,10 @@
 
 use super::condition_changes::has_equal_code;
 use super::exclusion::read_prefixes;
+use super::expansion::resolve_key;
 use super::is_module;
 use super::merger::{BASE, LOCAL, MERGED, SIDE_PAIRS};
-use super::policy_index::{Expression, Modules, PolicyIndex, get_file_name};
+use super::policy_index::{Expression, Modules, PolicyIndex};
 use crate::{Conflict, Excerpt};
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -69,19 +70,35 @@ impl<'a> PolicyVersion<'a> {
         Self { index, referents, use_counts: OnceCell::new() }
     }
 
+    /// Returns the definition or the keys of the files that `expression` itself can name.
+    fn resolve_reference(&self, expression: Expression<'a>) -> Vec<&'a str> {
+        match &expression.node.kind {
+            ExprKind::Name(name) => vec![name.as_str()],
+            ExprKind::Call(call) => vec![call.callee.text.as_str()],
+            ExprKind::PrefixFile(path) => {
+                match self.referents.get_key_value(resolve_key(expression.file, path).as_str()) {
+                    Some((&key, _)) => vec![key],
+                    None => self.index.find_files(path).map(|(key, _)| key).collect(),
+                }
+            }
+            _ => Vec::new(),
+        }
+    }
+
     fn count_uses(&self, name: &str) -> usize {
         let count_all_uses = || {
             let mut counts = HashMap::default();
             let mut pending = self.referents.keys().copied().filter(|name| name.starts_with("policy ")).collect_vec();
             while let Some(name) = pending.pop() {
-                let references = self.index.find_body(name).into_iter().flat_map(Expression::list_references);
+                let expressions = self.index.find_body(name).into_iter().flat_map(Expression::list_descendants);
+                let references = expressions.flat_map(|expression| self.resolve_reference(expression));
                 pending.extend(
                     references.filter(|&name| *counts.entry(name).and_modify(|count| *count += 1).or_insert(1) == 1),
                 );
             }
             counts
         };
-        self.use_counts.get_or_init(count_all_uses).get(get_file_name(name)).copied().unwrap_or_default()
+        self.use_counts.get_or_init(count_all_uses).get(name).copied().unwrap_or_default()
     }
 
     /// Whether this version adds elsewhere every entry that `name` has in `base`, and removes a use of `name` or all those entries.

@@ -42,7 +42,7 @@ pub(super) fn qualify_paths(policies: [&Sources; 3]) -> Option<[Sources; 3]> {
 }
 
 /// Returns the key of the file that `path` names in the file `module`.
-fn resolve_key(module: &str, path: &str) -> String {
+pub(super) fn resolve_key(module: &str, path: &str) -> String {
     let mut segments = Vec::new();
     for segment in module.split('/').chain([".."]).chain(path.split('/')) {
         match segment {
