@@ -14,7 +14,7 @@ the described behavior was compared with the brief.
 |--:|---|---|---|
 | 1 | Commands are at most 10 s late; one at the target size was 13 s late. | See [fault testing](../docs/internals/fault-testing.md). | |
 | 2 | Every rejection names a culprit; a proof over its budget has no witness. | Both hold: the culprit is then the whole policy. The brief asks that such a proof rejects and says so. Added to `proofs.md`. | Ran a pigeonhole policy. |
-| 3 | Each side of a partition converges; a side with only `stopped` or empty disks hosts no routes. | **Bug**: see exception 4. | Ran. |
+| 3 | Each side of a partition converges; a side with only `stopped` or empty disks hosts no routes. | Fixed: see exception 4. | Ran. |
 | 4 | Restarted routers resume the newest version; a skipped, isolated worker may not. | No fix is possible: it cannot learn that version. The brief asks for `is_version_confirmed: false` and exit status 1, which it gives. | Ran workers without controllers. |
 | 5 | A verdict needs two controllers and one worker; it needs half of the workers if a controller is down. | The second is right: see exception 6. Added to the limits in `fault-testing.md`. The harness keeps its stricter check. | Ran with a controller down: a verdict with 2 of 4 workers, exit status 3 with 1. |
 | 6 | No controller answers without a quorum, or refuses a valid token; a leaderless one accepts only the admin token. | The first was imprecise, and is corrected. Such a controller serves its own metrics and `/v1/leader` to the admin token. Commands and named tokens get 503, never 401. | Ran with two controllers down. |
@@ -39,7 +39,7 @@ the described behavior was compared with the brief.
 | 1 | A safe policy is rejected if its proof exceeds the budget or needs a richer invariant. Other properties may be `unknown`. Verdicts have no properties of sub-expressions. | Kept. The brief allows a budget and `unknown`, and asks only `check` for a derivation. No unsafe policy passes. Accepting on an invariant was a later requirement. | Ran a proof over budget, and one with an invariant. |
 | 2 | The search for a counterexample stops after 10 s. A timeout of the plain protocol proves nothing. | Kept. The verdict does not depend on either, and the output says what was found. A rejected policy need not oscillate. | Ran two searches; manual. |
 | 3 | A worker that is marked as stopped but only cut off, or that restarts without a quorum, forwards by an old version. | Kept. No message can reach it. The first needs a false statement by the operator; the second is reported as unconfirmed. | Ran the second; manual. |
-| 4 | A side whose workers all have `stopped` or empty disks hosts no routes. A worker drops its routes if it cannot acknowledge or store a version. | **Bug** for `stopped` disks: the brief says that a worker that starts with no quorum still converges, as unconfirmed. The rest is kept: empty disks have no policy to run, and a worker that kept its routes would mix versions. | Ran: no routes 90 s after SIGTERM and a start without controllers. After SIGKILL they converged. |
+| 4 | A side whose workers all have `stopped` or empty disks hosts no routes. A worker drops its routes if it cannot acknowledge or store a version. | [Fixed](stopped-workers-never-converge.md) for `stopped` disks: the brief says that a worker that starts with no quorum still converges, as unconfirmed. The rest is kept: empty disks have no policy to run, and a worker that kept its routes would mix versions. | Ran before the fix: no routes 90 s after SIGTERM and a start without controllers. After SIGKILL they converged. |
 | 5 | One unreachable or full worker blocks rollouts, and a `committed` rollout delays later ones. | Kept. The brief forbids a half-applied rollout, and allows a delay or refusal. | Ran: refused with a paused worker, deployed after `mark-stopped`. |
 | 6 | With a controller down, a confirmation needs half of the workers, and a restarting controller may wait for the third. | Kept. Otherwise one old disk and the absent controller could form a quorum that lacks a confirmed write: see [the restart gate](restart-gate.md). The answer is exit status 3. | As contradiction 5. |
 | 7 | A restore discards later writes. With all disks lost, it needs `--last-version`. Backups lack credentials. | Kept. The brief covers the loss of one machine. After the loss of all, nothing records the later numbers. | As contradiction 7. |

@@ -12,7 +12,7 @@ A peer's confirmation lasted for the life of the process, although rollouts stil
 
 ## Fix
 
-Until a quorum has admitted the process, the confirmation lasts only while the worker hosts routes.
+Until a quorum has admitted the process, the confirmation lasts only while the worker has a sponsor.
 
 ## Cost
 
@@ -20,4 +20,4 @@ A worker that restarts without a quorum is confirmed up to `failure_timeout_ms` 
 
 ## Test
 
-`an_empty_or_marked_disk_without_a_quorum_hosts_routes_only_while_it_has_a_sponsor` in the simulator's `worker_tests/recovery.rs`.
+`an_empty_or_marked_disk_without_a_quorum_is_confirmed_only_while_it_has_a_sponsor` in the simulator's `worker_tests/recovery.rs`.

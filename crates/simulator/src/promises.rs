@@ -138,7 +138,7 @@ impl Cluster {
             {
                 let is_current = table.convergence.is_none() || table.version >= self.leader.state.deployed_version;
                 assert!(
-                    is_current || self.has_exempt_sponsor(id, table),
+                    is_current || self.is_skipped_and_unconfirmed(id) || self.has_exempt_sponsor(id, table),
                     "P4: worker {id} forwards by version {}",
                     table.version
                 );
@@ -159,6 +159,13 @@ impl Cluster {
                 self.leader.history.exempt_workers.remove(&id);
             }
         }
+    }
+
+    /// A worker that rollouts may have skipped converges without a quorum, but must not confirm its version.
+    fn is_skipped_and_unconfirmed(&self, id: WorkerId) -> bool {
+        let disk = &self.disks[&id];
+        (disk.is_marked_stopped || disk.snapshot.state.admitted_boot_id.is_none())
+            && !self.get_status(id).is_version_confirmed
     }
 
     /// A worker with no quorum has the version of its sponsor. Returns true if its view has an exempt member.

@@ -48,3 +48,26 @@ fn a_rollout_skips_a_marked_worker_that_reaches_only_its_peers() {
         assert_eq!(cluster.get_status(3).active.as_ref().map(|table| table.version), Some(2));
     }
 }
+
+#[test]
+fn a_stopped_worker_that_started_alone_blocks_no_rollout_when_it_reaches_its_peers() {
+    let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 3);
+    cluster.kill_worker(3);
+    cluster.run_seconds(8);
+    cluster.partition_nodes(&[3], &[&[1, 2], Controllers::CONTROLLERS].concat());
+    // The cut between the other workers keeps the rollout in its prepare.
+    cluster.partition_nodes(&[1], &[2]);
+    cluster.start_rollout(&load_policy("delay-first"), None, 60.0);
+    cluster.start_worker(3);
+    cluster.run_seconds(9);
+    assert!(cluster.leader.state.workers[&3].is_stopped && !cluster.get_status(3).is_recovering);
+    cluster.cuts.retain(|&(sender, receiver)| !matches!((sender, receiver), (3, 1 | 2) | (1 | 2, 3)));
+    cluster.run_seconds(9);
+    assert!(cluster.get_status(3).is_recovering);
+    cluster.cuts.clear();
+    cluster.partition_nodes(&[3], Controllers::CONTROLLERS);
+    cluster.wait_for_clients();
+    assert_eq!(cluster.leader.history.verdicts[1].1.state, VerdictState::Deployed);
+    cluster.run_seconds(9);
+    cluster.assert_converged();
+}

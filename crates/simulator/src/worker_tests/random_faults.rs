@@ -77,19 +77,6 @@ fn run_random_duration(cluster: &mut Cluster) {
     cluster.run_for(duration);
 }
 
-/// Returns a running worker outside `serving` that is connected to a member in it.
-fn find_sponsored_worker(cluster: &Cluster, serving: &[WorkerId]) -> Option<WorkerId> {
-    let is_sponsor = |sponsor: WorkerId, worker| {
-        let active = cluster.disks[&sponsor].snapshot.state.get_active().unwrap();
-        let member = cluster.intents[&(active.version, active.epoch)].placement.members.get(&sponsor);
-        member.is_some_and(|member| member.neighbors.contains(&worker))
-            && !cluster.cuts.contains(&(sponsor, worker))
-            && !cluster.cuts.contains(&(worker, sponsor))
-    };
-    let mut others = cluster.list_running().into_iter().filter(|worker| !serving.contains(worker));
-    others.find(|&worker| serving.iter().any(|&sponsor| is_sponsor(sponsor, worker)))
-}
-
 /// Asserts that each side has converged by itself: on the committed configuration if it reaches the leader, and
 /// otherwise on one that all its workers have stored.
 fn assert_sides_converged(cluster: &mut Cluster) {
@@ -98,11 +85,8 @@ fn assert_sides_converged(cluster: &mut Cluster) {
         let stored = &cluster.disks[&worker].snapshot.state;
         let has_leader = !cluster.cuts.contains(&(LEADER, worker)) && !cluster.cuts.contains(&(worker, LEADER));
         assert!(!has_leader || stored.manifest == cluster.leader.directive.manifest, "worker {worker} lags");
-        has_leader || (stored.admitted_boot_id.is_some() && stored.manifest.is_some())
+        has_leader || stored.manifest.is_some()
     });
-    while let Some(worker) = find_sponsored_worker(cluster, &serving) {
-        serving.push(worker);
-    }
     cluster.assert_components(&serving, |cluster, worker| {
         let active = cluster.disks[&worker].snapshot.state.get_active().unwrap();
         (active.clone(), cluster.intents[&(active.version, active.epoch)].clone())

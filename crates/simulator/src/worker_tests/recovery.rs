@@ -24,7 +24,7 @@ fn an_old_disk_without_a_quorum_resumes_the_newest_manifest_of_its_peers() {
 }
 
 #[test]
-fn an_empty_or_marked_disk_without_a_quorum_hosts_routes_only_while_it_has_a_sponsor() {
+fn an_empty_or_marked_disk_without_a_quorum_is_confirmed_only_while_it_has_a_sponsor() {
     for edit_disk in [|disk: &mut Disk| *disk = Disk::default(), |disk: &mut Disk| disk.is_marked_stopped = true] {
         let mut cluster = Cluster::start_converged();
         cluster.kill_worker(1);
@@ -39,12 +39,13 @@ fn an_empty_or_marked_disk_without_a_quorum_hosts_routes_only_while_it_has_a_spo
         cluster.partition_nodes(&[1, 2, 3], &[4]);
         for _ in 0..2 {
             cluster.run_seconds(3);
+            assert!((1..=3).all(|worker| cluster.get_status(worker).is_recovering));
             for _ in 0..100 {
-                assert!((1..=3).all(|worker| cluster.get_status(worker).is_recovering));
                 assert!(!(1..=3).any(|worker| cluster.get_status(worker).is_version_confirmed));
                 cluster.run_for(FAILURE_TIMEOUT / 20);
             }
-            cluster.assert_serving(&[4]);
+            cluster.assert_converged();
+            assert!(cluster.read_component(1, Query::Audit).unwrap().is_version_unconfirmed);
             (1..=3).for_each(|worker| cluster.start_worker(worker));
         }
         cluster.cuts.clear();
@@ -55,15 +56,45 @@ fn an_empty_or_marked_disk_without_a_quorum_hosts_routes_only_while_it_has_a_spo
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn workers_that_were_all_stopped_cleanly_converge_without_a_quorum() {
     let mut cluster = Cluster::start_converged();
     cluster.partition_nodes(&[1, 2, 3, 4], &[LEADER]);
     (1..=4).for_each(|worker| cluster.get_disk(worker).is_marked_stopped = true);
     (1..=4).for_each(|worker| cluster.start_worker(worker));
     cluster.run_seconds(90);
-    let report = cluster.read_component(1, Query::Audit).expect("known issue: no worker hosts routes");
+    let report = cluster.read_component(1, Query::Audit).unwrap();
     assert_eq!((report.is_version_unconfirmed, report.has_quorum), (true, false));
+    cluster.assert_converged();
+
+    // No routes are dropped when the quorum admits one worker, and then the others.
+    for isolated_workers in [&[2, 3, 4][..], &[]] {
+        cluster.cuts.clear();
+        cluster.partition_nodes(isolated_workers, &[LEADER]);
+        for _ in 0..300 {
+            cluster.run_for(Duration::from_millis(10));
+            assert!(!(1..=4).any(|worker| cluster.get_status(worker).is_recovering));
+        }
+        assert!((1..=4).all(|worker| cluster.get_status(worker).is_version_confirmed));
+        cluster.assert_converged();
+    }
+}
+
+#[test]
+fn stopped_workers_without_a_quorum_converge_on_their_newest_manifest() {
+    let mut cluster = Cluster::start_converged();
+    cluster.kill_worker(1);
+    cluster.withdraw_prefix(0);
+    cluster.run_seconds(2);
+    cluster.partition_nodes(&[1, 2, 3, 4], &[LEADER]);
+    (1..=3).for_each(|worker| cluster.get_disk(worker).is_marked_stopped = true);
+    *cluster.get_disk(4) = Disk::default();
+    (2..=4).for_each(|worker| cluster.kill_worker(worker));
+    for worker in 1..=4 {
+        cluster.start_worker(worker);
+        cluster.run_seconds(9);
+    }
+    cluster.assert_converged();
+    assert!(!(1..=4).any(|worker| cluster.get_status(worker).is_version_confirmed));
 }
 
 #[test]

@@ -105,6 +105,11 @@ impl Peers {
         self.peers.values().any(|peer| peer.is_version_confirmed && peer.stored <= position)
     }
 
+    /// Whether a reachable peer hosts routes by a confirmed version.
+    pub(super) fn has_confirmed_host(&self) -> bool {
+        self.peers.values().any(|peer| peer.is_version_confirmed && peer.state != PeerState::Down)
+    }
+
     /// Call it after a pause, during which rollouts may have skipped this worker.
     pub(super) fn forget_confirmations(&mut self) {
         self.is_version_confirmed = false;
@@ -182,6 +187,7 @@ impl Peers {
             tracing::warn!(peer = id, "peer is unreachable");
         }
         (peer.session, peer.is_requested, peer.sponsor_depth) = (Session::new(token, now), false, None);
+        peer.is_version_confirmed = false;
         if !(peer.is_silent && self.is_healing(now)) {
             self.set_state(id, PeerState::Down);
         }

@@ -2,7 +2,7 @@
 //!
 //! No version is deployed without a registered worker, so such a worker always has the deployed version. Rollouts may
 //! skip a worker whose disk is empty or marked as stopped, or that a peer reports as stopped.
-//! Until a quorum admits it, it hosts routes only while a chain
+//! Until a quorum admits it, its version is confirmed only while a chain
 //! of sessions connects it to a registered worker. The next worker in that chain is its *sponsor*, and the length of the
 //! chain its *sponsor depth*: 0 for a registered worker. The depth never grows while a worker serves, so that workers
 //! cannot sponsor each other in a cycle.
@@ -11,6 +11,8 @@ use crate::Worker;
 
 /// A worker that cannot store a newer manifest within this many failure timeouts stops delaying its peers.
 const MAX_CATCH_UP_FACTOR: u32 = 4;
+/// The depth of a worker that needs a sponsor and hosts routes without one. It sponsors no peer.
+const UNSPONSORED_DEPTH: u32 = u32::MAX;
 
 impl Worker {
     pub(super) fn is_serving(&self) -> bool {
@@ -27,11 +29,13 @@ impl Worker {
         let previous = self.sponsor_depth;
         self.sponsor_depth = self.select_sponsor_depth();
         // Rollouts may skip a process that no quorum has admitted, so its confirmation ends with its sponsorship.
-        let is_tracked = self.is_serving() || self.replica.desired.admitted_boot_id == Some(self.options.boot_id);
+        let sponsored_depth = self.sponsor_depth.filter(|&depth| depth != UNSPONSORED_DEPTH);
+        let is_tracked =
+            sponsored_depth.is_some() || self.replica.desired.admitted_boot_id == Some(self.options.boot_id);
         self.peers.is_version_confirmed = (is_tracked
             && (self.peers.is_version_confirmed || self.peers.has_confirmation(position)))
             || self.admission.as_ref().is_some_and(|admission| position >= admission.required_position);
-        self.peers.sponsor_depth = self.sponsor_depth.filter(|_| self.can_sponsor());
+        self.peers.sponsor_depth = sponsored_depth.filter(|_| self.can_sponsor());
         if !self.has_quorum() {
             self.peers.stopped_workers.clear();
         }
@@ -76,12 +80,22 @@ impl Worker {
         match (self.sponsor_depth, &self.admission) {
             (Some(0), _) => Some(0),
             (_, Some(admission)) if stored.get_position() >= admission.required_position => Some(0),
+            (Some(UNSPONSORED_DEPTH), _) => self.find_sponsor(),
             (Some(depth), _) => sponsors.any(|(other, _)| other < depth).then_some(depth),
             (None, Some(_)) => None,
             _ if self.now < self.recovery_deadline || !has_caught_up => None,
             _ if admitted_boot_id.is_some_and(is_disk_usable) => Some(0),
-            _ => sponsors.filter(|&(_, position)| position == stored.get_position()).map(|(depth, _)| depth + 1).min(),
+            _ => self.find_sponsor(),
         }
+    }
+
+    /// Returns the least depth that a peer offers. A confirmed peer without an offer is in a rollout, which this worker must
+    /// not block, or has a newer manifest.
+    fn find_sponsor(&self) -> Option<u32> {
+        let own_position = self.replica.stored.get_position();
+        let sponsors = self.peers.list_sponsors(self.now).filter(|&(_, position)| position == own_position);
+        let depth = sponsors.map(|(depth, _)| depth + 1).min();
+        depth.or((!self.peers.has_confirmed_host()).then_some(UNSPONSORED_DEPTH))
     }
 
     /// A rollout cannot get the acknowledgment of a sponsored worker, so that worker must be down until it ends.
