@@ -54,7 +54,10 @@ impl Leader {
         let outage =
             self.intent.as_ref().map(|intent| connectivity.describe_outage(&intent.network, &intent.placement));
         let (outage, is_quiescent) = (outage.unwrap_or_default(), self.get_converged_phase(self.state.epoch).is_some());
-        let totals = self.monitor.totals.clone().or_else(|| connectivity.members.is_empty().then(Totals::default));
+        // An unreachable worker may have lost only this leader.
+        let has_no_routes =
+            connectivity.members.is_empty() && nodes.values().all(|node| node.state != NodeState::Unreachable);
+        let totals = self.monitor.totals.clone().or_else(|| has_no_routes.then(Totals::default));
         Status {
             deployed_version: self.state.deployed_version,
             committed_version: self.state.get_committed_version(),

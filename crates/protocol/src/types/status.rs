@@ -34,7 +34,8 @@ pub struct Status {
     /// The `Metaroute-State-Id` of the running network. Null unless it is quiescent and a controller answers.
     pub state_id: Option<String>,
     pub outage: Outage,
-    /// The (prefix, live router) pairs of the running network. Both are null while they are changing.
+    /// The (prefix, live router) pairs of the running network. Both are null while they are changing, and if only
+    /// unreachable workers may host routes.
     pub routed_count: Option<u64>,
     pub prohibited_count: Option<u64>,
     /// The routers in the inventory, whichever nodes are listed; 0 if the node has no inventory yet.

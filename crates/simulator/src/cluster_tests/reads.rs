@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use metaroute_api::to_audit_report;
-use metaroute_controller::leader::{Request, Response};
+use metaroute_controller::leader::{AdminAction, Request, Response};
 use metaroute_network::Event;
-use metaroute_protocol::{AuditReport, ConvergenceCause, Query, Status, VerdictState};
+use metaroute_protocol::{AuditReport, ConvergenceCause, Query, Status, VerdictState, WorkerAction, WorkerRequest};
 use metaroute_transport::NodeId;
 
 use crate::cluster::ControlModel;
@@ -60,7 +60,23 @@ fn a_read_does_not_wait_when_every_worker_is_dead() {
     let (start_time, audit) = (cluster.now, run_audit(&mut cluster));
     assert!(cluster.now < start_time + Duration::from_secs(6));
     assert_eq!((audit.phase.converged, audit.is_complete, audit.outage.routers.len()), (false, false, 80));
+    // The leader cannot tell an unreachable worker from a dead one.
+    for id in (1..=4).map(NodeId::worker) {
+        assert_eq!(fetch_status(&mut cluster).routed_count, None);
+        let request = WorkerRequest { id, action: WorkerAction::MarkStopped, timeout: Default::default() };
+        cluster.start_admin_write(AdminAction::ChangeWorker(request));
+        cluster.wait_for_clients();
+    }
     assert_eq!(fetch_status(&mut cluster).routed_count, Some(0));
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_all_workers_reports_no_route_counts() {
+    let mut cluster = start_cluster();
+    cluster.partition_nodes(&[1, 2, 3, 4], Controllers::CONTROLLERS);
+    cluster.run_seconds(8);
+    let status = fetch_status(&mut cluster);
+    assert_eq!((status.routed_count, status.prohibited_count, status.outage.workers.len()), (None, None, 4));
 }
 
 #[test]
