@@ -9,9 +9,8 @@ use std::time::Duration;
 pub(crate) const NDJSON_TYPE: &str = "application/x-ndjson";
 pub(crate) const VERSION_CONFIRMED_HEADER: HeaderName = HeaderName::from_static("metaroute-version-confirmed");
 pub(crate) const STATE_ID_HEADER: HeaderName = HeaderName::from_static("metaroute-state-id");
-/// Holds the largest policy, with the sixth that JSON escapes add to the output of bgpq4.
-pub(crate) const MAX_BODY_BYTES: usize = 160 << 20;
-const _: () = assert!(MAX_BODY_BYTES > metaroute_policy::limits::MAX_SOURCE_BYTES / 5 * 6);
+/// Holds the largest policy and the names of its files. JSON doubles each quote, backslash, tab and line end.
+pub(crate) const MAX_BODY_BYTES: usize = 2 * metaroute_policy::limits::MAX_SOURCE_BYTES + (16 << 20);
 /// A token with the right `deploy` may send a network inventory.
 pub(crate) const MAX_DEPLOY_BODY_BYTES: usize = 512 << 20;
 

@@ -223,10 +223,19 @@ fn bad_requests_name_the_cause() {
 }
 
 #[test]
+fn body_of_the_largest_policy_is_accepted_even_if_every_byte_is_escaped() {
+    let cluster = MockCluster::start(false);
+    let length =
+        metaroute_policy::limits::MAX_SOURCE_BYTES * r"\n".len() + metaroute_policy::limits::MAX_FILE_COUNT * 256;
+    let token = cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap();
+    assert_eq!(start_upload(&cluster, FIRST, &token, length).0, "100");
+}
+
+#[test]
 fn follower_refuses_a_large_body_before_it_is_sent() {
     let cluster = MockCluster::start(false);
     let verify_token = cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap();
-    for (token, limit) in [(verify_token, 160 << 20), (cluster.read_admin_token(), 512 << 20)] {
+    for (token, limit) in [(verify_token, 272 << 20), (cluster.read_admin_token(), 512 << 20)] {
         assert_eq!(start_upload(&cluster, SECOND, &token, limit + 1).0, "413");
     }
 }
@@ -245,7 +254,7 @@ fn concurrent_uploads_are_limited_and_leave_room_for_small_requests() {
 fn uploads_of_a_weaker_token_do_not_use_the_budget_for_rollouts() {
     let cluster = MockCluster::start(false);
     let token = cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap();
-    let uploads = [(); 3].map(|()| start_upload(&cluster, FIRST, &token, 160 << 20));
+    let uploads = [(); 3].map(|()| start_upload(&cluster, FIRST, &token, 272 << 20));
     assert_eq!(uploads.each_ref().map(|(status, _)| status), ["100", "100", "429"]);
     let admin_uploads = [(); 2].map(|()| start_upload(&cluster, FIRST, &cluster.read_admin_token(), 512 << 20));
     assert_eq!(admin_uploads.each_ref().map(|(status, _)| status), ["100", "100"]);

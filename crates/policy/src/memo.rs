@@ -15,7 +15,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use crate::poll_cancellation;
 use crate::weak_cache::{clear_values, compute_key};
 
-/// Holds the data and a few versions of a policy of the largest size. Entries share memory, so less is in use.
+/// Limits the sum of the entries' sizes, whatever the size of a policy. Entries share memory, so less is in use.
 const CAPACITY_BYTES: u64 = 384 << 20;
 /// The memory of an entry besides its value.
 const ENTRY_BYTES: u64 = 128;
