@@ -6,4 +6,5 @@ Found by an independent check of stored versions. With 1,000 assertions, one pag
 
 **Fix.** It counts the length of the JSON, which decompresses each record once more.
 
-**Test.** `compressed_record_has_the_length_of_its_json` in `crates/controller/src/state/archive.rs`.
+**Tests.** `a_page_of_compressed_versions_ends_at_64_mib` reads the history of a cluster. See also
+`compressed_record_has_the_length_of_its_json` in `crates/controller/src/state/archive.rs`.

@@ -67,3 +67,33 @@ fn a_long_dry_run_blocks_no_verdict_and_stops_when_its_client_leaves() {
     let tick_count = read_cpu_ticks(pid) - start_ticks;
     assert!(tick_count < 20, "the idle worker used {tick_count} of 200 ticks");
 }
+
+#[test]
+fn a_page_of_compressed_versions_ends_at_64_mib() {
+    let options =
+        GeneratorOptions { router_count: 20, region_count: 2, destination_count: 20, ..GeneratorOptions::SMALL };
+    let cluster = TestCluster::start_with(generate_network_directory(options), 1);
+    // A version records its overrides, so the leading zeros give each about 3.5 MiB of JSON.
+    let prefixes = format!("10.0.0.0/8 le {}24", "0".repeat(3_640_000));
+    let (controller, token_path) =
+        (cluster.get_node("controller-1"), cluster.directory.path().join("credentials/admin.token"));
+    for index in 0..20 {
+        let body = format!(r#"{{"rollback_version": 1, "request_id": "{index}", "allow": ["loss to {prefixes}"]}}"#);
+        wait_until(|| send_request(&controller, &token_path, "POST /v1/rollouts", &body) == 200);
+    }
+    let (url, token) = (controller["api_url"].as_str().unwrap(), fs::read_to_string(token_path).unwrap());
+    let list_versions = |query: &str| {
+        let request = ureq::get(&format!("{url}/v1/history?limit=100{query}"))
+            .set("Authorization", &format!("Bearer {}", token.trim()));
+        let mut body = None;
+        wait_until(|| {
+            body =
+                request.clone().call().ok().and_then(|response| std::io::read_to_string(response.into_reader()).ok());
+            body.is_some()
+        });
+        let page: serde_json::Value = body.unwrap().parse().unwrap();
+        Vec::from_iter(page["versions"].as_array().unwrap().iter().map(|entry| entry["version"].as_u64().unwrap()))
+    };
+    assert_eq!(list_versions(""), Vec::from_iter((3..=21).rev()));
+    assert_eq!(list_versions("&max_version=2"), [2, 1]);
+}
