@@ -6,6 +6,6 @@ Found by an independent test of operations. The routers stayed down although oth
 
 **Fix.** Only running workers receive routers, unless none runs. A new leader first waits for the workers' statuses.
 
-**Cost.** The loads stay uneven after the stopped worker returns. `network update` may still place new routers on it.
+**Cost.** The loads stay uneven after the stopped worker returns. `network update` had [the same bug](inventory-places-routers-on-stopped-worker.md).
 
 **Test.** `evict_moves_no_router_to_a_stopped_worker` and `routers_of_an_evicted_worker_move_only_to_recipients`.

@@ -12,7 +12,7 @@ The same test's history checker found a second path: a timeout before the proof,
 queued parent that never committed. That refusal now takes the same steps, but waits at most 2 s, so that the command ends on time.
 The name is read from the submitted root file, so `status` shows the right one too.
 
-**Limit.** A proof that outlasts the timeout and those 2 s leaves the refusal without properties. Proving every edit at its
+**Limit.** A proof that outlasts the timeout and those 2 s leaves the properties [`unknown`](timeout-refusal-lacks-properties.md). Proving every edit at its
 submission would only move that wait, and would prove each merged edit twice.
 
 **Test.** `unsafe_edit_is_rejected_even_if_its_rollout_would_be_refused` and

@@ -70,7 +70,7 @@ pub(crate) struct Controllers {
     pub(crate) term: u64,
     archive: Archive,
     /// When each rollout entered the log, by request ID.
-    submission_times: BTreeMap<String, Duration>,
+    pub(crate) submission_times: BTreeMap<String, Duration>,
     /// The term and state machine of each controller that believes that it leads.
     leaders: BTreeMap<ControllerId, (u64, Leader)>,
     clients: BTreeMap<RequestId, Client>,
@@ -200,7 +200,10 @@ impl Cluster {
 
     fn handle_leader_output(&mut self, controller: ControllerId, term: u64, output: Output) {
         match output {
-            Output::Propose(command) => self.schedule_step(move |cluster| cluster.append_command(term, command)),
+            Output::Propose(command) => {
+                self.check_commit_deadlines(term, &command);
+                self.schedule_step(move |cluster| cluster.append_command(term, command));
+            }
             Output::ConfirmLeadership if self.leader.term == term => {
                 self.schedule_step(move |cluster| _ = cluster.drive_leader(term, Some(Input::LeadershipConfirmed)));
             }
@@ -232,6 +235,16 @@ impl Cluster {
                 }
             }
             Output::ConfirmLeadership | Output::Progress(..) => {}
+        }
+    }
+
+    /// The current leader decides no commit after the timeout of its rollout.
+    fn check_commit_deadlines(&self, term: u64, command: &Command) {
+        let is_commit = command.changes.iter().any(|change| matches!(change, Change::CommitVersion { .. }));
+        let batch = self.leader.state.rollouts.iter().filter(|rollout| rollout.version.is_some());
+        for rollout in batch.filter(|_| is_commit && term == self.leader.term) {
+            let age = self.now - self.leader.submission_times[&rollout.request_id];
+            assert!(age < rollout.timeout, "a commit after {age:?}, with a timeout of {:?}", rollout.timeout);
         }
     }
 

@@ -8,11 +8,12 @@ use std::{
     path::Path,
 };
 
-pub(crate) const PUBLIC_MODE: u32 = 0o644;
+/// The permissions of a file without secrets.
+pub const PUBLIC_MODE: u32 = 0o644;
 pub(crate) const SECRET_MODE: u32 = 0o600;
 
 /// Replaces the file at the absolute `path` atomically and durably, creating its directory if needed.
-pub(crate) fn write_durably(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
+pub fn write_durably(path: &Path, contents: &str, mode: u32) -> anyhow::Result<()> {
     let write_file = || -> io::Result<()> {
         let directory = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
         create_directory_durably(directory, 0o777)?;

@@ -22,6 +22,7 @@ pub use credentials::{Credentials, generate_token, hash_token};
 pub use data_directory::{BootId, DataDirectory, fence_stopped_node, find_owner, find_running_pid};
 pub use database::{IncompatibleDatabase, load_database, open_verified_database};
 pub use endpoint::{Endpoint, Listener, TlsListener};
+pub use files::{PUBLIC_MODE, write_durably};
 pub use host::Host;
 pub use node_id::{NodeId, Role};
 pub use panics::{abort_on_panic, catch_database_panic};

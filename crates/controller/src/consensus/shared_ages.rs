@@ -1,6 +1,7 @@
 //! The ages of the rollouts in progress. Controllers copy them from each other, because one may have missed a submission.
 
 use super::{Consensus, types::ReplicatedState};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use metaroute_transport::NodeId;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -55,13 +56,41 @@ impl<S: ReplicatedState> Consensus<S> {
             if self.rollout_ages.borrow().is_empty() {
                 continue;
             }
-            for (request_id, other) in client.fetch_ages().await.unwrap_or_default() {
-                self.rollout_ages.send_if_modified(|ages| {
-                    let Some(entry) = ages.get_mut(&request_id) else { return false };
-                    *entry = (entry.0.add_time_since(entry.1), Instant::now());
-                    entry.0.adopt_age(&other)
-                });
+            self.adopt_ages(&client.fetch_ages().await.unwrap_or_default());
+        }
+    }
+
+    /// Adopts the ages of the first peer that answers, and of the others too while only one clock has measured some time.
+    /// Returns false if no peer answers within the failure timeout.
+    pub(crate) async fn confirm_ages(&self) -> bool {
+        let timeout = self.network.config.settings.failure_timeout();
+        let fetch_ages =
+            async |peer| tokio::time::timeout(timeout, self.network.create_client(peer).fetch_ages()).await;
+        let peers = self.list_controller_ids().filter(|&id| id != self.id);
+        let mut responses = FuturesUnordered::from_iter(peers.map(fetch_ages));
+        let (mut has_answer, mut previous_ages) = (responses.is_empty(), BTreeMap::new());
+        while let Some(response) = responses.next().await {
+            let Ok(Ok(mut ages)) = response else { continue };
+            // This controller may have missed the submission, so the clocks of two peers must confirm each other here.
+            for (request_id, entry) in &mut ages {
+                previous_ages.get(request_id).inspect(|other| _ = entry.adopt_age(other));
             }
+            self.adopt_ages(&ages);
+            if ages.values().chain(self.measure_ages().values()).all(|entry| entry.unconfirmed_age <= POLL_INTERVAL) {
+                return true;
+            }
+            (has_answer, previous_ages) = (true, ages);
+        }
+        has_answer
+    }
+
+    fn adopt_ages(&self, peer_ages: &BTreeMap<String, RolloutAge>) {
+        for (request_id, other) in peer_ages {
+            self.rollout_ages.send_if_modified(|ages| {
+                let Some(entry) = ages.get_mut(request_id) else { return false };
+                *entry = (entry.0.add_time_since(entry.1), Instant::now());
+                entry.0.adopt_age(other)
+            });
         }
     }
 }

@@ -70,8 +70,14 @@ impl Intent {
         }))
     }
 
-    /// Builds the intent after a replacement of the inventory. Events in force stay if they still apply.
-    pub(crate) fn replace_inventory(current: Option<&Self>, state: &State, inventory: Blob) -> ApiResult<Self> {
+    /// Builds the intent after a replacement of the inventory. Events in force stay if they still apply. No router moves
+    /// to one of `stopped_workers`.
+    pub(crate) fn replace_inventory(
+        current: Option<&Self>,
+        state: &State,
+        inventory: Blob,
+        stopped_workers: &[WorkerId],
+    ) -> ApiResult<Self> {
         let mut network: Network = inventory.decode_shared().map_err(ApiError::internal)?;
         let events = current.map(|current| current.network.list_events_in_force()).unwrap_or_default();
         let (kept, dropped): (Vec<_>, Vec<_>) =
@@ -86,7 +92,12 @@ impl Intent {
             policy: current.map(|current| current.policy.clone()).unwrap_or_default(),
             epoch: state.epoch,
             assertions: state.assertions.clone(),
-            placement: compute_placement(&network, &state.list_addresses(), |_| true, current),
+            placement: compute_placement(
+                &network,
+                &state.list_addresses(),
+                |id| !stopped_workers.contains(&id),
+                current,
+            ),
             reference: NetworkReference { inventory: blobs.insert(inventory), event_batches },
             base_reference: current.map(|current| current.reference.clone()),
             base_network: current.map(|current| current.network.clone()),

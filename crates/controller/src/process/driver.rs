@@ -86,6 +86,7 @@ pub(super) async fn lead_when_elected(controller: Arc<Controller>) {
     loop {
         if controller.consensus.get_leadership().leader == Some(controller.id)
             && let Ok(term) = controller.consensus.confirm_leadership().await
+            && controller.confirm_rollout_ages().await
         {
             tracing::info!(term, "started to lead");
             let mut driver = Driver {

@@ -20,7 +20,7 @@ mod workers;
 pub use backup::{RestoreOptions, RestoreSummary, StagedRestore, is_backup_file, retire_database};
 
 use crate::{
-    consensus::{AgeTable, Consensus, Counters, Record, ReplicatedState},
+    consensus::{Consensus, Counters, Record, ReplicatedState},
     history::ChangeIndex,
     state::{Change, Command, State},
 };
@@ -46,8 +46,6 @@ struct Controller {
     data_directory: PathBuf,
     consensus: Consensus<State>,
     change_index: Arc<ChangeIndex>,
-    /// The ages of rollouts that the previous process saved.
-    stored_ages: AgeTable,
     workers: workers::WorkerLinks,
     /// The queue of the leader's driver. It is absent or closed while this controller does not lead.
     driver: watch::Sender<Option<mpsc::Sender<driver::Message>>>,
@@ -101,13 +99,13 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
     let endpoint = Endpoint::new(&config, id)?;
     let config = Arc::new(config);
     let consensus = Consensus::open(config.clone(), id, endpoint.clone(), directory.path())?;
+    consensus.rollout_ages.send_replace(rollout_ages::load_ages(directory.path()).unwrap_or_default());
     let controller = Arc::new(Controller {
         id,
         config,
         data_directory: directory.path().to_owned(),
         consensus,
         change_index: Default::default(),
-        stored_ages: rollout_ages::load_ages(directory.path()).unwrap_or_default(),
         workers: Default::default(),
         driver: Default::default(),
     });

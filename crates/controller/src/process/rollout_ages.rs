@@ -7,7 +7,7 @@ use crate::{
     state::Rollout,
 };
 use futures_util::{FutureExt, future::join_all};
-use metaroute_transport::Role;
+use metaroute_transport::{PUBLIC_MODE, Role, write_durably};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
@@ -59,47 +59,65 @@ impl Controller {
     pub(super) async fn track_rollouts(&self) -> anyhow::Result<()> {
         let peers = self.config.get_nodes(Role::Controller).filter(|node| node.id != self.id);
         let polls = join_all(peers.map(|node| self.consensus.poll_ages(node.id))).map(Ok);
-        tokio::try_join!(self.save_ages(self.consensus.rollout_ages.subscribe()), polls, self.observe_rollouts())
-            .map(drop)
+        let changes = self.consensus.rollout_ages.subscribe();
+        tokio::try_join!(self.save_ages(changes), polls, self.observe_rollouts(), self.remove_finished_ages()).map(drop)
     }
 
-    /// Also reads the stored ages, because a new leader may ask before `observe_rollouts` has seen `rollout`.
     pub(super) fn find_rollout_age(&self, rollout: &Rollout) -> Option<Duration> {
-        let current = find_age(&self.consensus.rollout_ages.borrow(), rollout);
-        Some(current.or_else(|| find_age(&self.stored_ages, rollout))?.age)
+        Some(find_age(&self.consensus.rollout_ages.borrow(), rollout)?.age)
+    }
+
+    /// Adopts the ages that other controllers have for the rollouts that a new leader resumes. Returns false if none answers.
+    pub(super) async fn confirm_rollout_ages(&self) -> bool {
+        self.insert_new_ages();
+        self.get_state().rollouts.iter().all(|rollout| rollout.record.is_some()) || self.consensus.confirm_ages().await
+    }
+
+    fn insert_new_ages(&self) {
+        let state = self.get_state();
+        self.consensus.rollout_ages.send_if_modified(|ages| {
+            let new_rollouts =
+                Vec::from_iter(state.rollouts.iter().filter(|rollout| find_age(ages, rollout).is_none()));
+            for rollout in &new_rollouts {
+                let entry = RolloutAge { submission_time: rollout.time.clone(), ..RolloutAge::default() };
+                ages.insert(rollout.request_id.clone(), (entry, Instant::now()));
+            }
+            !new_rollouts.is_empty()
+        });
     }
 
     async fn observe_rollouts(&self) -> anyhow::Result<()> {
         let mut applied = self.consensus.watch_state();
         loop {
-            let state = applied.borrow_and_update().state.clone();
-            self.consensus.rollout_ages.send_if_modified(|ages| {
-                ages.retain(|request_id, _| state.find_rollout(request_id).is_some());
-                let mut has_new_rollout = false;
-                for rollout in &state.rollouts {
-                    ages.entry(rollout.request_id.clone()).or_insert_with(|| {
-                        has_new_rollout = true;
-                        let stored = find_age(&self.stored_ages, rollout).unwrap_or_default();
-                        (RolloutAge { submission_time: rollout.time.clone(), ..stored }, Instant::now())
-                    });
-                }
-                has_new_rollout
-            });
-            drop(state);
+            self.insert_new_ages();
             applied.changed().await?;
         }
     }
 
-    /// A lost write only extends a timeout, so the file is not synced.
+    /// Until this process has caught up, its state may lack a rollout whose stored age a new leader needs.
+    async fn remove_finished_ages(&self) -> anyhow::Result<()> {
+        while self.consensus.wait_for_current_state().await.is_err() {
+            tokio::time::sleep(self.config.settings.heartbeat_interval()).await;
+        }
+        let mut applied = self.consensus.watch_state();
+        loop {
+            // The state is read under the lock of the table, so that it is no older than any entry.
+            self.consensus.rollout_ages.send_if_modified(|ages| {
+                let state = self.get_state();
+                ages.retain(|request_id, _| state.find_rollout(request_id).is_some());
+                false
+            });
+            applied.changed().await?;
+        }
+    }
+
     async fn save_ages<T>(&self, mut changes: watch::Receiver<T>) -> anyhow::Result<()> {
         loop {
             changes.changed().await?;
             let stored = StoredAges { clocks: ClockReading::read_clocks(), ages: self.consensus.measure_ages() };
-            let (bytes, path) = (serde_json::to_vec(&stored)?, self.data_directory.join(FILE_NAME));
-            let new_path = path.with_extension("new");
-            let write_file = move || fs::write(&new_path, bytes).and_then(|()| fs::rename(&new_path, path));
-            if let Err(error) = tokio::task::spawn_blocking(write_file).await? {
-                tracing::warn!(%error, "cannot write {FILE_NAME}");
+            let (text, path) = (serde_json::to_string(&stored)?, self.data_directory.join(FILE_NAME));
+            if let Err(error) = tokio::task::spawn_blocking(move || write_durably(&path, &text, PUBLIC_MODE)).await? {
+                tracing::warn!("{error:#}");
             }
         }
     }

@@ -61,7 +61,7 @@ impl Controller {
             }
             let mut intent = snapshot.intent;
             if let Some(inventory) = inventory {
-                intent = Intent::replace_inventory(Some(&intent), &snapshot.state, inventory)?.into();
+                intent = Intent::replace_inventory(Some(&intent), &snapshot.state, inventory, &[])?.into();
             }
             let assertions = match assertions {
                 Some(text) => intent.parse_new_assertions(&text, &events)?,

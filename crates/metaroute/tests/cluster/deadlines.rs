@@ -1,10 +1,13 @@
 //! A command has one deadline, however many requests it sends and whichever nodes restart.
 
 use crate::{common::*, fixture::*};
+use metaroute_network::GeneratorOptions;
 use rustix::process::Signal;
+use serde_json::{Value, json};
 use std::{
-    fs::File,
-    process::Stdio,
+    fs::{self, File},
+    net::TcpStream,
+    process::{Command, Stdio},
     thread,
     time::{Duration, Instant},
 };
@@ -13,16 +16,23 @@ const CONTROLLERS: [&str; 3] = ["controller-1", "controller-2", "controller-3"];
 
 /// Starts a cluster and stops its only worker, so that no dry run ends.
 fn start_without_workers() -> TestCluster {
-    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let options =
+        GeneratorOptions { router_count: 20, region_count: 2, destination_count: 20, ..GeneratorOptions::SMALL };
+    let cluster = TestCluster::start_with(generate_network_directory(options), 1);
     signal_node(&cluster.get_node("worker-1"), Signal::TERM);
     wait_until(|| cluster.get_node("worker-1")["state"] == "stopped");
     cluster
 }
 
-/// Submits the rollout `job-1`, and kills its client.
 fn submit_rollout(cluster: &TestCluster, timeout: &str) {
-    let mut command = create_command(&[&"rollout", &get_policy("delay-first"), &"--request-id=job-1", &timeout]);
-    let mut client = command.arg("--cluster").arg(cluster.directory.path()).stdout(Stdio::null()).spawn().unwrap();
+    submit_change(cluster, &[&"rollout", &get_policy("delay-first"), &timeout]);
+}
+
+/// Submits the rollout `job-1` with the command `arguments`, and kills its client.
+fn submit_change(cluster: &TestCluster, arguments: Arguments) {
+    let mut command = create_command(arguments);
+    command.args(["--request-id=job-1", "--cluster"]).arg(cluster.directory.path());
+    let mut client = command.stdout(Stdio::null()).spawn().unwrap();
     wait_until(|| cluster.run_json(0, &[&"status"])["rollouts"][0].is_object());
     client.kill().unwrap();
     client.wait().unwrap();
@@ -51,6 +61,84 @@ fn the_timeout_of_a_rollout_continues_while_all_controllers_restart() {
     assert!(restart_time.elapsed() < timeout, "refused {:?} after the restart", restart_time.elapsed());
 }
 
+/// Sends `request`, such as `GET /v1/status`, without the deadline of a command. Returns the status and the body.
+fn fetch_response(cluster: &TestCluster, node: &Value, request: &str, body: &str) -> (u16, String) {
+    let (method, path) = request.split_once(' ').unwrap();
+    let token = fs::read_to_string(cluster.directory.path().join("credentials/admin.token")).unwrap();
+    let request = ureq::request(method, &(node["api_url"].as_str().unwrap().to_owned() + path))
+        .set("Authorization", &format!("Bearer {}", token.trim()))
+        .timeout(Duration::from_secs(120));
+    let response = ureq::OrAnyStatus::or_any_status(request.send_string(body)).unwrap();
+    (response.status(), response.into_string().unwrap())
+}
+
+#[test]
+fn the_server_ends_a_joined_rollout_at_the_timeout_of_the_request() {
+    let cluster = start_without_workers();
+    let controller = cluster.get_node("controller-1");
+    submit_change(&cluster, &[&"rollback", &"1", &"--timeout=600"]);
+    let request = json!({"rollback_version": 1, "request_id": "job-1", "timeout": 1});
+    wait_until(|| {
+        let (status, body) = fetch_response(&cluster, &controller, "POST /v1/rollouts", &request.to_string());
+        assert!([503, 504].contains(&status), "{status}: {body}");
+        status == 504 && body.contains("a change may still take effect")
+    });
+}
+
+#[test]
+fn the_server_ends_a_write_without_a_timeout_if_the_disks_stall() {
+    let cluster = start_without_workers();
+    let (root, nodes) = (cluster.directory.path(), cluster.list_nodes());
+    let (library, delay_path) = (root.join("slow_fsync.so"), root.join("fsync-delay"));
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o"]).arg(&library).arg(get_repository_path("faults/slow_fsync.c"));
+    assert!(compiler.status().unwrap().success());
+    kill_nodes(&nodes[..3]);
+    let config = fs::read_to_string(root.join("cluster.toml")).unwrap();
+    let config = config.replace("failure_timeout_ms = 4000", "failure_timeout_ms = 500");
+    let config_path = cluster.write_file("short-timeout.toml", &config);
+    let _controllers = CONTROLLERS.map(|id| {
+        let mut command = create_command(&[&"node", &"--id", &id, &"--config", &config_path, &"--data-dir"]);
+        command.arg(root.join("nodes").join(id)).env("LD_PRELOAD", &library).env("FSYNC_DELAY_PATH", &delay_path);
+        let child = command.stderr(Stdio::null()).spawn().unwrap();
+        scopeguard::guard(child, |mut child| _ = child.kill().and_then(|()| child.wait()))
+    });
+    // An election ends an attempt with another error.
+    wait_until(|| {
+        cluster.run_json(0, &[&"status"]);
+        File::create(&delay_path).unwrap().set_len(20_000).unwrap();
+        let (status, body) = fetch_response(&cluster, &nodes[0], "DELETE /v1/assertions", "");
+        fs::remove_file(&delay_path).unwrap();
+        eprintln!("{status}: {body}");
+        status == 503 && body.contains("the leader did not finish within 10s")
+    });
+}
+
+#[test]
+fn a_rollout_that_expired_during_a_reboot_of_all_controllers_is_refused() {
+    let cluster = start_without_workers();
+    submit_change(&cluster, &[&"rollback", &"1", &"--timeout=600"]);
+    let paths = CONTROLLERS.map(|id| cluster.directory.path().join(format!("nodes/{id}/rollout-ages.json")));
+    wait_until(|| paths.iter().all(|path| fs::read_to_string(path).is_ok_and(|text| text.contains("job-1"))));
+    let nodes = cluster.list_nodes();
+    kill_nodes(&nodes[..3]);
+    // Each file now says that it was written an hour ago, before a reboot.
+    for path in &paths {
+        let mut ages: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+        ages["clocks"]["uptime"][0] = "previous boot".into();
+        let seconds = &mut ages["clocks"]["wall_time"]["secs_since_epoch"];
+        *seconds = (seconds.as_u64().unwrap() - 3600).into();
+        fs::write(path, ages.to_string()).unwrap();
+    }
+    // Two clocks remain. One is that of a controller that finds the rollout in its log only after the election.
+    fs::remove_file(&paths[1]).and_then(|()| fs::remove_file(cluster.get_database_path("controller-3"))).unwrap();
+    let _first_nodes = cluster.start_nodes(&["worker-1", "controller-1", "controller-3"]);
+    wait_until(|| [0, 2].iter().all(|&index| TcpStream::connect(nodes[index]["address"].as_str().unwrap()).is_ok()));
+    let _last_node = cluster.start_nodes(&["controller-2"]);
+    wait_until(|| cluster.run_json(0, &[&"status"])["rollouts"] == json!([]));
+    assert_contains(&cluster.run_json(1, &[&"verdict", &"job-1"])["reason"], "the timeout of");
+}
+
 #[test]
 fn a_controller_that_missed_a_submission_adopts_its_age() {
     // With a controller down, a write needs a running worker as its witness. The paused one delays the rollout.
@@ -61,7 +149,7 @@ fn a_controller_that_missed_a_submission_adopts_its_age() {
     thread::sleep(Duration::from_secs(4));
     let _controller = cluster.start_nodes(&["controller-3"]);
     let read_age = || {
-        let bytes = std::fs::read(cluster.directory.path().join("nodes/controller-3/rollout-ages.json")).ok()?;
+        let bytes = fs::read(cluster.directory.path().join("nodes/controller-3/rollout-ages.json")).ok()?;
         serde_json::from_slice::<serde_json::Value>(&bytes).ok()?["ages"]["job-1"]["age"]["secs"].as_u64()
     };
     wait_until(|| read_age() >= Some(3));

@@ -123,3 +123,23 @@ fn an_edit_that_times_out_before_its_merge_is_still_proved() {
         cluster.wait_for_clients();
     }
 }
+
+#[test]
+fn every_edit_that_times_out_names_the_unreachable_worker() {
+    let mut cluster = start_cluster();
+    let committed = cluster.leader.state.get_committed_policy().unwrap();
+    cluster.pause_worker(2);
+    cluster.run_seconds(8);
+    // `bob` times out while his edit is merged again without that of `ada`, and `eve` before her turn.
+    for (name, timeout_seconds, expect_version) in [("ada", 10.0, None), ("bob", 10.1, None), ("eve", 5.0, Some(1))] {
+        let request = RolloutRequest {
+            policy: add_definitions(&committed, &[name]),
+            base: Base { base_version: Some(1), ..Base::default() },
+            timeout: f64::try_into(timeout_seconds).unwrap(),
+            expect_version,
+            ..RolloutRequest::default()
+        };
+        submit_request(&mut cluster, name, request, Some("cannot reach worker-2"));
+    }
+    cluster.wait_for_clients();
+}

@@ -2,6 +2,7 @@
 
 mod batches;
 mod churn;
+mod inventories;
 mod long_jobs;
 mod mixed_versions;
 mod partitions;

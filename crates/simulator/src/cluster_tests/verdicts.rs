@@ -189,3 +189,17 @@ fn workers_relay_the_first_inventory() {
     let copy_count = cluster.leader.chunk_byte_count / cluster.leader.get_active().network.inventory.length;
     assert!((1..=10).contains(&copy_count), "the leader sent {copy_count} copies to 20 workers");
 }
+
+#[test]
+fn a_rollout_is_refused_if_its_last_acknowledgment_is_the_first_input_after_its_timeout() {
+    let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 1);
+    cluster.run_seconds(20);
+    cluster.start_rollout(&load_policy("delay-first"), None, 20.0);
+    while cluster.get_status(1).prepared.as_ref().is_none_or(|table| table.convergence.is_none()) {
+        cluster.run_for(Duration::from_micros(10));
+    }
+    // As if another controller had reported a greater age.
+    cluster.leader.submission_times.values_mut().for_each(|time| *time = Duration::ZERO);
+    cluster.wait_for_clients();
+    assert_eq!(cluster.leader.history.verdicts[1].1.state, VerdictState::Refused);
+}

@@ -7,15 +7,15 @@ use metaroute_analysis::JobOutput;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::EventScript;
 use metaroute_policy::catch_panic;
-use metaroute_protocol::{Blob, Configuration, Verdict, VerdictState};
+use metaroute_protocol::{Blob, Configuration, Verdict, VerdictState, WorkerId};
 
 use super::resolve_task::ResolveOutput;
 use super::{Action, Context, Proposal, ResolveTask, Resolved};
-use crate::history::decode_blob;
+use crate::history::{HistoryReader, decode_blob};
 use crate::leader::acknowledgments::WaitReason;
 use crate::leader::{Intent, JobPlan};
 use crate::resolution::{MergedEdit, Resolution};
-use crate::state::{Change, Rollout, State, encode_json, format_bad_input_key};
+use crate::state::{Change, Rollout, State, encode_json, format_bad_input_key, format_stopped_workers_key};
 
 /// How long after its deadline the refusal of a rollout waits for its proof. The client waits longer.
 const PROOF_GRACE_PERIOD: Duration = Duration::from_secs(2);
@@ -53,6 +53,10 @@ pub(super) struct Attempt {
     /// Whether a change of the state has invalidated a dry run.
     pub(super) is_repeated: bool,
     pub(super) wait_reason: WaitReason,
+    /// What a batch last waited for while this rollout was queued, unless a version has been deployed since.
+    pub(super) batch_wait_message: Option<String>,
+    /// The workers to which the inventory of `plan` assigns no new routers.
+    pub(super) stopped_workers: Vec<WorkerId>,
 }
 
 impl Attempt {
@@ -81,8 +85,9 @@ impl Attempt {
         actions: &mut Vec<Action>,
     ) {
         actions.push(Action::CancelDryRun { request_id: rollout.request_id.clone() });
-        let is_repeated = self.plan.is_some();
-        *self = Self { parent: Some(parent), is_repeated, ..Self::new(self.start_time, self.deadline) };
+        let (is_repeated, batch_wait_message) = (self.plan.is_some(), self.batch_wait_message.take());
+        *self =
+            Self { parent: Some(parent), is_repeated, batch_wait_message, ..Self::new(self.start_time, self.deadline) };
         actions.extend(self.create_task(context, rollout, None));
     }
 
@@ -149,7 +154,12 @@ impl Attempt {
         else {
             return;
         };
-        if self.has_current_dry_run(context.state) || (self.plan.is_none() && self.verdict.is_some()) {
+        let has_current_placement = resolution.inventory.is_none()
+            || rollout.version.is_some()
+            || self.stopped_workers == list_stopped_workers(context.state);
+        if (self.has_current_dry_run(context.state) && has_current_placement)
+            || (self.plan.is_none() && self.verdict.is_some())
+        {
             return;
         }
         let request_id = rollout.request_id.clone();
@@ -178,10 +188,17 @@ impl Attempt {
         }
     }
 
-    fn plan_dry_run(&self, context: &Context, rollout: &Rollout, resolution: &Resolution) -> ApiResult<JobPlan> {
+    fn plan_dry_run(&mut self, context: &Context, rollout: &Rollout, resolution: &Resolution) -> ApiResult<JobPlan> {
         let intent: Arc<Intent> = match resolution.inventory.clone() {
             Some(inventory) => {
-                Intent::replace_inventory(context.intent.map(AsRef::as_ref), context.state, inventory)?.into()
+                // Workers acknowledge a version and an epoch, so every leader must derive one placement for them.
+                let history = HistoryReader { environment: &*context.options.environment, state: context.state };
+                self.stopped_workers = match rollout.version {
+                    Some(version) => history.read_json(&format_stopped_workers_key(version))?.unwrap_or_default(),
+                    None => list_stopped_workers(context.state),
+                };
+                let current = context.intent.map(AsRef::as_ref);
+                Intent::replace_inventory(current, context.state, inventory, &self.stopped_workers)?.into()
             }
             None => context.intent.cloned().ok_or_else(|| ApiError::internal("the first rollout has no inventory"))?,
         };
@@ -206,7 +223,10 @@ impl Attempt {
             return Ok(());
         }
         let message = Some(&*self.wait_reason.message).filter(|message| !message.is_empty());
-        Err(format!("the timeout of {:?} passed: {}", rollout.timeout, message.unwrap_or("the merge has not started")))
+        let message = message.unwrap_or("the merge has not started");
+        let delay = self.batch_wait_message.as_ref().filter(|&delay| delay != message);
+        let suffix = delay.map(|delay| format!("; the last delay of the queue: {delay}")).unwrap_or_default();
+        Err(format!("the timeout of {:?} passed: {message}{suffix}", rollout.timeout))
     }
 
     /// An edit that is proved after its merge is refused here only if its proof has outlasted the grace period.
@@ -241,4 +261,10 @@ impl Attempt {
         verdict.report.phases.iter_mut().for_each(|phase| phase.version = verdict.base_version + 1);
         Change::FinishRollout { request_id: rollout.request_id.clone(), verdict: encode_json(&verdict) }
     }
+}
+
+/// The first inventory is spread over all workers, because no later rollout of a policy moves routers.
+fn list_stopped_workers(state: &State) -> Vec<WorkerId> {
+    let workers = state.workers.iter().filter(|(_, record)| record.is_stopped && state.get_active().is_some());
+    workers.map(|(&id, _)| id).collect()
 }

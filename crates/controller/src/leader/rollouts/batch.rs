@@ -14,7 +14,9 @@ use crate::history::StoredVersion;
 use crate::leader::Intent;
 use crate::leader::acknowledgments::{WaitReason, check_health, collect_acknowledgments};
 use crate::resolution::Resolution;
-use crate::state::{Change, Reservation, Rollout, decode_json, encode_json, format_version_key};
+use crate::state::{
+    Change, Reservation, Rollout, decode_json, encode_json, format_stopped_workers_key, format_version_key,
+};
 
 /// Why a batch does not advance.
 enum Interruption {
@@ -68,7 +70,12 @@ impl RolloutQueue {
             return Vec::new();
         };
         let wait_reason = match result {
-            Ok(changes) => return changes,
+            Ok(changes) => {
+                if is_committed {
+                    self.attempts.values_mut().for_each(|attempt| attempt.batch_wait_message = None);
+                }
+                return changes;
+            }
             Err(Interruption::Wait(wait_reason)) => wait_reason,
             // A commit is final, whatever goes wrong after it.
             Err(Interruption::Fail(message)) if is_committed => WaitReason { message, workers: Vec::new() },
@@ -82,6 +89,7 @@ impl RolloutQueue {
             }
         };
         batch.iter().for_each(|rollout| self.get_attempt_mut(rollout).wait_reason = wait_reason.clone());
+        self.attempts.values_mut().for_each(|attempt| attempt.batch_wait_message = Some(wait_reason.message.clone()));
         Vec::new()
     }
 
@@ -111,7 +119,12 @@ impl RolloutQueue {
         // Events must fit the prepared policy from now on.
         let insertion =
             context.state.plan_insertion(self.get_attempt(last).get_policy(), context.state.get_committed_policy());
-        Ok(insertion.into_iter().chain([Change::ReserveVersions(reservations.collect())]).collect())
+        let stopped_workers = &self.get_attempt(last).stopped_workers;
+        let record = (!stopped_workers.is_empty()).then(|| Change::ArchiveRecord {
+            key: format_stopped_workers_key(context.state.last_version + batch.len() as u64),
+            value: encode_json(stopped_workers),
+        });
+        Ok(insertion.into_iter().chain(record).chain([Change::ReserveVersions(reservations.collect())]).collect())
     }
 
     /// Prepares the last version of `batch`, and commits all of them once it is acknowledged.
@@ -125,6 +138,10 @@ impl RolloutQueue {
         // No worker forwards by a version whose number an old disk could use again. The prepare usually ensures that.
         if !context.options.environment.request_witnesses(proposal.reservation_position) {
             return Err(WaitReason { message: NO_WITNESSES.to_owned(), workers: Vec::new() }.into());
+        }
+        if batch.iter().any(|rollout| context.now >= self.get_attempt(rollout).deadline) {
+            let message = "the workers acknowledged the version too late".to_owned();
+            return Err(WaitReason { message, workers: Vec::new() }.into());
         }
 
         let plan_insertion = |id| {

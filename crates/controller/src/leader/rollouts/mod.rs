@@ -163,7 +163,11 @@ impl Rollout {
     }
 
     pub(crate) fn create_verdict(&self) -> Verdict {
-        let (policy_name, properties) = (self.policy_name.clone(), self.properties.clone());
+        let (policy_name, mut properties) = (self.policy_name.clone(), self.properties.clone());
+        if self.needs_check {
+            properties =
+                ["monotonic", "strictly_monotonic", "isotonic"].map(|name| (name.into(), "unknown".into())).into();
+        }
         let (author, message, time) = (self.author.clone(), self.message.clone(), self.time.clone());
         let request_id = Some(self.request_id.clone());
         Verdict { policy_name, properties, request_id, author, message, time, ..Verdict::default() }

@@ -77,6 +77,22 @@ fn pause_within_a_step_does_not_shorten_the_timeout() {
 }
 
 #[test]
+fn refusal_before_the_end_of_the_proof_has_unknown_properties() {
+    run_with_context(|context, age| {
+        let rollout = Rollout { needs_check: true, ..context.state.rollouts[0].clone() };
+        let (state, mut queue) =
+            (&Arc::new(State { rollouts: vec![rollout], ..State::default() }), RolloutQueue::default());
+        queue.poll_actions(&Context { state, ..*context });
+        *age.lock().unwrap() = 2 * TIMEOUT;
+        let actions = queue.poll_actions(&Context { state, now: 2 * TIMEOUT, ..*context });
+        let Some(Action::Propose(changes)) = actions.last() else { panic!("expected a proposal") };
+        let [Change::FinishRollout { verdict, .. }] = &changes[..] else { panic!("expected a refusal: {changes:?}") };
+        let expected = ["monotonic", "strictly_monotonic", "isotonic"].map(|name| (name.into(), "unknown".into()));
+        assert_eq!(crate::state::decode_json::<Verdict>(verdict).unwrap().properties, expected.into());
+    });
+}
+
+#[test]
 fn panic_in_the_plan_of_a_dry_run_fails_only_its_rollout() {
     run_with_context(|context, _| {
         let network = Network::from_csv("name\na", "router,neighbor", "prefix,router").unwrap();
