@@ -109,6 +109,7 @@ fn a_job_deploys_its_commit_after_a_reset_and_after_a_run_with_other_options() {
     create_commit(&repository);
     assert_eq!(run_job("Good", &["--expect-version", "1"]), 2);
     assert_eq!(run_job("Good", &["--expect-version", "1"]), 2);
+    assert_eq!(run_job("Good", &["--expect-version=1"]), 2);
     assert_eq!(run_job("Good", &[]), 3);
     create_commit(&repository);
     assert_eq!(run_job("Bad", &[]), 4);
