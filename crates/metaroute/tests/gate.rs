@@ -214,6 +214,16 @@ fn placeholder_in_origin_as_names_no_owner() {
 }
 
 #[test]
+fn asdot_number_that_ends_in_zero_is_not_its_high_half() {
+    for (old, new, expected) in
+        [("3", "AS3.0", &["diversion"][..]), ("196608", "AS3.0", &[]), ("64500", "64500.0", &[])]
+    {
+        let base = create_version().replace_text("/16,bank", &format!("/16,bank,,{old}"));
+        assert_findings([&base, &base.add_destinations(&format!("10.2.0.0/17,shop,,{new}"))], "", &[], expected);
+    }
+}
+
+#[test]
 fn override_for_an_address_selects_its_longest_match_in_both_versions() {
     let base = create_version();
     let (nested, flags) = (base.add_destinations("10.2.5.0/24,bank"), ["--allow-loss-to", "10.2.5.1"]);

@@ -18,7 +18,14 @@ fn parse_asn(cell: &str) -> Option<u32> {
         let (high, low) = text.split_once('.')?;
         Some(u32::from(high.parse::<u16>().ok()?) << 16 | u32::from(low.parse::<u16>().ok()?))
     };
-    parse_integer(text).map_or_else(parse_asdot, |asn| asn.try_into().ok()).filter(|asn| !RESERVED_ASNS.contains(asn))
+    let parse_asplain = || parse_integer(text)?.try_into().ok();
+    // A spreadsheet writes the integer 3 as `3.0`, but never as `AS3.0`.
+    let asn = if text == cell.trim_start() {
+        parse_asplain().or_else(parse_asdot)
+    } else {
+        parse_asdot().or_else(parse_asplain)
+    };
+    asn.filter(|asn| !RESERVED_ASNS.contains(asn))
 }
 
 /// A cell of `origin_as`.
