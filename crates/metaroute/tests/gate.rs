@@ -666,6 +666,21 @@ fn load_of_a_parallel_link_is_compared_with_the_same_link() {
 }
 
 #[test]
+fn new_parallel_link_that_relieves_a_busier_one_is_no_overload() {
+    let (link, assertion, refusal) = ("2,10,100", "max utilization 80%", &["assertion", "overload"][..]);
+    let base = create_bundle(&[link], 500);
+    for (added, expected) in [(link, &[][..]), ("1,10,200", &[]), ("2,10,10", refusal), ("1,10,100", refusal)] {
+        assert_findings_in_any_order([&base, &create_bundle(&[link, added], 500)], assertion, expected);
+    }
+    assert_findings([&create_bundle(&[link; 3], 500), &create_bundle(&[link; 4], 500)], assertion, &[], &[]);
+
+    let links = "router,neighbor,cost,bandwidth_mbps a,b,5,1 c,a,1,9000 c,b,4,9000";
+    let base =
+        parse_version("name a b c", links, "prefix,router 10.0.0.0/24,b").set_demands("a,10.0.0.1,5\nc,10.0.0.1,2000");
+    assert_findings([&base, &base.replace_text("a,b,5,1", "a,b,5,1\na,b,1,1000")], "", &[], &["overload"]);
+}
+
+#[test]
 fn failure_of_a_parallel_link_is_compared_with_the_same_link() {
     let base = create_bundle(&["1,10,100", "2,10,100"], 1).add_rule("deny link.cost == 2");
     assert_findings_in_any_order([&base, &base], "survives link", &[]);
