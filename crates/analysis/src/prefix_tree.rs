@@ -59,6 +59,20 @@ impl PrefixTree {
             .map(|(index, _)| index)
     }
 
+    /// Returns the indexes of the prefixes that have the packets of `block`: the longer ones that contain all of its
+    /// addresses, or else its longest match.
+    pub(crate) fn list_forwarding_prefixes(&self, block: IpNet) -> Vec<usize> {
+        let (indexes, mut prefixes): (Vec<_>, Vec<_>) =
+            self.list_prefixes_within(block).filter(|&(_, prefix)| prefix != block).unzip();
+        prefixes.push(block);
+        let subtree = Self::new(&prefixes);
+        if subtree.has_packets[indexes.len()] {
+            return self.find_longest_match(block).into_iter().collect();
+        }
+        let is_outermost = |id| subtree.list_matches(id).filter(|&id| subtree.has_packets[id as usize]).eq([id]);
+        indexes.into_iter().zip(0..).filter_map(|(index, id)| is_outermost(id).then_some(index)).collect()
+    }
+
     /// Returns the index of the longest prefix that is equal to `target` or covers it.
     pub(crate) fn find_longest_match(&self, target: IpNet) -> Option<usize> {
         // Every match precedes `target`, and covers the prefixes between them.

@@ -856,6 +856,57 @@ fn unreachable_follows_a_removed_prefix_to_its_former_owner() {
 }
 
 #[test]
+fn block_that_is_no_destination_is_judged_by_the_destinations_that_have_its_packets() {
+    for (rows, item) in [
+        ("10.0.0.0/16,near", "10.0.0.0/24"),
+        ("10.0.0.0/16,near", "10.0.0.0/24 exact"),
+        ("10.0.0.0/25,near 10.0.0.128/25,near", "10.0.0.0/24 exact"),
+    ] {
+        let (open, assertion) = (create_star(rows), format!("unreachable from name=source to {item}"));
+        let filtered = open.add_rule("deny prefix in [10.0.0.0/8 le 32]");
+        assert_findings([&filtered, &open], &assertion, &[], &["assertion"]);
+        for (version, holds) in [(&open, false), (&filtered, true)] {
+            assert_eq!(assert_findings([version; 2], &assertion, &[], &[])["assertions"][0]["holds"], holds);
+        }
+    }
+}
+
+#[test]
+fn block_within_an_aggregate_is_compared_by_its_own_packets() {
+    let create_filtered = |rows: &str| {
+        create_star(&format!("{},near", rows.replace(' ', ",near ")))
+            .add_rule("deny prefix in [10.0.0.0/16 ge 20 le 20]")
+    };
+    for (old, new, expected) in [
+        ("10.0.0.0/16 10.0.0.0/20", "10.0.0.0/16", &["assertion"][..]),
+        ("10.0.0.0/20", "10.0.0.0/20 10.0.0.0/22", &["assertion"]),
+        ("11.0.0.0/16", "11.0.0.0/16 10.0.0.0/16", &["assertion"]),
+        ("10.0.0.0/16", "10.0.0.0/16 10.0.0.0/24", &["assertion"]),
+        ("10.0.0.0/20", "10.0.0.0/20 10.0.1.0/24", &[]),
+        ("10.0.0.0/16 10.0.16.0/20", "10.0.0.0/16", &[]),
+        ("10.0.0.0/16", "10.0.0.0/16 10.0.0.0/22", &[]),
+        ("10.0.0.0/16", "10.0.0.0/15", &[]),
+    ] {
+        // Another router owns each /20, so the /16 does not deliver its packets.
+        let [old, new] = [old, new]
+            .map(create_filtered)
+            .map(|version| Version { destinations: version.destinations.replace("/20,near", "/20,other"), ..version });
+        let flags = ["--allow-loss", "--allow=diversion"];
+        assert_findings([&old, &new], "unreachable from name=source to 10.0.0.0/24", &flags, expected);
+    }
+}
+
+#[test]
+fn negative_assertion_warns_of_a_covering_destination_that_it_does_not_check() {
+    for (rule, prefix) in [("prohibited", "10.0.0.0/16"), ("unreachable", "0.0.0.0/0")] {
+        let version = create_star(&format!("{prefix},near"));
+        let result = &assert_findings([&version; 2], &format!("{rule} to 10.0.0.0/24"), &[], &[])["assertions"][0];
+        assert_eq!(result["holds"], true);
+        assert!(result["warning"].as_str().is_some_and(|warning| warning.contains(prefix)), "{result}");
+    }
+}
+
+#[test]
 fn outage_is_preexisting_only_if_it_violates_survives_in_the_base() {
     let (changed, assertion) = (create_star("10.0.0.0/24,near"), "survives link from region=south,west");
     assert_findings([&changed.add_rule("deny prefix in [10.0.0.0/24]"), &changed], assertion, &[], &["assertion"]);

@@ -35,6 +35,7 @@ pub(super) struct Binding {
     /// Describes one of the links that lack the column that the assertion reads.
     link_error: Option<String>,
     pub(super) unmatched_items: Vec<PrefixItem>,
+    pub(super) fallback_warning: Option<String>,
 }
 
 impl Binding {
@@ -101,7 +102,12 @@ impl Checks {
         checks.measures.iter_mut().flat_map(|(_, sets)| sets).for_each(|set| set.sort_unstable());
         checks.selection =
             SelectionIndex::new(&checks.items.iter().map(|check| check.prefixes.as_ref()).collect_vec(), &checks.tree);
-        checks.owners = Arc::new(assertions.find_owners(table.network, &checks.tree));
+        for (index, check) in checks.items.iter().enumerate() {
+            for id in check.fallback.prefixes.iter().filter_map(|prefix| table.network.find_destination(prefix)) {
+                checks.fallback_checks.entry(id).or_default().grow_and_insert(index);
+            }
+        }
+        checks.owners = Arc::new(assertions.find_owners(table.network, &checks));
         checks
     }
 }
@@ -133,6 +139,7 @@ impl<'a> Binder<'a> {
                 column_types: table.types.clone(),
                 items,
                 selection,
+                fallback_checks: HashMap::default(),
                 measures,
                 has_unknown_values,
                 delay_index,
@@ -160,7 +167,7 @@ impl Assertions {
     }
 
     /// Only `avoid` asks where else the packets of a destination could end.
-    fn find_owners(&self, network: &Network, tree: &PrefixTree) -> Owners {
+    fn find_owners(&self, network: &Network, checks: &Checks) -> Owners {
         let avoidances = self.items.iter().filter(|assertion| matches!(assertion.rule, Rule::Avoid(_)));
         let selectors: Option<Vec<_>> = avoidances.map(|assertion| assertion.prefixes.as_ref()).collect();
         let prefixes = selectors.map(|selectors| {
@@ -169,7 +176,10 @@ impl Assertions {
                 selectors.iter().flat_map(|selector| selector.list_ranges(network)).collect(),
             )
         });
-        Owners::new(network, tree, |id| prefixes.as_ref().is_none_or(|list| list.contains(&network.get_prefix(id))))
+        Owners::new(network, &checks.tree, |id| {
+            checks.fallback_checks.contains_key(&id)
+                || prefixes.as_ref().is_none_or(|list| list.contains(&network.get_prefix(id)))
+        })
     }
 
     /// Returns the index of the check that decides each assertion. An auxiliary check follows some of them.
@@ -188,6 +198,7 @@ impl<'a> Binder<'a> {
             (self.select_routers(&assertion.routers, VersionRule::Either), assertion.judges_packets());
         let prefixes = assertion.prefixes.as_ref().map(|selector| selector.resolve_list(self.network));
         let Checks { tree, items, measures, unmeasured_indexes, .. } = &mut self.checks;
+        let (fallback, fallback_warning) = assertion.resolve_fallback(self.network, tree);
         for test in tests {
             match (&test, measure_index) {
                 (Test::Unavoidable | Test::Unchanged(_) | Test::Deferred, _) => {}
@@ -203,12 +214,14 @@ impl<'a> Binder<'a> {
                     }
                 }
             }
-            let (is_router_checked, prefixes) = (is_router_checked.clone(), prefixes.clone());
+            let (is_router_checked, prefixes, fallback) =
+                (is_router_checked.clone(), prefixes.clone(), fallback.clone());
             let judges_packets = judges_packets || matches!(test, Test::UnreachableWithoutRoute);
-            items.push(Check { test, judges_packets, is_router_checked, routers: routers.clone(), prefixes });
+            items.push(Check { test, judges_packets, is_router_checked, routers: routers.clone(), prefixes, fallback });
         }
         Binding {
             unmatched_items: assertion.list_unmatched_items(self.network, tree),
+            fallback_warning,
             errors: std::mem::take(&mut self.errors),
             link_error: self.link_error.take(),
         }

@@ -2,6 +2,7 @@
 
 use super::IncreaseLimit;
 use super::bind::Binding;
+use super::fallback::Fallback;
 use super::measure::{Measure, SEQUENCE_LIMIT, UNKNOWN_SUM, merge_costs};
 use super::selection::SelectionIndex;
 use super::transit::Avoidance;
@@ -24,6 +25,8 @@ pub(crate) struct Checks {
     /// The same assertions have the same indexes on every network.
     pub(crate) items: Vec<Check>,
     pub(super) selection: SelectionIndex,
+    /// The indexes of the checks whose [`Fallback`] has each destination.
+    pub(super) fallback_checks: foldhash::HashMap<DestinationId, FixedBitSet>,
     /// Each measure with its bounds. The same assertions give the same indexes on every network.
     pub(super) measures: Vec<(Measure, Vec<BoundSet>)>,
     /// By measure: the arcs for which it must read the parallel links too.
@@ -55,6 +58,7 @@ pub(crate) struct Check {
     pub(super) routers: Arc<[RouterId]>,
     /// `None` for all prefixes.
     pub(super) prefixes: Option<PrefixList>,
+    pub(crate) fallback: Fallback,
 }
 
 pub(super) enum Test {
@@ -232,9 +236,18 @@ impl Checks {
     #[inline]
     pub(crate) fn applies_to(&self, index: usize, destination: DestinationId) -> bool {
         match self.items[index].judges_packets {
-            true => self.tree.has_packets[destination as usize] && self.selects_packets(index, destination),
+            true => {
+                self.tree.has_packets[destination as usize]
+                    && (self.selects_packets(index, destination) || self.is_fallback(index, destination))
+            }
             false => self.selection.get_checks(destination).contains(index),
         }
+    }
+
+    /// Returns whether `destination` is in the [`Fallback`] of the check at `index`.
+    #[inline]
+    pub(crate) fn is_fallback(&self, index: usize, destination: DestinationId) -> bool {
+        self.fallback_checks.get(&destination).is_some_and(|checks| checks.contains(index))
     }
 
     /// Returns `destination`, and each covering one that its packets stand for: one that has no packets of its own, or
@@ -259,9 +272,10 @@ impl Checks {
     /// Returns at least the checks that select the routes or the packets of one of `destinations`.
     pub(crate) fn select_checks(&self, destinations: impl IntoIterator<Item = DestinationId>) -> FixedBitSet {
         let mut selected = FixedBitSet::with_capacity(self.items.len());
-        let represented =
-            destinations.into_iter().flat_map(|destination| self.list_represented_destinations(destination));
-        represented.for_each(|destination| selected.union_with(self.selection.get_checks(destination)));
+        for destination in destinations {
+            let sets = self.list_represented_destinations(destination).map(|id| self.selection.get_checks(id));
+            sets.chain(self.fallback_checks.get(&destination)).for_each(|checks| selected.union_with(checks));
+        }
         selected
     }
 

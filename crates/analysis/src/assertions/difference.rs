@@ -95,7 +95,7 @@ impl CheckDifference {
         for (old, new) in checks {
             sets.push([&old.is_router_checked, &new.is_router_checked]);
             match (&old.test, &new.test) {
-                _ if old.prefixes != new.prefixes => return None,
+                _ if old.prefixes != new.prefixes || old.fallback.prefixes != new.fallback.prefixes => return None,
                 (Test::Origin(old), Test::Origin(new)) => sets.push([old, new]),
                 (Test::Avoid(old), Test::Avoid(new)) => {
                     sets.extend(old.list_sets().cartesian_product(new.list_sets()).map(<[_; 2]>::from))

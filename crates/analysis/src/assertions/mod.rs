@@ -5,6 +5,7 @@ mod bind;
 mod check;
 mod difference;
 mod failures;
+mod fallback;
 mod lanes;
 mod measure;
 mod outcomes;

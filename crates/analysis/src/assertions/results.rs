@@ -160,7 +160,7 @@ impl NameFindings {
         let [error, warning] = binding.partition_errors(base.unwrap_or(binding));
         let mut findings = Self { is_partial: warning.is_some(), error, warning, ..Self::default() };
         let mismatch = binding.unmatched_items.first().map(|item| item.describe_mismatch());
-        findings.warning = findings.warning.or(mismatch);
+        findings.warning = findings.warning.or(mismatch).or(binding.fallback_warning.clone());
         if assertion.rule == Rule::Reachable && !binding.unmatched_items.is_empty() {
             let was_matched =
                 |item: &PrefixItem| base.is_some_and(|base| base.unmatched_items.binary_search(item).is_err());

@@ -5,6 +5,7 @@
 use crate::assertions::Checks;
 use crate::diff::{NEW, OLD, PrefixPair};
 use crate::prefix_tree::{PrefixTree, find_covering_destinations};
+use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{DestinationId, Network};
 
@@ -13,6 +14,8 @@ pub(crate) struct PrefixCorrespondence<'a> {
     checks: [&'a Checks; 2],
     /// The prefixes of both versions, if they differ.
     pub(crate) merged_tree: Option<PrefixTree>,
+    /// By check, if there is a `merged_tree`: its prefixes that have the packets of the change's unmatched blocks, sorted.
+    merged_fallbacks: Vec<Vec<IpNet>>,
 }
 
 impl<'a> PrefixCorrespondence<'a> {
@@ -20,11 +23,12 @@ impl<'a> PrefixCorrespondence<'a> {
     pub(crate) fn new(networks: [&'a Network; 2], checks @ [old, new]: [&'a Checks; 2]) -> Self {
         let [old_prefixes, new_prefixes] = checks.map(|checks| &checks.tree.sorted_prefixes);
         let merge_trees = || PrefixTree::new(&old_prefixes.iter().merge(new_prefixes).dedup().copied().collect_vec());
-        Self {
-            networks,
-            checks,
-            merged_tree: (!std::ptr::eq(old, new) && old_prefixes != new_prefixes).then(merge_trees),
-        }
+        let merged_tree = (!std::ptr::eq(old, new) && old_prefixes != new_prefixes).then(merge_trees);
+        let merged_fallbacks = merged_tree.iter().cartesian_product(&new.items).map(|(tree, check)| {
+            let indexes = check.fallback.blocks.iter().flat_map(|&block| tree.list_forwarding_prefixes(block));
+            indexes.sorted_unstable().dedup().map(|index| tree.sorted_prefixes[index]).collect()
+        });
+        Self { networks, checks, merged_fallbacks: merged_fallbacks.collect(), merged_tree }
     }
 
     /// Returns the tree of the prefixes of both versions.
@@ -64,7 +68,9 @@ impl<'a> PrefixCorrespondence<'a> {
         let ([old, new], check) = (self.checks, &self.checks[NEW].items[index]);
         if check.judges_packets {
             let is_followed = || !check.selects_all_prefixes() || self.find_match(NEW, prefix).is_some();
-            return (self.selects_packets(NEW, index, prefix) || self.selects_packets(OLD, index, prefix))
+            return (self.selects_packets(NEW, index, prefix)
+                || self.selects_packets(OLD, index, prefix)
+                || self.is_fallback(NEW, index, prefix))
                 && self.has_packets(prefix)
                 && (prefix.destinations[NEW].is_some() || is_followed());
         }
@@ -84,19 +90,28 @@ impl<'a> PrefixCorrespondence<'a> {
             || self.find_match(NEW, prefix).is_some_and(|id| self.checks[NEW].selects_packets(index, id));
         prefix.destinations[NEW].is_none()
             && !check.selects_all_prefixes()
-            && !(check.forbids_delivery() && selects_match())
+            && !(check.forbids_delivery() && (selects_match() || self.is_fallback(NEW, index, prefix)))
     }
 
     /// Returns whether a violation of the check at `index` is preexisting for `prefix` if the paths of the base have it too.
     pub(crate) fn was_checked(&self, index: usize, prefix: &PrefixPair) -> bool {
         match prefix.destinations {
             [Some(_), Some(_)] => true,
+            _ if self.is_fallback(OLD, index, prefix) => true,
             [None, _] => self.checks[NEW].items[index].judges_packets && self.selects_packets(OLD, index, prefix),
             [_, None] => {
                 self.selects_packets(OLD, index, prefix)
                     || self.find_match(NEW, prefix).is_some_and(|id| self.was_listed(index, id))
             }
         }
+    }
+
+    /// Returns whether `prefix` has the packets of a block that matches no destination of the change, and the check at
+    /// `index` of `side` follows them.
+    fn is_fallback(&self, side: usize, index: usize, prefix: &PrefixPair) -> bool {
+        let prefixes = self.merged_fallbacks.get(index).unwrap_or(&self.checks[NEW].items[index].fallback.prefixes);
+        prefixes.binary_search(&prefix.prefix).is_ok()
+            && self.find_match(side, prefix).is_some_and(|id| self.checks[side].is_fallback(index, id))
     }
 
     /// Returns whether the check at `index` of the base lists the prefix of `destination` of the change.

@@ -94,6 +94,12 @@ impl PrefixItem {
         }
     }
 
+    /// Returns the prefix of a range that includes that prefix itself.
+    pub(crate) fn get_block(self) -> Option<IpNet> {
+        let Self::Range { prefix, min_length, .. } = self else { return None };
+        (min_length == prefix.prefix_len()).then_some(prefix)
+    }
+
     /// Returns the message for an item that selects no destination.
     pub(crate) fn describe_mismatch(self) -> String {
         match self {

@@ -71,6 +71,16 @@ pub(super) fn find_address(prefix: IpNet, prefixes: &[IpNet]) -> Option<IpAddr> 
     })
 }
 
+/// Returns the longest match of `block` in `prefixes`, or the longer ones that replace it if they contain every address.
+fn list_forwarding_prefixes(block: IpNet, prefixes: &[IpNet]) -> Vec<IpNet> {
+    if find_address(block, prefixes).is_some() {
+        return prefixes.iter().copied().filter(|prefix| prefix.contains(&block)).max().into_iter().collect();
+    }
+    let longer = prefixes.iter().copied().filter(|prefix| block.contains(prefix) && *prefix != block);
+    let children = longer.clone().filter(|prefix| longer.clone().filter(|other| other.contains(prefix)).count() == 1);
+    children.flat_map(|child| list_forwarding_prefixes(child, prefixes)).collect()
+}
+
 fn contains_valley<'a>(relations: impl Iterator<Item = &'a str> + Clone) -> bool {
     relations.tuple_combinations().any(|pair| matches!(pair, ("customer" | "peer", "provider" | "peer")))
 }
@@ -260,7 +270,18 @@ impl Walker {
     fn find_checked_address(&self, line: u32, prefix: IpNet) -> Option<IpAddr> {
         let is_followed = [2, 3, 7].contains(&line) || !list_matches(&self.network, prefix).is_empty();
         let is_checked = is_followed && self.list_versions().any(|version| version.selects_match(line, prefix));
-        find_address(prefix, &self.list_prefixes()).filter(|_| is_checked)
+        find_address(prefix, &self.list_prefixes()).filter(|_| is_checked || self.is_fallback(self, line, prefix))
+    }
+
+    /// Returns whether `prefix` has the packets of a block of `line` that is no destination, here and in `version`.
+    fn is_fallback(&self, version: &Self, line: u32, prefix: IpNet) -> bool {
+        let block = "10.0.0.8/29".parse().unwrap();
+        line == 7
+            && [self, version].iter().all(|version| !version.network.prefixes().contains(&block))
+            && list_forwarding_prefixes(block, &self.list_prefixes()).contains(&prefix)
+            && list_matches(&version.network, prefix).first().is_some_and(|found| {
+                found.prefix_len() > 0 && list_forwarding_prefixes(block, version.network.prefixes()).contains(found)
+            })
     }
 
     /// Returns whether `line` selects the longest match of `prefix`, unless that is a covering default route.
@@ -281,6 +302,7 @@ impl Walker {
                 .copied()
                 .filter(|_| base.network.prefixes().contains(&prefix));
             let was_checked = base.selects_match(line, prefix)
+                || self.is_fallback(base, line, prefix)
                 || covering.is_some_and(|found| found == prefix || base.names_prefix(line, found));
             find_address(prefix, &prefixes).filter(|_| was_checked)
         })
