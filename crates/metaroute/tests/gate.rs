@@ -348,6 +348,21 @@ fn override_for_the_default_route_alone_accepts_no_other_loss() {
 }
 
 #[test]
+fn printed_override_names_a_region_of_several_words() {
+    let names: Vec<_> = (0..9).map(|index| format!("edge-{index}")).collect();
+    for (region, selector) in [("North America", " from region=North America"), ("Coast to Coast", "")] {
+        let routers = format!("name,region owner,south {},REGION", names.join(",REGION "));
+        let links = format!("router,neighbor,cost,delay_us {},owner,1,1", names.join(",owner,1,1 "));
+        let mut base = parse_version(&routers, &links, "prefix,router 10.0.0.0/24,owner");
+        base.routers = base.routers.replace("REGION", region);
+        let changed = base.add_rule("deny prefix in [10.0.0.0/24]");
+        let allowance = format!("loss{selector} to 10.0.0.0/24 exact");
+        assert_eq!(assert_findings([&base, &changed], "", &[], &["loss"])["findings"][0]["allowance"], allowance);
+        assert_findings([&base, &changed], "", &["--allow", &allowance], &[]);
+    }
+}
+
+#[test]
 fn invalid_override_names_its_fault() {
     let base = create_version();
     for (allowance, expected) in [

@@ -1,7 +1,7 @@
 //! The routers and prefixes of some findings, as selectors that are short enough to print.
 
 use super::FindingKind;
-use crate::selector::{PrefixItem, REGION_COLUMN};
+use crate::selector::{PrefixItem, REGION_COLUMN, is_selectable};
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{Network, RouterId};
@@ -126,11 +126,9 @@ pub(crate) struct Extent {
 
 impl Extent {
     pub(crate) fn add_routers<'a>(&mut self, routers: impl Iterator<Item = (&'a Network, RouterId)> + Clone) {
-        let is_selectable =
-            |value: &&str| !value.contains(|character: char| character.is_whitespace() || ",=#".contains(character));
         for (values, column) in [(&mut self.names, "name"), (&mut self.regions, REGION_COLUMN)] {
             let cells = routers.clone().map(|(network, router)| network.get_router_attribute(router, column));
-            values.add_values(cells.dedup().map(|cell| cell.filter(is_selectable)));
+            values.add_values(cells.dedup().map(|cell| cell.filter(|value| is_selectable(value))));
         }
     }
 

@@ -18,9 +18,19 @@ pub(crate) struct Clauses<'a> {
     pub(crate) prefixes: Option<PrefixSelector>,
 }
 
+fn is_keyword(word: &str) -> bool {
+    word.eq_ignore_ascii_case("from") || word.eq_ignore_ascii_case("to")
+}
+
+/// Whether `from COLUMN=value` parses to that one `value`.
+pub(crate) fn is_selectable(value: &str) -> bool {
+    !value.contains([',', '=', '#'])
+        && value.split(' ').eq(value.split_whitespace())
+        && !value.split(' ').skip(1).any(is_keyword)
+}
+
 pub(crate) fn parse_clauses(text: &str) -> Result<Clauses<'_>, String> {
     let words: Vec<_> = text.split_whitespace().collect();
-    let is_keyword = |word: &str| word.eq_ignore_ascii_case("from") || word.eq_ignore_ascii_case("to");
     let mut clauses =
         words.chunk_by(|_, next| !is_keyword(next)).map(|clause| (clause[0].to_lowercase(), &clause[1..]));
     let ((name, arguments), mut routers, mut prefixes) = (clauses.next().unwrap_or_default(), None, None);
