@@ -30,9 +30,16 @@ let storageKey = "";
 let saveTimer = 0;
 
 export function initializeStorage() {
+  let wasLocked = false;
   addDraftListener(() => {
-    clearTimeout(saveTimer);
-    saveTimer = window.setTimeout(saveDraft, SAVE_DELAY_MS);
+    // A tab that crashes gets no `beforeunload`, so a rollout is stored before it is sent.
+    if (isLocked() && !wasLocked) saveDraft();
+    wasLocked = isLocked();
+    // Progress updates must not postpone the timer.
+    saveTimer ||= window.setTimeout(() => {
+      saveTimer = 0;
+      saveDraft();
+    }, SAVE_DELAY_MS);
   });
   addEventListener("beforeunload", (event) => {
     saveDraft();

@@ -134,6 +134,22 @@ test("a reload during a rollout shows its outcome, and deploys it once", async (
   assert.equal((await readNewestVersion()).version, version + 1);
 });
 
+test("the request ID is stored before the rollout is sent, because a tab that crashes is not unloaded", async () => {
+  const { version } = await readNewestVersion();
+  await startDraft(/max = 90\d/, "max = 902");
+  const request = new Promise((resolve) => page.route("**/v1/rollouts", resolve, { times: 1 }));
+  await page.evaluate(() => {
+    document.getElementById("roll-out").addEventListener("click", () => {
+      globalThis.storageAtClick = JSON.stringify(sessionStorage);
+    });
+  });
+  await page.click("#roll-out");
+  const route = await request;
+  await route.continue();
+  await waitForText("#draft-state", new RegExp(`^Based on version ${version + 1}$`));
+  assert.match(await page.evaluate("storageAtClick"), new RegExp(route.request().postDataJSON().request_id));
+});
+
 test("a verdict separates the failures that get worse from those that get better", async () => {
   await startDraft(LIBRARY_RULE, 'deny router.name == "core" and neighbor.name == "edge"', "library.mr");
   await page.selectOption("#failure-kind", "link");
