@@ -87,6 +87,27 @@ fn openapi_references_resolve() {
 }
 
 #[test]
+fn openapi_description_has_no_generated_default() {
+    let [first, second] = [(); 2].map(|()| fetch_json(&MockCluster::start(false), 1, "/v1/openapi.json"));
+    for (name, schema) in first["components"]["schemas"].as_object().unwrap() {
+        assert_eq!(*schema, second["components"]["schemas"][name], "{name}");
+    }
+    let request_id = &first["components"]["schemas"]["InjectRequest"]["properties"]["request_id"];
+    assert_eq!((&request_id["type"], request_id.get("default")), (&json!("string"), None));
+}
+
+#[test]
+fn openapi_description_names_the_fields_of_an_event_script() {
+    let description = fetch_json(&MockCluster::start(false), 1, "/v1/openapi.json");
+    let schemas = &description["components"]["schemas"];
+    assert_eq!(schemas["EventScript"]["required"], json!(["file", "phases"]));
+    let body = &description["paths"]["/v1/events/validate"]["post"]["requestBody"];
+    for user in [body, &schemas["VerifyRequest"]] {
+        assert!(user.to_string().contains("#/components/schemas/EventScript"), "{user}");
+    }
+}
+
+#[test]
 fn token_names_the_author_until_it_is_revoked() {
     let cluster = MockCluster::start(true);
     let admin = cluster.create_client(TIMEOUT);

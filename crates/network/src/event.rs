@@ -5,9 +5,10 @@ use ipnet::IpNet;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
+use utoipa::ToSchema;
 
 /// A change to a network. [`FromStr`] and [`fmt::Display`] use the syntax of an events file.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 pub enum Event {
     /// Takes down every link between the two routers.
     LinkDown { router: String, neighbor: String },
@@ -20,9 +21,18 @@ pub enum Event {
     /// Undoes `RouterCrash`.
     RouterRestart { router: String },
     /// Removes the origination at `router`, or all of them. The prefix stays a destination.
-    Withdraw { prefix: IpNet, router: Option<String> },
+    Withdraw {
+        #[schema(value_type = String)]
+        prefix: IpNet,
+        router: Option<String>,
+    },
     /// Adds or replaces an origination. An omitted attribute is absent.
-    Announce { prefix: IpNet, router: String, attributes: Vec<(String, String)> },
+    Announce {
+        #[schema(value_type = String)]
+        prefix: IpNet,
+        router: String,
+        attributes: Vec<(String, String)>,
+    },
     /// Cuts each link between the routers whose `attribute` has one of `values` and the others.
     Isolate { attribute: String, values: Vec<String> },
     /// Ends every isolate.

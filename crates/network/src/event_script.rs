@@ -7,12 +7,13 @@ use crate::{Event, Network, NetworkError, Problem, normalize_unicode};
 use metaroute_policy::{Domain, Policy, Program, Scope, Sources};
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, collections::BTreeSet, fmt::Display, path::Path};
+use utoipa::ToSchema;
 
 /// Each phase has its own timeout and report, so this bounds the time and memory of a run.
 const MAX_PHASE_COUNT: usize = 10_000;
 
 /// A parsed events file, with the sources of the policies that it rolls out.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EventScript {
     /// The file name, for error messages.
     pub file: String,
@@ -20,20 +21,20 @@ pub struct EventScript {
 }
 
 /// The steps before a `wait`, or before the end of the file. There may be none before a `wait`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Phase {
     pub steps: Vec<ScriptLine>,
 }
 
 /// A line of an events file other than `wait`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ScriptLine {
     pub line: u32,
     pub kind: ScriptLineKind,
 }
 
 /// A change of the network or of the policy.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub enum ScriptLineKind {
     Event(Event),
     Rollout(Sources),

@@ -104,7 +104,7 @@ pub(super) async fn get_verdict(plane: Plane, query: QueryInput<VerdictQuery>) -
 }
 
 /// Check a parsed events file against the intended network, changing nothing
-#[utoipa::path(post, path = "/v1/events/validate", request_body = Object, responses((status = OK)))]
+#[utoipa::path(post, path = "/v1/events/validate", request_body = EventScript, responses((status = OK)))]
 pub(super) async fn validate_events(plane: Plane, Input(script): Input<EventScript>) -> ApiResult<Json<()>> {
     plane.validate_events(script).await.map(Json)
 }

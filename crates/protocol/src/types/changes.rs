@@ -165,7 +165,6 @@ pub struct VerifyRequest {
     pub network_patch: Option<NetworkPatch>,
     /// Events to simulate after the initial convergence.
     #[serde(default)]
-    #[schema(value_type = Object)]
     pub events: EventScript,
     /// Also compares these failures with the newest version.
     pub sweep: Option<metaroute_analysis::SweepQuery>,
@@ -229,20 +228,31 @@ impl RolloutRequest {
 
 /// Events to apply to the running network, durably and all or none.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(deny_unknown_fields)]
 pub struct InjectRequest {
     /// Undoes all earlier events first.
+    #[serde(default)]
+    #[schema(default = false)]
     pub reset: bool,
     /// Lines of an events file, such as `link-down ams-1 fra-2`.
     #[schema(value_type = Vec<String>)]
     #[serde(serialize_with = "serde_with::As::<Vec<serde_with::DisplayFromStr>>::serialize")]
-    #[serde(deserialize_with = "deserialize_events")]
+    #[serde(default, deserialize_with = "deserialize_events")]
     pub events: Vec<Event>,
     /// Whether to wait for convergence and report a phase.
+    #[serde(default = "get_default_wait")]
+    #[schema(default = get_default_wait)]
     pub wait: bool,
-    /// A request with a known ID is not applied again.
+    /// A request with a known ID is not applied again. Without one, each request gets a new ID.
+    // A `default` on the struct would publish one generated ID in the schema.
+    #[serde(default = "generate_request_id")]
     pub request_id: String,
+    #[serde(default)]
     pub timeout: Timeout,
+}
+
+fn get_default_wait() -> bool {
+    true
 }
 
 impl Default for InjectRequest {
@@ -250,7 +260,7 @@ impl Default for InjectRequest {
         Self {
             reset: false,
             events: vec![],
-            wait: true,
+            wait: get_default_wait(),
             request_id: generate_request_id(),
             timeout: Timeout::default(),
         }
