@@ -15,7 +15,7 @@ const LABELS = {
 };
 
 /** @param {string} value */
-const quoteValue = (value) => (value.includes(" ") ? `'${value}'` : value);
+const quoteValue = (value) => (value.includes(" ") ? `'${value.replaceAll("'", "'\\''")}'` : value);
 
 /** @type {(text: string, separator: string) => string[]} */
 const splitItems = (text, separator) =>

@@ -3,7 +3,7 @@
 use crate::{common::*, fixture::*};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use std::{fs, path::Path, process::Command};
+use std::{fs, os::unix::fs::symlink, path::Path, process::Command};
 use tempfile::TempDir;
 
 /// Adds a commit to `repository`.
@@ -29,12 +29,15 @@ fn run_rollout_job(
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_metaroute")).parent().unwrap();
     let config_path = cluster.directory.path().join("cluster.toml");
     let mut command = Command::new(get_repository_path("deploy/ci/roll-out"));
-    command
-        .arg(policy)
-        .arg("--json")
-        .args(options)
-        .current_dir(repository)
-        .env("PATH", format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap()));
+    command.arg(policy).arg("--json").args(options).current_dir(repository).env(
+        "PATH",
+        format!(
+            "{}/bin:{}:{}",
+            repository.path().display(),
+            binary_directory.display(),
+            std::env::var("PATH").unwrap()
+        ),
+    );
     match source {
         ClusterSource::Variable => command.env("METAROUTE_CLUSTER", config_path),
         ClusterSource::Flag => command.env_remove("METAROUTE_CLUSTER").arg("--cluster").arg(config_path),
@@ -134,4 +137,24 @@ fn a_comment_fits_the_size_limit() {
     assert!((50_000..=65_536).contains(&comment.len()) && comment.ends_with("\n→→→\n"));
     assert_contains(&comment, "(artifact-url)");
     assert_contains(&comment, "# refused");
+}
+
+#[test]
+fn job_whose_first_query_fails_does_not_report_an_earlier_deployment() {
+    let (cluster, repository) = (TestCluster::start(), TempDir::new().unwrap());
+    let run_job = |policy| run_rollout_job(&cluster, ClusterSource::Variable, &repository, policy, &[]);
+    let original = fs::read_to_string(get_policy("rasmark")).unwrap();
+    let policy = repository.path().join("rasmark.mr");
+    for (comment, version) in [("Good", 2), ("Bad", 3)] {
+        fs::write(&policy, format!("{original}# {comment}\n")).unwrap();
+        create_commit(&repository);
+        assert_eq!(run_job(&policy)["version"], version);
+    }
+    assert!(Command::new("git").args(["reset", "-q", "HEAD~"]).current_dir(&repository).status().unwrap().success());
+    fs::write(&policy, format!("{original}# Good\n")).unwrap();
+    fs::create_dir(repository.path().join("bin")).unwrap();
+    let wrapper = get_repository_path("crates/metaroute/tests/cluster/fail_first_command");
+    symlink(wrapper, repository.path().join("bin/metaroute")).unwrap();
+    assert_eq!(run_job(&policy)["version"], 4);
+    assert!(repository.path().join("has-failed").exists());
 }
