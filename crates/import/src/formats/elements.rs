@@ -17,8 +17,31 @@ const BANDWIDTH_UNITS: [(&str, f64); 5] = [
     ("linkspeedraw", 1e-6),
 ];
 const LENGTH_UNITS: [(&str, f64); 3] = [("lengthkm", 1.0), ("distancekm", 1.0), ("dist", 1.0)];
-/// The columns of a generated network that are copied, and whose underscores igraph removes.
-const RESTORED_COLUMNS: [&str; 3] = ["reliability_ppm", "reverse_reliability_ppm", "reverse_metric"];
+/// The columns of a generated network or of the BIRD export that are copied, and whose underscores igraph removes.
+const RESTORED_COLUMNS: [&str; 9] = [
+    "reliability_ppm",
+    "reverse_reliability_ppm",
+    "reverse_metric",
+    "router_address",
+    "neighbor_address",
+    "session_asn",
+    "router_id",
+    "circuit_id",
+    "link_number",
+];
+
+/// Whether `value` stands for a missing attribute `key`. igraph writes `None` for a text, but a policy may give that
+/// word a meaning in a column of its own.
+fn is_placeholder(key: &str, value: &str) -> bool {
+    match value {
+        "NaN" | "NAN" | "nan" => !["id", "source", "target", "label", "name"].contains(&key),
+        "None" => {
+            (["region", "country", "asn", "relation", "reverse_relation", "srlg"].iter().chain(&RESTORED_COLUMNS))
+                .any(|column| normalize_key(column) == key)
+        }
+        _ => value.is_empty(),
+    }
+}
 
 /// A node or an edge.
 #[derive(Default)]
@@ -60,11 +83,10 @@ impl Element {
         Self { is_node, line: line.into(), ..Self::default() }
     }
 
-    /// Sets the attribute, unless it has a value already. A blank value and NaN are absent.
+    /// Sets the attribute, unless it has a value already. A placeholder is absent.
     pub(super) fn add_attribute(&mut self, name: &str, value: &str) {
         let (key, value) = (normalize_key(name), value.trim());
-        let is_name = ["id", "source", "target", "label", "name"].contains(&key.as_str());
-        if !key.is_empty() && !value.is_empty() && (is_name || !["NaN", "NAN", "nan"].contains(&value)) {
+        if !key.is_empty() && !is_placeholder(&key, value) {
             if self.reserved_keys.contains(&key) && self.find_text(name) != Some(value) {
                 return self.add_attribute(&format!("input_{name}"), value);
             }

@@ -126,3 +126,17 @@ fn graphml_data_with_a_structural_name_is_copied_or_listed() {
     assert_eq!(list_rows(&imported.files.links), ["a,b,internal,1000,,10000,,lldp"]);
     assert!(imported.assumptions.format_csv().contains("attribute key,omitted"));
 }
+
+#[test]
+fn igraph_placeholders_are_absent_and_its_address_columns_are_restored() {
+    let imported = import_text(
+        r#"graph [ directed 1 node [ id a region "eu" ] node [ id b region "None" ] node [ id None ]
+        edge [ source a target b routeraddress "192.0.2.0" neighboraddress "192.0.2.1" srlg "duct" protection "None" ]
+        edge [ source b target None routeraddress "None" neighboraddress "None" srlg "None" relation "None" ] ]"#,
+    );
+    let (routers, links) = (imported.files.routers.to_string(), imported.files.links.to_string());
+    assert!(!routers.contains(",None") && routers.contains("\nNone,"), "{routers}");
+    assert!(links.contains(",neighbor_address,protection,router_address,srlg\n"), "{links}");
+    let rows = list_rows(&links);
+    assert!(rows[0].contains("None") && rows[1].ends_with(",,,,"), "{links}");
+}
