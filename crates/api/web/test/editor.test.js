@@ -139,8 +139,8 @@ test("the request ID is stored before the rollout is sent, because a tab that cr
   await startDraft(/max = 90\d/, "max = 902");
   const request = new Promise((resolve) => page.route("**/v1/rollouts", resolve, { times: 1 }));
   await page.evaluate(() => {
-    document.getElementById("roll-out").addEventListener("click", () => {
-      globalThis.storageAtClick = JSON.stringify(sessionStorage);
+    document.getElementById("roll-out")?.addEventListener("click", () => {
+      Object.assign(globalThis, { storageAtClick: JSON.stringify(sessionStorage) });
     });
   });
   await page.click("#roll-out");
