@@ -8,7 +8,7 @@ more than on the 8 cores of the published figures. Release 0.5.0 was not run on 
 
 | suite | figure | measured | goal |
 |---|---|--:|--:|
-| speed | `simulate` against the solver, the lowest of 8 policies | 3.4 times as fast | 2 |
+| speed | `simulate` against the solver, the lowest of 8 cases | 3.4 times as fast | 2 |
 | sessions policy | `simulate`, in B | **0.42** | 0.35 |
 | | one verdict; the slowest in bursts | 0.09; **1.14** | 0.1; 1 |
 | | GiB | 2.96 | 3 |

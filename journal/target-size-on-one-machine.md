@@ -20,7 +20,7 @@ both observers' audits covered their components, `routes` had answered, and 10 s
 
 ## Results
 
-Seconds, from the start of a fault to the first of an uninterrupted sequence of correct audits. The limit is 90. These are all the runs, in order.
+Seconds, from the start of a fault to the first of an uninterrupted sequence of correct audits. The limit is 90. These are the first five runs, in order.
 
 | | 1: rules | 2: BGP | 3: BGP | 4: rules | 5: BGP |
 |---|--:|--:|--:|--:|--:|
@@ -44,6 +44,29 @@ Runs 1 and 2 had the earlier, weaker checks. Run 1 shared the machine with a bui
 - The refused first rollout did not recur, but these runs cannot show that it is gone on 96 slow machines, where a packet costs far more.
 - **Run 5 failed.** It was the first with the merge that finds shadowed edits through calls. After a new bogon, each preference for one
   session from the earlier base conflicted with the network-wide filter. The same edits had merged in runs 2 and 3. No route was wrong.
+
+## Runs with the stricter checks
+
+Three more runs had [the stricter checks](remote-checks-weaker-than-promises.md), the BGP policy and 32 workers, on another machine of that type.
+Runs 6 and 7 had the seed and workload of run 5, and run 8 had seed 2.
+
+| | 6 | 7 | 8 |
+|---|--:|--:|--:|
+| the first rollout | 64 | 55 | 54 |
+| a worker is paused; resumes | 27; 18 | 25; 20 | 30; 23 |
+| the leader is paused; resumes | no audit; 0.9 | 0.2; 0.6 | 0.3; 0.4 |
+| a worker is lost; returns with an empty disk | 33; 25 | 29; 23 | 36; 21 |
+| the leader and 5 workers are cut off; that heals | no audit; 6.7 | 57; 8.0 | 54; 7.8 |
+| all nodes restart after SIGKILL | 55 | 69 | 68 |
+| the longest wait of 96 verdicts; of 25 rollouts, with their retries | 53; 76 | 49; 90 | 43; 91 |
+| requests; states compared with `simulate` | 715; 6 | 1,179; 10 | 1,171; 10 |
+| `--gate-seconds`; accepted edits compared with `simulate --gate` | 240; 9 of 101 | 240; 9 of 103 | 90; 4 of 105 |
+| violations | **5** | 0 | 0 |
+
+**Run 6 failed.** Two of run 5's false conflicts remained, for [a second cause](customer-filter-conflicts-with-other-session.md). The other three
+violations came from [the recorder, which stalled its clients](remote-recorder-stalls-clients.md). Runs 7 and 8 had both fixes.
+
+On 360 routers, a run had 2 false conflicts before that fix of the merge. After it, one had no violation, and simulated 99 of its 115 accepted edits.
 
 ## Starts of 1,000 workers
 
