@@ -17,6 +17,8 @@ a client has written since another controller started. A controller that has not
 a write on disk, so a restart does not hide it. The cluster then serves nothing, and says how to keep or to discard the writes.
 Comparing times was rejected, because clocks may be wrong.
 
+The fix of [abandoned-restore-returns-with-old-disk](abandoned-restore-returns-with-old-disk.md) later replaced these records.
+
 ## Cost
 
 A restore on a controller that the others have not heard since before their last start may have to be repeated once. Until

@@ -17,6 +17,8 @@ It also stored it only after a request to the third had failed, which takes seco
 A peer whose last report was a pending restore counts as absent too. Each controller stores the evidence when it applies the write,
 and the leader waits for that before it confirms.
 
+The fix of [abandoned-restore-returns-with-old-disk](abandoned-restore-returns-with-old-disk.md) later replaced these records.
+
 ## Cost
 
 One more commit for each confirmation while a controller is absent in this sense. Not measured.

@@ -20,6 +20,8 @@ For a write that the file lacks, the block stays, and the message says "may have
 the other two exchanged no message between the two events, so all three disks are the same in either order, except for clocks.
 Proceeding would discard a write that may have been confirmed after the restore.
 
+The fix of [abandoned-restore-returns-with-old-disk](abandoned-restore-returns-with-old-disk.md) later replaced these records.
+
 ## Cost
 
 That restore must be repeated once. While a controller is absent, the others store one more value for each write.

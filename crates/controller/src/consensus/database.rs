@@ -15,8 +15,10 @@ use tokio::sync::{oneshot, watch};
 
 /// Versions 2 to 4 added kinds of commands, 5 blobs that are trees, and 6 snapshots in chunks. Older encodings are read, so
 /// no data is converted. Version 7 added the checksums of rows, which the first start computes, and the cluster ID.
-/// It also has `chunk-patch/ID` records, and compresses JSON records of 8 KiB or more.
-const FORMAT_VERSION: u32 = 7;
+/// It also has `chunk-patch/ID` records, and compresses JSON records of 8 KiB or more. Version 8 added the position of the
+/// last write and the boot log, without which a restore assumes less.
+const FORMAT_VERSION: u32 = 8;
+const FIRST_VERSION_WITH_CHECKSUMS: u32 = 7;
 pub(crate) const FILE_NAME: &str = "controller.redb";
 pub(super) const CLUSTER_ID_KEY: &str = "cluster_id";
 pub(super) const FORMAT_VERSION_KEY: &str = "format_version";
@@ -147,7 +149,10 @@ fn open_store(path: &Path, cluster_id: &str) -> anyhow::Result<redb::Database> {
     let stored_id: Option<String> = read_unchecked_value(&store, CLUSTER_ID_KEY)?;
     if version < FORMAT_VERSION || stored_id.is_none() {
         let transaction = store.begin_write()?;
-        initialize_tables(&transaction)?;
+        if version < FIRST_VERSION_WITH_CHECKSUMS {
+            initialize_tables(&transaction)?;
+        }
+        write_value(&transaction, FORMAT_VERSION_KEY, &FORMAT_VERSION)?;
         write_value(&transaction, CLUSTER_ID_KEY, &stored_id.as_deref().unwrap_or(cluster_id))?;
         transaction.commit()?;
     }
@@ -210,6 +215,21 @@ mod tests {
             write_value(&transaction, FORMAT_VERSION_KEY, &(FORMAT_VERSION + 1)).unwrap();
             transaction.commit().unwrap();
         }
-        assert_eq!(open_store(&path, "cluster").unwrap_err().to_string(), "the format version is 8, expected 1 to 7");
+        assert_eq!(open_store(&path, "cluster").unwrap_err().to_string(), "the format version is 9, expected 1 to 8");
+    }
+
+    #[test]
+    fn upgrade_from_format_7_gives_a_damaged_row_no_new_checksum() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(FILE_NAME);
+        {
+            let store = open_store(&path, "cluster").unwrap();
+            let transaction = store.begin_write().unwrap();
+            write_value(&transaction, FORMAT_VERSION_KEY, &7_u32).unwrap();
+            write_value(&transaction, "key", &1_u8).unwrap();
+            transaction.open_table(VALUES).unwrap().insert("key", &[2][..]).unwrap();
+            transaction.commit().unwrap();
+        }
+        assert!(open_store(&path, "cluster").unwrap_err().to_string().contains("does not match its checksum"));
     }
 }

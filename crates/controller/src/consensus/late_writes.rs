@@ -1,96 +1,74 @@
-//! Writes that two controllers confirm before they hear that the third has a restored backup.
+//! Writes that may have followed `cluster restore`, which changes only one disk.
 //!
-//! They cannot know of the restore, so they serve the old history. If the restore would discard such a write, it is
-//! blocked until the operator repeats or abandons it.
+//! The other controllers can serve the old history before that disk starts, for any length of time. So a restore discards a
+//! write only with evidence that the write preceded it, and is otherwise blocked until the operator repeats or abandons it.
 
 use super::{
     Consensus, ReplicatedState,
+    boot_log::Contact,
     database::{read_value, write_value},
     lineage::Lineage,
-    restart_gate::PeerReport,
 };
 use metaroute_protocol::{ControllerId, LogPosition};
-use std::{collections::BTreeMap, io};
+use metaroute_transport::BootId;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, io};
 
-pub(super) const ABSENT_PEERS_KEY: &str = "absent_peer_writes";
-/// The key of the [`Lineage`] of each database that a pending restore has read.
+/// The key of the [`Lineage`]s of entries that preceded the last `cluster restore`, or that have blocked it.
 pub(super) const KNOWN_LINEAGES_KEY: &str = "known_lineages";
+/// The key of the [`BootId`]s of processes that preceded the last `cluster restore`.
+pub(super) const KNOWN_BOOT_IDS_KEY: &str = "known_boot_ids";
 pub(super) const RESTORE_BLOCKED_KEY: &str = "is_restore_blocked";
 
-/// The controllers that may have had a pending restore when a client wrote, each with the position of the last such write.
-/// It stays if the controller returns without a restore, because an older disk with one may return later.
-pub(super) type AbsentPeers = BTreeMap<ControllerId, LogPosition>;
+/// What a restore would discard on another controller.
+#[derive(Serialize, Deserialize)]
+pub(super) struct WriteReport {
+    /// The last write of a client, whether it is committed or not.
+    last_write: LogPosition,
+    /// `last_write`, or the start of a restored history that followed it.
+    last_change: LogPosition,
+    /// Its last contact with the restored controller.
+    contact: Option<Contact>,
+}
 
 impl<S: ReplicatedState> Consensus<S> {
-    /// Returns the last write of a client, if it followed this process's passing of the restart gate.
-    pub(super) fn find_new_write(&self) -> Option<LogPosition> {
-        let position = self.state_machine.get_last_write_position();
-        (position > *self.start_position.get()?).then_some(position)
+    /// Builds the report for a restore on controller `peer`. It decodes the log.
+    pub(super) fn build_write_report(&self, peer: ControllerId) -> io::Result<WriteReport> {
+        // The log is read first: an entry leaves it only after it is applied.
+        let commands = self.log_store.list_commands::<S::Command>(self.state_machine.get_last_log_id())?;
+        let logged = commands.iter().filter(|(_, command)| S::is_client_write(command)).map(|&(position, _)| position);
+        let last_write = logged.fold(self.state_machine.get_last_write_position(), LogPosition::max);
+        let history_start = self.state_machine.get_applied_lineage().find_start_after(last_write);
+        let contact = self.boot_log.borrow().contacts.get(&peer).copied();
+        Ok(WriteReport { last_write, last_change: history_start.unwrap_or(last_write), contact })
     }
 
-    /// Records absences as soon as an entry is applied, because a request to a silent peer takes seconds to fail.
-    pub(super) async fn watch_for_late_writes(&self) {
-        let mut applied = self.watch_state();
-        while applied.changed().await.is_ok() {
-            self.track_absences();
-        }
-    }
-
-    /// Returns once the evidence of every applied write is durable.
-    pub(super) async fn store_absences(&self) -> io::Result<()> {
-        self.track_absences();
-        if *self.unsynced_absence_count.borrow() == 0 {
+    /// Blocks this controller's pending restore unless every write in `reports` preceded `cluster restore`.
+    pub(super) async fn detect_late_writes(&self, reports: &[WriteReport]) -> anyhow::Result<()> {
+        let transaction = self.database.begin_read()?;
+        let mut lineages: BTreeSet<Lineage> = read_value(&transaction, KNOWN_LINEAGES_KEY)?.unwrap_or_default();
+        let boot_ids: BTreeSet<BootId> = read_value(&transaction, KNOWN_BOOT_IDS_KEY)?.unwrap_or_default();
+        // A process that had such a contact started before the restore, for which all controllers are stopped.
+        let contacts = reports.iter().filter_map(|report| report.contact);
+        let known_contacts = contacts.filter(|contact| boot_ids.contains(&contact.peer_boot_id));
+        lineages.extend(known_contacts.map(|contact| Lineage::from(contact.last_position)));
+        let is_unknown = |report: &&WriteReport| {
+            ![LogPosition::default(), self.state_machine.get_last_write_position()].contains(&report.last_write)
+                && lineages.iter().all(|lineage| lineage.has_entry(report.last_change) != Some(true))
+        };
+        let unknown = Vec::from_iter(reports.iter().filter(is_unknown).map(|report| Lineage::from(report.last_change)));
+        if unknown.is_empty() {
             return Ok(());
         }
-        // Writes are ordered.
-        self.database.commit_edit(|_| Ok(())).await
-    }
-
-    /// Keeps the evidence of [`Self::find_new_write`] across restarts.
-    pub(super) fn track_absences(&self) {
-        let peers = self.peers.borrow();
-        for id in self.list_controller_ids().filter(|&id| id != self.id) {
-            self.track_absence(id.number, peers.get(&id).map(|health| &health.report));
-        }
-    }
-
-    /// `last_report` is `None` if this process has never heard `peer`.
-    fn track_absence(&self, peer: ControllerId, last_report: Option<&PeerReport>) {
-        self.absent_peers.send_if_modified(|peers| {
-            let may_restore =
-                last_report.is_none_or(|report| report.pending_history_id.is_some() && !report.is_restore_blocked);
-            let is_changed = if may_restore {
-                self.find_new_write().is_some_and(|position| peers.insert(peer, position) != Some(position))
-            } else {
-                last_report.is_some_and(|report| report.is_restore_blocked) && peers.remove(&peer).is_some()
-            };
-            if is_changed {
-                let (peers, unsynced_count) = (peers.clone(), self.unsynced_absence_count.clone());
-                unsynced_count.send_modify(|count| *count += 1);
-                // A failure stops the controller.
-                drop(self.database.submit_edit(
-                    move |transaction| write_value(transaction, ABSENT_PEERS_KEY, &peers),
-                    move |result| unsynced_count.send_modify(|count| *count -= usize::from(result.is_ok())),
-                ));
-            }
-            is_changed
-        });
-    }
-
-    /// Blocks this controller's pending restore if `report` shows a write that may have followed `cluster restore`.
-    /// One that the restored file or a replaced database has cannot have.
-    pub(super) async fn detect_late_writes(&self, report: &PeerReport) -> io::Result<()> {
-        let transaction = self.database.begin_read()?;
-        let lineages: Vec<Lineage> =
-            read_value(&transaction, KNOWN_LINEAGES_KEY).map_err(io::Error::other)?.unwrap_or_default();
-        let last_write = report.new_write.max(report.absent_peers.get(&self.id.number).copied());
-        if last_write.is_some_and(|position| lineages.iter().all(|lineage| lineage.has_entry(position) != Some(true)))
-            && !*self.is_restore_blocked.borrow()
-        {
-            self.database.commit_edit(|transaction| write_value(transaction, RESTORE_BLOCKED_KEY, &true)).await?;
-            self.is_restore_blocked.send_replace(true);
-            _ = self.check_restore().inspect_err(|error| tracing::error!("{error}"));
-        }
+        // They precede a repeated restore.
+        lineages.extend(unknown);
+        let block_restore = move |transaction: &redb::WriteTransaction| {
+            write_value(transaction, KNOWN_LINEAGES_KEY, &lineages)?;
+            write_value(transaction, RESTORE_BLOCKED_KEY, &true)
+        };
+        self.database.commit_edit(block_restore).await?;
+        self.is_restore_blocked.send_replace(true);
+        _ = self.check_restore().inspect_err(|error| tracing::error!("{error}"));
         Ok(())
     }
 }

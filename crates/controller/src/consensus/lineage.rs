@@ -10,7 +10,7 @@ pub(super) const LINEAGE_KEY: &str = "lineage";
 const MAX_TERM_COUNT: usize = 4096;
 
 /// The last position of each recent term that has ended, oldest first.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Lineage(VecDeque<LogPosition>);
 
 impl Lineage {
@@ -35,9 +35,9 @@ impl Lineage {
             .then(|| self.0.iter().any(|last| last.term == position.term && position.index <= last.index))
     }
 
-    /// Whether `position` is of a term before the first known one, as in a history that a restore has superseded.
-    pub(super) fn is_superseded(&self, position: LogPosition) -> bool {
-        self.0.front().is_some_and(|first| position.term < first.term)
+    /// Returns the first known position, if `position` is of an earlier term, as in a history that a restore has superseded.
+    pub(super) fn find_start_after(&self, position: LogPosition) -> Option<LogPosition> {
+        self.0.front().copied().filter(|first| position.term < first.term)
     }
 
     pub(super) fn to_record(&self) -> Record {
@@ -49,6 +49,13 @@ impl Lineage {
     pub(super) fn contains(&self, applied: LogPosition, position: LogPosition) -> bool {
         position.term < self.0.front().unwrap_or(&applied).term
             || self.0.iter().chain([&applied]).any(|last| last.term == position.term && position.index <= last.index)
+    }
+}
+
+/// Has the entries of one term, up to `position`.
+impl From<LogPosition> for Lineage {
+    fn from(position: LogPosition) -> Self {
+        Self([position].into())
     }
 }
 

@@ -1,6 +1,7 @@
 //! The replicated log: `openraft` on `redb`, behind a gate for controllers that may have lost data.
 
 mod backup;
+mod boot_log;
 mod checksums;
 mod commit_evidence;
 mod compaction;
@@ -96,11 +97,7 @@ pub(crate) struct Consensus<S: ReplicatedState> {
     /// The history of a restore that this controller has yet to complete.
     pending_history_id: watch::Sender<Option<HistoryId>>,
     is_restore_blocked: watch::Sender<bool>,
-    absent_peers: watch::Sender<late_writes::AbsentPeers>,
-    /// The number of changes of `absent_peers` that are not durable.
-    unsynced_absence_count: watch::Sender<usize>,
-    /// The newest entry that any node knew when this process passed the gate.
-    start_position: OnceLock<LogPosition>,
+    boot_log: watch::Sender<boot_log::BootLog>,
     /// Covers every status of a worker since this process started.
     worker_summary: watch::Sender<HistorySummary>,
     /// A committed entry that this controller lacks, possibly because it lags, and a node that has seen it.
@@ -127,10 +124,11 @@ impl<S: ReplicatedState> Consensus<S> {
         let database = Database::open(directory, &config.cluster_id)?;
         let pending_history_id: Option<HistoryId> = read_value(&database.begin_read()?, restore::PENDING_HISTORY_KEY)?;
         let is_restore_blocked = read_value(&database.begin_read()?, late_writes::RESTORE_BLOCKED_KEY)? == Some(true);
-        let absent_peers = read_value(&database.begin_read()?, late_writes::ABSENT_PEERS_KEY)?.unwrap_or_default();
         let witnessed_position = read_value(&database.begin_read()?, witnesses::WITNESSED_KEY)?.unwrap_or_default();
         let witnessed_position = watch::Sender::new(witnessed_position);
         let log_store = LogStore::load(database.clone())?;
+        let last_position = log_store.get_last_log_id().map(types::to_position).unwrap_or_default();
+        let boot_log = boot_log::BootLog::record_start(&database, last_position)?;
         let mut gate = RestartGate {
             peer_count: config.get_nodes(Role::Controller).count() - 1,
             is_disk_empty: log_store.get_last_log_id().is_none(),
@@ -171,9 +169,7 @@ impl<S: ReplicatedState> Consensus<S> {
             witnessed_position,
             pending_history_id: watch::Sender::new(pending_history_id),
             is_restore_blocked: watch::Sender::new(is_restore_blocked && pending_history_id.is_some()),
-            absent_peers: watch::Sender::new(absent_peers),
-            unsynced_absence_count: watch::Sender::default(),
-            start_position: OnceLock::new(),
+            boot_log: watch::Sender::new(boot_log),
             worker_summary: watch::Sender::default(),
             verified_term: watch::Sender::default(),
             lost_entry_witness: watch::Sender::default(),
@@ -190,7 +186,6 @@ impl<S: ReplicatedState> Consensus<S> {
                 futures_util::future::join_all(peers),
                 self.watch_for_missing_entries(),
                 self.watch_for_lost_entries(),
-                self.watch_for_late_writes(),
                 self.maintain_witnesses()
             ))
         };

@@ -3,6 +3,7 @@
 use super::{
     Counters,
     fragments::MAX_FRAGMENT_BYTES,
+    late_writes::WriteReport,
     restart_gate::PeerReport,
     samples::SampleDigest,
     shared_ages::RolloutAge,
@@ -58,6 +59,8 @@ pub(super) enum Request {
     TransferLeader(TransferLeaderRequest<RaftTypes>),
     /// Answered by the age of each rollout in progress, by request ID.
     ListAges,
+    /// Answered by a [`WriteReport`].
+    ReadWrites,
 }
 
 #[derive(Clone)]
@@ -118,6 +121,10 @@ impl PeerClient {
 
     pub(super) async fn fetch_counters(&mut self) -> io::Result<Counters> {
         self.exchange_messages(Request::ReadCounters).await
+    }
+
+    pub(super) async fn fetch_write_report(mut self) -> io::Result<WriteReport> {
+        self.exchange_messages(Request::ReadWrites).await
     }
 
     pub(super) async fn witness_position(mut self, sets: WitnessSets) -> io::Result<()> {

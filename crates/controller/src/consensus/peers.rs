@@ -76,6 +76,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 // That controller has an old copy of a restored disk, and is about to notice.
                 report.pending_history_id.take_if(|id| self.state_machine.list_history_ids().contains(id));
                 report_time = Instant::now();
+                self.record_contact(peer.number, report);
                 // The gate must not count a report without its sets. Older ones are refused, and a failed write is fatal.
                 if report.witness_sets != self.get_witness_sets() {
                     drop(self.store_witness_sets(&report.witness_sets).await);
@@ -91,7 +92,6 @@ impl<S: ReplicatedState> Consensus<S> {
                 peers.entry(peer).and_modify(|health| health.received_at = None);
                 peers.extend(report.map(|report| (peer, PeerHealth { report, received_at: Some(Instant::now()) })));
             });
-            self.track_absences();
             tokio::time::sleep(interval).await;
         }
     }
@@ -99,10 +99,6 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(super) fn build_report(&self) -> PeerReport {
         // Read first: once it is `None`, the other fields describe the restored history.
         let pending_history_id = *self.pending_history_id.borrow();
-        // Read before `new_write`, which then covers every confirmed write.
-        let awaits_restore = self.check_restore().is_err();
-        let mut absent_peers = self.absent_peers.borrow().clone();
-        absent_peers.retain(|_, position| !self.state_machine.get_applied_lineage().is_superseded(*position));
         let term = self.log_store.get_vote().map_or(0, |vote| vote.leader_id.term);
         let position = self.log_store.get_last_log_id().map(to_position);
         let (raft, witness_sets) = (self.raft.get(), self.get_witness_sets());
@@ -114,11 +110,10 @@ impl<S: ReplicatedState> Consensus<S> {
             witnessed_position: *self.witnessed_position.borrow(),
             witness_sets,
             pid: std::process::id(),
+            boot_id: self.boot_log.borrow().own_ids[0],
             pending_history_id,
             is_restore_blocked: *self.is_restore_blocked.borrow(),
-            awaits_restore,
-            new_write: self.find_new_write(),
-            absent_peers,
+            awaits_restore: self.check_restore().is_err(),
             history_ids: self.state_machine.list_history_ids(),
             is_damaged: self.is_damaged(),
             reachable_worker_count: *self.reachable_worker_count.borrow(),
@@ -172,6 +167,9 @@ impl<S: ReplicatedState> Consensus<S> {
             }
             Request::ReadCounters => {
                 encode_message(&tokio::task::block_in_place(|| self.state_machine.compute_counters(&self.log_store))?)
+            }
+            Request::ReadWrites => {
+                encode_message(&tokio::task::block_in_place(|| self.build_write_report(peer.number))?)
             }
             Request::TransferLeader(request) => encode_message(&raft?.handle_transfer_leader(request).await?),
             Request::ListAges => encode_message(&self.measure_ages()),

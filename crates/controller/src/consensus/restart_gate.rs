@@ -3,8 +3,9 @@
 //! Raft assumes that a node never forgets a vote or an entry, but a disk may be empty or restored from a backup, and
 //! the controller cannot tell. So after every start it first collects an upper bound on what it may have forgotten.
 
-use super::{late_writes::AbsentPeers, witness_sets::WitnessSets};
+use super::witness_sets::WitnessSets;
 use metaroute_protocol::{ControllerId, HistoryId, LogPosition, STATUS_INTERVAL, WorkerId};
+use metaroute_transport::BootId;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -31,14 +32,12 @@ pub(super) struct PeerReport {
     pub(super) witnessed_position: LogPosition,
     pub(super) witness_sets: WitnessSets,
     pub(super) pid: u32,
+    pub(super) boot_id: BootId,
     /// The history of a restore that it has yet to complete.
     pub(super) pending_history_id: Option<HistoryId>,
     pub(super) is_restore_blocked: bool,
     /// Whether it knows of a pending restore, and therefore confirms nothing.
     pub(super) awaits_restore: bool,
-    /// The last write of a client since it started.
-    pub(super) new_write: Option<LogPosition>,
-    pub(super) absent_peers: AbsentPeers,
     /// The histories that have started or were superseded.
     pub(super) history_ids: Vec<HistoryId>,
     pub(super) is_damaged: bool,

@@ -20,7 +20,7 @@ use anyhow::Context;
 use futures_util::future::try_join_all;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{HistoryId, WorkerStatus};
-use metaroute_transport::NodeId;
+use metaroute_transport::{BootId, NodeId};
 use openraft::{RaftSnapshotBuilder, storage::RaftLogStorage};
 use std::{
     collections::BTreeSet,
@@ -37,7 +37,9 @@ pub(crate) struct HistorySummary {
     pub(crate) counters: Counters,
     pub(super) ids: BTreeSet<HistoryId>,
     /// The entries of each database that `cluster restore` read, all of which preceded it.
-    pub(super) lineages: Vec<Lineage>,
+    pub(super) lineages: BTreeSet<Lineage>,
+    /// The processes that had used those databases.
+    pub(super) boot_ids: BTreeSet<BootId>,
 }
 
 impl HistorySummary {
@@ -45,6 +47,7 @@ impl HistorySummary {
         self.counters = self.counters.merge(other.counters);
         self.ids.extend(other.ids);
         self.lineages.extend(other.lineages);
+        self.boot_ids.extend(other.boot_ids);
     }
 
     pub(super) fn add_worker(&mut self, status: &WorkerStatus) {
@@ -102,8 +105,8 @@ impl<S: ReplicatedState> Consensus<S> {
             Some((id, false)) => format!("{id} has a restored backup, and waits until all controllers run"),
             Some((id, true)) => format!(
                 "{id} has a restored backup, but the other controllers may have confirmed writes since the restore: \
-                 to discard those, stop all controllers and repeat `cluster restore`; to keep them, start {id} with an \
-                 empty data directory"
+                 to discard those, stop all controllers and repeat `cluster restore` on the same data directory; to \
+                 keep them, start {id} with an empty data directory"
             ),
             None => return Ok(()),
         };
@@ -165,14 +168,18 @@ impl<S: ReplicatedState> Consensus<S> {
         let (own_report, mut summary) = (self.build_report(), self.worker_summary.borrow().clone());
         anyhow::ensure!(!summary.ids.contains(&history_id), "a worker has seen this history");
         summary.add_controller(&own_report);
+        let mut write_reports = Vec::new();
         for (peer, report) in peers.iter().zip(&reports) {
             anyhow::ensure!(!report.history_ids.contains(&history_id), "{peer} has seen this history");
             let is_later = (report.bound.position, peer.number) > (own_report.bound.position, self.id.number);
             anyhow::ensure!(!(is_later && report.pending_history_id.is_some()), "{peer} has a later restore");
             anyhow::ensure!(report.awaits_restore, "{peer} may still confirm writes");
-            self.detect_late_writes(report).await?;
+            if report.pending_history_id.is_none() {
+                write_reports.push(self.network.create_client(*peer).fetch_write_report().await?);
+            }
             summary.add_controller(report);
         }
+        self.detect_late_writes(&write_reports).await?;
         anyhow::ensure!(!*self.is_restore_blocked.borrow(), "the restore is blocked");
         let state = S::clone(&self.watch_state().borrow().state);
         let position = summary.counters.plan_successor().get_position();

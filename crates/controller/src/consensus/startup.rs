@@ -26,9 +26,7 @@ impl<S: ReplicatedState> Consensus<S> {
         self.complete_restore().await?;
         let mut bound = self.pass_gate().await;
         let mut log_store = self.log_store.clone();
-        let start_position = *self
-            .start_position
-            .get_or_init(|| bound.position.max(log_store.get_last_log_id().map(to_position).unwrap_or_default()));
+        let start_position = bound.position.max(log_store.get_last_log_id().map(to_position).unwrap_or_default());
         // Only one controller starts the first election, which therefore has no split vote.
         let is_bootstrap_node =
             start_position == LogPosition::default() && self.list_controller_ids().min() == Some(self.id);

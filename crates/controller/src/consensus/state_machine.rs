@@ -37,6 +37,8 @@ use tokio::sync::watch;
 pub(super) const COMMITTED_KEY: &str = "committed_position";
 /// A record of the archive, so that it is part of every snapshot.
 const HISTORY_IDS_KEY: &str = "history-ids";
+/// Also a record of the archive. Formats 1 to 7 lack it, so any entry of their snapshot may be a write.
+pub(super) const LAST_WRITE_KEY: &str = "client-write-position";
 
 #[derive(Clone)]
 pub(super) struct StateMachine<S> {
@@ -57,10 +59,17 @@ struct Progress {
     lineage: Lineage,
     /// See [`HistoryStart::history_ids`].
     history_ids: Vec<HistoryId>,
-    /// The last command of a client that this process has applied.
+    /// The last applied command of a client. After a restore, it is at first that of the restored file.
     last_write_position: LogPosition,
     /// The records that no snapshot has stored yet.
     recent_records: BTreeMap<String, Bytes>,
+}
+
+impl Progress {
+    fn set_last_write(&mut self, position: LogPosition) {
+        self.last_write_position = position;
+        self.recent_records.insert(LAST_WRITE_KEY.to_owned(), encode_value(&Some(position)));
+    }
 }
 
 /// The applied entries at one instant.
@@ -176,10 +185,12 @@ impl<S: ReplicatedState> StateMachine<S> {
         let transaction = self.database.begin_read()?;
         let (lineage, history_ids) =
             (decode_record(&transaction, LINEAGE_KEY)?, decode_record(&transaction, HISTORY_IDS_KEY)?);
+        let last_write: Option<LogPosition> = decode_record(&transaction, LAST_WRITE_KEY)?;
         let mut progress = self.lock_progress();
         let position = meta.last_log_id.map(to_position).unwrap_or_default();
         self.applied.send_replace(Applied { position, state: Arc::new(state) });
-        *progress = Progress { meta, lineage, history_ids, recent_records: BTreeMap::new(), ..*progress };
+        *progress = Progress { meta, lineage, history_ids, ..Progress::default() };
+        progress.set_last_write(last_write.unwrap_or(position));
         Ok(())
     }
 
@@ -215,7 +226,7 @@ impl<S: ReplicatedState> StateMachine<S> {
         }
         let mut progress = self.lock_progress();
         if command.as_ref().is_some_and(S::is_client_write) {
-            progress.last_write_position = position;
+            progress.set_last_write(position);
         }
         if let Some(members) = membership {
             progress.meta.last_membership = StoredMembership::new(Some(entry.log_id), members);

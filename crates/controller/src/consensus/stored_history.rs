@@ -2,8 +2,9 @@
 
 use super::{
     CommitEvidence, Counters, HistorySummary, Record, ReplicatedState,
+    boot_log::{BOOT_LOG_KEY, BootLog},
     database::{Database, read_value, write_value},
-    late_writes::{ABSENT_PEERS_KEY, AbsentPeers, KNOWN_LINEAGES_KEY, RESTORE_BLOCKED_KEY},
+    late_writes::{KNOWN_BOOT_IDS_KEY, KNOWN_LINEAGES_KEY, RESTORE_BLOCKED_KEY},
     lineage::Lineage,
     log_store::LogStore,
     restore::{HistoryStart, PENDING_HISTORY_KEY},
@@ -12,7 +13,7 @@ use super::{
     witnesses::WITNESSED_KEY,
 };
 use metaroute_protocol::{Bytes, ControllerId, HistoryId, LogPosition};
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 /// The contents of a backup, or of a stopped controller's database.
 pub(crate) struct StoredHistory<S> {
@@ -41,14 +42,15 @@ impl<S: ReplicatedState> StoredHistory<S> {
         ];
         let counters = self.machine.compute_counters(&self.log_store)?;
         let pending_id: Option<HistoryId> = read_value(&transaction, PENDING_HISTORY_KEY)?;
-        let mut lineages = vec![self.build_lineage()];
-        if pending_id.is_some() {
-            lineages.extend(read_value::<Vec<Lineage>>(&transaction, KNOWN_LINEAGES_KEY)?.unwrap_or_default());
-        }
+        let mut lineages: BTreeSet<_> = read_value(&transaction, KNOWN_LINEAGES_KEY)?.unwrap_or_default();
+        lineages.insert(self.build_lineage());
+        let mut boot_ids: BTreeSet<_> = read_value(&transaction, KNOWN_BOOT_IDS_KEY)?.unwrap_or_default();
+        boot_ids.extend(read_value::<BootLog>(&transaction, BOOT_LOG_KEY)?.unwrap_or_default().own_ids);
         Ok(HistorySummary {
             counters: positions.into_iter().flatten().map(Counters::from).fold(counters, Counters::merge),
             ids: self.machine.list_history_ids().into_iter().chain(pending_id).collect(),
             lineages,
+            boot_ids,
         })
     }
 
@@ -116,7 +118,8 @@ impl<S: ReplicatedState> StoredHistory<S> {
         let mark_pending = move |transaction: &redb::WriteTransaction| {
             write_value(transaction, RESTORE_BLOCKED_KEY, &false)?;
             write_value(transaction, KNOWN_LINEAGES_KEY, &superseded.lineages)?;
-            write_value(transaction, ABSENT_PEERS_KEY, &AbsentPeers::new())?;
+            write_value(transaction, KNOWN_BOOT_IDS_KEY, &superseded.boot_ids)?;
+            write_value(transaction, BOOT_LOG_KEY, &BootLog::default())?;
             write_value(transaction, PENDING_HISTORY_KEY, &rand::random::<HistoryId>())
         };
         tokio::runtime::Builder::new_current_thread().build()?.block_on(async {

@@ -52,7 +52,6 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Waits until a requested `position` is witnessed. After an error the client retries until its own timeout.
     pub(crate) async fn wait_for_witnesses(&self, position: LogPosition) -> ApiResult<()> {
-        self.store_absences().await.map_err(ApiError::unavailable)?;
         let wait_for_quorum = async { drop(self.gate.subscribe().wait_for(|gate| gate.is_witnessed(position)).await) };
         tokio::select! {
             () = wait_for_quorum => self.check_restore(),

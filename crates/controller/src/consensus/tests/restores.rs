@@ -42,18 +42,50 @@ impl Controllers {
         });
         (2..=3).for_each(|number| self.kill_node(number));
         (2..=3).for_each(|number| self.start_node(number));
-        assert!(self.nodes.values().any(|(_, node)| node.absent_peers.borrow().contains_key(&1)));
     }
 
     /// Restores `backup` as on a machine whose clock gives at least `min_term`.
     fn restore_backup(&mut self, number: u32, backup: &[u8], min_term: u64) {
+        let mut superseded = self.load_history(number).summarize_history().unwrap();
+        self.kill_node(number);
         fs::write(self.get_database_path(number), backup).unwrap();
         let history = self.load_history(number);
-        let mut superseded = history.summarize_history().unwrap();
+        superseded.merge(history.summarize_history().unwrap());
         superseded.counters = superseded.counters.merge(LogPosition { term: min_term, index: min_term }.into());
         let state = history.get_state();
         history.store_state(state, Vec::new(), superseded).unwrap();
         self.kill_node(number);
+    }
+
+    /// Restores `backup` on controller 1, and returns a copy of the resulting disk.
+    fn copy_restored_disk(&mut self, backup: &[u8]) -> Vec<u8> {
+        self.restore_backup(1, backup, 0);
+        fs::read(self.get_database_path(1)).unwrap()
+    }
+
+    fn start_with_empty_disk(&mut self, number: u32) {
+        self.kill_node(number);
+        fs::remove_file(self.get_database_path(number)).unwrap();
+        self.start_node(number);
+    }
+
+    /// Starts all controllers, and returns whether the restore on controller 1 is blocked or takes effect.
+    fn is_restore_blocked(&mut self) -> bool {
+        (1..=3).for_each(|number| self.start_node(number));
+        let (_, node) = &self.nodes[&1];
+        wait_for(|| (*node.is_restore_blocked.borrow() || node.pending_history_id.borrow().is_none()).then_some(()));
+        *node.is_restore_blocked.borrow()
+    }
+
+    /// Asserts that the state `expected` survives the return of `restored_disk` to controller 1.
+    #[track_caller]
+    fn assert_old_disk_discards_nothing(&mut self, restored_disk: &[u8], expected: &[usize]) {
+        self.wait_for_state(expected);
+        (1..=3).for_each(|number| self.kill_node(number));
+        fs::write(self.get_database_path(1), restored_disk).unwrap();
+        assert!(self.is_restore_blocked(), "the abandoned restore takes effect");
+        self.start_with_empty_disk(1);
+        self.wait_for_state(expected);
     }
 }
 
@@ -155,16 +187,10 @@ fn last_entry_is_restored_only_with_proof_of_its_commit() {
 #[test]
 fn restore_discards_a_later_write_only_if_it_is_repeated() {
     let (mut controllers, backup) = Controllers::create_with_backup();
-    let wait_for_absent_peers = |controllers: &Controllers, expected: &[u32]| {
-        for (_, node) in controllers.nodes.values() {
-            wait_for(|| node.absent_peers.borrow().keys().eq(expected).then_some(()));
-        }
-    };
     for (length, is_repeated, expected) in [(3, false, &[1, 2, 3][..]), (4, true, &[1])] {
         controllers.restore_backup(1, &backup, 0);
         controllers.start_without_first();
         controllers.commit_command(length);
-        wait_for_absent_peers(&controllers, &[1]);
         if is_repeated {
             (2..=3).for_each(|number| controllers.kill_node(number));
             controllers.start_without_first();
@@ -175,11 +201,11 @@ fn restore_discards_a_later_write_only_if_it_is_repeated() {
                 node.check_log().err().filter(|error| error.to_string().contains("may have confirmed writes since"))
             });
         }
-        wait_for_absent_peers(&controllers, &[]);
         (1..=3).for_each(|number| controllers.kill_node(number));
-        fs::remove_file(controllers.get_database_path(1)).unwrap();
         if is_repeated {
             controllers.restore_backup(1, &backup, 0);
+        } else {
+            fs::remove_file(controllers.get_database_path(1)).unwrap();
         }
         (1..=3).for_each(|number| controllers.start_node(number));
         wait_for(|| controllers.find_leader());
@@ -243,12 +269,10 @@ fn write_that_the_backup_has_does_not_block_its_restore() {
         controllers.commit_command(3);
         controllers.wait_for_state(&[1, 2, 3]);
         let ((runtime, node), file) = (&controllers.nodes[&2], tempfile::NamedTempFile::new().unwrap());
-        runtime.block_on(node.store_absences()).unwrap();
         runtime.block_on(node.prepare_backup()).unwrap()(file.reopen().unwrap()).unwrap();
         if has_later_write {
             controllers.commit_command(4);
             controllers.wait_for_state(&[1, 2, 3, 4]);
-            runtime.block_on(node.store_absences()).unwrap();
         }
         (2..=3).for_each(|number| controllers.kill_node(number));
         controllers.restore_backup(1, &fs::read(file).unwrap(), 0);
@@ -294,56 +318,106 @@ fn committed_entry_of_a_legacy_leader_is_restored_if_the_other_controllers_have_
     controllers.wait_for_state(&[UNPROVEN_LENGTH]);
 }
 
-/// Abandons a restore with an empty disk, writes, and returns whether the restored disk is blocked when it returns.
-fn is_abandoned_restore_blocked(has_write_during_absence: bool) -> bool {
-    let (mut controllers, backup) = Controllers::create_with_backup();
-    controllers.restore_backup(1, &backup, 0);
-    let restored_disk = fs::read(controllers.get_database_path(1)).unwrap();
-    fs::remove_file(controllers.get_database_path(1)).unwrap();
-    controllers.start_without_first();
-    if has_write_during_absence {
-        controllers.commit_command(3);
-        controllers.wait_for_state(&[1, 2, 3]);
-        controllers.nodes.values().for_each(|(runtime, node)| runtime.block_on(node.store_absences()).unwrap());
-    }
-    controllers.start_node(1);
-    for number in [2, 3] {
-        wait_for(|| controllers.nodes[&number].1.list_current_reports().get(&1).map(drop));
-    }
-    (3..=4).for_each(|length| _ = controllers.commit_command(length));
-    controllers.wait_for_state(&[1, 2, 3, 4]);
-    (1..=3).for_each(|number| controllers.kill_node(number));
-    fs::write(controllers.get_database_path(1), restored_disk).unwrap();
-    (1..=3).for_each(|number| controllers.start_node(number));
-    let is_blocked = || *controllers.nodes[&1].1.is_restore_blocked.borrow();
-    wait_for(|| (is_blocked() || controllers.nodes[&1].1.get_history_id().is_some()).then_some(()));
-    is_blocked()
-}
-
 #[test]
 fn old_disk_with_an_abandoned_restore_discards_no_write() {
-    assert!(is_abandoned_restore_blocked(true));
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn old_disk_with_a_restore_that_was_abandoned_before_any_write_discards_none() {
-    assert!(is_abandoned_restore_blocked(false), "known issue: the abandoned restore takes effect");
-}
-
-#[test]
-fn durable_evidence_of_a_write_needs_no_further_fsync() {
-    let (mut controllers, _) = Controllers::create_with_backup();
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    let restored_disk = controllers.copy_restored_disk(&backup);
     controllers.start_without_first();
     controllers.commit_command(3);
-    controllers.wait_for_state(&[1, 2, 3]);
-    let (runtime, node) = &controllers.nodes[&2];
-    runtime.block_on(node.store_absences()).unwrap();
-    assert!(node.absent_peers.borrow().contains_key(&1));
-    // The database writer blocks until `_sender` is dropped.
-    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
-    node.database.submit_edit(|_| Ok(()), move |_| _ = receiver.recv()).unwrap();
-    assert!(matches!(futures_util::FutureExt::now_or_never(node.store_absences()), Some(Ok(()))));
+    controllers.start_with_empty_disk(1);
+    controllers.commit_command(4);
+    controllers.assert_old_disk_discards_nothing(&restored_disk, &[1, 2, 3, 4]);
+}
+
+#[test]
+fn old_disk_with_a_restore_that_was_abandoned_before_any_write_discards_none() {
+    for is_database_reinstated in [false, true] {
+        let (mut controllers, backup) = Controllers::create_with_backup();
+        let path = controllers.get_database_path(1);
+        let next_disk = if is_database_reinstated { fs::read(&path).unwrap() } else { Vec::new() };
+        let restored_disk = controllers.copy_restored_disk(&backup);
+        fs::write(path, next_disk).unwrap();
+        (1..=3).for_each(|number| controllers.start_node(number));
+        controllers.commit_command(3);
+        controllers.assert_old_disk_discards_nothing(&restored_disk, &[1, 2, 3]);
+    }
+}
+
+#[test]
+fn disk_that_was_copied_before_its_restore_was_blocked_discards_no_write() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    let restored_disk = controllers.copy_restored_disk(&backup);
+    controllers.start_without_first();
+    controllers.commit_command(3);
+    controllers.start_node(1);
+    for number in [2, 3] {
+        wait_for(|| controllers.nodes[&number].1.list_current_reports().get(&1)?.is_restore_blocked.then_some(()));
+    }
+    controllers.start_with_empty_disk(1);
+    controllers.assert_old_disk_discards_nothing(&restored_disk, &[1, 2, 3]);
+}
+
+#[test]
+fn write_blocks_a_restore_after_both_other_disks_were_replaced_by_snapshots() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    let restored_disk = controllers.copy_restored_disk(&backup);
+    controllers.start_without_first();
+    let position = controllers.commit_command(3);
+    for number in 1..=3 {
+        controllers.start_with_empty_disk(number);
+        controllers.wait_for_state(&[1, 2, 3]);
+        for (runtime, node) in controllers.nodes.values() {
+            let raft = wait_for(|| node.get_raft().ok());
+            wait_for(|| {
+                runtime.block_on(raft.trigger().snapshot()).unwrap();
+                runtime.block_on(raft.trigger().purge_log(position.index)).unwrap();
+                node.log_store.get_log_id(position.index).is_none().then_some(())
+            });
+        }
+    }
+    controllers.assert_old_disk_discards_nothing(&restored_disk, &[1, 2, 3]);
+}
+
+#[test]
+fn old_disk_with_an_abandoned_restore_does_not_undo_a_later_restore() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    let restored_disk = controllers.copy_restored_disk(&backup);
+    fs::remove_file(controllers.get_database_path(1)).unwrap();
+    let mut history = controllers.load_history(2);
+    let superseded = history.summarize_history().unwrap();
+    history.apply_log(&[]).unwrap();
+    let state = history.get_state();
+    history.store_state(state, Vec::new(), superseded).unwrap();
+    controllers.kill_node(2);
+    (1..=3).for_each(|number| controllers.start_node(number));
+    controllers.assert_old_disk_discards_nothing(&restored_disk, &[1, 2]);
+}
+
+#[test]
+fn writes_between_the_stops_of_the_controllers_do_not_block_a_restore() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    (1..=3).for_each(|number| controllers.start_node(number));
+    controllers.wait_for_state(&[1, 2]);
+    controllers.kill_node(1);
+    controllers.commit_command(3);
+    (2..=3).for_each(|number| controllers.kill_node(number));
+    (0..2).for_each(|_| controllers.restore_backup(1, &backup, 0));
+    controllers.start_without_first();
+    (2..=3).for_each(|number| controllers.kill_node(number));
+    assert!(!controllers.is_restore_blocked());
+    controllers.wait_for_state(&[1]);
+}
+
+#[test]
+fn restore_on_an_empty_disk_discards_the_writes_of_other_disks_only_if_it_is_repeated() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    fs::remove_file(controllers.get_database_path(1)).unwrap();
+    controllers.restore_backup(1, &backup, 0);
+    assert!(controllers.is_restore_blocked(), "the disk may be that of an abandoned restore");
+    (1..=3).for_each(|number| controllers.kill_node(number));
+    controllers.restore_backup(1, &backup, 0);
+    assert!(!controllers.is_restore_blocked());
+    controllers.wait_for_state(&[1]);
 }
 
 #[test]
@@ -368,4 +442,30 @@ fn write_that_the_replaced_database_had_does_not_block_a_repeated_restore() {
     (1..=3).for_each(|number| controllers.start_node(number));
     wait_for(|| controllers.find_leader());
     controllers.wait_for_state(&[1]);
+}
+
+#[test]
+fn write_in_a_snapshot_of_format_7_blocks_a_restore() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    let restored_disk = controllers.copy_restored_disk(&backup);
+    controllers.start_without_first();
+    controllers.commit_command(3);
+    controllers.wait_for_state(&[1, 2, 3]);
+    let ((runtime, node), file) = (&controllers.nodes[&2], tempfile::NamedTempFile::new().unwrap());
+    runtime.block_on(node.prepare_backup()).unwrap()(file.reopen().unwrap()).unwrap();
+    {
+        let store = redb::Database::open(&file).unwrap();
+        let transaction = store.begin_write().unwrap();
+        write_value(&transaction, database::FORMAT_VERSION_KEY, &7_u32).unwrap();
+        TableWriter::open(&transaction, database::RECORDS).unwrap().remove_row(state_machine::LAST_WRITE_KEY).unwrap();
+        transaction.commit().unwrap();
+    }
+    for number in [2, 3] {
+        controllers.kill_node(number);
+        fs::copy(&file, controllers.get_database_path(number)).unwrap();
+    }
+    fs::write(controllers.get_database_path(1), restored_disk).unwrap();
+    assert!(controllers.is_restore_blocked());
+    controllers.start_with_empty_disk(1);
+    controllers.wait_for_state(&[1, 2, 3]);
 }
