@@ -5,6 +5,14 @@ calls it confirmed.
 
 **Cause.** A restore takes only counters from the superseded history, not its members.
 
-**Open.** No fix was tried. The runbook says to turn such a worker off.
+**Fix.** The restored controller takes the members of the newest manifest among the replaced databases, the other controllers and the
+workers that answer. It adds those that the backup lacks, and moves routers to them. The union of all manifests was rejected, because
+an old disk would revive an evicted worker. So was `cluster.toml`, which also lists workers that were never added.
 
-**Test.** The expected failure `worker_that_was_added_after_the_backup_is_listed_after_the_restore`.
+**Cost.** One more message in the protocol. If only workers know the added one and the controller's `cluster.toml` lacks it, `status` has no
+`api_url` for it until `cluster add-worker` is repeated.
+
+**Limit.** If every node that knows the worker is lost or unreachable, the restored controller receives the same messages as if the worker
+had never been added.
+
+**Test.** `worker_that_was_added_after_the_backup_is_listed_after_the_restore`, with each of the three sources alone.

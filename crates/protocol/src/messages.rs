@@ -3,6 +3,7 @@
 //! The protocol is level-triggered: the leader repeats the desired state in a [`Directive`], and each worker repeats
 //! its actual state in a [`WorkerStatus`]. Any message may be lost, duplicated or reordered.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -56,6 +57,11 @@ pub enum WorkerMessage {
     Stopped {
         boot_id: u64,
     },
+    /// The workers of the stored manifest, which has `position`.
+    Members {
+        position: Option<LogPosition>,
+        addresses: BTreeMap<WorkerId, String>,
+    },
 }
 
 /// What a controller sends to a worker.
@@ -71,6 +77,8 @@ pub enum ControllerMessage {
         id: ReadId,
         request: ReadRequest,
     },
+    /// Sent by a controller with a pending restore, and answered by [`WorkerMessage::Members`].
+    ListMembers,
 }
 
 impl WorkerMessage {

@@ -43,7 +43,7 @@ pub(crate) use restore::HistorySummary;
 pub(crate) use samples::SAMPLE_POLL_INTERVAL;
 pub(crate) use shared_ages::{AgeTable, RolloutAge};
 pub(crate) use stored_history::StoredHistory;
-pub(crate) use types::{Applied, Record, ReplicatedState};
+pub(crate) use types::{Applied, Record, ReplicatedState, WorkerAddresses, WorkerSet};
 pub(crate) use witnesses::NO_WITNESSES;
 
 use database::{Database, read_value, write_value};

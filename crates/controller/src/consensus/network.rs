@@ -1,7 +1,7 @@
 //! Requests from one controller to another.
 
 use super::{
-    Counters,
+    Counters, WorkerSet,
     fragments::MAX_FRAGMENT_BYTES,
     late_writes::WriteReport,
     restart_gate::PeerReport,
@@ -54,8 +54,8 @@ pub(super) enum Request {
     },
     /// Answered by the convergence history, or by an empty list if that has this digest.
     ListSamples(SampleDigest),
-    /// Answered by the [`Counters`] of the state with the whole log applied.
-    ReadCounters,
+    /// Answered by the [`Counters`] and the [`WorkerSet`] of the state with the whole log applied.
+    SummarizeState,
     TransferLeader(TransferLeaderRequest<RaftTypes>),
     /// Answered by the age of each rollout in progress, by request ID.
     ListAges,
@@ -119,8 +119,8 @@ impl PeerClient {
         self.exchange_messages(Request::ReadPosition).await
     }
 
-    pub(super) async fn fetch_counters(&mut self) -> io::Result<Counters> {
-        self.exchange_messages(Request::ReadCounters).await
+    pub(super) async fn fetch_state_summary(&mut self) -> io::Result<(Counters, WorkerSet)> {
+        self.exchange_messages(Request::SummarizeState).await
     }
 
     pub(super) async fn fetch_write_report(mut self) -> io::Result<WriteReport> {

@@ -165,9 +165,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 let snapshot = Snapshot { meta, snapshot: SnapshotData::Received { state, archive } };
                 encode_message(&raft?.install_full_snapshot(vote, snapshot).await?)
             }
-            Request::ReadCounters => {
-                encode_message(&tokio::task::block_in_place(|| self.state_machine.compute_counters(&self.log_store))?)
-            }
+            Request::SummarizeState => encode_message(&tokio::task::block_in_place(|| self.summarize_state())?),
             Request::ReadWrites => {
                 encode_message(&tokio::task::block_in_place(|| self.build_write_report(peer.number))?)
             }

@@ -5,9 +5,9 @@
 //! of them leads or votes with the old history, whichever of them crashes.
 
 use super::{
-    Consensus, Counters, ReplicatedState,
+    Consensus, Counters, ReplicatedState, WorkerSet,
     checksums::TableWriter,
-    database::VALUES,
+    database::{VALUES, read_value},
     lineage::Lineage,
     log_store::LogStore,
     restart_gate::PeerReport,
@@ -19,7 +19,7 @@ use super::{
 use anyhow::Context;
 use futures_util::future::try_join_all;
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{HistoryId, WorkerStatus};
+use metaroute_protocol::{HistoryId, LogPosition, WorkerStatus};
 use metaroute_transport::{BootId, NodeId};
 use openraft::{RaftSnapshotBuilder, storage::RaftLogStorage};
 use std::{
@@ -29,6 +29,8 @@ use std::{
 
 /// The key of the [`HistoryId`] of a restore that awaits its second step.
 pub(super) const PENDING_HISTORY_KEY: &str = "pending_history_id";
+/// The key of the newest [`WorkerSet`] of the databases that a pending restore has read.
+pub(super) const KNOWN_WORKERS_KEY: &str = "known_workers";
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 
 /// What is known of the histories that a restore supersedes.
@@ -40,6 +42,10 @@ pub(crate) struct HistorySummary {
     pub(super) lineages: BTreeSet<Lineage>,
     /// The processes that had used those databases.
     pub(super) boot_ids: BTreeSet<BootId>,
+    /// The newest one. Its workers may still host routes, so they stay members.
+    pub(super) worker_set: WorkerSet,
+    /// The position of the newest manifest that a worker has reported.
+    pub(super) manifest_position: Option<LogPosition>,
 }
 
 impl HistorySummary {
@@ -48,6 +54,11 @@ impl HistorySummary {
         self.ids.extend(other.ids);
         self.lineages.extend(other.lineages);
         self.boot_ids.extend(other.boot_ids);
+        self.add_worker_set(other.worker_set);
+    }
+
+    fn add_worker_set(&mut self, worker_set: WorkerSet) {
+        self.worker_set = worker_set.max(std::mem::take(&mut self.worker_set));
     }
 
     pub(super) fn add_worker(&mut self, status: &WorkerStatus) {
@@ -56,6 +67,7 @@ impl HistorySummary {
         let positions = [status.confirmed, status.stored.unwrap_or_default()];
         self.counters = positions.map(Counters::from).into_iter().fold(self.counters.merge(counters), Counters::merge);
         self.ids.extend(status.history_id);
+        self.manifest_position = self.manifest_position.max(status.stored);
     }
 
     fn add_controller(&mut self, report: &PeerReport) {
@@ -64,6 +76,17 @@ impl HistorySummary {
         self.counters = positions.map(Counters::from).into_iter().fold(self.counters.merge(counters), Counters::merge);
         self.ids.extend(report.history_ids.iter().chain(&report.pending_history_id));
     }
+}
+
+/// Returns the newest set that a database with `state` knows. That of a pending restore is only as new as its backup.
+pub(super) fn read_worker_set(
+    transaction: &redb::ReadTransaction,
+    state: &impl ReplicatedState,
+) -> anyhow::Result<WorkerSet> {
+    Ok(match read_value::<HistoryId>(transaction, PENDING_HISTORY_KEY)? {
+        Some(_) => read_value(transaction, KNOWN_WORKERS_KEY)?.unwrap_or_default(),
+        None => state.get_worker_set(),
+    })
 }
 
 /// The first entry of a history, which has no predecessor in the log.
@@ -92,6 +115,22 @@ impl<S: ReplicatedState> Consensus<S> {
     /// Returns the ID of the applied history, or `None` before the first restore.
     pub(crate) fn get_history_id(&self) -> Option<HistoryId> {
         self.state_machine.list_history_ids().pop()
+    }
+
+    /// Whether a pending restore needs the members of the manifest that a worker with `status` has stored.
+    pub(crate) fn needs_worker_set(&self, status: &WorkerStatus) -> bool {
+        self.pending_history_id.borrow().is_some() && status.stored > self.worker_summary.borrow().worker_set.position
+    }
+
+    /// Passes the members of a worker's manifest to a pending restore.
+    pub(crate) fn observe_worker_set(&self, worker_set: WorkerSet) {
+        self.worker_summary.send_modify(|summary| summary.add_worker_set(worker_set));
+    }
+
+    /// Returns what a restore on another controller keeps of this one's state. It decodes the log.
+    pub(super) fn summarize_state(&self) -> anyhow::Result<(Counters, WorkerSet)> {
+        let state = self.state_machine.compute_final_state(&self.log_store)?;
+        Ok((state.get_counters(), read_worker_set(&self.database.begin_read()?, &state)?))
     }
 
     /// Fails while a restore is pending, because it will discard whatever the other controllers confirm.
@@ -135,9 +174,7 @@ impl<S: ReplicatedState> Consensus<S> {
         tracing::info!(history_id, "waiting for all controllers, to continue from the restored backup");
         let start = Instant::now();
         while !self.has_history_started(history_id) {
-            let workers = self.watch_state().borrow().state.list_workers();
-            let has_all_workers = workers.iter().all(|worker| self.gate.borrow().workers.contains_key(worker));
-            if has_all_workers || start.elapsed() >= self.network.config.settings.failure_timeout() {
+            if self.has_all_worker_reports() || start.elapsed() >= self.network.config.settings.failure_timeout() {
                 match self.fence_old_histories(history_id).await {
                     Ok(start) => start.store(self.log_store.clone(), self.state_machine.clone()).await?,
                     Err(error) => tracing::debug!("the restore waits: {error:#}"),
@@ -151,6 +188,13 @@ impl<S: ReplicatedState> Consensus<S> {
         self.pending_history_id.send_replace(None);
         self.is_restore_blocked.send_replace(false);
         Ok(())
+    }
+
+    fn has_all_worker_reports(&self) -> bool {
+        let workers = self.watch_state().borrow().state.list_workers();
+        let has_all_statuses = workers.iter().all(|worker| self.gate.borrow().workers.contains_key(worker));
+        let summary = self.worker_summary.borrow();
+        has_all_statuses && summary.worker_set.position >= summary.manifest_position
     }
 
     /// If another node knows `history_id`, this disk is an old copy, which must not repeat the restore.
@@ -181,15 +225,19 @@ impl<S: ReplicatedState> Consensus<S> {
         }
         self.detect_late_writes(&write_reports).await?;
         anyhow::ensure!(!*self.is_restore_blocked.borrow(), "the restore is blocked");
-        let state = S::clone(&self.watch_state().borrow().state);
+        let mut state = S::clone(&self.watch_state().borrow().state);
         let position = summary.counters.plan_successor().get_position();
         self.store_on_all_controllers(&WitnessSets::default().plan_successor(position, state.list_workers(), false))
             .await?;
 
         // The old history can commit nothing now, so these are final.
-        let peer_counters =
-            try_join_all(Vec::from_iter(clients.iter_mut().map(|client| client.fetch_counters()))).await?;
-        let used = peer_counters.into_iter().fold(summary.counters.merge(state.get_counters()), Counters::merge);
+        let requests = Vec::from_iter(clients.iter_mut().map(|client| client.fetch_state_summary()));
+        summary.add_worker_set(read_worker_set(&self.database.begin_read()?, &state)?);
+        for (counters, worker_set) in try_join_all(requests).await? {
+            summary.merge(HistorySummary { counters, worker_set, ..HistorySummary::default() });
+        }
+        let used = summary.counters.merge(state.get_counters());
+        tokio::task::block_in_place(|| state.add_workers(summary.worker_set.workers))?;
         let counters = Counters { term: position.term, index: position.index, ..used.plan_successor() };
         tracing::info!(history_id, ?counters, "starting the restored history");
         let history_ids = summary.ids.into_iter().filter(|&id| id != history_id).chain([history_id]).collect();

@@ -3,7 +3,6 @@
 //! Only snapshots are stored. After a restart, Raft applies the entries since the last one again.
 
 use super::{
-    Counters,
     checksums::read_rows,
     database::{Database, RECORDS, write_value},
     fragments::{Assembler, Assembly},
@@ -168,8 +167,8 @@ impl<S: ReplicatedState> StateMachine<S> {
         self.lock_progress().history_ids.clone()
     }
 
-    /// Returns the counters that the state would have with every entry of `log_store` applied.
-    pub(super) fn compute_counters(&self, log_store: &LogStore) -> io::Result<Counters> {
+    /// Returns the state with every entry of `log_store` applied.
+    pub(super) fn compute_final_state(&self, log_store: &LogStore) -> io::Result<S> {
         let (applied, mut state) = {
             let progress = self.lock_progress();
             (progress.meta.last_log_id, S::clone(&self.applied.borrow().state))
@@ -177,7 +176,7 @@ impl<S: ReplicatedState> StateMachine<S> {
         for (position, command) in log_store.list_commands(applied)? {
             state.apply_command(position, command);
         }
-        Ok(state.get_counters())
+        Ok(state)
     }
 
     /// Continues from the stored snapshot, which has `meta` and `state`.

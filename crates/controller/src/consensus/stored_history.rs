@@ -7,7 +7,7 @@ use super::{
     late_writes::{KNOWN_BOOT_IDS_KEY, KNOWN_LINEAGES_KEY, RESTORE_BLOCKED_KEY},
     lineage::Lineage,
     log_store::LogStore,
-    restore::{HistoryStart, PENDING_HISTORY_KEY},
+    restore::{HistoryStart, KNOWN_WORKERS_KEY, PENDING_HISTORY_KEY, read_worker_set},
     state_machine::{COMMITTED_KEY, StateMachine},
     types::to_position,
     witnesses::WITNESSED_KEY,
@@ -40,17 +40,19 @@ impl<S: ReplicatedState> StoredHistory<S> {
             self.log_store.get_last_log_id().max(self.machine.get_last_log_id()).map(to_position),
             read_value(&transaction, WITNESSED_KEY)?,
         ];
-        let counters = self.machine.compute_counters(&self.log_store)?;
+        let state = self.machine.compute_final_state(&self.log_store)?;
         let pending_id: Option<HistoryId> = read_value(&transaction, PENDING_HISTORY_KEY)?;
         let mut lineages: BTreeSet<_> = read_value(&transaction, KNOWN_LINEAGES_KEY)?.unwrap_or_default();
         lineages.insert(self.build_lineage());
         let mut boot_ids: BTreeSet<_> = read_value(&transaction, KNOWN_BOOT_IDS_KEY)?.unwrap_or_default();
         boot_ids.extend(read_value::<BootLog>(&transaction, BOOT_LOG_KEY)?.unwrap_or_default().own_ids);
         Ok(HistorySummary {
-            counters: positions.into_iter().flatten().map(Counters::from).fold(counters, Counters::merge),
+            counters: positions.into_iter().flatten().map(Counters::from).fold(state.get_counters(), Counters::merge),
             ids: self.machine.list_history_ids().into_iter().chain(pending_id).collect(),
             lineages,
             boot_ids,
+            worker_set: read_worker_set(&transaction, &state)?,
+            manifest_position: None,
         })
     }
 
@@ -119,6 +121,7 @@ impl<S: ReplicatedState> StoredHistory<S> {
             write_value(transaction, RESTORE_BLOCKED_KEY, &false)?;
             write_value(transaction, KNOWN_LINEAGES_KEY, &superseded.lineages)?;
             write_value(transaction, KNOWN_BOOT_IDS_KEY, &superseded.boot_ids)?;
+            write_value(transaction, KNOWN_WORKERS_KEY, &superseded.worker_set)?;
             write_value(transaction, BOOT_LOG_KEY, &BootLog::default())?;
             write_value(transaction, PENDING_HISTORY_KEY, &rand::random::<HistoryId>())
         };

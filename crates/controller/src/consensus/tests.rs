@@ -26,6 +26,14 @@ impl ReplicatedState for Lengths {
         [1].into()
     }
 
+    fn get_worker_set(&self) -> WorkerSet {
+        WorkerSet::default()
+    }
+
+    fn add_workers(&mut self, _: BTreeMap<WorkerId, WorkerAddresses>) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     fn get_counters(&self) -> Counters {
         Counters { version: self.len() as u64, ..Counters::default() }
     }
@@ -241,6 +249,16 @@ fn a_few_large_entries_are_compacted() {
 
 #[test]
 fn leader_keeps_the_entries_that_a_running_follower_lacks() {
+    check_log_retention(3..=MAX_LOG_ENTRY_COUNT as usize + 1);
+}
+
+#[test]
+fn leader_keeps_the_largest_policy_for_a_running_follower() {
+    check_log_retention([metaroute_policy::limits::MAX_SOURCE_BYTES]);
+}
+
+/// Checks that the leader keeps commands of `lengths` bytes for a follower, until that follower stops.
+fn check_log_retention(lengths: impl IntoIterator<Item = usize>) {
     let mut controllers = Controllers::create();
     Arc::make_mut(&mut controllers.config).settings.failure_timeout_ms = 60_000;
     (1..=3).for_each(|number| controllers.start_node(number));
@@ -257,7 +275,7 @@ fn leader_keeps_the_entries_that_a_running_follower_lacks() {
     // A follower compacts its log, so it must not become the leader.
     controllers.nodes[&(3 - leader)].1.network.required_position.send_replace(LogPosition { term: u64::MAX, index: 0 });
     let position = controllers.commit_command(2);
-    (3..=MAX_LOG_ENTRY_COUNT as usize + 1).for_each(|length| _ = controllers.commit_command(length));
+    lengths.into_iter().for_each(|length| _ = controllers.commit_command(length));
     let (runtime, node) = &controllers.nodes[&leader];
     wait_for(|| node.get_raft().unwrap().metrics().borrow_watched().snapshot);
     assert!(runtime.block_on(node.compact_log()).unwrap() < Some(position.index));

@@ -5,7 +5,11 @@ use bytes::Bytes;
 use metaroute_protocol::{LogPosition, WorkerId};
 use openraft::{EmptyNode, alias::LogIdOf, impls::leader_id_std::LeaderId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
 openraft::declare_raft_types!(
     /// Raft knows a controller by its number. Addresses come from `cluster.toml`, so a controller can move.
@@ -32,6 +36,11 @@ pub(crate) trait ReplicatedState:
     /// Lists the workers that are members of the cluster.
     fn list_workers(&self) -> BTreeSet<WorkerId>;
 
+    fn get_worker_set(&self) -> WorkerSet;
+
+    /// Adds each of `workers` that has never been a member.
+    fn add_workers(&mut self, workers: BTreeMap<WorkerId, WorkerAddresses>) -> anyhow::Result<()>;
+
     /// Returns the highest version and epoch that are used.
     fn get_counters(&self) -> Counters;
 
@@ -46,6 +55,20 @@ pub(crate) trait ReplicatedState:
 
     /// Whether a leader proposes `later` only after it has applied `earlier`, which precedes it in the log.
     fn proves_commit(later: &Self::Command, earlier: &Self::Command) -> bool;
+}
+
+/// The members of the manifest at `position`. The newest set is the greatest.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct WorkerSet {
+    pub(crate) position: Option<LogPosition>,
+    pub(crate) workers: BTreeMap<WorkerId, WorkerAddresses>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct WorkerAddresses {
+    pub(crate) address: String,
+    /// Empty if it is unknown.
+    pub(crate) api_address: String,
 }
 
 /// The state after the entry at `position`.

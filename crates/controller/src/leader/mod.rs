@@ -254,6 +254,7 @@ impl Leader {
             },
             WorkerMessage::ReadResult { id, result } => self.handle_read_result(id, result),
             WorkerMessage::Stopped { boot_id } => self.registry.handle_stop(&self.state, worker, boot_id),
+            WorkerMessage::Members { .. } => {}
         }
     }
 

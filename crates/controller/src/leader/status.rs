@@ -99,7 +99,7 @@ impl Leader {
         };
         NodeStatus {
             pid: status.map(|status| status.pid),
-            api_url: Some(node.get_api_url()),
+            api_url: (!node.api_address.is_empty()).then(|| node.get_api_url()),
             address: node.address,
             version: running.and_then(|status| Some(status.active.as_ref()?.version)),
             error: running.and_then(|status| status.error.clone()).or_else(|| self.scheduler.get_mismatch(id)),

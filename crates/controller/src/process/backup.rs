@@ -3,20 +3,23 @@
 use super::Controller;
 use crate::{
     consensus::{
-        BackupOrigin, CommitEvidence, DATABASE_FILE_NAME, HistorySummary, Record, StoredHistory, decide_commit,
-        has_backup_content, verify_backup,
+        BackupOrigin, CommitEvidence, DATABASE_FILE_NAME, HistorySummary, Record, StoredHistory, WorkerAddresses,
+        decide_commit, has_backup_content, verify_backup,
     },
     state::{
-        Change, RESTORED_TOKENS_KEY, Rollout, State, Tokens, decode_json, encode_json, format_rollout_key,
-        format_version_key,
+        Change, RESTORED_TOKENS_KEY, Rollout, State, Tokens, WorkerRecord, decode_json, encode_json,
+        format_rollout_key, format_version_key,
     },
 };
 use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_api::{ApiError, ApiResult, run_computation};
-use metaroute_protocol::{Bytes, LogPosition, Timestamp, Verdict, VerdictState};
+use metaroute_protocol::{
+    Blob, Bytes, LogPosition, NetworkCache, Placement, Timestamp, Topology, Verdict, VerdictState, WorkerId,
+};
 use metaroute_transport::{DataDirectory, NodeId, catch_database_panic, find_owner};
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, Seek},
     path::{Path, PathBuf},
@@ -236,6 +239,29 @@ fn refuse_uncommitted_rollouts(state: &mut State, summary: &mut RestoreSummary) 
         (format_rollout_key(&rollout.request_id), encode_json(&verdict))
     };
     state.rollouts.extract_if(.., |rollout| rollout.record.is_none()).map(refuse_rollout).collect()
+}
+
+/// Adds each of `workers` that joined after the backup, and moves routers to it as `cluster add-worker` did.
+pub(super) fn add_later_workers(
+    state: &mut State,
+    mut workers: BTreeMap<WorkerId, WorkerAddresses>,
+) -> anyhow::Result<()> {
+    workers.retain(|id, _| !state.workers.contains_key(id) && !state.evicted_workers.contains(id));
+    if workers.is_empty() {
+        return Ok(());
+    }
+    for (id, WorkerAddresses { address, api_address }) in workers {
+        tracing::info!(worker = id, address, "keeping a worker that was added after the backup");
+        state.workers.insert(id, WorkerRecord { address, api_address, ..WorkerRecord::default() });
+    }
+    let addresses = state.list_addresses();
+    let active = &mut state.manifest.as_mut().context("the restored state has no version")?.configuration;
+    let network = NetworkCache::default().load_network(&active.network, &state.blobs)?;
+    let previous: Placement = state.blobs.decode(active.placement)?;
+    let get_previous_owner = |router: u32| previous.owners.get(router as usize).copied();
+    let placement = Placement::compute(&Topology::from(&network), &addresses, get_previous_owner);
+    active.placement = state.blobs.insert(Blob::encode(&placement));
+    Ok(())
 }
 
 /// The lost history may have revoked any token. Returns `record`, which has those of an earlier restore, with all added.

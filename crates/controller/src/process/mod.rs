@@ -20,14 +20,14 @@ mod workers;
 pub use backup::{RestoreOptions, RestoreSummary, StagedRestore, is_backup_file, retire_database};
 
 use crate::{
-    consensus::{Consensus, Counters, Record, ReplicatedState},
+    consensus::{Consensus, Counters, Record, ReplicatedState, WorkerAddresses, WorkerSet},
     history::ChangeIndex,
-    state::{Change, Command, State},
+    state::{Change, Command, State, WorkerRecord},
 };
 use metaroute_protocol::{LogPosition, WorkerId};
 use metaroute_transport::{ClusterConfig, DataDirectory, Endpoint, NodeId, Role, wait_for_termination};
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -60,6 +60,19 @@ impl ReplicatedState for State {
 
     fn list_workers(&self) -> BTreeSet<WorkerId> {
         self.workers.keys().copied().collect()
+    }
+
+    fn get_worker_set(&self) -> WorkerSet {
+        let get_addresses =
+            |(id, WorkerRecord { address, api_address, .. })| (id, WorkerAddresses { address, api_address });
+        WorkerSet {
+            position: self.manifest.as_ref().map(|manifest| manifest.position),
+            workers: self.workers.clone().into_iter().map(get_addresses).collect(),
+        }
+    }
+
+    fn add_workers(&mut self, workers: BTreeMap<WorkerId, WorkerAddresses>) -> anyhow::Result<()> {
+        backup::add_later_workers(self, workers)
     }
 
     fn get_counters(&self) -> Counters {

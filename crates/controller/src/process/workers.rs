@@ -2,6 +2,7 @@
 
 use super::{Controller, driver::Message};
 use crate::{
+    consensus::{WorkerAddresses, WorkerSet},
     leader::Input,
     state::{Change, Command},
 };
@@ -112,8 +113,17 @@ impl Controller {
             idle_since.send_replace(Some(Instant::now()));
             let message = receiver.receive().await?;
             idle_since.send_replace(None);
+            if let WorkerMessage::Members { position, addresses } = message {
+                let workers = addresses.into_iter().map(|(id, address)| (id, self.add_api_address(id, address)));
+                self.consensus.observe_worker_set(WorkerSet { position, workers: workers.collect() });
+                continue;
+            }
             if let WorkerMessage::Status(status) = &message {
                 self.consensus.observe_worker(worker, status);
+                if self.consensus.needs_worker_set(status) {
+                    // After a failure, the worker's next status repeats this.
+                    drop(self.workers.borrow()[&worker].queue.try_send(ControllerMessage::ListMembers));
+                }
                 let is_consistent = !self.consensus.has_seen_lost_entry(worker) && self.reserve_versions(status).await;
                 let last_status = is_consistent.then(|| (Instant::now(), message.clone()));
                 self.workers
@@ -124,6 +134,12 @@ impl Controller {
             }
             self.send_to_driver(Message::Input(Input::Worker(worker, message))).await;
         }
+    }
+
+    /// Workers do not store each other's API addresses, so only `cluster.toml` can supply one.
+    fn add_api_address(&self, worker: WorkerId, address: String) -> WorkerAddresses {
+        let node = self.config.get_node(NodeId::worker(worker)).ok().filter(|node| node.address == address);
+        WorkerAddresses { api_address: node.map(|node| node.api_address.clone()).unwrap_or_default(), address }
     }
 
     /// After a restore, a worker may hold a version that the backup lacks. Returns whether its number is reserved.

@@ -427,16 +427,51 @@ fn backup_replaces_only_an_earlier_backup() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn worker_that_was_added_after_the_backup_is_listed_after_the_restore() {
     let cluster = TestCluster::start_with(generate_small_network(), 1);
-    let backup = cluster.directory.path().join("backup");
+    let (root, backup) = (cluster.directory.path(), cluster.directory.path().join("backup"));
     cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
-    cluster.run_json(0, &[&"cluster", &"add-worker"]);
-    cluster.run_lifecycle("down", &[]).assert_status(0);
-    cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
-    let processes = cluster.start_nodes(&[&CONTROLLERS, &WORKERS[..1]].concat());
-    let is_listed = cluster.list_nodes().iter().any(|node| node["id"] == "worker-2");
-    drop((processes, cluster));
-    assert!(is_listed, "known issue: rollouts do not wait for a worker that may still host routes");
+    for _ in 0..2 {
+        cluster.run_json(0, &[&"cluster", &"add-worker"]);
+    }
+    cluster.run_json(0, &[&"cluster", &"evict", &"worker-3"]);
+    // After this rollout, worker-1 has stored the final members.
+    cluster.run_json(0, &[&"rollout", &get_policy("delay-first")]);
+    let set_failure_timeout = |milliseconds| {
+        let mut config = metaroute_transport::ClusterConfig::load(root).unwrap();
+        let previous = std::mem::replace(&mut config.settings.failure_timeout_ms, milliseconds);
+        config.save().unwrap();
+        previous
+    };
+
+    for source in ["worker", "replaced database", "other controller"] {
+        let leader = cluster.list_nodes().iter().position(|node| node["is_leader"] == true).unwrap();
+        let surviving_id = if source == "worker" { WORKERS[0] } else { CONTROLLERS[leader] };
+        let target_id = CONTROLLERS[(leader + usize::from(source == "other controller")) % 3];
+        cluster.run_lifecycle("down", &[]).assert_status(0);
+        let ids = [&WORKERS[..1], &CONTROLLERS].concat();
+        let lost_ids = ids.iter().filter(|&&id| id != surviving_id);
+        lost_ids.for_each(|id| drop(fs::remove_file(cluster.get_database_path(id))));
+        let directory = root.join("nodes").join(target_id);
+        run_json(
+            0,
+            &[&"cluster", &"restore", &backup, &"--id", &target_id, &"--config", &root, &"--data-dir", &directory],
+        );
+        // The restore waits this long for worker-1.
+        let previous_timeout = set_failure_timeout(60_000);
+        let processes = cluster.start_nodes(&ids);
+        let workers = cluster.list_nodes().split_off(3);
+        assert_eq!(
+            Vec::from_iter(workers.iter().map(|node| &node["id"])),
+            ["worker-1", "worker-2"],
+            "source is {source}"
+        );
+        assert_eq!(workers[1]["state"], "unreachable");
+        drop(processes);
+        set_failure_timeout(previous_timeout);
+        cluster.run_lifecycle("up", &[]).assert_status(0);
+        cluster.wait_for_routes("rasmark", 1);
+        assert_ne!(cluster.get_node("worker-2")["routers"], json!([]));
+    }
+    assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["state"], "deployed");
 }

@@ -249,6 +249,10 @@ impl Worker {
             }
             ControllerMessage::CancelJob(id) => self.cancel_jobs(|owner, job| (owner, job) == (controller, id)),
             ControllerMessage::Read { id, request } => self.start_read(Some(controller), id, request),
+            ControllerMessage::ListMembers => {
+                let (position, addresses) = (self.replica.stored.get_position(), self.replica.list_members());
+                self.outputs.push_back(Output::Controller(controller, WorkerMessage::Members { position, addresses }));
+            }
         }
     }
 

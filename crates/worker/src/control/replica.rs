@@ -223,6 +223,12 @@ impl Replica {
             .map_or(0, |placement| placement.members.len())
     }
 
+    /// Returns the address of each worker in the stored manifest.
+    pub(super) fn list_members(&self) -> BTreeMap<WorkerId, String> {
+        let placement = self.stored.get_active().and(self.list_placements().next()).unwrap_or_default();
+        placement.members.into_iter().map(|(id, member)| (id, member.address)).collect()
+    }
+
     /// Returns the address of each neighbor of `worker` in the stored placements.
     pub(super) fn list_neighbors(&self, worker: WorkerId) -> BTreeMap<WorkerId, String> {
         let mut addresses = BTreeMap::new();
