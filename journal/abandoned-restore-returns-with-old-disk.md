@@ -22,7 +22,7 @@ then write" leave the same three disks.
 
 - The disk returns while no controller has the later writes any more. That is the loss of all three disks, followed by a restore.
 - The other two controllers were not stopped for the restore, wrote, and restarted without hearing the third. That is the runbook's
-  procedure with a write between two stops.
+  procedure with a write between two stops. `restore_beside_running_controllers_discards_no_later_write` is its expected failure.
 
 **Tests.** In `consensus/tests/restores.rs`: `old_disk_with_a_restore_that_was_abandoned_before_any_write_discards_none`,
 `disk_that_was_copied_before_its_restore_was_blocked_discards_no_write`,

@@ -10,4 +10,4 @@ entries after the snapshot were gone when it ended, and the next transfer began.
 **Cost.** Up to 384 MiB more log in the leader's memory, for three of the largest policies. A transfer still has the whole archive: sending only the missing records
 would be faster, and was not tried.
 
-**Test.** `leader_keeps_the_entries_that_a_running_follower_lacks`.
+**Test.** `leader_keeps_the_entries_that_a_running_follower_lacks` and `leader_keeps_the_largest_policy_for_a_running_follower`.

@@ -6,6 +6,6 @@ Found by an independent test of operations. Rollouts succeeded, but `cluster bac
 
 **Fix.** That file is not synchronized. The client verifies and synchronizes its own copy.
 
-**Open.** A leader with a stalled disk does not hand over, and a backup still waits for a snapshot that is being written.
+A backup also waited for the lock of a snapshot that was being written. Only the installation of a snapshot now excludes it.
 
-**Test.** None in the suite, which cannot delay an fsync. It was checked by delaying them with strace.
+**Tests.** `backup_needs_no_fsync_of_its_temporary_file` and `backup_does_not_wait_for_a_snapshot_that_is_being_written`.

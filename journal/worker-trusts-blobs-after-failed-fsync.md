@@ -10,4 +10,5 @@ discards the cached pages of its database before it verifies them.
 
 **Cost.** After an error, a worker needs space for a second copy of its state. A start reads the database from the disk.
 
-**Test.** `write_after_an_error_reuses_no_stored_blob`. No test covers the discarding of pages, which needs a failing device.
+**Test.** `write_after_an_error_reuses_no_stored_blob`, and `database_is_verified_on_the_device_although_its_pages_are_cached`, which
+counts reads from the block device. No test has a failing device.

@@ -98,6 +98,20 @@ fn a_committed_rollout_of_a_legacy_database_needs_a_second_database_or_the_opera
 }
 
 #[test]
+fn a_copy_in_the_directory_of_another_controller_is_no_second_database() {
+    let cluster = unpack_archive(&get_repository_path(&format!("{BACKUP_DIRECTORY}/0.5.0-committed.tar.gz")));
+    for id in ["controller-1", "controller-3"] {
+        fs::remove_file(cluster.get_database_path(id)).unwrap();
+    }
+    for name in ["controller.copy.redb", "controller.before-restore-1.redb"] {
+        let path = cluster.get_database_path("controller-1").with_file_name(name);
+        fs::copy(cluster.get_database_path("controller-2"), &path).unwrap();
+        let output = cluster.run_lifecycle("restore", &[&path]);
+        fixture::assert_contains(output.assert_status(2).stderr, "whether version 2 was committed");
+    }
+}
+
+#[test]
 fn the_backups_of_earlier_releases_are_restored() {
     for release in ["0.3.0", "0.4.0", "0.5.0"] {
         check_archive(&get_repository_path(&format!("{ARCHIVE_DIRECTORY}/{release}.tar.gz")), |cluster| {

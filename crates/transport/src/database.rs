@@ -2,7 +2,15 @@
 
 use crate::catch_database_panic;
 use redb::{CommitError, DatabaseError, StorageError, TableError, TransactionError};
-use std::{cell::Cell, error::Error, fmt, io, path::Path, rc::Rc};
+use std::{
+    cell::Cell,
+    error::Error,
+    fmt,
+    fs::File,
+    io::{self, Read},
+    path::Path,
+    rc::Rc,
+};
 
 /// The error number of a device that cannot read a block.
 const EIO: i32 = 5;
@@ -18,6 +26,14 @@ impl fmt::Display for IncompatibleDatabase {
 }
 
 impl Error for IncompatibleDatabase {}
+
+/// Whether `path` exists and has a nonzero byte. A file that a crash left empty or zeroed is as lost as a missing one.
+pub fn has_database_content(path: &Path) -> io::Result<bool> {
+    if !path.try_exists()? {
+        return Ok(false);
+    }
+    Ok(io::BufReader::new(File::open(path)?).bytes().find(|byte| !matches!(byte, Ok(0))).transpose()?.is_some())
+}
 
 /// Opens `path`, which may be empty, and verifies the checksum of every page. redb does that only after an unclean exit.
 pub fn open_verified_database(path: &Path, cache_bytes: usize) -> Result<redb::Database, DatabaseError> {
@@ -37,7 +53,7 @@ pub fn open_verified_database(path: &Path, cache_bytes: usize) -> Result<redb::D
 /// After a failed fsync, even of an earlier process, Linux keeps serving the pages that it could not write.
 #[cfg(target_os = "linux")]
 fn discard_cached_pages(path: &Path) -> io::Result<()> {
-    let file = std::fs::File::open(path)?;
+    let file = File::open(path)?;
     file.sync_data()?;
     Ok(rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?)
 }
@@ -71,6 +87,33 @@ fn find_os_error(error: &(dyn Error + 'static)) -> Option<i32> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Returns whether `read_file` makes this thread read from a block device.
+    #[cfg(target_os = "linux")]
+    fn is_device_read(read_file: impl FnOnce()) -> bool {
+        let read_counter = || {
+            let counters = std::fs::read_to_string("/proc/thread-self/io").ok()?;
+            counters.lines().find(|line| line.starts_with("read_bytes:")).map(str::to_owned)
+        };
+        let previous = read_counter();
+        read_file();
+        read_counter() != previous
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn database_is_verified_on_the_device_although_its_pages_are_cached() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let open_database = || drop(open_verified_database(file.path(), 1 << 20).unwrap());
+        // This also loads the code, whose page faults would count as reads.
+        (0..2).for_each(|_| open_database());
+        file.as_file().sync_all().unwrap();
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        if !is_device_read(|| drop(std::fs::read(&file).unwrap())) {
+            return eprintln!("skipped: reads of {} are not counted as reads from a device", file.path().display());
+        }
+        assert!(is_device_read(open_database), "only cached pages were verified");
+    }
 
     #[test]
     fn only_an_error_that_may_be_damage_advises_removal() {

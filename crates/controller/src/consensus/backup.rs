@@ -2,6 +2,7 @@
 
 use super::{
     Consensus, ReplicatedState,
+    compaction::MAX_LOG_BYTES,
     database::{CLUSTER_ID_KEY, RECORDS, initialize_tables, write_value},
     integrity::CACHE_BYTES,
     log_store::write_compacted_log,
@@ -12,7 +13,10 @@ use anyhow::Context;
 use metaroute_protocol::encode_value;
 use std::{fs::File, io, os::unix::fs::FileExt};
 
-/// A temporary file, which must not wait for the fsync of a stalled disk.
+/// The space that a backup leaves free for the log and its snapshot, because a controller exits when a write fails.
+const RESERVED_BYTES: usize = 2 * MAX_LOG_BYTES;
+
+/// A temporary file, which must neither wait for the fsync of a stalled disk nor fill the disk.
 #[derive(Debug)]
 struct UnsyncedFile(File);
 
@@ -34,13 +38,21 @@ impl redb::StorageBackend for UnsyncedFile {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let statistics = rustix::fs::fstatvfs(&self.0)?;
+        // A file system without a fixed size reports 0 blocks.
+        if statistics.f_blocks > 0
+            && statistics.f_bavail.saturating_mul(statistics.f_frsize) < (RESERVED_BYTES + bytes.len()) as u64
+        {
+            let message = format!("less than {} MiB of disk space would remain", RESERVED_BYTES >> 20);
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
         self.0.write_all_at(bytes, offset)
     }
 }
 
 impl<S: ReplicatedState> Consensus<S> {
     /// Returns a function that writes a backup with every applied entry to an empty file. It blocks on the disk.
-    pub(crate) async fn prepare_backup(&self) -> anyhow::Result<impl FnOnce(File) -> anyhow::Result<()> + use<S>> {
+    pub(crate) async fn prepare_backup(&self) -> anyhow::Result<impl Fn(File) -> anyhow::Result<()> + use<S>> {
         let Checkpoint { meta, state, transaction, recent_records } = self.state_machine.create_checkpoint().await?;
         let (database, cluster_id) = (self.database.clone(), self.network.config.cluster_id.clone());
         Ok(move |file| {
@@ -55,7 +67,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 last_key = Some(key.clone());
                 write_records(&target, RECORDS, records)?;
             }
-            write_snapshot(&target, &meta, &encode_value(&*state).into(), recent_records)?;
+            write_snapshot(&target, &meta, &encode_value(&*state).into(), recent_records.clone())?;
             write_compacted_log(&target, meta.last_log_id.context("no entry is applied")?)?;
             write_value(&target, CLUSTER_ID_KEY, &cluster_id)?;
             Ok(target.commit()?)

@@ -2,14 +2,15 @@
 
 use super::checksums::{TableWriter, read_rows};
 use anyhow::{Context, ensure};
-use metaroute_transport::{IncompatibleDatabase, open_verified_database};
+use metaroute_transport::{IncompatibleDatabase, has_database_content, open_verified_database};
 use redb::{ReadTransaction, ReadableDatabase, TableDefinition, WriteTransaction};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fs::{self, File},
     io,
     path::Path,
     sync::{Arc, mpsc},
+    time::{Duration, Instant},
 };
 use tokio::sync::{oneshot, watch};
 
@@ -36,17 +37,34 @@ pub(super) type RecordTable<'a> = TableDefinition<'a, &'static str, &'static [u8
 type Edit = Box<dyn FnOnce(&WriteTransaction) -> anyhow::Result<()> + Send>;
 type Completion = Box<dyn FnOnce(io::Result<()>) + Send>;
 
+/// What the recent writes show about a disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum DiskState {
+    #[default]
+    Unknown,
+    Working,
+    Stalled,
+}
+
+#[derive(Default)]
+struct WriteTimes {
+    /// `None` while no write is in progress.
+    current_start: Option<Instant>,
+    last_end: Option<Instant>,
+}
+
 #[derive(Clone)]
 pub(super) struct Database {
     store: Arc<redb::Database>,
     writes: mpsc::Sender<(Edit, Completion)>,
     /// The error that stopped the writer thread.
     write_error: watch::Sender<Option<String>>,
+    write_times: watch::Sender<WriteTimes>,
     /// Whether a read has failed since the database was opened.
     is_damaged: watch::Sender<bool>,
     /// Simulates a slow disk.
     #[cfg(test)]
-    pub(super) write_delay: watch::Sender<std::time::Duration>,
+    pub(super) write_delay: watch::Sender<Duration>,
 }
 
 impl Database {
@@ -54,17 +72,18 @@ impl Database {
         let store = Arc::new(open_store(&directory.join(FILE_NAME), cluster_id)?);
         File::open(directory)?.sync_all()?;
         let (writes, receiver) = mpsc::channel();
-        let write_error = watch::Sender::default();
+        let (write_error, write_times) = (watch::Sender::default(), watch::Sender::default());
         let database = Self {
             store: store.clone(),
             writes,
             write_error: write_error.clone(),
+            write_times: write_times.clone(),
             is_damaged: watch::Sender::default(),
             #[cfg(test)]
             write_delay: watch::Sender::default(),
         };
         let thread = std::thread::Builder::new().name("database".to_owned());
-        thread.spawn(move || write_error.send_replace(run_writer(&store, &receiver).err()))?;
+        thread.spawn(move || write_error.send_replace(run_writer(&store, &receiver, &write_times).err()))?;
         Ok(database)
     }
 
@@ -72,6 +91,23 @@ impl Database {
     pub(super) async fn supervise_writer(&self) -> anyhow::Result<()> {
         let error = self.write_error.subscribe().wait_for(Option::is_some).await?.clone();
         Err(anyhow::Error::msg(error.unwrap_or_default()))
+    }
+
+    /// The disk is stalled once a write has taken `timeout`, and working for `timeout` after one has ended.
+    pub(super) fn get_disk_state(&self, timeout: Duration) -> DiskState {
+        match *self.write_times.borrow() {
+            WriteTimes { current_start: Some(start), .. } if start.elapsed() >= timeout => DiskState::Stalled,
+            WriteTimes { last_end: Some(end), .. } if end.elapsed() < timeout => DiskState::Working,
+            _ => DiskState::Unknown,
+        }
+    }
+
+    /// Starts an empty write unless one is in progress, so that the [`DiskState`] becomes known.
+    pub(super) fn probe_disk(&self) {
+        if self.write_times.borrow().current_start.is_none() {
+            // A failure stops the controller.
+            drop(self.submit_edit(|_| Ok(()), drop));
+        }
     }
 
     pub(super) fn is_damaged(&self) -> bool {
@@ -137,7 +173,7 @@ pub(super) fn read_unchecked_value<T: DeserializeOwned>(
 }
 
 fn open_store(path: &Path, cluster_id: &str) -> anyhow::Result<redb::Database> {
-    if !path.try_exists()? || path.metadata()?.len() == 0 {
+    if !has_database_content(path)? {
         create_store(path)?;
     }
     let store = open_verified_database(path, CACHE_BYTES)?;
@@ -186,13 +222,19 @@ fn create_store(path: &Path) -> anyhow::Result<()> {
 }
 
 /// Commits all queued edits in one transaction. It stops at the first failure, so that the log never has a gap.
-fn run_writer(store: &redb::Database, writes: &mpsc::Receiver<(Edit, Completion)>) -> Result<(), String> {
+fn run_writer(
+    store: &redb::Database,
+    writes: &mpsc::Receiver<(Edit, Completion)>,
+    times: &watch::Sender<WriteTimes>,
+) -> Result<(), String> {
     while let Ok(first) = writes.recv() {
         let (edits, completions): (Vec<_>, Vec<_>) = [first].into_iter().chain(writes.try_iter()).unzip();
+        times.send_modify(|times| times.current_start = Some(Instant::now()));
         let result = store.begin_write().map_err(anyhow::Error::new).and_then(|transaction| {
             edits.into_iter().try_for_each(|edit| edit(&transaction))?;
             Ok(transaction.commit()?)
         });
+        times.send_replace(WriteTimes { current_start: None, last_end: Some(Instant::now()) });
         let result = result.map_err(|error| format!("cannot write to controller.redb: {error:#}"));
         completions.into_iter().for_each(|complete| complete(result.clone().map_err(io::Error::other)));
         result.inspect_err(|error| tracing::error!("{error}"))?;

@@ -1,6 +1,6 @@
 //! The pace of elections, and the transfer of the leadership to a controller that can serve better.
 
-use super::{Consensus, ReplicatedState, log_store::VoteWrite, restart_gate::PeerReport};
+use super::{Consensus, ReplicatedState, database::DiskState, log_store::VoteWrite, restart_gate::PeerReport};
 use metaroute_protocol::{ControllerId, LogPosition};
 use std::{collections::BTreeMap, time::Instant};
 
@@ -60,8 +60,14 @@ impl<S: ReplicatedState> Consensus<S> {
             match successor.filter(|_| report.is_elected) {
                 Some(_) if wait_start.elapsed() < delay => continue,
                 Some(successor) => {
-                    let PeerReport { is_damaged, reachable_worker_count, .. } = report;
-                    tracing::warn!(successor, is_damaged, reachable_worker_count, "transferring the leadership");
+                    let PeerReport { is_damaged, disk_state, reachable_worker_count, .. } = report;
+                    tracing::warn!(
+                        successor,
+                        is_damaged,
+                        ?disk_state,
+                        reachable_worker_count,
+                        "transferring the leadership"
+                    );
                     raft.trigger().transfer_leader(successor.into()).await?;
                 }
                 None => {}
@@ -96,19 +102,23 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 }
 
-/// Returns an intact controller with the entries up to `position`, if `leader` is damaged or hears fewer than half as
-/// many workers as that controller. Otherwise returns one that can pass the leadership on to such a controller, which `leader`
-/// does not reach.
-fn find_successor(
+/// Returns an intact controller with the entries up to `position`, if `leader` is damaged, has the only stalled disk, or hears
+/// fewer than half as many workers as that controller. Otherwise returns one that can pass the leadership on to such a
+/// controller, which `leader` does not reach.
+pub(super) fn find_successor(
     leader_number: ControllerId,
     leader: &PeerReport,
     peers: &BTreeMap<ControllerId, PeerReport>,
     position: LogPosition,
 ) -> Option<ControllerId> {
-    let candidates = peers.iter().filter(|(_, peer)| peer.has_caught_up(position) && !peer.is_damaged);
+    let candidates = peers.iter().filter(|(_, peer)| peer.has_caught_up(position) && peer.can_lead());
     let is_better = |worker_count| worker_count > 2 * leader.reachable_worker_count;
     let (&number, best) = candidates.max_by_key(|(_, peer)| peer.reachable_worker_count)?;
     let reaches_better_controller = (best.peer_worker_counts.iter())
         .any(|(other, &worker_count)| *other != leader_number && !peers.contains_key(other) && is_better(worker_count));
-    (leader.is_damaged || is_better(best.reachable_worker_count) || reaches_better_controller).then_some(number)
+    // A stalled disk stores no vote, so the election needs both other controllers.
+    let is_only_stalled_disk = leader.disk_state == DiskState::Stalled
+        && peers.values().filter(|peer| peer.disk_state == DiskState::Working && !peer.is_recovering).count() >= 2;
+    (leader.is_damaged || is_only_stalled_disk || is_better(best.reachable_worker_count) || reaches_better_controller)
+        .then_some(number)
 }

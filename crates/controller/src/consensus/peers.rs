@@ -2,10 +2,11 @@
 
 use super::{
     Consensus,
+    database::DiskState,
     network::Request,
     restart_gate::{LogBound, PeerReport, REPORT_TIMEOUT},
     snapshot::{IncomingArchive, Snapshot, SnapshotData},
-    types::{ReplicatedState, to_position},
+    types::{ReplicatedState, Vote, to_position},
 };
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -77,6 +78,9 @@ impl<S: ReplicatedState> Consensus<S> {
                 report.pending_history_id.take_if(|id| self.state_machine.list_history_ids().contains(id));
                 report_time = Instant::now();
                 self.record_contact(peer.number, report);
+                if report.is_elected && report.disk_state == DiskState::Stalled {
+                    self.database.probe_disk();
+                }
                 // The gate must not count a report without its sets. Older ones are refused, and a failed write is fatal.
                 if report.witness_sets != self.get_witness_sets() {
                     drop(self.store_witness_sets(&report.witness_sets).await);
@@ -99,13 +103,16 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(super) fn build_report(&self) -> PeerReport {
         // Read first: once it is `None`, the other fields describe the restored history.
         let pending_history_id = *self.pending_history_id.borrow();
-        let term = self.log_store.get_vote().map_or(0, |vote| vote.leader_id.term);
+        let vote = self.log_store.get_vote();
+        let term = vote.map_or(0, |vote| vote.leader_id.term);
         let position = self.log_store.get_last_log_id().map(to_position);
         let (raft, witness_sets) = (self.raft.get(), self.get_witness_sets());
-        let intact_peers = self.list_current_reports().into_iter().filter(|(_, peer)| !peer.is_damaged);
+        let intact_peers = self.list_current_reports().into_iter().filter(|(_, peer)| peer.can_lead());
         PeerReport {
             bound: LogBound { term, position: position.unwrap_or_default() },
-            is_elected: raft.is_some_and(|raft| raft.is_leader()),
+            // Raft reports the end of its leadership only once the next vote is durable.
+            is_elected: raft.is_some_and(|raft| raft.is_leader())
+                && vote == Some(Vote::new_committed(term, self.id.number.into())),
             is_recovering: raft.is_none() || position < Some(self.network.get_required_position()),
             witnessed_position: *self.witnessed_position.borrow(),
             witness_sets,
@@ -116,6 +123,7 @@ impl<S: ReplicatedState> Consensus<S> {
             awaits_restore: self.check_restore().is_err(),
             history_ids: self.state_machine.list_history_ids(),
             is_damaged: self.is_damaged(),
+            disk_state: self.database.get_disk_state(self.network.config.settings.failure_timeout() / 2),
             reachable_worker_count: *self.reachable_worker_count.borrow(),
             peer_worker_counts: intact_peers.map(|(number, peer)| (number, peer.reachable_worker_count)).collect(),
         }

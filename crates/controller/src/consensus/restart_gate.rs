@@ -3,7 +3,7 @@
 //! Raft assumes that a node never forgets a vote or an entry, but a disk may be empty or restored from a backup, and
 //! the controller cannot tell. So after every start it first collects an upper bound on what it may have forgotten.
 
-use super::witness_sets::WitnessSets;
+use super::{database::DiskState, witness_sets::WitnessSets};
 use metaroute_protocol::{ControllerId, HistoryId, LogPosition, STATUS_INTERVAL, WorkerId};
 use metaroute_transport::BootId;
 use serde::{Deserialize, Serialize};
@@ -41,12 +41,17 @@ pub(super) struct PeerReport {
     /// The histories that have started or were superseded.
     pub(super) history_ids: Vec<HistoryId>,
     pub(super) is_damaged: bool,
+    pub(super) disk_state: DiskState,
     pub(super) reachable_worker_count: usize,
     /// The `reachable_worker_count` of each intact controller that answers it.
     pub(super) peer_worker_counts: BTreeMap<ControllerId, usize>,
 }
 
 impl PeerReport {
+    pub(super) fn can_lead(&self) -> bool {
+        !self.is_damaged && self.disk_state != DiskState::Stalled
+    }
+
     pub(super) fn has_caught_up(&self, position: LogPosition) -> bool {
         !self.is_recovering && self.bound.position >= position
     }

@@ -47,8 +47,8 @@ pub(super) struct StateMachine<S> {
     progress: Arc<Mutex<Progress>>,
     /// Changed only while `progress` is locked.
     applied: watch::Sender<Applied<S>>,
-    /// Keeps a snapshot that is being built from overwriting a newer one that was installed meanwhile.
-    snapshot_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Held exclusively while a snapshot is installed, so that no checkpoint or new snapshot mixes it with the previous state.
+    snapshot_lock: Arc<tokio::sync::RwLock<()>>,
 }
 
 #[derive(Clone, Default)]
@@ -130,8 +130,9 @@ impl<S: ReplicatedState> StateMachine<S> {
     }
 
     pub(super) async fn create_checkpoint(&self) -> io::Result<Checkpoint<S>> {
-        let _guard = self.snapshot_lock.lock().await;
-        let (transaction, progress) = (self.database.begin_read()?, self.lock_progress());
+        let _guard = self.snapshot_lock.read().await;
+        // Memory is locked first: a record leaves it only after it is on disk.
+        let (progress, transaction) = (self.lock_progress(), self.database.begin_read()?);
         let state = self.applied.borrow().state.clone();
         Ok(Checkpoint {
             meta: progress.meta.clone(),
@@ -294,7 +295,7 @@ impl<S: ReplicatedState> RaftStateMachine<RaftTypes> for StateMachine<S> {
         };
         let state = tokio::task::block_in_place(|| decode_message(&encoded_state))?;
         let chunks = tokio::task::block_in_place(|| encoded_state.into());
-        let _guard = self.snapshot_lock.lock().await;
+        let _guard = self.snapshot_lock.write().await;
         archive.install_snapshot(meta.clone(), chunks).await?;
         self.replace_state(meta.clone(), state).map_err(io::Error::other)
     }
@@ -309,7 +310,7 @@ impl<S: ReplicatedState> RaftSnapshotBuilder<RaftTypes> for StateMachine<S> {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let _guard = self.snapshot_lock.clone().lock_owned().await;
+        let _guard = self.snapshot_lock.clone().read_owned().await;
         let (Progress { meta, recent_records, .. }, state) = {
             let progress = self.lock_progress();
             (progress.clone(), self.applied.borrow().state.clone())

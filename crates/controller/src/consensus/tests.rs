@@ -1,6 +1,7 @@
 //! Three controllers with real sockets and databases, each on a runtime of its own so that it can be killed.
 
 mod restores;
+mod stalled_disks;
 
 use super::{compaction::*, witness_sets::WitnessSets, *};
 use metaroute_transport::{Settings, create_local_cluster};
@@ -493,6 +494,7 @@ fn damaged_record_is_not_read_backed_up_or_sent_to_an_empty_disk() {
     assert_eq!(node.read_record("0001").unwrap_err().to_string(), expected);
     let write_backup = runtime.block_on(node.prepare_backup()).unwrap();
     assert_eq!(write_backup(tempfile::tempfile().unwrap()).unwrap_err().to_string(), expected);
+    drop(write_backup);
     controllers.kill_node(leader);
     assert!(controllers.open_node(leader).err().unwrap().to_string().contains("move it away"));
 }

@@ -26,18 +26,27 @@ use std::{
 };
 
 impl Controller {
-    /// Returns an unnamed file with a backup that has every confirmed write.
+    /// Returns an unnamed file with a backup that has every confirmed write. It is in the data directory if that has space,
+    /// and otherwise in the temporary directory.
     pub(super) async fn create_backup(&self) -> ApiResult<File> {
         self.consensus.confirm_leadership().await?;
         let write_backup = self.consensus.prepare_backup().await.map_err(ApiError::internal)?;
-        let directory = self.data_directory.clone();
-        let create_file = move || {
+        let data_directory = self.data_directory.clone();
+        let create_file = move |directory: &Path| {
             let mut file = tempfile::tempfile_in(directory)?;
             write_backup(file.try_clone()?)?;
             file.rewind()?;
             anyhow::Ok(file)
         };
-        let result = run_computation(|| Ok(create_file())).await?;
+        let create_in_any_directory = move || {
+            create_file(&data_directory).or_else(|error| {
+                let directory = std::env::temp_dir();
+                let describe_error =
+                    || format!("in {}: {error:#}; in {}", data_directory.display(), directory.display());
+                create_file(&directory).with_context(describe_error)
+            })
+        };
+        let result = run_computation(move || Ok(create_in_any_directory())).await?;
         result.map_err(|error| self.convert_read_error(error.context("cannot write the backup")))
     }
 }
@@ -103,9 +112,7 @@ impl<'a> StagedRestore<'a> {
         let mut history = StoredHistory::<State>::load(staging_directory.path(), cluster_id)?;
         superseded.merge(history.summarize_history()?);
         // A file with another name may be a copy of another controller's database.
-        let has_own_name = backup_path
-            .canonicalize()
-            .is_ok_and(|path| path.file_prefix() == Path::new(DATABASE_FILE_NAME).file_prefix());
+        let has_own_name = backup_path.canonicalize().is_ok_and(|path| path.ends_with(DATABASE_FILE_NAME));
         evidence.push(history.collect_evidence(node_id.filter(|_| has_own_name).map(|id| id.number))?);
         let skipped_positions = match (origin, node_id) {
             (BackupOrigin::LegacyBackup, None) => Vec::new(),

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use metaroute_protocol::{Blob, encode_value};
-use metaroute_transport::{IncompatibleDatabase, load_database, open_verified_database};
+use metaroute_transport::{IncompatibleDatabase, has_database_content, load_database, open_verified_database};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::{DurableState, Snapshot};
@@ -33,7 +33,7 @@ pub(super) struct Storage {
 }
 
 impl Storage {
-    /// Reads the database in `directory`. A missing one is empty.
+    /// Reads the database in `directory`. A missing or zeroed one is empty.
     pub(super) fn open(directory: &Path) -> anyhow::Result<(Self, Snapshot)> {
         let mut storage = Self { path: directory.join(FILE_NAME), database: None, stored_hashes: None };
         let snapshot = load_database(&directory.join(FILE_NAME), || storage.read_snapshot())?;
@@ -50,7 +50,7 @@ impl Storage {
     }
 
     fn read_snapshot(&mut self) -> anyhow::Result<Snapshot> {
-        if !self.path.try_exists()? {
+        if !has_database_content(&self.path)? {
             return Ok(Snapshot::default());
         }
         let transaction = self.database.insert(open_database(&self.path)?).begin_read()?;

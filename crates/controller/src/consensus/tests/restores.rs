@@ -393,6 +393,20 @@ fn old_disk_with_an_abandoned_restore_does_not_undo_a_later_restore() {
     controllers.assert_old_disk_discards_nothing(&restored_disk, &[1, 2]);
 }
 
+/// The disks are the same as in `writes_between_the_stops_of_the_controllers_do_not_block_a_restore`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn restore_beside_running_controllers_discards_no_later_write() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    (1..=3).for_each(|number| controllers.start_node(number));
+    controllers.wait_for_state(&[1, 2]);
+    controllers.kill_node(1);
+    controllers.restore_backup(1, &backup, 0);
+    controllers.commit_command(3);
+    (2..=3).for_each(|number| controllers.kill_node(number));
+    assert!(controllers.is_restore_blocked(), "known issue: the write counts as preceding the restore");
+}
+
 #[test]
 fn writes_between_the_stops_of_the_controllers_do_not_block_a_restore() {
     let (mut controllers, backup) = Controllers::create_with_backup();

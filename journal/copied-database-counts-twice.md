@@ -1,0 +1,12 @@
+# A restore counted one controller's database twice
+
+Found by an independent check of the storage fixes, by reading. A copy of a database of 0.5.0, saved in another controller's data
+directory as `controller.copy.redb`, formed a quorum with its original. The restore then deployed a version that may have been refused.
+
+**Cause.** Any file named `controller.*.redb` counted as the database of its directory's controller.
+
+**Fix.** Only `controller.redb` does.
+
+**Cost.** Restoring a `controller.before-restore-TIME.redb` of 0.5.0 may need `--committed-version`.
+
+**Test.** `a_copy_in_the_directory_of_another_controller_is_no_second_database`.
