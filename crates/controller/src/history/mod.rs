@@ -8,6 +8,7 @@ pub use change_index::ChangeIndex;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Blob, Bytes, SharedValue, VersionRecord};
 pub use records::StoredVersion;
+pub(crate) use records::VersionIdentity;
 pub(crate) use records::{EditRecord, PartEdit, format_edit_key, format_inventory_key};
 use serde::de::DeserializeOwned;
 

@@ -30,6 +30,14 @@ pub struct StoredVersion {
     pub verdict: Verdict,
 }
 
+/// The fields of a [`StoredVersion`] that distinguish it from a version of another history with the same number.
+#[derive(Deserialize, PartialEq, Eq)]
+pub(crate) struct VersionIdentity {
+    pub(crate) version: u64,
+    time: Timestamp,
+    source_hash: String,
+}
+
 impl StoredVersion {
     /// Such as `version 2 by ada ("Drain ams-1")`.
     pub(crate) fn describe_version(&self) -> String {

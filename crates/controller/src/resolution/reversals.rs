@@ -8,6 +8,7 @@ use metaroute_protocol::{Checkout, Right};
 
 use super::{Edit, Part};
 use crate::history::{EditRecord, HistoryReader, PartEdit, StoredVersion, decode_blob, format_edit_key};
+use crate::state::format_version_key;
 
 const MAX_LISTED_VERSION_COUNT: usize = 3;
 
@@ -50,8 +51,9 @@ impl Edit {
         let is_review =
             history.state.tokens.values().any(|token| token.name == self.author && token.right < Right::Deploy);
         let read_step = |version| read_edit::<P>(history, version).map(|(_, previous, edit)| (previous, edit));
-        let versions =
-            history.environment.get_change_index().find_versions(P::NAME, newest, &comparison, &read_step)?;
+        let read_identity = |version| history.read_json(&format_version_key(version));
+        let index = history.environment.get_change_index();
+        let versions = index.find_versions(P::NAME, newest, &comparison, &read_identity, &read_step)?;
         // A truncated comparison is refused or has a warning, whatever an earlier version omits.
         let (mut filter, is_complete) = (ElementFilter::default(), !comparison.is_truncated());
         filter.add_comparison(&comparison);

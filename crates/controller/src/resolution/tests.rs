@@ -7,7 +7,7 @@ use itertools::Itertools;
 use metaroute_protocol::{BlobId, Bytes, RolloutRequest, Timestamp, VerdictState};
 
 use super::*;
-use crate::history::StoredVersion;
+use crate::history::{ChangeIndex, StoredVersion};
 use crate::leader::{Environment, Submission};
 use crate::state::{State, encode_json, format_version_key};
 
@@ -15,6 +15,7 @@ use crate::state::{State, encode_json, format_version_key};
 struct Archive {
     records: BTreeMap<String, Bytes>,
     newest: u64,
+    change_index: Arc<ChangeIndex>,
     read_keys: Mutex<BTreeSet<String>>,
 }
 
@@ -22,6 +23,10 @@ impl Environment for Archive {
     fn read_record(&self, key: &str) -> std::io::Result<Option<Bytes>> {
         self.read_keys.lock().unwrap().insert(key.to_owned());
         Ok(self.records.get(key).cloned())
+    }
+
+    fn get_change_index(&self) -> Arc<ChangeIndex> {
+        self.change_index.clone()
     }
 
     fn get_timestamp(&self) -> Timestamp {
@@ -66,6 +71,31 @@ fn create_policy(rules: &str, list: &str) -> Sources {
          deny prefix in prefixes(\"list.txt\")\n{rules}\n}}"
     );
     Sources::new("p.mr", [("p.mr".to_owned(), text), ("list.txt".to_owned(), list.to_owned())].into())
+}
+
+#[test]
+fn versions_that_a_restore_discarded_do_not_affect_later_edits() {
+    let create_list = |list| create_policy("", list);
+    for last_version in [3, 1] {
+        let mut archive = Archive::default();
+        archive.commit_policy(&create_list("1::/16\n2::/16"));
+        let backup = archive.records.clone();
+        archive.commit_policy(&create_list("1::/16"));
+        archive.commit_policy(&create_list("1::/16\n2::/16"));
+        archive.merge_policy(&create_list("1::/16"), None);
+
+        (archive.records, archive.newest) = (backup, 1);
+        while archive.newest < last_version {
+            archive.commit_policy(&create_list("1::/16\n2::/16\n3::/16"));
+        }
+        // Version 1 is nobody's edit, so only the removal of `3::/16` is a reversal.
+        let (list, expected) = if last_version == 1 { ("1::/16", None) } else { ("1::/16\n2::/16", Some(true)) };
+        let policy = Some(Arc::new(create_list(list)).into());
+        let edit = Edit { author: "bob".to_owned(), policy, ..Edit::default() };
+        let history = HistoryReader { environment: &archive, state: &State::default() };
+        let refusal = edit.merge_into(history, archive.newest).unwrap().refusal;
+        assert_eq!(refusal.map(|text| text.contains("version 2 by ada")), expected, "last_version is {last_version}");
+    }
 }
 
 #[test]
