@@ -11,4 +11,6 @@ mod resolution;
 pub mod state;
 
 pub use consensus::{BackupOrigin, verify_backup};
-pub use process::{RestoreOptions, RestoreSummary, StagedRestore, is_backup_file, retire_database, run};
+pub use process::{
+    RestoreOptions, RestoreSummary, StagedRestore, find_lost_version, is_backup_file, retire_database, run,
+};

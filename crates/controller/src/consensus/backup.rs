@@ -61,8 +61,7 @@ impl<S: ReplicatedState> Consensus<S> {
             initialize_tables(&target)?;
             loop {
                 metaroute_policy::poll_cancellation();
-                let records = read_record_batch(&transaction, last_key.as_deref())
-                    .map_err(|error| database.mark_damaged(error))?;
+                let records = database.detect_damage(|| read_record_batch(&transaction, last_key.as_deref()))?;
                 let Some((key, _)) = records.last() else { break };
                 last_key = Some(key.clone());
                 write_records(&target, RECORDS, records)?;

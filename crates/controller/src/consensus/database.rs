@@ -2,7 +2,7 @@
 
 use super::checksums::{TableWriter, read_rows};
 use anyhow::{Context, ensure};
-use metaroute_transport::{IncompatibleDatabase, has_database_content, open_verified_database};
+use metaroute_transport::{IncompatibleDatabase, catch_database_panic, has_database_content, open_verified_database};
 use redb::{ReadTransaction, ReadableDatabase, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
@@ -114,8 +114,12 @@ impl Database {
         *self.is_damaged.borrow()
     }
 
-    /// Marks the database as damaged, because a read failed with `error`.
-    pub(super) fn mark_damaged(&self, error: anyhow::Error) -> anyhow::Error {
+    /// Marks the database as damaged if `read` fails or panics. redb panics on a page of an unknown type, such as a zeroed one.
+    pub(super) fn detect_damage<T>(&self, read: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
+        catch_database_panic(read).map_err(|error| self.mark_damaged(error))
+    }
+
+    fn mark_damaged(&self, error: anyhow::Error) -> anyhow::Error {
         let error = anyhow::anyhow!("{FILE_NAME} is damaged: {error:#}");
         if !self.is_damaged.send_replace(true) {
             tracing::error!("{error}");

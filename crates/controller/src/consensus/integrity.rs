@@ -1,14 +1,16 @@
 //! The check that a backup, or a controller's database, is whole.
 
 use super::{
-    database::{CLUSTER_ID_KEY, FORMAT_VERSION_KEY, read_unchecked_value},
+    database::{CLUSTER_ID_KEY, FORMAT_VERSION_KEY, RECORDS, read_unchecked_value},
     restore::PENDING_HISTORY_KEY,
+    state_machine::HISTORY_IDS_KEY,
     witnesses::WITNESS_SETS_KEY,
 };
 use anyhow::{Context, ensure};
-use metaroute_transport::catch_database_panic;
-use redb::{DatabaseError, StorageError};
-use std::{fs::File, os::unix::fs::FileExt, path::Path};
+use metaroute_protocol::HistoryId;
+use metaroute_transport::{catch_database_panic, decode_message};
+use redb::{DatabaseError, ReadableDatabase, StorageError};
+use std::{fs::File, ops::RangeInclusive, os::unix::fs::FileExt, path::Path};
 
 pub(super) const CACHE_BYTES: usize = 16 << 20;
 const DAMAGED: &str = "the file is damaged, or a crash interrupted its last write: use another backup or database";
@@ -62,7 +64,22 @@ pub(crate) fn has_backup_content(path: &Path) -> bool {
     catch_database_panic(inspect_file).unwrap_or(false)
 }
 
-fn is_legacy_format(store: &impl redb::ReadableDatabase) -> anyhow::Result<bool> {
+/// Returns the history IDs of the backup at `path`, and its first and last record in `keys`. It writes nothing.
+pub(crate) fn summarize_backup(
+    path: &Path,
+    keys: RangeInclusive<String>,
+) -> anyhow::Result<(Vec<HistoryId>, [Option<bytes::Bytes>; 2])> {
+    catch_database_panic(|| {
+        let store = redb::Builder::new().set_cache_size(CACHE_BYTES).open_read_only(path)?;
+        let table = store.begin_read()?.open_table(RECORDS)?;
+        let history_ids = table.get(HISTORY_IDS_KEY)?.map(|record| decode_message(record.value())).transpose()?;
+        let open_range = || table.range(keys.start().as_str()..=keys.end().as_str());
+        let rows = [open_range()?.next().transpose()?, open_range()?.next_back().transpose()?];
+        Ok((history_ids.unwrap_or_default(), rows.map(|row| row.map(|(_, record)| record.value().to_vec().into()))))
+    })
+}
+
+fn is_legacy_format(store: &impl ReadableDatabase) -> anyhow::Result<bool> {
     Ok(read_unchecked_value(store, FORMAT_VERSION_KEY)? <= Some(6_u32))
 }
 
@@ -83,7 +100,6 @@ fn require_last_commit(file: &File) -> anyhow::Result<()> {
 mod tests {
     use super::*;
     use crate::consensus::database::{LOG, read_value, write_value};
-    use redb::ReadableDatabase;
     use std::fs;
 
     #[test]

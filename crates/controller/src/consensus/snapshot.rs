@@ -43,7 +43,7 @@ impl StoredSnapshot {
     }
 
     pub(super) fn read_state(&self) -> anyhow::Result<Bytes> {
-        self.read_chunks().map_err(|error| self.database.mark_damaged(error))
+        self.database.detect_damage(|| self.read_chunks())
     }
 
     fn read_chunks(&self) -> anyhow::Result<Bytes> {
@@ -62,7 +62,7 @@ impl StoredSnapshot {
 
     /// Reads the records that follow `last_key`. The batch is empty at the end of the archive.
     pub(super) fn read_batch(&self, last_key: Option<&str>) -> anyhow::Result<Vec<Record>> {
-        read_record_batch(&self.transaction, last_key).map_err(|error| self.database.mark_damaged(error))
+        self.database.detect_damage(|| read_record_batch(&self.transaction, last_key))
     }
 }
 

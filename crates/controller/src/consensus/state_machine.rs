@@ -35,7 +35,7 @@ use tokio::sync::watch;
 /// The key of the position of the last applied command that needs proof of its commit.
 pub(super) const COMMITTED_KEY: &str = "committed_position";
 /// A record of the archive, so that it is part of every snapshot.
-const HISTORY_IDS_KEY: &str = "history-ids";
+pub(super) const HISTORY_IDS_KEY: &str = "history-ids";
 /// Also a record of the archive. Formats 1 to 7 lack it, so any entry of their snapshot may be a write.
 pub(super) const LAST_WRITE_KEY: &str = "client-write-position";
 
@@ -113,15 +113,15 @@ impl<S: ReplicatedState> StateMachine<S> {
             .range(keys.clone())
             .map(|(key, value)| (key.clone(), value.clone()))
             .collect();
-        let rows = read_rows(&self.database.begin_read()?, RECORDS, keys.start().as_str()..=keys.end().as_str())?;
-        let pairs = recent.into_iter().rev().merge_join_by(rows.rev(), |(recent_key, _), row| {
+        let (transaction, keys) = (self.database.begin_read()?, keys.start().as_str()..=keys.end().as_str());
+        let mut rows = self.database.detect_damage(|| read_rows(&transaction, RECORDS, keys))?;
+        let rows = std::iter::from_fn(move || self.database.detect_damage(|| rows.next_back().transpose()).transpose());
+        let pairs = recent.into_iter().rev().merge_join_by(rows, |(recent_key, _), row| {
             row.as_ref().map_or(Ordering::Greater, |(stored_key, _)| stored_key.value().cmp(recent_key))
         });
         Ok(pairs.map(|pair| match pair {
             EitherOrBoth::Left((_, value)) | EitherOrBoth::Both((_, value), _) => Ok(value),
-            EitherOrBoth::Right(row) => {
-                Ok(Bytes::copy_from_slice(row.map_err(|error| self.database.mark_damaged(error))?.1.value()))
-            }
+            EitherOrBoth::Right(row) => Ok(Bytes::copy_from_slice(row?.1.value())),
         }))
     }
 

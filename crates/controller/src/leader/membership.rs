@@ -46,23 +46,31 @@ impl Leader {
             (WorkerAction::Evict, _) => {
                 let mut addresses = self.state.list_addresses();
                 addresses.remove(&id);
-                Ok(self.move_routers(vec![Change::EvictWorker(id)], &addresses))
+                Ok(self.move_routers(self.plan_exclusion(id, Change::EvictWorker(id)), &addresses))
             }
             (WorkerAction::MarkStopped, Some(record)) => {
                 match self.registry.get_node_state(self.now, &self.state, id) {
                     NodeState::Stopped => Ok(WriteAction::DONE),
                     NodeState::Unreachable if !self.has_all_worker_statuses() => Ok(WriteAction::Wait),
-                    NodeState::Unreachable => Ok(WriteAction::Propose(vec![Change::SetWorkerProcess {
-                        id,
-                        boot_id: record.boot_id,
-                        is_stopped: true,
-                    }])),
+                    NodeState::Unreachable => {
+                        let change = Change::SetWorkerProcess { id, boot_id: record.boot_id, is_stopped: true };
+                        Ok(WriteAction::Propose(self.plan_exclusion(id, change)))
+                    }
                     state => {
                         Err(ApiError::bad_input(format!("{node} is {state}: only an unreachable worker can be marked")))
                     }
                 }
             }
         }
+    }
+
+    /// Completes `change`, after which rollouts do not wait for member `id`. If its disk may have versions that a restore
+    /// discarded, the numbers continue from the Unix time in seconds, which grows faster than they do.
+    fn plan_exclusion(&self, id: WorkerId, change: Change) -> Vec<Change> {
+        let skip = self.state.workers[&id].has_unknown_versions().then(|| Change::SkipVersions {
+            last_version: self.options.environment.get_timestamp().as_second().try_into().unwrap_or_default(),
+        });
+        skip.into_iter().chain([change]).collect()
     }
 
     /// Waits until the worker is up, so that its routers are never down, and has stored the newest version, because

@@ -4,8 +4,9 @@ use super::Controller;
 use crate::{
     consensus::{
         BackupOrigin, CommitEvidence, DATABASE_FILE_NAME, HistorySummary, Record, StoredHistory, WorkerAddresses,
-        decide_commit, has_backup_content, verify_backup,
+        decide_commit, has_backup_content, summarize_backup, verify_backup,
     },
+    history::VersionIdentity,
     state::{
         Change, RESTORED_TOKENS_KEY, Rollout, State, Tokens, WorkerRecord, decode_json, encode_json,
         format_rollout_key, format_version_key,
@@ -30,6 +31,9 @@ impl Controller {
     /// and otherwise in the temporary directory.
     pub(super) async fn create_backup(&self) -> ApiResult<File> {
         self.consensus.confirm_leadership().await?;
+        if self.get_state().get_committed_version() == 0 {
+            return Err(ApiError::bad_input("the cluster has no version, so its backup could not be restored"));
+        }
         let write_backup = self.consensus.prepare_backup().await.map_err(ApiError::internal)?;
         let data_directory = self.data_directory.clone();
         let create_file = move |directory: &Path| {
@@ -64,7 +68,7 @@ pub struct RestoreSummary {
 /// What the operator knows and no surviving database may show.
 #[derive(Clone, Copy)]
 pub struct RestoreOptions {
-    /// New versions are numbered above it.
+    /// New versions are numbered above it. It is 0 if it is unknown.
     pub last_version: u64,
     /// The newest committed version. It decides only a rollout that the databases leave undecided.
     pub committed_version: Option<u64>,
@@ -133,8 +137,7 @@ impl<'a> StagedRestore<'a> {
              cluster_id {cluster_id}, copy it to {} and restore that file",
             directory.path().join("copy.redb").display()
         );
-        // The lost history may have registered any worker again.
-        state.workers.values_mut().for_each(|worker| worker.is_stopped = false);
+        state.workers.values_mut().for_each(|worker| worker.reset_for_restore(options.last_version == 0));
         let mut records = refuse_uncommitted_rollouts(&mut state, &mut summary);
         records.push(suspend_tokens(&mut state, history.read_record(RESTORED_TOKENS_KEY)?, &mut summary)?);
         history.store_state(state, records, superseded)?;
@@ -165,6 +168,19 @@ pub fn retire_database(directory: &DataDirectory) -> io::Result<Option<PathBuf>>
 /// Whether `cluster backup` wrote the file at `path`.
 pub fn is_backup_file(path: &Path) -> bool {
     find_database_owner(path).is_none() && has_backup_content(path)
+}
+
+/// Returns the newest version of the backup at `old_path` if that at `new_path` lacks it, and no restore discarded it.
+pub fn find_lost_version(old_path: &Path, new_path: &Path) -> anyhow::Result<Option<u64>> {
+    let read_summary = |path, max_version| {
+        let (history_ids, records) = summarize_backup(path, format_version_key(0)..=format_version_key(max_version))?;
+        let [first, last] = records.map(|record| record.as_deref().map(decode_json::<VersionIdentity>).transpose());
+        anyhow::Ok((history_ids, first?, last?))
+    };
+    let (old_ids, old_first, Some(old_last)) = read_summary(old_path, u64::MAX)? else { return Ok(None) };
+    let (new_ids, new_first, new_last) = read_summary(new_path, old_last.version)?;
+    let is_restored = new_first == old_first && new_ids.iter().any(|id| !old_ids.contains(id));
+    Ok((!is_restored && new_last.as_ref() != Some(&old_last)).then_some(old_last.version))
 }
 
 /// Returns a temporary directory in `directory` whose database is a copy of `path`.
@@ -257,9 +273,12 @@ pub(super) fn add_later_workers(
     if workers.is_empty() {
         return Ok(());
     }
+    let has_unknown_versions = state.workers.values().any(WorkerRecord::has_unknown_versions);
     for (id, WorkerAddresses { address, api_address }) in workers {
         tracing::info!(worker = id, address, "keeping a worker that was added after the backup");
-        state.workers.insert(id, WorkerRecord { address, api_address, ..WorkerRecord::default() });
+        let mut record = WorkerRecord { address, api_address, ..WorkerRecord::default() };
+        record.reset_for_restore(has_unknown_versions);
+        state.workers.insert(id, record);
     }
     let addresses = state.list_addresses();
     let active = &mut state.manifest.as_mut().context("the restored state has no version")?.configuration;

@@ -51,7 +51,8 @@ impl Controller {
         let history = HistoryReader { environment: self, state: &self.get_state() };
         let keys = format_version_key(0)..=format_version_key(max_version.unwrap_or(u64::MAX));
         let (mut versions, mut byte_count) = (Vec::new(), 0);
-        let mut records = self.consensus.read_records(keys).map_err(ApiError::internal)?.take(limit);
+        let mut records =
+            self.consensus.read_records(keys).map_err(|error| self.convert_read_error(error))?.take(limit);
         while byte_count < MAX_HISTORY_BYTES
             && let Some(bytes) = records.next().transpose().map_err(|error| self.convert_read_error(error))?
         {

@@ -17,7 +17,7 @@ mod verify;
 mod worker_address;
 mod workers;
 
-pub use backup::{RestoreOptions, RestoreSummary, StagedRestore, is_backup_file, retire_database};
+pub use backup::{RestoreOptions, RestoreSummary, StagedRestore, find_lost_version, is_backup_file, retire_database};
 
 use crate::{
     consensus::{Consensus, Counters, Record, ReplicatedState, WorkerAddresses, WorkerSet},

@@ -2,7 +2,7 @@
 
 use super::Controller;
 use crate::state::{Change, Command, decode_json, encode_json};
-use metaroute_api::{ApiError, ApiResult};
+use metaroute_api::ApiResult;
 use metaroute_protocol::{Refusal, VerdictState};
 
 const MAX_REFUSAL_COUNT: usize = 100;
@@ -42,7 +42,8 @@ impl Controller {
     /// Reads the last refusals, newest first. It blocks on the disk.
     pub(super) fn read_refusals(&self) -> ApiResult<Vec<Refusal>> {
         let keys = format_refusal_key(0, 0)..=format_refusal_key(u64::MAX, 0);
-        let records = self.consensus.read_records(keys).map_err(ApiError::internal)?;
-        records.take(MAX_REFUSAL_COUNT).map(|record| decode_json(&record.map_err(ApiError::internal)?)).collect()
+        let convert_error = |error| self.convert_read_error(error);
+        let records = self.consensus.read_records(keys).map_err(convert_error)?;
+        records.take(MAX_REFUSAL_COUNT).map(|record| decode_json(&record.map_err(convert_error)?)).collect()
     }
 }

@@ -147,7 +147,7 @@ impl State {
             Change::SubmitRollout(rollout) => self.rollouts.push(rollout),
             Change::ReserveVersions(reservations) => self.reserve_versions(reservations),
             Change::ArchiveRecord { key, value } => return Some((key, value)),
-            Change::SkipVersions { last_version } => self.last_version = last_version,
+            Change::SkipVersions { last_version } => self.last_version = self.last_version.max(last_version),
             Change::ReserveVersion => {
                 self.last_version += 1;
                 self.rollouts.first_mut()?.version = Some(self.last_version);

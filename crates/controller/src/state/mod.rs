@@ -44,8 +44,25 @@ pub struct WorkerRecord {
     /// The registered process.
     pub boot_id: Option<u64>,
     pub is_stopped: bool,
-    /// The entry that last set `boot_id` and `is_stopped`.
+    /// The entry that last set `boot_id` and `is_stopped`. A restore that clears them leaves it nonzero.
     pub position: LogPosition,
+}
+
+impl WorkerRecord {
+    /// Whether the worker has not registered since a restore, so that its disk may have versions that no other node knows.
+    pub(crate) fn has_unknown_versions(&self) -> bool {
+        self.boot_id.is_none() && !self.is_stopped && self.position != LogPosition::default()
+    }
+
+    /// Forgets what the discarded history may have changed: it may have registered any worker again.
+    pub(crate) fn reset_for_restore(&mut self, has_unknown_versions: bool) {
+        self.is_stopped = false;
+        if has_unknown_versions {
+            (self.boot_id, self.position) = (None, self.position.max(LogPosition { term: 0, index: 1 }));
+        } else if self.boot_id.is_none() {
+            self.position = LogPosition::default();
+        }
+    }
 }
 
 impl State {

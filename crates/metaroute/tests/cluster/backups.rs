@@ -290,15 +290,33 @@ fn three_old_controllers_serve_nothing_if_one_worker_has_seen_a_later_write() {
 
 #[test]
 fn leader_with_a_damaged_record_hands_over_and_replaces_its_database() {
-    check_recovery_from_damage(false);
+    check_recovery_from_damage(false, change_byte);
 }
 
 #[test]
 fn verdict_that_is_damaged_on_the_leader_is_read_from_its_successor() {
-    check_recovery_from_damage(true);
+    check_recovery_from_damage(true, change_byte);
 }
 
-fn check_recovery_from_damage(is_verdict_read_first: bool) {
+#[test]
+fn leader_with_a_zeroed_page_hands_over_and_replaces_its_database() {
+    check_recovery_from_damage(false, zero_page);
+}
+
+#[test]
+fn verdict_in_a_zeroed_page_of_the_leader_is_read_from_its_successor() {
+    check_recovery_from_damage(true, zero_page);
+}
+
+fn change_byte(file: &fs::File, offset: u64) {
+    file.write_all_at(b"A", offset).unwrap();
+}
+
+fn zero_page(file: &fs::File, offset: u64) {
+    file.write_all_at(&[0; 4096], offset / 4096 * 4096).unwrap();
+}
+
+fn check_recovery_from_damage(is_verdict_read_first: bool, damage_file: fn(&fs::File, u64)) {
     const MESSAGE: &str = "approved in ticket 1111";
     let cluster = TestCluster::start();
     let backup = cluster.directory.path().join("backup");
@@ -318,7 +336,7 @@ fn check_recovery_from_damage(is_verdict_read_first: bool) {
     let path = cluster.get_database_path(leader);
     let (file, bytes) = (fs::File::options().write(true).open(&path).unwrap(), fs::read(&path).unwrap());
     for (offset, _) in bytes.windows(MESSAGE.len()).enumerate().filter(|(_, window)| *window == MESSAGE.as_bytes()) {
-        file.write_all_at(b"A", offset as u64).unwrap();
+        damage_file(&file, offset as u64);
     }
     if is_verdict_read_first {
         assert_eq!(cluster.run_json(0, &[&"verdict", &"edit"])["message"], MESSAGE);
@@ -376,13 +394,15 @@ fn worker_that_was_stopped_at_the_backup_is_not_skipped_after_the_restore() {
 }
 
 #[test]
-fn backup_without_a_version_is_not_restored() {
+fn cluster_without_a_version_is_neither_backed_up_nor_restored() {
     let cluster = TestCluster { network: generate_small_network(), directory: tempfile::tempdir().unwrap() };
     metaroute_transport::create_local_cluster(cluster.directory.path(), 1, Default::default()).unwrap();
     let (controllers, backup) = (cluster.start_nodes(&CONTROLLERS), cluster.directory.path().join("backup"));
-    cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
+    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &backup]), "has no version");
+    assert!(!backup.exists());
     drop(controllers);
-    assert_contains(cluster.run_lifecycle("restore", &[&backup]).assert_status(2).stderr, "has no version");
+    let database = cluster.get_database_path("controller-1");
+    assert_contains(cluster.run_lifecycle("restore", &[&database]).assert_status(2).stderr, "has no version");
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod clocks;
 mod common;
 mod deadlines;
 mod demo;
+mod disaster_recovery;
 mod disk_faults;
 mod fixture;
 mod gate;

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_api::Timeout;
 use metaroute_controller::{
-    RestoreOptions, RestoreSummary, StagedRestore, is_backup_file, retire_database, verify_backup,
+    RestoreOptions, RestoreSummary, StagedRestore, find_lost_version, is_backup_file, retire_database, verify_backup,
 };
 use metaroute_transport::{ClusterConfig, DataDirectory, NodeId, Role, abort_on_panic, find_running_pid};
 use serde_json::json;
@@ -14,7 +14,7 @@ use std::{fs::File, path::PathBuf};
 
 #[derive(clap::Args)]
 pub(crate) struct BackupArguments {
-    /// The file to write; it may be an earlier backup, which only a complete one replaces
+    /// The file to write; it may be an earlier backup, which only a complete one of the same history replaces
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     #[command(flatten)]
@@ -26,16 +26,28 @@ impl BackupArguments {
         let path = std::path::absolute(&self.out)?;
         let describe_error = || format!("cannot write {}", self.out.display());
         ensure!(!path.exists() || path.is_file(), "--out {} is not a regular file", self.out.display());
-        ensure!(
-            !path.exists() || path.metadata()?.len() == 0 || is_backup_file(&path),
-            "--out {} exists and is not a readable backup; remove it, or choose another path",
-            self.out.display()
-        );
+        let has_content = || anyhow::Ok(path.exists() && path.metadata()?.len() > 0);
+        let describe_unreadable = || {
+            format!(
+                "--out {} exists and is not a readable backup; remove it, or choose another path",
+                self.out.display()
+            )
+        };
+        ensure!(!has_content()? || is_backup_file(&path), describe_unreadable());
         let directory = path.parent().with_context(describe_error)?;
         let file = tempfile::NamedTempFile::new_in(directory).with_context(describe_error)?;
         self.cluster.connect("Writing the backup")?.write_backup(file.as_file())?;
         verify_backup(file.path(), &self.cluster.load_config()?.cluster_id)
             .context("the received backup is invalid")?;
+        if has_content()?
+            && let Some(version) = find_lost_version(&path, file.path()).with_context(describe_unreadable)?
+        {
+            anyhow::bail!(
+                "--out {} has a version {version} that the cluster lacks; restore that backup, remove it, or choose \
+                 another path",
+                self.out.display()
+            );
+        }
         file.as_file().sync_all().with_context(describe_error)?;
         let byte_count = file.persist(&path).with_context(describe_error)?.metadata()?.len();
         File::open(directory)?.sync_all().with_context(describe_error)?;
@@ -58,7 +70,7 @@ pub(crate) struct RestoreArguments {
     /// With --id: the cluster's cluster.toml
     #[arg(long, value_name = "FILE", requires = "id")]
     config: Option<PathBuf>,
-    /// The highest version number that was used; needed only if all disks are lost
+    /// The highest version number that was used; needed if no member's disk has it
     #[arg(long, value_name = "N")]
     last_version: Option<u32>,
     /// The newest committed version; needed only if the databases do not show whether a rollout was committed

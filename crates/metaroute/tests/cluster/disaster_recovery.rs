@@ -1,0 +1,114 @@
+//! What must survive the loss of most disks: the last backup, and the uniqueness of version numbers.
+
+use crate::{common::*, fixture::*};
+use std::{fs, path::PathBuf};
+
+const CONTROLLERS: [&str; 3] = ["controller-1", "controller-2", "controller-3"];
+
+impl TestCluster {
+    fn write_backup(&self, name: &str) -> PathBuf {
+        let path = self.directory.path().join(name);
+        self.run_json(0, &[&"cluster", &"backup", &"--out", &path]);
+        path
+    }
+
+    fn deploy_policy(&self, name: &str) -> u64 {
+        self.run_json(0, &[&"rollout", &get_policy(name)])["version"].as_u64().unwrap()
+    }
+
+    /// Restores version 1 while only the disk of worker-2 has version 2. Runs the other nodes until the result is dropped.
+    fn restore_without_second_worker(&self, options: Arguments) -> impl Sized + use<> {
+        let backup = self.write_backup("backup");
+        assert_eq!(self.deploy_policy("delay-first"), 2);
+        self.run_lifecycle("down", &[]).assert_status(0);
+        let ids = [&CONTROLLERS[..], &["worker-1"]].concat();
+        ids.iter().for_each(|id| fs::remove_file(self.get_database_path(id)).unwrap());
+        // As on another machine, the controllers cannot see whether it runs.
+        let root = self.directory.path();
+        fs::rename(root.join("nodes/worker-2"), root.join("remote-worker")).unwrap();
+        self.run_lifecycle("restore", &[&[&backup as _], options].concat()).assert_status(0);
+        let processes = self.start_nodes(&ids);
+        wait_until(|| self.get_node("worker-1")["state"] == "up");
+        processes
+    }
+
+    fn start_second_worker(&self) -> impl Sized + use<> {
+        start_node("worker-2", self.directory.path(), &self.directory.path().join("remote-worker"))
+    }
+}
+
+#[test]
+fn backup_of_an_empty_or_unrelated_history_does_not_replace_the_last_backup() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let backup = cluster.write_backup("backup");
+    let expected = fs::read(&backup).unwrap();
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    fs::remove_dir_all(cluster.directory.path().join("nodes")).unwrap();
+    let _processes = cluster.start_nodes(&[&CONTROLLERS[..], &["worker-1"]].concat());
+    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &backup]), "has no version");
+
+    cluster.run_json(0, &[&"rollout", &get_policy("rasmark"), &"--network", &cluster.network.path()]);
+    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &backup]), "has a version 1 that");
+    assert!(fs::read(&backup).unwrap() == expected);
+}
+
+#[test]
+fn backup_with_a_discarded_version_is_replaced_only_after_a_restore() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let older_backup = cluster.write_backup("older");
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    let paths = CONTROLLERS.into_iter().chain(["worker-1"]).map(|id| cluster.get_database_path(id));
+    let copies = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    cluster.write_backup("newer");
+    cluster.deploy_policy("delay-first");
+    let newer_backup = cluster.write_backup("newer");
+
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    copies.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &newer_backup]), "has a version 2 that");
+
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    cluster.run_lifecycle("restore", &[&older_backup]).assert_status(0);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    cluster.write_backup("newer");
+}
+
+#[test]
+fn version_number_of_a_marked_worker_is_not_reused() {
+    let cluster = TestCluster::start_with(generate_small_network(), 2);
+    let _processes = cluster.restore_without_second_worker(&[]);
+    // The rollout is submitted before the worker is marked.
+    let version = std::thread::scope(|scope| {
+        let rollout = scope.spawn(|| cluster.run_json(0, &[&"rollout", &get_policy("delay-first"), &"--timeout=280"]));
+        wait_until(|| cluster.run_json(0, &[&"status"])["rollouts"][0]["pending_workers"][0] == "worker-2");
+        cluster.run_json(0, &[&"cluster", &"mark-stopped", &"worker-2"]);
+        rollout.join().unwrap()["version"].as_u64().unwrap()
+    });
+    assert!(version > 2, "version {version} is reused");
+    let _worker = cluster.start_second_worker();
+    cluster.wait_for_routes("delay-first", version);
+    assert_eq!(cluster.run_json(0, &[&"rollback", &"1"])["version"], version + 1);
+    assert_contains(cluster.run_json(0, &[&"history"]), &version.to_string());
+}
+
+#[test]
+fn version_number_of_an_evicted_worker_is_not_reused() {
+    let cluster = TestCluster::start_with(generate_small_network(), 2);
+    let _processes = cluster.restore_without_second_worker(&[]);
+    cluster.run_json(0, &[&"cluster", &"evict", &"worker-2"]);
+    let version = cluster.deploy_policy("delay-first");
+    assert!(version > 2, "version {version} is reused");
+}
+
+#[test]
+fn worker_replaces_a_version_whose_number_a_wrong_last_version_has_reused() {
+    let cluster = TestCluster::start_with(generate_small_network(), 2);
+    let _processes = cluster.restore_without_second_worker(&[&"--last-version=1"]);
+    cluster.run_json(0, &[&"cluster", &"mark-stopped", &"worker-2"]);
+    let policy = cluster.write_file("edited.mr", &(fs::read_to_string(get_policy("rasmark")).unwrap() + "# edited\n"));
+    assert_eq!(cluster.run_json(0, &[&"rollout", &policy])["version"], 2);
+    let _worker = cluster.start_second_worker();
+    cluster.wait_for_routes("rasmark", 2);
+}
