@@ -15,3 +15,5 @@ controller makes two more fsyncs for each rollout, which nothing waits for. Time
 
 **Tests.** `a_rollout_that_expired_during_a_reboot_of_all_controllers_is_refused` failed in 3 of 6 runs without the fix.
 `a_rollout_is_refused_if_its_last_acknowledgment_is_the_first_input_after_its_timeout` covers the commit, which the simulator now checks in every run.
+`a_rollout_is_refused_if_only_one_clock_measured_its_expiry_during_a_reboot` is expected to fail. Its files are those of a controller
+that reboots with a fast clock, which must not end a rollout.

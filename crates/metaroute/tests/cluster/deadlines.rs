@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use std::{
     fs::{self, File},
     net::TcpStream,
+    path::PathBuf,
     process::{Command, Stdio},
     thread,
     time::{Duration, Instant},
@@ -114,9 +115,8 @@ fn the_server_ends_a_write_without_a_timeout_if_the_disks_stall() {
     });
 }
 
-#[test]
-fn a_rollout_that_expired_during_a_reboot_of_all_controllers_is_refused() {
-    let cluster = start_without_workers();
+/// Submits a rollout with a timeout of 600 s and kills the controllers. Returns the nodes and the files of the ages.
+fn simulate_long_reboot(cluster: &TestCluster) -> (Vec<Value>, [PathBuf; 3]) {
     submit_change(&cluster, &[&"rollback", &"1", &"--timeout=600"]);
     let paths = CONTROLLERS.map(|id| cluster.directory.path().join(format!("nodes/{id}/rollout-ages.json")));
     wait_until(|| paths.iter().all(|path| fs::read_to_string(path).is_ok_and(|text| text.contains("job-1"))));
@@ -130,6 +130,25 @@ fn a_rollout_that_expired_during_a_reboot_of_all_controllers_is_refused() {
         *seconds = (seconds.as_u64().unwrap() - 3600).into();
         fs::write(path, ages.to_string()).unwrap();
     }
+    (nodes, paths)
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_rollout_is_refused_if_only_one_clock_measured_its_expiry_during_a_reboot() {
+    let cluster = start_without_workers();
+    let (_, paths) = simulate_long_reboot(&cluster);
+    paths[1..].iter().for_each(|path| fs::remove_file(path).unwrap());
+    let _nodes = cluster.start_nodes(&["worker-1", "controller-1", "controller-2", "controller-3"]);
+    wait_until(|| cluster.run_json(0, &[&"status"])["rollouts"] == json!([]));
+    let verdict = cluster.run_command(&[&"verdict", &"job-1", &"--json"]).parse_json();
+    assert_ne!(verdict["state"], "deployed", "known issue: one clock may be wrong, so its downtime does not count");
+}
+
+#[test]
+fn a_rollout_that_expired_during_a_reboot_of_all_controllers_is_refused() {
+    let cluster = start_without_workers();
+    let (nodes, paths) = simulate_long_reboot(&cluster);
     // Two clocks remain. One is that of a controller that finds the rollout in its log only after the election.
     fs::remove_file(&paths[1]).and_then(|()| fs::remove_file(cluster.get_database_path("controller-3"))).unwrap();
     let _first_nodes = cluster.start_nodes(&["worker-1", "controller-1", "controller-3"]);
