@@ -10,7 +10,8 @@ A comparison finds them among the prefixes of both versions. Selecting the /16 a
 violations of a new /24 preexisting. A default route is not selected, because `unreachable` would then fail for every
 unused block. It warns instead, as `prohibited` does for any other covering destination.
 
-**Limit.** A block that matches a longer destination does not select the covering one for its other addresses.
+**Limit.** A block that matches a longer destination selects the covering one for its other addresses
+[only in `unreachable`](unreachable-skips-rest-of-block.md).
 
 **Cost.** Removing a filtered prefix within a delivered aggregate now violates `unreachable`, whoever owns the aggregate.
 

@@ -696,6 +696,16 @@ fn new_parallel_link_that_relieves_a_busier_one_is_no_overload() {
 }
 
 #[test]
+fn new_parallel_link_that_raises_the_excess_load_is_an_overload() {
+    // Each link carries 200 Mbit/s, so the excess load of the base is 100 Mbit/s.
+    let (thin, wide) = ("2,10,100", "2,10,10000");
+    for (added, expected) in [("1,10,210", &["assertion", "overload"][..]), ("1,10,390", &[]), (thin, &[])] {
+        let versions = [&create_bundle(&[thin, wide], 400), &create_bundle(&[thin, wide, added], 400)];
+        assert_findings(versions, "max utilization 80%", &[], expected);
+    }
+}
+
+#[test]
 fn failure_of_a_parallel_link_is_compared_with_the_same_link() {
     let base = create_bundle(&["1,10,100", "2,10,100"], 1).add_rule("deny link.cost == 2");
     assert_findings_in_any_order([&base, &base], "survives link", &[]);
@@ -908,6 +918,48 @@ fn block_within_an_aggregate_is_compared_by_its_own_packets() {
             .map(|version| Version { destinations: version.destinations.replace("/20,near", "/20,other"), ..version });
         let flags = ["--allow-loss", "--allow=diversion"];
         assert_findings([&old, &new], "unreachable from name=source to 10.0.0.0/24", &flags, expected);
+    }
+}
+
+#[test]
+fn unreachable_judges_the_addresses_of_a_block_that_its_destinations_lack() {
+    let assertion = "unreachable from name=source to 10.0.0.0/24";
+    for (rows, lengths, expected) in [
+        ("10.0.0.0/25,other", "", &["assertion"][..]),
+        ("10.0.0.0/25,other 10.0.0.128/25,other", "", &[]),
+        ("10.0.0.0/25,other", "ge 25", &[]),
+        ("10.0.0.0/25,other 10.0.0.128/26,near 10.0.0.192/26,near", "le 25", &["assertion"]),
+    ] {
+        let open = create_star(&format!("10.0.0.0/16,near {rows}")).add_rule(r#"deny neighbor.name == "other""#);
+        let (filtered, assertion) = (open.add_rule("deny true"), format!("{assertion} {lengths}"));
+        assert_findings([&filtered, &open], &assertion, &[], expected);
+        assert_eq!(assert_findings([&open; 2], &assertion, &[], &[])["assertions"][0]["holds"], expected.is_empty());
+    }
+    let version = create_star("10.0.0.0/16,near 10.0.0.0/25,other");
+    let report = assert_findings([&version; 2], "origin name=other to 10.0.0.0/24", &[], &[]);
+    assert_eq!(report["assertions"][0]["holds"], true);
+}
+
+#[test]
+fn removing_a_filtered_part_of_a_block_within_a_delivered_aggregate_violates_unreachable() {
+    let changed = create_star("10.0.0.0/16,near").add_rule(r#"deny neighbor.name == "other""#);
+    let (base, flags) = (changed.add_destinations("10.0.0.0/25,other"), ["--allow-loss", "--allow=diversion"]);
+    assert_findings([&base, &changed], "unreachable from name=source to 10.0.0.0/24", &flags, &["assertion"]);
+}
+
+#[test]
+fn aggregated_block_covers_a_longer_prefix_that_an_event_announces() {
+    let (open, directory) =
+        (create_star("10.0.0.0/16,near").add_rule("deny prefix in [10.0.0.0/16 exact]"), TempDir::new().unwrap());
+    for (prefix, expected) in [("10.0.0.0/25", &["assertion"][..]), ("10.0.1.0/25", &[])] {
+        let path = write_file(&directory, "events.txt", format!("announce {prefix} near"));
+        let (assertion, flag) =
+            ("unreachable from name=source to 10.0.0.0/24 exact", format!("--events={}", path.display()));
+        assert_findings([&open.add_rule("deny true"), &open], assertion, &[&flag], expected);
+        assert_eq!(
+            assert_findings([&open; 2], assertion, &[&flag], &[])["assertions"][0]["holds"],
+            expected.is_empty()
+        );
     }
 }
 

@@ -1,14 +1,15 @@
-//! The destinations that have the packets of a block of a `to` clause that matches no destination.
+//! The destinations that have the packets of a block of a `to` clause that is no destination.
 
 use super::{Assertion, Rule};
 use crate::prefix_tree::PrefixTree;
 use ipnet::IpNet;
-use itertools::Itertools;
-use metaroute_network::Network;
+use itertools::{Itertools, chain};
+use metaroute_network::{DestinationId, Network};
 
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Fallback {
-    /// The blocks that match no destination.
+    /// The blocks that match no destination. For `unreachable`, also those whose matches lack some of their packets.
+    /// The prefixes that events announced within each one follow it.
     pub(crate) blocks: Vec<IpNet>,
     /// The destinations that have their packets, other than default routes. Sorted.
     pub(crate) prefixes: Vec<IpNet>,
@@ -19,7 +20,12 @@ impl Assertion {
     /// seems to forbid are not checked.
     pub(super) fn resolve_fallback(&self, network: &Network, tree: &PrefixTree) -> (Fallback, Option<String>) {
         let items = self.prefixes.iter().flat_map(|selector| selector.list_unmatched_items(network, tree));
-        let blocks = items.filter_map(|item| item.get_block()).collect_vec();
+        // Only `unreachable` forbids a whole block. The other rules describe the destinations within it, if there are any.
+        let forbidden = self.prefixes.iter().filter(|_| self.rule == Rule::Unreachable);
+        let incomplete_blocks = forbidden.flat_map(|selector| selector.list_incomplete_blocks(network, tree));
+        let blocks = items.filter_map(|item| item.get_block()).chain(incomplete_blocks).unique();
+        let blocks =
+            blocks.flat_map(|block| chain([block], list_announced_prefixes(network, tree, block))).collect_vec();
         let matches = blocks.iter().flat_map(|&block| {
             tree.list_forwarding_prefixes(block).into_iter().map(move |index| (block, network.prefixes()[index]))
         });
@@ -36,4 +42,17 @@ impl Assertion {
         let prefixes = matches.into_iter().map(|(_, prefix)| prefix).sorted_unstable().dedup().collect();
         (if self.judges_packets() { Fallback { blocks, prefixes } } else { Fallback::default() }, warning)
     }
+}
+
+/// Returns the prefixes that events announced within `block`, and that take its packets from a destination of the
+/// inventory other than a default route.
+fn list_announced_prefixes(network: &Network, tree: &PrefixTree, block: IpNet) -> impl Iterator<Item = IpNet> {
+    let (inventory, forwarding_indexes) =
+        (network.without_events().list_destinations(), tree.list_forwarding_prefixes(block));
+    tree.list_prefixes_within(block).filter_map(move |(index, prefix)| {
+        let id = tree.list_matches(index as DestinationId).find(|id| inventory.contains(id))?;
+        let assignment = network.get_prefix(id);
+        let has_packets = || assignment.contains(&block) || forwarding_indexes.contains(&(id as usize));
+        (assignment != prefix && assignment.prefix_len() > 0 && has_packets()).then_some(prefix)
+    })
 }

@@ -219,17 +219,25 @@ impl TrafficComparison<'_> {
             .filter(|&change| change > UTILIZATION_TOLERANCE)
     }
 
-    /// Returns whether `arc` is a new link that relieves a parallel one: that was busier in the base, and the load between
-    /// their routers has not risen.
-    fn relieves_parallel_link(&self, arc: ArcId) -> bool {
+    /// Returns whether `arc` is a new link that relieves a parallel one: that was busier in the base, and neither the load
+    /// between their routers nor its excess over the utilization `limit` has risen.
+    fn relieves_parallel_link(&self, arc: ArcId, limit: f64) -> bool {
         let is_new = |old: &&LinkStates| old.get_utilization(arc).is_none() && old.get_mbps(arc) == 0.0;
         let Some((old, utilization)) = self.old.as_ref().filter(is_new).zip(self.new.get_utilization(arc)) else {
             return false;
         };
         let bundle = self.network.find_arcs(self.network.get_receiver(arc), self.network.get_sender(arc));
         let [old_mbps, mbps] = [old, &self.new].map(|side| bundle.iter().map(|&arc| side.get_mbps(arc)).sum::<f64>());
+        let [old_excess_mbps, excess_mbps] = [old, &self.new].map(|side| {
+            let compute_excess = |&arc: &ArcId| {
+                Some(side.get_mbps(arc) * (1.0 - limit / side.get_utilization(arc).filter(|&value| value > limit)?))
+            };
+            bundle.iter().filter_map(compute_excess).sum::<f64>()
+        });
         // The share of each link is rounded down to 1 bit/s.
-        mbps <= old_mbps * (1.0 + UTILIZATION_TOLERANCE) + to_mbps(bundle.len() as Rate)
+        let tolerance_mbps = old_mbps * UTILIZATION_TOLERANCE + to_mbps(bundle.len() as Rate);
+        mbps <= old_mbps + tolerance_mbps
+            && excess_mbps <= old_excess_mbps + tolerance_mbps
             && bundle.iter().any(|&arc| old.get_utilization(arc) > Some(utilization + UTILIZATION_TOLERANCE))
     }
 
@@ -239,7 +247,7 @@ impl TrafficComparison<'_> {
         let arcs = self.new.list_loaded_arcs().filter(move |&arc| self.new.get_utilization(arc) > Some(limit));
         arcs.filter_map(move |arc| {
             let has_risen = (self.get_increase(arc).is_some() || self.get_old_utilization(arc) <= limit)
-                && !self.relieves_parallel_link(arc);
+                && !self.relieves_parallel_link(arc, limit);
             (has_risen || !self.output.is_replaced).then(|| (arc, has_risen, self.new.describe_link(self.network, arc)))
         })
     }

@@ -14,7 +14,7 @@ pub(crate) struct PrefixCorrespondence<'a> {
     checks: [&'a Checks; 2],
     /// The prefixes of both versions, if they differ.
     pub(crate) merged_tree: Option<PrefixTree>,
-    /// By check, if there is a `merged_tree`: its prefixes that have the packets of the change's unmatched blocks, sorted.
+    /// By check, if there is a `merged_tree`: its prefixes that have the packets of the change's fallback blocks, sorted.
     merged_fallbacks: Vec<Vec<IpNet>>,
 }
 
@@ -86,8 +86,13 @@ impl<'a> PrefixCorrespondence<'a> {
     /// the owner of the longest match.
     pub(crate) fn uses_former_owner(&self, index: usize, prefix: &PrefixPair) -> bool {
         let check = &self.checks[NEW].items[index];
-        let selects_match =
-            || self.find_match(NEW, prefix).is_some_and(|id| self.checks[NEW].selects_packets(index, id));
+        let is_within_block = || check.fallback.blocks.iter().any(|block| block.contains(&prefix.prefix));
+        let selects_match = || {
+            self.find_match(NEW, prefix).is_some_and(|id| {
+                self.checks[NEW].selects_packets(index, id)
+                    || (self.checks[NEW].is_fallback(index, id) && is_within_block())
+            })
+        };
         prefix.destinations[NEW].is_none()
             && !check.selects_all_prefixes()
             && !(check.forbids_delivery() && (selects_match() || self.is_fallback(NEW, index, prefix)))
@@ -106,8 +111,8 @@ impl<'a> PrefixCorrespondence<'a> {
         }
     }
 
-    /// Returns whether `prefix` has the packets of a block that matches no destination of the change, and the check at
-    /// `index` of `side` follows them.
+    /// Returns whether `prefix` has the packets of a fallback block of the change, and the check at `index` of `side`
+    /// follows them.
     fn is_fallback(&self, side: usize, index: usize, prefix: &PrefixPair) -> bool {
         let prefixes = self.merged_fallbacks.get(index).unwrap_or(&self.checks[NEW].items[index].fallback.prefixes);
         prefixes.binary_search(&prefix.prefix).is_ok()

@@ -150,6 +150,17 @@ impl PrefixSelector {
         let has_match = |range| tree.list_range(range).next().is_some();
         self.0.iter().copied().filter(|item| !item.resolve_range(network).is_some_and(has_match)).collect()
     }
+
+    /// Returns the blocks that are no destination, and have packets that follow a destination outside their item's range.
+    pub(crate) fn list_incomplete_blocks(&self, network: &Network, tree: &PrefixTree) -> Vec<IpNet> {
+        let find_block = |item: &PrefixItem| {
+            let block = item.get_block().filter(|block| network.find_destination(block).is_none())?;
+            let lengths = block.prefix_len()..=item.resolve_range(network)?.max_length;
+            let is_unmatched = |index: usize| !lengths.contains(&network.prefixes()[index].prefix_len());
+            tree.list_forwarding_prefixes(block).into_iter().any(is_unmatched).then_some(block)
+        };
+        self.0.iter().filter_map(find_block).collect()
+    }
 }
 
 /// Returns a list of the prefixes that are equal to one of `blocks` or more specific.
