@@ -471,6 +471,31 @@ fn a_narrowed_condition_conflicts_with_an_edit_of_its_action_for_the_routes_that
 }
 
 #[test]
+fn a_narrowed_condition_conflicts_with_a_new_branch_for_the_routes_that_it_loses() {
+    let rule = "if prefix in [8::/16] then add 2 else";
+    for (old, new) in [
+        ("RULE keep", "RULE if prefix in [1:5::/32] then add 3 else keep"),
+        ("RULE keep", "if prefix in [1:5::/32] then add 3 else RULE keep"),
+        ("RULE keep", "if prefix in [8::/16, 1:5::/32] then add 2 else add 1"),
+        ("keep", "if prefix in [1:5::/32] then add 3 else keep"),
+        ("do { add 1, RULE keep }", "do { add 2, if prefix in [1:5::/32] then add 3 else RULE keep }"),
+        (
+            "match n.a { 1 => keep, _ => keep }",
+            "match n.a { 1 => if prefix in [1:5::/32] then add 3 else keep, _ => add 1 }",
+        ),
+    ] {
+        let [base, edited] = [old, new].map(|action| {
+            let action = action.replace("RULE", rule);
+            format!("let x = if prefix in a then y else add 9 let y = {action} let a = [1::/16, 2::/16, 3::/16]")
+        });
+        for (removed, is_conflict) in [("1::/16, ", true), ("2::/16, ", false)] {
+            let conflicts = merge_template("@", [&base, &base.replace(removed, ""), &edited]).conflicts;
+            assert_eq!(!conflicts.is_empty(), is_conflict, "{new} without {removed}: {conflicts:?}");
+        }
+    }
+}
+
+#[test]
 fn a_use_of_another_file_with_the_same_name_hides_no_detached_edit() {
     let base = "import \"d/m.mr\" policy p = filter(h) { deny prefix in prefixes(\"l.txt\") deny prefix in b deny prefix in c }\
                 |d/m.mr|let b = prefixes(\"l.txt\") let c = prefixes(\"../d/l.txt\")|l.txt|9::/16|d/l.txt|1::/16";

@@ -135,11 +135,12 @@ impl<'a> PolicyChange<'a> {
     }
 
     /// Returns conditions that together hold for every route on which the actions `old` and `new` differ, or `None` if
-    /// that may be any route.
+    /// that may be any route. With `is_exhaustive`, a change for any route is the condition `true`, and hides no other.
     pub(super) fn compare_actions<'e>(
         &self,
         old: Expression<'e>,
         new: Expression<'e>,
+        is_exhaustive: bool,
         depth: usize,
     ) -> Option<Vec<String>> {
         if has_equal_code(old, new) && !self.has_changed_reference(new) {
@@ -147,14 +148,16 @@ impl<'a> PolicyChange<'a> {
         }
         self.take_step(depth)?;
         let depth = depth + 1;
-        let compare_nodes =
-            |old_node, new_node| self.compare_actions(old.with_node(old_node), new.with_node(new_node), depth);
+        let compare_nodes = |old_node, new_node| {
+            self.compare_actions(old.with_node(old_node), new.with_node(new_node), is_exhaustive, depth)
+                .or_else(|| is_exhaustive.then(|| vec!["true".to_owned()]))
+        };
         match (&old.node.kind, &new.node.kind) {
             (ExprKind::Name(old_name), ExprKind::Name(name)) if old_name == name => {
-                self.compare_actions(old.policy.find_body(name)?, new.policy.find_body(name)?, depth)
+                self.compare_actions(old.policy.find_body(name)?, new.policy.find_body(name)?, is_exhaustive, depth)
             }
             (ExprKind::Call(_), ExprKind::Call(_)) => {
-                compare_calls([old, new], |old, new| self.compare_actions(old, new, depth))
+                compare_calls([old, new], |old, new| self.compare_actions(old, new, is_exhaustive, depth))
             }
             (ExprKind::Do(old_actions), ExprKind::Do(actions)) if old_actions.len() == actions.len() => {
                 let changes = old_actions.iter().zip(actions.iter()).map(|(old, new)| compare_nodes(old, new));
@@ -175,6 +178,27 @@ impl<'a> PolicyChange<'a> {
                         }
                         None => changes.push(condition.get_text().to_owned()),
                     }
+                }
+                Some(changes)
+            }
+            (ExprKind::If { .. }, _) | (_, ExprKind::If { .. }) if is_exhaustive => {
+                let [(old_branches, old_otherwise), (branches, otherwise)] =
+                    [old, new].map(|action| match &action.node.kind {
+                        ExprKind::If { branches, otherwise } => (&branches[..], &**otherwise),
+                        _ => (&[][..], action.node),
+                    });
+                let mut old_by_code = BTreeMap::from_iter(
+                    old_branches.iter().map(|branch| (old.with_node(&branch.0).format_code(), branch)),
+                );
+                let mut changes = compare_nodes(old_otherwise, otherwise)?;
+                for (condition, action) in branches {
+                    let condition = new.with_node(condition);
+                    let Some((old_condition, old_action)) = old_by_code.remove(&condition.format_code()) else {
+                        changes.push(condition.get_text().to_owned());
+                        continue;
+                    };
+                    changes.extend(self.list_additions(old.with_node(old_condition), condition, depth));
+                    changes.extend(restrict_conditions(&compare_nodes(old_action, action)?, condition.get_text()));
                 }
                 Some(changes)
             }
@@ -268,6 +292,8 @@ pub(super) fn restrict_conditions(conditions: &[String], restriction: &str) -> V
 }
 
 pub(super) fn has_equal_code(left: Expression, right: Expression) -> bool {
+    #[cfg(test)]
+    tests::COMPARED_BYTES.with(|count| count.update(|count| count + left.get_text().len()));
     left.get_text() == right.get_text() || list_code(left.get_text()).eq(list_code(right.get_text()))
 }
 
@@ -280,4 +306,25 @@ fn read_entries(name: &str, text: &str) -> Option<Vec<Entry>> {
         (range.prefix.to_string(), format!("{} {} {is_bare}", range.min_length, range.max_length))
     });
     Some(entries.collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use metaroute_policy::Sources;
+
+    thread_local! {
+        pub(super) static COMPARED_BYTES: Cell<usize> = const { Cell::new(0) };
+    }
+
+    #[test]
+    fn two_ifs_with_the_same_conditions_are_not_compared_for_each_branch() {
+        let branches = (0..200).map(|index| format!("if n.b == {index} then add 1 else")).join("\n");
+        let base = format!("let x = match n.a {{ 1 => {branches} add 7, _ => {branches} add 8 }}");
+        let [old, local, deployed] = [base.clone(), base.replace("add 7", "add 5"), base.replace("add 8", "add 6")]
+            .map(|text| Sources::from_text("a.mr", text));
+        assert_eq!(crate::merge_sources(&old, &local, &deployed).conflicts, []);
+        let pass_count = COMPARED_BYTES.get() / base.len();
+        assert!(pass_count < 30, "the policy was compared {pass_count} times");
+    }
 }

@@ -154,7 +154,7 @@ fn find_narrowed_condition<'a>(
         {
             return None;
         }
-        let targets = sides[editor].compare_actions(&predecessors[editor], branch.action)?;
+        let targets = sides[editor].compare_actions(&predecessors[editor], branch.action, true)?;
         let removals = sides[remover].change.list_additions(branch.condition, old_condition, 0);
         let has_common_routes = |(count, (removal, target)): (usize, (&String, &String))| {
             let conditions = [&*format!("{removal} and {}", branch.condition.get_text()), target];
@@ -265,7 +265,8 @@ impl<'a> OldBranches<'a> {
     }
 
     /// As [`Self::list_predecessors`], but tells the uses of one condition apart: by an unchanged `if`, or else by their order.
-    fn list_old_uses(&self, branch: &Branch) -> Vec<Branch<'a>> {
+    /// `equal_parents` caches which old `if` equals that of `branch`.
+    fn list_old_uses(&self, branch: &Branch, equal_parents: &mut HashMap<*const Expr, bool>) -> Vec<Branch<'a>> {
         let key = branch.format_key();
         let Some(old) = self.by_key.get(&key) else { return self.list_predecessors(branch) };
         if old.len() == 1 {
@@ -275,7 +276,9 @@ impl<'a> OldBranches<'a> {
         let index =
             new.and_then(|new| new.iter().position(|new| std::ptr::eq(new.condition.node, branch.condition.node)));
         let corresponding = index.map(|index| &old[index]);
-        let unchanged = corresponding.into_iter().chain(old).find(|old| has_equal_code(old.parent, branch.parent));
+        let unchanged = corresponding.into_iter().chain(old).find(|old| {
+            *equal_parents.entry(old.parent.node).or_insert_with(|| has_equal_code(old.parent, branch.parent))
+        });
         unchanged.or(corresponding).map_or_else(|| old.clone(), |old| vec![*old])
     }
 
@@ -324,7 +327,9 @@ impl<'a> Side<'a> {
         // If every old `if` remains, any other is new, whatever its order.
         let branches =
             list_branches(owner, parent).filter(|_| !old_branches.keeps_conditions || old_branches.has_equal_if_count);
-        let order = Rc::new(OldOrder::from_predecessors(branches.map(|branch| old_branches.list_old_uses(&branch))));
+        let mut equal_parents = HashMap::new();
+        let old_uses = branches.map(|branch| old_branches.list_old_uses(&branch, &mut equal_parents));
+        let order = Rc::new(OldOrder::from_predecessors(old_uses));
         self.old_orders.insert(parent.node, order.clone());
         order
     }
@@ -376,7 +381,7 @@ impl<'a> Side<'a> {
         };
         let moved_routes = self.list_moved_routes(&branch, can_overlap);
         let is_indirect = self.has_indirect_edit(&branch) || !moved_routes.is_empty();
-        let mut targets = match self.compare_actions(&predecessors, action) {
+        let mut targets = match self.compare_actions(&predecessors, action, false) {
             Some(changes) => [additions.clone(), restrict_conditions(&changes, &text), moved_routes].concat(),
             None => vec![text],
         };
@@ -395,10 +400,15 @@ impl<'a> Side<'a> {
     }
 
     /// See [`PolicyChange::compare_actions`].
-    fn compare_actions(&self, predecessors: &[Branch<'a>], action: Expression<'a>) -> Option<Vec<String>> {
+    fn compare_actions(
+        &self,
+        predecessors: &[Branch<'a>],
+        action: Expression<'a>,
+        is_exhaustive: bool,
+    ) -> Option<Vec<String>> {
         (predecessors.iter().find(|old| has_equal_code(old.action, action)))
             .or(predecessors.iter().exactly_one().ok())
-            .and_then(|old| self.change.compare_actions(old.action, action, 0))
+            .and_then(|old| self.change.compare_actions(old.action, action, is_exhaustive, 0))
     }
 
     /// The excerpt has a line number if this side has the branch in `file`.
