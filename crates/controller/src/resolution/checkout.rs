@@ -183,7 +183,8 @@ impl<'a, P: Part> CheckoutBases<'a, P> {
         let other_bases = self.list_other_bases().map(|&(_, id)| decode_blob(&history.read_content(id)?));
         let other_bases = other_bases.collect::<ApiResult<Vec<P>>>()?;
         let bases = Vec::from_iter([&**base.load_value()?].into_iter().chain(&other_bases));
-        let addition = P::find_common_addition(&bases, local.load_value()?, deployed.load_value()?);
+        let addition =
+            P::find_common_addition(&bases, [local.load_value()?, deployed.load_value()?, merged.load_value()?]);
         Ok(addition.map(|addition| self.checkout.describe_possible_copy(&addition)))
     }
 }

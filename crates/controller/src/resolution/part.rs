@@ -56,7 +56,7 @@ pub(crate) trait Part: SharedValue {
     }
 
     /// See [`find_common_addition`]. Two authors often add the same row or set the same cell, so an inventory has none.
-    fn find_common_addition(_bases: &[&Self], _local: &Self, _deployed: &Self) -> Option<String> {
+    fn find_common_addition(_bases: &[&Self], _contents: [&Self; 3]) -> Option<String> {
         None
     }
 
@@ -128,9 +128,10 @@ impl Part for Sources {
         Ok(Comparison::list_moved_removals([&old, &new], changes, [&before, &after]))
     }
 
-    fn find_common_addition(bases: &[&Self], local: &Self, deployed: &Self) -> Option<String> {
+    fn find_common_addition(bases: &[&Self], contents: [&Self; 3]) -> Option<String> {
         let bases = Vec::from_iter(bases.iter().map(|base| base.normalize_paths()));
-        find_common_addition(&bases, &local.normalize_paths(), &deployed.normalize_paths())
+        let [local, deployed, merged] = contents.map(Self::normalize_paths);
+        find_common_addition(&bases, [&local, &deployed, &merged])
     }
 
     fn merge_edits(base: &Self, local: &Self, deployed: &Self) -> Merge<Result<Self, NetworkError>> {

@@ -370,6 +370,39 @@ fn a_copy_of_the_files_of_a_colleague_that_keeps_one_of_their_additions_drops_no
 }
 
 #[test]
+fn a_copied_list_with_one_replaced_prefix_drops_no_removal() {
+    let cluster = start_cluster();
+    let bob = PulledDirectory::new(&cluster, "bob");
+    bob.add_rule("1::/16").roll_out(0, &[]);
+    let ada = PulledDirectory::new(&cluster, "ada");
+    bob.edit_file("p.mr", "1::/16", "1::/16, 2::/16, 3::/16").roll_out(0, &[]);
+    ada.run_shell("cp ../bob/p.mr .");
+    assert_contains(&ada.edit_file("p.mr", "3::", "4::").roll_out(1, &[])["reason"], "may be a copy");
+    assert_contains(ada.run_pull(1, &[]), "may be a copy");
+    ada.edit_file("p.mr", "2::/16, ", "").roll_out(0, &[]);
+}
+
+#[test]
+fn a_common_addition_merges_if_only_its_position_or_a_comment_differs() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    bob.add_rule("1::/16").edit_file("list.txt", "ffff::/16\n", "# Monday\nffff::/16\n2::/16\n").roll_out(0, &[]);
+    ada.edit_file("p.mr", "  deny", "  deny prefix in [1::/16]\n  deny");
+    ada.edit_file("list.txt", "ffff::/16\n", "# Tuesday\n2::/16\n3::/16\nffff::/16\n");
+    ada.run_json(0, &[&"verify", &ada.path.join("p.mr")], &[]);
+    ada.run_pull(0, &[]);
+    assert_eq!(list_edits(&ada.path), ["1::/16", "2::/16", "3::/16"]);
+
+    bob.edit_file("p.mr", "1::/16", "1::/16, 4::/16 le 24").roll_out(0, &[]);
+    ada.edit_file("p.mr", "1::/16", "4::/16 le 24, 1::/16").roll_out(0, &[]);
+    ada.run_pull(0, &[]);
+
+    // Ada may have copied the file and reverted the maximum.
+    bob.add_rule("5::/16").edit_file("p.mr", "10000", "20000").roll_out(0, &[]);
+    assert_contains(&ada.add_rule("5::/16").roll_out(1, &[])["reason"], "may be a copy");
+}
+
+#[test]
 fn a_base_version_does_not_undo_a_draft_inventory() {
     let cluster = start_cluster();
     let ada = PulledDirectory::new(&cluster, "ada");

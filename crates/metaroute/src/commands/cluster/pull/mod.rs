@@ -157,13 +157,13 @@ impl Arguments {
             );
             return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
         }
-        if let Some((checkout, local)) = policy_checkout.zip(plan.replaced_policy.as_ref())
+        if let Some((checkout, [local, merged])) = policy_checkout.zip(plan.replaced_policy.as_ref())
             && self.base_versions.is_empty()
             && files.version > checkout.version
         {
             let bases = files.base_policy.iter().chain(files.other_base_policies.values());
             let bases = bases.map(Sources::normalize_paths).collect_vec();
-            if let Some(addition) = find_common_addition(&bases, local, &policy.normalize_paths()) {
+            if let Some(addition) = find_common_addition(&bases, [local, &policy.normalize_paths(), merged]) {
                 let message = checkout.describe_possible_copy(&addition);
                 return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
             }

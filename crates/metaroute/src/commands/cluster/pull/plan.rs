@@ -27,8 +27,8 @@ pub(super) struct Plan {
     pub(super) conflicts: Vec<Conflict>,
     /// The conflicts of the policy that `--keep-local` cannot resolve.
     pub(super) unresolved_conflicts: Vec<Conflict>,
-    /// The local policy, if the merge changes it.
-    pub(super) replaced_policy: Option<Sources>,
+    /// The local policy and the merged one, if they differ.
+    pub(super) replaced_policy: Option<[Sources; 2]>,
 }
 
 /// As [`fs::canonicalize`], for a `path` whose last components may not exist. A dangling symbolic link is an error.

@@ -101,7 +101,7 @@ impl Plan {
             return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
         }
         self.conflicts.extend(merge.conflicts);
-        self.replaced_policy = has_changed_files(&local, &merge.result).then(|| local.clone());
+        self.replaced_policy = has_changed_files(&local, &merge.result).then(|| [local.clone(), merge.result.clone()]);
         let mut kept_paths = BTreeSet::new();
         for (name, text) in &merge.result.files {
             let is_unchanged = local.files.get(name) == Some(text);
