@@ -117,7 +117,7 @@ fn the_server_ends_a_write_without_a_timeout_if_the_disks_stall() {
 
 /// Submits a rollout with a timeout of 600 s and kills the controllers. Returns the nodes and the files of the ages.
 fn simulate_long_reboot(cluster: &TestCluster) -> (Vec<Value>, [PathBuf; 3]) {
-    submit_change(&cluster, &[&"rollback", &"1", &"--timeout=600"]);
+    submit_change(cluster, &[&"rollback", &"1", &"--timeout=600"]);
     let paths = CONTROLLERS.map(|id| cluster.directory.path().join(format!("nodes/{id}/rollout-ages.json")));
     wait_until(|| paths.iter().all(|path| fs::read_to_string(path).is_ok_and(|text| text.contains("job-1"))));
     let nodes = cluster.list_nodes();
