@@ -71,3 +71,63 @@ fn a_stopped_worker_that_started_alone_blocks_no_rollout_when_it_reaches_its_pee
     cluster.run_seconds(9);
     cluster.assert_converged();
 }
+
+/// Kills worker 2, whose disk the controllers cannot mark, and marks it as stopped.
+fn kill_and_mark_worker(cluster: &mut Cluster) {
+    cluster.kill_worker(2);
+    cluster.run_seconds(8);
+    cluster.leader.history.exempt_workers.insert(2);
+    let (action, timeout) = (WorkerAction::MarkStopped, Default::default());
+    cluster.start_admin_write(AdminAction::ChangeWorker(WorkerRequest { id: NodeId::worker(2), action, timeout }));
+    cluster.wait_for_clients();
+    cluster.run_seconds(2);
+}
+
+/// Starts worker 2 while no worker has a quorum, isolates it, and deploys version 2 without it.
+fn start_and_skip_worker(cluster: &mut Cluster) {
+    cluster.partition_nodes(&[1, 2, 3], Controllers::CONTROLLERS);
+    cluster.run_seconds(8);
+    cluster.start_worker(2);
+    cluster.run_seconds(9);
+    assert!(cluster.get_status(2).is_version_confirmed, "its peers have heard from a quorum");
+    cluster.cuts.clear();
+    cluster.partition_nodes(&[2], &[&[1, 3], Controllers::CONTROLLERS].concat());
+    cluster.start_rollout(&load_policy("delay-first"), None, 60.0);
+    cluster.wait_for_clients();
+    assert_eq!(cluster.leader.state.deployed_version, 2);
+}
+
+#[test]
+fn peers_without_a_quorum_tell_a_worker_of_its_mark() {
+    let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 3);
+    kill_and_mark_worker(&mut cluster);
+    start_and_skip_worker(&mut cluster);
+    assert!(!cluster.get_status(2).is_version_confirmed, "worker 2 confirms version 1");
+    cluster.run_seconds(9);
+    assert!(!cluster.get_status(2).is_version_confirmed && !cluster.get_status(2).is_recovering);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_worker_whose_peers_missed_its_mark_confirms_no_old_version() {
+    let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 3);
+    cluster.partition_nodes(&[1, 3], Controllers::CONTROLLERS);
+    kill_and_mark_worker(&mut cluster);
+    start_and_skip_worker(&mut cluster);
+    assert!(!cluster.get_status(2).is_version_confirmed, "known issue: worker 2 confirms version 1");
+}
+
+#[test]
+fn a_peer_without_a_quorum_forgets_the_mark_of_an_admitted_worker() {
+    let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 3);
+    kill_and_mark_worker(&mut cluster);
+    cluster.partition_nodes(&[1, 3], Controllers::CONTROLLERS);
+    cluster.start_worker(2);
+    cluster.run_seconds(9);
+    assert!(cluster.get_status(2).has_quorum);
+    cluster.partition_nodes(&[2], Controllers::CONTROLLERS);
+    for _ in 0..15 {
+        cluster.run_seconds(1);
+        assert!(cluster.get_status(2).is_version_confirmed && !cluster.get_status(2).is_recovering);
+    }
+}

@@ -58,7 +58,7 @@ pub(super) struct Peers {
     pub(super) api_tokens: Option<(LogPosition, BlobId)>,
     /// The deployed version that heartbeats name.
     pub(super) deployment: (LogPosition, u64),
-    /// The workers that rollouts skip. Empty without a quorum.
+    /// The workers that rollouts skip, as of the last directive.
     pub(super) stopped_workers: Vec<WorkerId>,
     /// The number of state changes passed to routing.
     pub(super) change_count: u64,
@@ -110,10 +110,17 @@ impl Peers {
         self.peers.values().any(|peer| peer.is_version_confirmed && peer.state != PeerState::Down)
     }
 
-    /// Call it after a pause, during which rollouts may have skipped this worker.
+    /// Call it after a pause, during which rollouts may have skipped this worker, and stopped workers may have returned.
     pub(super) fn forget_confirmations(&mut self) {
         self.is_version_confirmed = false;
         self.peers.values_mut().for_each(|peer| peer.is_version_confirmed = false);
+        self.stopped_workers.clear();
+    }
+
+    /// Removes from `stopped_workers` each peer that is confirmed without a sponsor, as it is once a quorum has admitted it.
+    pub(super) fn unmark_admitted_peers(&mut self) {
+        let is_admitted = |peer: &Peer| peer.is_version_confirmed && peer.sponsor_depth == Some(0);
+        self.stopped_workers.retain(|id| !self.peers.get(id).is_some_and(is_admitted));
     }
 
     /// Sets the stored manifest and the address of each neighbor, and announces both.

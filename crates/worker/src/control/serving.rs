@@ -37,7 +37,7 @@ impl Worker {
             || self.admission.as_ref().is_some_and(|admission| position >= admission.required_position);
         self.peers.sponsor_depth = sponsored_depth.filter(|_| self.can_sponsor());
         if !self.has_quorum() {
-            self.peers.stopped_workers.clear();
+            self.peers.unmark_admitted_peers();
         }
         match (previous, self.sponsor_depth) {
             (Some(1..), None) => self.start_recovery(),

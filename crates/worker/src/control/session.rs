@@ -66,7 +66,7 @@ pub(super) struct Heartbeat {
     pub(super) is_version_confirmed: bool,
     /// The deployed version, after the log position at which it was current.
     pub(super) deployment: (LogPosition, u64),
-    /// Whether the sender has a quorum, whose rollouts skip the receiver.
+    /// Whether the sender's last directive says that rollouts skip the receiver.
     pub(super) is_receiver_stopped: bool,
     /// The sender's list of API tokens, and the log position at which it was current.
     pub(super) api_tokens: Option<(LogPosition, BlobId)>,
