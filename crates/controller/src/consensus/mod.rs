@@ -92,6 +92,8 @@ pub(crate) struct Consensus<S: ReplicatedState> {
     requested_position: watch::Sender<LogPosition>,
     /// The newest entry of which this controller is a witness.
     witnessed_position: watch::Sender<LogPosition>,
+    /// The newest entry that most controllers have witnessed at this process's request. Locked during a request.
+    majority_position: tokio::sync::Mutex<LogPosition>,
     /// A term, and a value of `witnessed_position` whose entry the leader of that term is known to have.
     verified_term: watch::Sender<(u64, LogPosition)>,
     /// The history of a restore that this controller has yet to complete.
@@ -132,6 +134,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let mut gate = RestartGate {
             peer_count: config.get_nodes(Role::Controller).count() - 1,
             is_disk_empty: log_store.get_last_log_id().is_none(),
+            disk_position: last_position.max(*witnessed_position.borrow()),
             witness_sets: read_value(&database.begin_read()?, witnesses::WITNESS_SETS_KEY)?.unwrap_or_default(),
             ..RestartGate::default()
         };
@@ -171,6 +174,7 @@ impl<S: ReplicatedState> Consensus<S> {
             is_restore_blocked: watch::Sender::new(is_restore_blocked && pending_history_id.is_some()),
             boot_log: watch::Sender::new(boot_log),
             worker_summary: watch::Sender::default(),
+            majority_position: Default::default(),
             verified_term: watch::Sender::default(),
             lost_entry_witness: watch::Sender::default(),
             reachable_worker_count: watch::Sender::default(),
@@ -197,7 +201,8 @@ impl<S: ReplicatedState> Consensus<S> {
         let bound = LogBound { term: status.term, position: status.confirmed.max(status.stored.unwrap_or_default()) };
         let stored_position = status.stored_confirmed.max(status.stored.unwrap_or_default());
         let other_positions = [status.stored, status.replaced_confirmed].map(Option::unwrap_or_default);
-        let report = WorkerReport { bound, stored_position, other_positions };
+        let directive_position = status.replaced_confirmed.unwrap_or(status.confirmed);
+        let report = WorkerReport { bound, stored_position, directive_position, other_positions };
         self.worker_summary.send_modify(|summary| summary.add_worker(status));
         self.gate.send_modify(|gate| gate.workers.extend([(worker, report)]));
     }

@@ -176,6 +176,8 @@ impl GateModel {
             let uninformed = (1..=self.max_worker).filter(|worker| !witnesses.contains(worker));
             let mut gate = create_gate(old_sets, uninformed, FIRST_POSITION);
             gate.witness_sets.adopt_sets(&peer.sets);
+            // The worst case: nothing shows that the disk is old.
+            gate.disk_position = gate.witness_sets.position;
             gate.peers.insert(1, PeerReport { bound: create_bound(peer.last_position), ..PeerReport::default() });
             gate.compute_bound(REPORT_TIMEOUT).is_some_and(|bound| bound.position < *write)
         })
@@ -188,8 +190,12 @@ fn create_bound(position: LogPosition) -> LogBound {
 
 /// Returns a gate to which `workers` have reported `position`.
 fn create_gate(sets: &WitnessSets, workers: impl Iterator<Item = WorkerId>, position: LogPosition) -> RestartGate {
-    let report =
-        WorkerReport { bound: create_bound(position), stored_position: position, other_positions: [position; 2] };
+    let report = WorkerReport {
+        bound: create_bound(position),
+        stored_position: position,
+        directive_position: position,
+        other_positions: [position; 2],
+    };
     let workers = workers.map(|worker| (worker, report)).collect();
     RestartGate { peer_count: 2, workers, witness_sets: sets.clone(), ..RestartGate::default() }
 }

@@ -61,6 +61,8 @@ pub(super) enum Request {
     ListAges,
     /// Answered by a [`WriteReport`].
     ReadWrites,
+    /// Answered by `()`, once it is durable that the entry at this position is committed.
+    WitnessEntry(LogPosition),
 }
 
 #[derive(Clone)]
@@ -129,6 +131,10 @@ impl PeerClient {
 
     pub(super) async fn witness_position(mut self, sets: WitnessSets) -> io::Result<()> {
         self.exchange_messages(Request::WitnessPosition(sets)).await
+    }
+
+    pub(super) async fn witness_entry(mut self, position: LogPosition) -> io::Result<()> {
+        self.exchange_messages(Request::WitnessEntry(position)).await
     }
 
     pub(super) async fn contains_position(mut self, position: LogPosition) -> io::Result<bool> {

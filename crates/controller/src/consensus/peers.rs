@@ -146,6 +146,10 @@ impl<S: ReplicatedState> Consensus<S> {
                 self.witness_position(&sets).await?;
                 encode_message(&())
             }
+            Request::WitnessEntry(position) => {
+                self.witness_entry(position).await?;
+                encode_message(&())
+            }
             Request::ContainsPosition(position) => encode_message(&self.contains_position(position)),
             Request::AppendEntries(request) => {
                 self.verify_leader(peer, request.vote.leader_id.term).await?;

@@ -63,6 +63,8 @@ pub(super) struct WorkerReport {
     pub(super) bound: LogBound,
     /// The position that it would still report after a power cut.
     pub(super) stored_position: LogPosition,
+    /// The newest position that a leader has sent to this disk. Other workers may relay outdated ones.
+    pub(super) directive_position: LogPosition,
     /// Other entries that it has seen, which may be of another history than `bound.position`.
     pub(super) other_positions: [LogPosition; 2],
 }
@@ -79,6 +81,8 @@ impl WorkerReport {
 pub(super) struct RestartGate {
     pub(super) peer_count: usize,
     pub(super) is_disk_empty: bool,
+    /// The newest entry that this disk had when the process started, or that it has since witnessed with all controllers.
+    pub(super) disk_position: LogPosition,
     pub(super) peers: BTreeMap<ControllerId, PeerReport>,
     pub(super) workers: BTreeMap<WorkerId, WorkerReport>,
     /// The newest among this controller's and those of `peers`.
@@ -120,9 +124,16 @@ impl RestartGate {
         position <= self.replicated_position || self.witness_sets.has_write_quorum(has_stored)
     }
 
-    /// Whether the reports of most witnesses satisfy `is_match`. A worker with an empty disk does not count.
-    fn has_majority(&self, is_match: impl Fn(&WorkerReport) -> bool) -> bool {
-        let is_counted = |report: &WorkerReport| report.stored_position != LogPosition::default() && is_match(report);
+    /// Whether most witnesses have reported. A worker whose disk was empty counts only once a leader has updated it.
+    ///
+    /// If this disk lacks the entry that all controllers had, it is old or empty, and so may be that of a worker on the
+    /// same machine. A worker then counts only if a leader has updated it to that entry.
+    fn has_majority(&self) -> bool {
+        let lost_position = Some(self.witness_sets.position).filter(|&position| position > self.disk_position);
+        let is_counted = |report: &WorkerReport| {
+            report.stored_position.min(report.directive_position) != LogPosition::default()
+                && Some(report.directive_position) >= lost_position
+        };
         self.witness_sets.has_read_quorum(|worker| self.workers.get(&worker).is_some_and(is_counted))
     }
 
@@ -134,7 +145,7 @@ impl RestartGate {
             peer.is_elected && self.workers.values().all(|worker| worker.bound.term <= peer.bound.term)
         };
         2 * self.peers.len() >= self.peer_count
-            && self.has_majority(|_| true)
+            && self.has_majority()
             && (!self.is_disk_empty || self.peers.values().any(is_last_leader))
     }
 }
@@ -149,7 +160,12 @@ mod tests {
 
     fn create_worker(term: u64, index: u64) -> WorkerReport {
         let bound = create_bound(term, index);
-        WorkerReport { bound, stored_position: bound.position, other_positions: Default::default() }
+        WorkerReport {
+            bound,
+            stored_position: bound.position,
+            directive_position: bound.position,
+            other_positions: Default::default(),
+        }
     }
 
     fn create_gate(is_disk_empty: bool, is_peer_elected: bool) -> RestartGate {

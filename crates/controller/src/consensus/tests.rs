@@ -1,6 +1,7 @@
 //! Three controllers with real sockets and databases, each on a runtime of its own so that it can be killed.
 
 mod restores;
+mod reverted_machines;
 mod stalled_disks;
 
 use super::{compaction::*, witness_sets::WitnessSets, *};
@@ -389,7 +390,10 @@ fn intact_controller_with_a_higher_term_overwrites_no_diverged_history() {
     for (number, disk) in old_disks {
         fs::write(controllers.get_database_path(number), disk).unwrap();
         controllers.start_node(number);
-        controllers.nodes[&number].1.observe_worker(1, &WorkerStatus { stored_confirmed, ..WorkerStatus::default() });
+        controllers.nodes[&number].1.observe_worker(
+            1,
+            &WorkerStatus { confirmed: stored_confirmed, stored_confirmed, ..WorkerStatus::default() },
+        );
     }
     assert!(controllers.commit_command(3).term < witnessed.term);
     controllers.wait_for_state(&[1, 3]);

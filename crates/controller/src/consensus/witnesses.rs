@@ -4,10 +4,11 @@ use super::{
     Applied, Consensus, ReplicatedState, database::write_value, types::to_position, witness_sets::WitnessSets,
 };
 use anyhow::ensure;
-use futures_util::future::try_join_all;
+use futures_util::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Leadership, LogPosition, NodeState, WorkerId};
 use openraft::async_runtime::WatchReceiver;
+use std::future::ready;
 
 pub(super) const WITNESSED_KEY: &str = "witnessed_position";
 pub(super) const WITNESS_SETS_KEY: &str = "witness_sets";
@@ -52,7 +53,10 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Waits until a requested `position` is witnessed. After an error the client retries until its own timeout.
     pub(crate) async fn wait_for_witnesses(&self, position: LogPosition) -> ApiResult<()> {
-        let wait_for_quorum = async { drop(self.gate.subscribe().wait_for(|gate| gate.is_witnessed(position)).await) };
+        let wait_for_quorum = async {
+            drop(self.gate.subscribe().wait_for(|gate| gate.is_witnessed(position)).await);
+            self.witness_on_majority(position).await;
+        };
         tokio::select! {
             () = wait_for_quorum => self.check_restore(),
             () = self.wait_for_leadership_loss() => Err(self.create_not_leader_error()),
@@ -62,7 +66,27 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
-    /// As the leader, has all controllers store new witness sets, and any position that workers are slow to store.
+    /// Returns once all controllers have the entry at `position`, or most have witnessed it. A controller without the entry
+    /// and one with an old disk can elect a leader, and only a witness refuses to let that leader overwrite it.
+    async fn witness_on_majority(&self, position: LogPosition) {
+        let witness_on = async |id| match id == self.id {
+            true => self.witness_entry(position).await.is_ok(),
+            false => self.network.create_client(id).witness_entry(position).await.is_ok(),
+        };
+        let mut majority_position = self.majority_position.lock().await;
+        while *majority_position < position && !self.is_fully_replicated(position) {
+            let responses: FuturesUnordered<_> = self.list_controller_ids().map(&witness_on).collect();
+            let required_count = responses.len() / 2 + 1;
+            if responses.filter(|&is_stored| ready(is_stored)).take(required_count).count().await == required_count {
+                *majority_position = position;
+            } else {
+                tokio::time::sleep(self.network.config.settings.heartbeat_interval()).await;
+            }
+        }
+    }
+
+    /// As the leader, has all controllers store new witness sets, and the newest position that they all have. That
+    /// position stands in for workers that are slow to store it, and exposes an older disk at the restart gate.
     pub(super) async fn maintain_witnesses(&self) {
         let settings = self.network.config.settings;
         // The sets that all controllers have stored at this process's request.
@@ -73,7 +97,7 @@ impl<S: ReplicatedState> Consensus<S> {
             let members = state.list_workers();
             tokio::time::sleep(settings.heartbeat_interval() / 2).await;
             let current = self.get_witness_sets();
-            let is_current = current.has_only(&members) && !current.is_initial();
+            let is_current = current.has_only(&members) && !current.is_initial() && current.position >= position;
             if (is_current && self.gate.borrow().is_witnessed(requested_position))
                 || self.get_leadership() != (Leadership { leader: Some(self.id), term: position.term })
                 || !self.is_fully_replicated(position)
@@ -100,13 +124,25 @@ impl<S: ReplicatedState> Consensus<S> {
     /// Stores a leader's `sets`. From now on, this controller follows no leader that lacks the entry at their position.
     pub(super) async fn witness_position(&self, sets: &WitnessSets) -> anyhow::Result<()> {
         self.witnessed_position.send_modify(|witnessed| *witnessed = sets.position.max(*witnessed));
+        self.gate.send_modify(|gate| gate.disk_position = sets.position.max(gate.disk_position));
         self.store_witness_sets(sets).await
+    }
+
+    /// From now on, this controller follows no leader that lacks the committed entry at `position`. Fails if it lacks it.
+    pub(super) async fn witness_entry(&self, position: LogPosition) -> anyhow::Result<()> {
+        ensure!(self.contains_position(position), "{} lacks the entry at {position:?}", self.id);
+        self.witnessed_position.send_modify(|witnessed| *witnessed = position.max(*witnessed));
+        self.store_witness_state().await
     }
 
     /// Fails if this controller has newer sets.
     pub(super) async fn store_witness_sets(&self, sets: &WitnessSets) -> anyhow::Result<()> {
         let is_adopted = self.gate.send_if_modified(|gate| gate.witness_sets.adopt_sets(sets));
         ensure!(is_adopted, "the witness sets of {:?} are outdated", sets.position);
+        self.store_witness_state().await
+    }
+
+    async fn store_witness_state(&self) -> anyhow::Result<()> {
         let (position, gate) = (self.witnessed_position.subscribe(), self.gate.subscribe());
         let commit = self.database.commit_edit(move |transaction| {
             let (position, sets) = (*position.borrow(), gate.borrow().witness_sets.clone());

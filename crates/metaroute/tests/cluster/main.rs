@@ -22,6 +22,7 @@ mod operations;
 mod outages;
 mod outcomes;
 mod overload;
+mod replaced_machines;
 mod retries;
 mod rollouts;
 mod snapshots;

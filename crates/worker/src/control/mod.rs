@@ -283,10 +283,14 @@ impl Worker {
         self.peers.stopped_workers = directive.stopped_workers;
         let desired = &mut self.replica.desired;
         if directive.confirmed >= desired.confirmed {
+            // Only an admission proves that the leader was not deposed, so an empty disk is no witness before one.
+            let is_admitted = directive.admitted == Some(self.status.incarnation);
+            let replaced_confirmed = Some(desired.replaced_confirmed.unwrap_or(desired.confirmed))
+                .filter(|&position| position == LogPosition::default() && !is_admitted);
             self.replica.deployment_position = directive.confirmed;
             (desired.confirmed, desired.tokens) = (directive.confirmed, directive.tokens);
             desired.deployed_version = directive.deployed_version;
-            (desired.history_id, desired.replaced_confirmed) = (directive.history_id, None);
+            (desired.history_id, desired.replaced_confirmed) = (directive.history_id, replaced_confirmed);
         }
         desired.term = desired.term.max(directive.term);
         if directive.admitted == Some(self.status.incarnation) {

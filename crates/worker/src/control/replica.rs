@@ -25,7 +25,7 @@ pub struct DurableState {
     /// A version that an abort or a restore removed from this disk, while it is the highest ever stored; otherwise 0.
     pub discarded_version: u64,
     pub history_id: Option<HistoryId>,
-    /// The value of `confirmed` that a peer has replaced since the last directive.
+    /// The value of `confirmed` that a peer has replaced since the last directive. A new disk keeps it until it is admitted.
     pub replaced_confirmed: Option<LogPosition>,
 }
 

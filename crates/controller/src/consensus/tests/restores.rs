@@ -27,7 +27,10 @@ impl Controllers {
             self.start_node(number);
             let (_, node) = &self.nodes[&number];
             let stored_confirmed = *node.witnessed_position.borrow();
-            node.observe_worker(1, &WorkerStatus { stored_confirmed, ..WorkerStatus::default() });
+            node.observe_worker(
+                1,
+                &WorkerStatus { confirmed: stored_confirmed, stored_confirmed, ..WorkerStatus::default() },
+            );
         }
         self.nodes[&wait_for(|| self.find_leader()).0].1.watch_state().borrow().position
     }
