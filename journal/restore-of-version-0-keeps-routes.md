@@ -20,4 +20,4 @@ The tokens of such a backup must be created again.
 
 ## Test
 
-`backup_without_a_version_is_not_restored` in `tests/cluster/backups.rs`.
+`cluster_without_a_version_is_neither_backed_up_nor_restored` in `tests/cluster/backups.rs`.

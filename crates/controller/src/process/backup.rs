@@ -179,7 +179,9 @@ pub fn find_lost_version(old_path: &Path, new_path: &Path) -> anyhow::Result<Opt
     };
     let (old_ids, old_first, Some(old_last)) = read_summary(old_path, u64::MAX)? else { return Ok(None) };
     let (new_ids, new_first, new_last) = read_summary(new_path, old_last.version)?;
-    let is_restored = new_first == old_first && new_ids.iter().any(|id| !old_ids.contains(id));
+    // The last ID is a backup's own history. A restore that does not list the old file's may have preceded it.
+    let has_old_history = old_ids.last().is_none_or(|id| new_ids.contains(id));
+    let is_restored = new_first == old_first && has_old_history && new_ids.iter().any(|id| !old_ids.contains(id));
     Ok((!is_restored && new_last.as_ref() != Some(&old_last)).then_some(old_last.version))
 }
 

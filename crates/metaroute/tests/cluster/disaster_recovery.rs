@@ -76,6 +76,30 @@ fn backup_with_a_discarded_version_is_replaced_only_after_a_restore() {
 }
 
 #[test]
+fn old_disks_with_an_earlier_restore_do_not_replace_the_last_backup() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let older_backup = cluster.write_backup("older");
+    let restore_backup = || {
+        cluster.run_lifecycle("restore", &[&older_backup]).assert_status(0);
+        cluster.run_lifecycle("up", &[]).assert_status(0);
+    };
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    restore_backup();
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    let [nodes, old_nodes] = ["nodes", "old-nodes"].map(|name| cluster.directory.path().join(name));
+    fs::rename(&nodes, &old_nodes).unwrap();
+    restore_backup();
+    cluster.deploy_policy("delay-first");
+    let newer_backup = cluster.write_backup("newer");
+
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    fs::remove_dir_all(&nodes).unwrap();
+    fs::rename(&old_nodes, &nodes).unwrap();
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &newer_backup]), "has a version 2 that");
+}
+
+#[test]
 fn version_number_of_a_marked_worker_is_not_reused() {
     let cluster = TestCluster::start_with(generate_small_network(), 2);
     let _processes = cluster.restore_without_second_worker(&[]);
