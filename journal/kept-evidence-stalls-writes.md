@@ -8,4 +8,4 @@ disk of the leader failed every later write, although both followers were up.
 **Fix.** A write waits only for evidence that is not durable yet.
 
 **Test.** The final fix of [abandoned-restore-returns-with-old-disk](abandoned-restore-returns-with-old-disk.md) removed that
-evidence, and with it the wait. `leader_with_a_stalled_disk_hands_over` in `tests/cluster/disk_faults.rs` writes during such a stall.
+evidence, and with it the wait. `write_needs_no_fsync_of_the_leader` in `tests/cluster/disk_faults.rs` writes during such a stall.

@@ -70,6 +70,19 @@ fn leader_with_a_stalled_disk_hands_over() {
 }
 
 #[test]
+fn write_needs_no_fsync_of_the_leader() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    // No transfer of the leadership can then complete a write that waits for the stalled disk.
+    let mut config = metaroute_transport::ClusterConfig::load(cluster.directory.path()).unwrap();
+    config.settings.failure_timeout_ms = 120_000;
+    config.save().unwrap();
+    let _processes = cluster.preload_fsync_stall();
+    cluster.create_read_token("ada");
+    cluster.stall_files(cluster.get_leader_node()["id"].as_str().unwrap(), "/");
+    cluster.run_json(0, &[&"token", &"revoke", &"ada", &"--timeout=60"]);
+}
+
+#[test]
 fn backup_needs_no_fsync_of_its_temporary_file() {
     let cluster = TestCluster::start_with(generate_small_network(), 1);
     let _processes = cluster.preload_fsync_stall();
