@@ -228,6 +228,26 @@ fn entry_that_a_controller_lacks_needs_workers_as_witnesses() {
 }
 
 #[test]
+fn one_round_of_witness_requests_covers_all_applied_entries() {
+    let mut controllers = Controllers::start();
+    controllers.commit_command(1);
+    controllers.wait_for_state(&[1]);
+    wait_for(|| controllers.nodes.values().all(|(_, node)| !node.get_witness_sets().is_initial()).then_some(()));
+    controllers.kill_node(3);
+    let [first, confirmed] = [2, 3].map(|length| controllers.commit_command(length));
+    controllers.wait_for_state(&[1, 2, 3]);
+    let status = WorkerStatus { confirmed, stored_confirmed: confirmed, ..WorkerStatus::default() };
+    controllers.nodes.values().for_each(|(_, node)| node.observe_worker(1, &status));
+    wait_for(|| {
+        let (runtime, node) = &controllers.nodes[&controllers.find_leader()?.0];
+        runtime.block_on(node.wait_for_witnesses(first)).ok()
+    });
+    for (number, (_, node)) in &controllers.nodes {
+        assert!(*node.witnessed_position.borrow() >= confirmed, "controller-{number} needs another request");
+    }
+}
+
+#[test]
 fn command_of_an_earlier_term_is_skipped() {
     let controllers = Controllers::start();
     let (leader, term) = wait_for(|| controllers.find_leader());

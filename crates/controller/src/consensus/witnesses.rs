@@ -69,13 +69,16 @@ impl<S: ReplicatedState> Consensus<S> {
     /// Returns once all controllers have the entry at `position`, or most have witnessed it. A controller without the entry
     /// and one with an old disk can elect a leader, and only a witness refuses to let that leader overwrite it.
     async fn witness_on_majority(&self, position: LogPosition) {
-        let witness_on = async |id| match id == self.id {
+        let witness_on = async |id, position| match id == self.id {
             true => self.witness_entry(position).await.is_ok(),
             false => self.network.create_client(id).witness_entry(position).await.is_ok(),
         };
         let mut majority_position = self.majority_position.lock().await;
         while *majority_position < position && !self.is_fully_replicated(position) {
-            let responses: FuturesUnordered<_> = self.list_controller_ids().map(&witness_on).collect();
+            // The newest applied entry also covers the callers that wait for the lock.
+            let position = position.max(self.watch_state().borrow().position);
+            let responses: FuturesUnordered<_> =
+                self.list_controller_ids().map(|id| witness_on(id, position)).collect();
             let required_count = responses.len() / 2 + 1;
             if responses.filter(|&is_stored| ready(is_stored)).take(required_count).count().await == required_count {
                 *majority_position = position;
