@@ -97,10 +97,11 @@ fn list_code(line: &str) -> Vec<(TokenKind, &str)> {
 /// Whether `tokens` are prefixes with their qualifiers.
 fn has_only_prefixes(tokens: &[(TokenKind, &str)]) -> bool {
     tokens.first().is_some_and(|(kind, _)| *kind == TokenKind::Prefix)
-        && tokens.iter().all(|(kind, code)| {
-            matches!(kind, TokenKind::Prefix | TokenKind::Integer)
-                || [",", "ge", "le", "exact", "orlonger"].contains(code)
-        })
+        && tokens.iter().all(|token| token.0 == TokenKind::Prefix || token.1 == "," || is_qualifier(token))
+}
+
+fn is_qualifier((kind, code): &(TokenKind, &str)) -> bool {
+    *kind == TokenKind::Integer || ["ge", "le", "exact", "orlonger"].contains(code)
 }
 
 fn list_lines(text: &str) -> impl Iterator<Item = Line<'_>> {
@@ -113,7 +114,14 @@ fn list_lines(text: &str) -> impl Iterator<Item = Line<'_>> {
         let is_rule = starts_with(&tokens, "deny")
             && lines.peek().is_some_and(|(_, next)| starts_with(next, "deny") || starts_with(next, "}"));
         let is_unordered = (is_rule && tokens.iter().all(|(_, code)| *code != "}")) || has_only_prefixes(&tokens);
-        let (prefixes, words): (Vec<_>, Vec<_>) = tokens.into_iter().partition(|(kind, _)| *kind == TokenKind::Prefix);
+        // The number of qualifiers depends on that of the prefixes, so they are no part of the context.
+        let mut follows_prefix = false;
+        let tokens = tokens.into_iter().filter(|token| {
+            let is_skipped = follows_prefix && is_qualifier(token);
+            follows_prefix = is_skipped || token.0 == TokenKind::Prefix;
+            !is_skipped
+        });
+        let (prefixes, words): (Vec<_>, Vec<_>) = tokens.partition(|(kind, _)| *kind == TokenKind::Prefix);
         let hash = hash_text(&words.iter().map(|(_, code)| *code).filter(|code| *code != ",").join(" "));
         let rule = (is_rule && prefixes.is_empty()).then_some((None, hash));
         let entries = prefixes.into_iter().map(|(_, prefix)| (Some(prefix.to_owned()), hash)).chain(rule).collect();

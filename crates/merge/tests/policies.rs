@@ -1,7 +1,7 @@
 //! Merges in which edits of different lists, definitions or files affect each other.
 
 use itertools::Itertools;
-use metaroute_merge::{Merge, find_invalid_file, merge_policies, merge_sources};
+use metaroute_merge::{Merge, find_common_addition, find_invalid_file, merge_policies, merge_sources};
 use metaroute_policy::Sources;
 
 /// Splits `text` into files: the root `a.mr`, then one for each `|NAME|TEXT`.
@@ -478,6 +478,9 @@ fn a_narrowed_condition_conflicts_with_a_new_branch_for_the_routes_that_it_loses
         ("RULE keep", "if prefix in [1:5::/32] then add 3 else RULE keep"),
         ("RULE keep", "if prefix in [8::/16, 1:5::/32] then add 2 else add 1"),
         ("keep", "if prefix in [1:5::/32] then add 3 else keep"),
+        ("RULE keep", "RULE z let z = if prefix in [1:5::/32] then add 3 else keep"),
+        ("RULE keep", "do { RULE keep, if prefix in [1:5::/32] then add 3 else keep }"),
+        ("do { add 1, RULE keep }", "do { add 1, RULE keep, if prefix in [1:5::/32] then add 3 else keep }"),
         ("do { add 1, RULE keep }", "do { add 2, if prefix in [1:5::/32] then add 3 else RULE keep }"),
         (
             "match n.a { 1 => keep, _ => keep }",
@@ -492,6 +495,20 @@ fn a_narrowed_condition_conflicts_with_a_new_branch_for_the_routes_that_it_loses
             let conflicts = merge_template("@", [&base, &base.replace(removed, ""), &edited]).conflicts;
             assert_eq!(!conflicts.is_empty(), is_conflict, "{new} without {removed}: {conflicts:?}");
         }
+    }
+}
+
+#[test]
+fn a_copied_list_is_detected_whatever_the_qualifiers_of_its_entries() {
+    for qualifier in ["", " le 48", " ge 32 le 48", " exact", " orlonger"] {
+        let [base, local, deployed] = [1, 2, 3].map(|count| {
+            create_policy(&format!(
+                "let a = [{}]",
+                (1..=count).map(|index| format!("{index}::/16{qualifier}")).join(", ")
+            ))
+        });
+        let addition = find_common_addition(&[std::borrow::Cow::Owned(base)], [&local, &deployed, &deployed]);
+        assert!(addition.is_some(), "qualifier `{qualifier}`");
     }
 }
 

@@ -163,6 +163,21 @@ impl<'a> PolicyChange<'a> {
                 let changes = old_actions.iter().zip(actions.iter()).map(|(old, new)| compare_nodes(old, new));
                 changes.collect::<Option<Vec<_>>>().map(itertools::concat)
             }
+            (_, ExprKind::Name(name)) if is_exhaustive && old.policy.find_body(name).is_none() => {
+                self.compare_actions(old, new.policy.find_body(name)?, is_exhaustive, depth)
+            }
+            (old_kind, ExprKind::Do(actions)) if is_exhaustive => {
+                let old_actions = match old_kind {
+                    ExprKind::Do(old_actions) => &old_actions[..],
+                    _ => std::slice::from_ref(old.node),
+                };
+                let changes = actions.iter().map(|action| {
+                    let kept =
+                        old_actions.iter().find(|node| has_equal_code(old.with_node(node), new.with_node(action)));
+                    compare_nodes(kept.unwrap_or(old.node), action)
+                });
+                changes.collect::<Option<Vec<_>>>().map(itertools::concat)
+            }
             (
                 ExprKind::If { branches: old_branches, otherwise: old_otherwise },
                 ExprKind::If { branches, otherwise },
