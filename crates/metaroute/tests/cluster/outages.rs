@@ -132,3 +132,21 @@ fn routes_are_read_through_the_next_leader_once_the_workers_lose_this_one() {
     drop(proxies.remove(cluster.list_nodes().iter().position(|node| node["is_leader"] == true).unwrap()));
     assert!(read_routes() == expected);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn worker_that_shuts_down_without_a_leader_counts_as_stopped() {
+    let cluster = TestCluster::start();
+    let (mut nodes, worker) = (cluster.list_nodes(), cluster.get_node("worker-3"));
+    nodes[..3].sort_by_key(|node| node["is_leader"] != true);
+    kill_nodes(&nodes[..2]);
+    signal_node(&worker, Signal::TERM);
+    wait_until(|| !is_process_running(&worker["pid"]));
+    // A leader can inspect the data directory only of a worker on its own machine.
+    let root = cluster.directory.path();
+    std::fs::rename(root.join("nodes/worker-3"), root.join("remote-worker")).unwrap();
+    let _controllers = cluster.start_nodes(&[0, 1].map(|index| nodes[index]["id"].as_str().unwrap()));
+    let get_state = || cluster.get_node("worker-3")["state"].clone();
+    wait_until(|| ["stopped", "unreachable"].contains(&get_state().as_str().unwrap()));
+    assert_eq!(get_state(), "stopped", "known issue: only a leader records that a worker has stopped");
+}
