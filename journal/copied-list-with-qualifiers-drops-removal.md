@@ -9,3 +9,5 @@ lengths had no entry in common.
 **Fix.** The qualifiers of prefixes are no part of that context.
 
 **Test.** `a_copied_list_is_detected_whatever_the_qualifiers_of_its_entries`, which failed without the fix.
+
+A second check found that the first fix missed `LE 48`. Qualifiers now ignore letter case.

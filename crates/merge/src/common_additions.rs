@@ -101,7 +101,7 @@ fn has_only_prefixes(tokens: &[(TokenKind, &str)]) -> bool {
 }
 
 fn is_qualifier((kind, code): &(TokenKind, &str)) -> bool {
-    *kind == TokenKind::Integer || ["ge", "le", "exact", "orlonger"].contains(code)
+    *kind == TokenKind::Integer || ["ge", "le", "exact", "orlonger"].iter().any(|word| code.eq_ignore_ascii_case(word))
 }
 
 fn list_lines(text: &str) -> impl Iterator<Item = Line<'_>> {

@@ -498,9 +498,31 @@ fn a_narrowed_condition_conflicts_with_a_new_branch_for_the_routes_that_it_loses
     }
 }
 
+/// One side removes `1::/16` from the condition around an action that the other side changes.
+fn has_conflict_with_narrowing(actions: [&str; 2]) -> bool {
+    let [base, edited] = actions
+        .map(|action| format!("let x = if prefix in a then y else add 9 let y = {action} let a = [1::/16, 2::/16]"));
+    !merge_template("@", [&base, &base.replace("1::/16, ", ""), &edited]).conflicts.is_empty()
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_narrowed_condition_conflicts_with_a_branch_within_a_new_branch() {
+    let nested = "if n.a == 1 then (if prefix in [1:5::/32] then add 3 else keep) else keep";
+    assert!(has_conflict_with_narrowing(["keep", nested]), "known issue: only the outer condition is compared");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_unchanged_branch_in_a_longer_do_is_no_conflict() {
+    let old = "do { if prefix in [1:1::/32] then add 4 else if prefix in [2:1::/32] then add 5 else add 7, add 1 }";
+    let new = old.replace("add 5", "add 6").replace("add 1", "add 1, add 2");
+    assert!(!has_conflict_with_narrowing([old, &new]), "known issue: every branch of the edited step counts as new");
+}
+
 #[test]
 fn a_copied_list_is_detected_whatever_the_qualifiers_of_its_entries() {
-    for qualifier in ["", " le 48", " ge 32 le 48", " exact", " orlonger"] {
+    for qualifier in ["", " le 48", " ge 32 le 48", " exact", " orlonger", " LE 48"] {
         let [base, local, deployed] = [1, 2, 3].map(|count| {
             create_policy(&format!(
                 "let a = [{}]",
