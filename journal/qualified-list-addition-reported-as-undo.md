@@ -8,4 +8,4 @@ number.
 
 **Fix.** None yet. Stored hashes depend on that code.
 
-**Test.** None yet.
+**Test.** `a_new_list_entry_with_a_qualifier_undoes_no_change` is expected to fail.

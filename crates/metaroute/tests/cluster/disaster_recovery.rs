@@ -100,6 +100,29 @@ fn old_disks_with_an_earlier_restore_do_not_replace_the_last_backup() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn disks_of_a_trial_restore_do_not_replace_the_last_backup() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let run_shell = |script| {
+        cluster.run_lifecycle("down", &[]).assert_status(0);
+        let status = std::process::Command::new("sh").args(["-c", script]).current_dir(&cluster.directory).status();
+        assert!(status.unwrap().success());
+    };
+    let backup = cluster.write_backup("backup");
+    run_shell("cp -a nodes original-nodes");
+    cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    run_shell("mv nodes trial-nodes && mv original-nodes nodes");
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    cluster.deploy_policy("delay-first");
+    cluster.write_backup("backup");
+    run_shell("rm -r nodes && mv trial-nodes nodes");
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    let output = cluster.run_command(&[&"cluster", &"backup", &"--out", &backup]);
+    assert!(output.stderr.contains("has a version 2 that"), "known issue: a history with no restore has no ID");
+}
+
+#[test]
 fn version_number_of_a_marked_worker_is_not_reused() {
     let cluster = TestCluster::start_with(generate_small_network(), 2);
     let _processes = cluster.restore_without_second_worker(&[]);
