@@ -9,3 +9,6 @@ so it accepted the loss at every router.
 and `from` or `to` as a later word.
 
 **Test.** `printed_override_names_a_region_of_several_words`, which failed without the fix.
+
+**Open.** Those values need quotes, which selectors lack. Adding them would change how stored assertions with a quote in
+a name are read, so it was not tried. `printed_override_names_a_region_with_a_keyword` is expected to fail.

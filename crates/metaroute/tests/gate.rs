@@ -347,19 +347,29 @@ fn override_for_the_default_route_alone_accepts_no_other_loss() {
     }
 }
 
+/// Returns the override that is printed for a loss at 9 routers of `region`, after checking that it is accepted.
+fn get_regional_override(region: &str) -> String {
+    let names: Vec<_> = (0..9).map(|index| format!("edge-{index}")).collect();
+    let routers = format!("name,region owner,south {},REGION", names.join(",REGION "));
+    let links = format!("router,neighbor,cost,delay_us {},owner,1,1", names.join(",owner,1,1 "));
+    let mut base = parse_version(&routers, &links, "prefix,router 10.0.0.0/24,owner");
+    base.routers = base.routers.replace("REGION", region);
+    let changed = base.add_rule("deny prefix in [10.0.0.0/24]");
+    let report = assert_findings([&base, &changed], "", &[], &["loss"]);
+    let allowance = report["findings"][0]["allowance"].as_str().unwrap();
+    assert_findings([&base, &changed], "", &["--allow", allowance], &[]);
+    allowance.to_owned()
+}
+
 #[test]
 fn printed_override_names_a_region_of_several_words() {
-    let names: Vec<_> = (0..9).map(|index| format!("edge-{index}")).collect();
-    for (region, selector) in [("North America", " from region=North America"), ("Coast to Coast", "")] {
-        let routers = format!("name,region owner,south {},REGION", names.join(",REGION "));
-        let links = format!("router,neighbor,cost,delay_us {},owner,1,1", names.join(",owner,1,1 "));
-        let mut base = parse_version(&routers, &links, "prefix,router 10.0.0.0/24,owner");
-        base.routers = base.routers.replace("REGION", region);
-        let changed = base.add_rule("deny prefix in [10.0.0.0/24]");
-        let allowance = format!("loss{selector} to 10.0.0.0/24 exact");
-        assert_eq!(assert_findings([&base, &changed], "", &[], &["loss"])["findings"][0]["allowance"], allowance);
-        assert_findings([&base, &changed], "", &["--allow", &allowance], &[]);
-    }
+    assert_eq!(get_regional_override("North America"), "loss from region=North America to 10.0.0.0/24 exact");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn printed_override_names_a_region_with_a_keyword() {
+    assert!(get_regional_override("Coast to Coast").contains("from"), "known issue: a selector has no quoting");
 }
 
 #[test]

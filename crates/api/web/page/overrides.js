@@ -14,10 +14,13 @@ const LABELS = {
   assertion: "Allow assertion violations",
 };
 
+/** A semicolon before a finding's name or at the end. Any other is part of a selector's value. */
+const ALLOWANCE_SEPARATOR = new RegExp(`;(?=[\\s;]*(?:$|(?:loss|${Object.keys(LABELS).join("|")})(?:[\\s;]|$)))`, "i");
+
 /** @param {string} value */
 const quoteValue = (value) => (value.includes(" ") ? `'${value.replaceAll("'", "'\\''")}'` : value);
 
-/** @type {(text: string, separator: string) => string[]} */
+/** @type {(text: string, separator: string | RegExp) => string[]} */
 const splitItems = (text, separator) =>
   text
     .split(separator)
@@ -73,7 +76,7 @@ export class OverrideControls {
       allow_loss_to: splitItems(this.prefixes.value, ","),
       allow: [
         ...this.allowances.filter(({ input }) => input.checked).map(({ name }) => name),
-        ...splitItems(this.selective.value, ";"),
+        ...splitItems(this.selective.value, ALLOWANCE_SEPARATOR),
       ],
     };
   }

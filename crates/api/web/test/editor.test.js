@@ -177,6 +177,18 @@ test("an old verdict has its author, time and age, and is not green", async () =
   await page.clock.setSystemTime(Date.now());
 });
 
+test("an override keeps a semicolon and an apostrophe in a name", async () => {
+  const allowances = ["loss from region=Cote d'Azur; Var", "leak from name=edge"];
+  const flags = await page.evaluate(async (allow) => {
+    const url = new URL("overrides.js", [...document.scripts].find(({ type }) => type === "module")?.src);
+    const { OverrideControls, formatOverrides } = await import(String(url));
+    const controls = new OverrideControls(document.createElement("div"));
+    for (const allowance of allow) controls.addAllowance(allowance);
+    return formatOverrides(controls.readOverrides());
+  }, allowances);
+  assert.equal(flags, String.raw`--allow 'loss from region=Cote d'\''Azur; Var' --allow 'leak from name=edge'`);
+});
+
 test("a bad field or URL gives no deserializer's message", async () => {
   for (const label of ["Allow losses within", "Allow selected findings"]) {
     await startDraft("902", "903");
