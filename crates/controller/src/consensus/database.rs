@@ -234,7 +234,8 @@ fn run_writer(
     while let Ok(first) = writes.recv() {
         let (edits, completions): (Vec<_>, Vec<_>) = [first].into_iter().chain(writes.try_iter()).unzip();
         times.send_modify(|times| times.current_start = Some(Instant::now()));
-        let result = store.begin_write().map_err(anyhow::Error::new).and_then(|transaction| {
+        let result = catch_database_panic(|| {
+            let transaction = store.begin_write()?;
             edits.into_iter().try_for_each(|edit| edit(&transaction))?;
             Ok(transaction.commit()?)
         });
@@ -262,6 +263,21 @@ mod tests {
             transaction.commit().unwrap();
         }
         assert_eq!(open_store(&path, "cluster").unwrap_err().to_string(), "the format version is 9, expected 1 to 8");
+    }
+
+    #[tokio::test]
+    async fn write_to_a_zeroed_page_stops_the_writer_with_an_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let (database, path) = (Database::open(directory.path(), "cluster").unwrap(), directory.path().join(FILE_NAME));
+        // The rows exceed `CACHE_BYTES`.
+        let write_rows = |transaction: &WriteTransaction| {
+            (0..1000).try_for_each(|index| TableWriter::open(transaction, LOG)?.insert_row(index, &[1; 3000]))
+        };
+        database.commit_edit(write_rows).await.unwrap();
+        fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+        let expected = "cannot write to controller.redb: the file is truncated or damaged";
+        assert_eq!(database.commit_edit(write_rows).await.unwrap_err().to_string(), expected);
+        assert_eq!(database.supervise_writer().await.unwrap_err().to_string(), expected);
     }
 
     #[test]

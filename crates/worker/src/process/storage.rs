@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use metaroute_protocol::{Blob, encode_value};
-use metaroute_transport::{IncompatibleDatabase, has_database_content, load_database, open_verified_database};
+use metaroute_transport::{
+    IncompatibleDatabase, catch_database_panic, has_database_content, load_database, open_verified_database,
+};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::{DurableState, Snapshot};
@@ -44,7 +46,7 @@ impl Storage {
     pub(super) fn write_snapshot(&mut self, snapshot: &Snapshot) -> anyhow::Result<()> {
         let new_path = self.path.with_extension("new");
         let remove_new_file = |_: &_| drop(fs::remove_file(&new_path));
-        self.commit_snapshot(snapshot, &new_path)
+        catch_database_panic(|| self.commit_snapshot(snapshot, &new_path))
             .inspect_err(remove_new_file)
             .with_context(|| format!("cannot write {}", self.path.display()))
     }
@@ -173,6 +175,21 @@ mod tests {
         transaction.open_table(BLOBS).unwrap().insert(snapshot.state.tokens.unwrap().get_hash(), &[0][..]).unwrap();
         transaction.commit().unwrap();
         drop(database);
+        storage.write_snapshot(&snapshot).unwrap();
+        drop(storage);
+        assert_eq!(Storage::open(directory.path()).unwrap().1, snapshot);
+    }
+
+    #[test]
+    fn write_to_a_zeroed_page_fails_and_the_next_one_replaces_the_file() {
+        let (directory, snapshot) = (tempfile::tempdir().unwrap(), create_snapshot("new text"));
+        let (mut storage, _) = Storage::open(directory.path()).unwrap();
+        storage.write_snapshot(&create_snapshot("old text")).unwrap();
+        storage.database = None;
+        storage.database = Some(open_verified_database(&storage.path, 0).unwrap());
+        fs::write(&storage.path, vec![0; storage.path.metadata().unwrap().len() as usize]).unwrap();
+        let error = format!("{:#}", storage.write_snapshot(&snapshot).unwrap_err());
+        assert!(error.ends_with("worker.redb: the file is truncated or damaged"), "{error}");
         storage.write_snapshot(&snapshot).unwrap();
         drop(storage);
         assert_eq!(Storage::open(directory.path()).unwrap().1, snapshot);
