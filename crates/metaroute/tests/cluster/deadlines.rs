@@ -115,6 +115,30 @@ fn the_server_ends_a_write_without_a_timeout_if_the_disks_stall() {
     });
 }
 
+#[test]
+fn the_file_of_the_ages_gets_its_name_only_after_its_fsync() {
+    let cluster = start_without_workers();
+    let root = cluster.directory.path();
+    let [library, link, directory] = ["stall_fsync.so", "stall", "nodes/controller-1"].map(|name| root.join(name));
+    let source = get_repository_path("crates/metaroute/tests/cluster/stall_fsync.c");
+    assert!(Command::new("cc").args(["-shared", "-fPIC", "-o"]).arg(&library).arg(source).status().unwrap().success());
+    kill_nodes(&[cluster.get_node("controller-1")]);
+    let mut command = create_command(&[&"node", &"--id=controller-1", &"--config", &root, &"--data-dir", &directory]);
+    command.env("LD_PRELOAD", &library).env("FSYNC_STALL_LINK", &link).stderr(Stdio::null());
+    let child = scopeguard::guard(command.spawn().unwrap(), |mut child| _ = child.kill().and_then(|()| child.wait()));
+    wait_until(|| cluster.list_nodes().iter().any(|node| node["pid"] == child.id() && node["state"] == "up"));
+
+    std::os::unix::fs::symlink("controller-1/.tmp", &link).unwrap();
+    submit_change(&cluster, &[&"rollback", &"1", &"--timeout=600"]);
+    let has_age = |path: PathBuf| fs::read_to_string(path).is_ok_and(|text| text.contains("job-1"));
+    wait_until(|| fs::read_dir(&directory).unwrap().any(|entry| has_age(entry.unwrap().path())));
+    // Without the fsync, the rename follows within this time.
+    thread::sleep(Duration::from_millis(500));
+    assert!(!has_age(directory.join("rollout-ages.json")), "the file was renamed before its fsync");
+    fs::remove_file(link).unwrap();
+    wait_until(|| has_age(directory.join("rollout-ages.json")));
+}
+
 /// Submits a rollout with a timeout of 600 s and kills the controllers. Returns the nodes and the files of the ages.
 fn simulate_long_reboot(cluster: &TestCluster) -> (Vec<Value>, [PathBuf; 3]) {
     submit_change(cluster, &[&"rollback", &"1", &"--timeout=600"]);
