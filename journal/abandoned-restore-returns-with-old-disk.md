@@ -21,6 +21,7 @@ then write" leave the same three disks.
 **Limits.** Two more pairs of histories leave the same disks, and in both the restore takes effect:
 
 - The disk returns while no controller has the later writes any more. That is the loss of all three disks, followed by a restore.
+  Letting a worker's version block it would block every such restore. `abandoned_restore_discards_no_version_that_only_a_worker_has` is its expected failure.
 - The other two controllers were not stopped for the restore, wrote, and restarted without hearing the third. That is the runbook's
   procedure with a write between two stops. `restore_beside_running_controllers_discards_no_later_write` is its expected failure.
 

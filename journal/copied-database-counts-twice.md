@@ -5,8 +5,11 @@ directory as `controller.copy.redb`, formed a quorum with its original. The rest
 
 **Cause.** Any file named `controller.*.redb` counted as the database of its directory's controller.
 
-**Fix.** Only `controller.redb` does.
+**Fix.** Only `controller.redb` does. A copy under that name still counted twice, so databases with the same bytes now count as one.
 
-**Cost.** Restoring a `controller.before-restore-TIME.redb` of 0.5.0 may need `--committed-version`.
+**Limit.** A database does not name its controller, so a copy counts again once a controller has run on it or on its original.
+
+**Cost.** Restoring a `controller.before-restore-TIME.redb` of 0.5.0 may need `--committed-version`. A restore compares the
+databases up to their first difference.
 
 **Test.** `a_copy_in_the_directory_of_another_controller_is_no_second_database`.

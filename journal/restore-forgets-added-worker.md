@@ -13,6 +13,7 @@ an old disk would revive an evicted worker. So was `cluster.toml`, which also li
 `api_url` for it until `cluster add-worker` is repeated.
 
 **Limit.** If every node that knows the worker is lost or unreachable, the restored controller receives the same messages as if the worker
-had never been added.
+had never been added. A version number that only that worker has is then used again.
+`version_number_of_a_worker_that_no_other_disk_lists_is_not_reused` is the expected failure.
 
 **Test.** `worker_that_was_added_after_the_backup_is_listed_after_the_restore`, with each of the three sources alone.

@@ -103,7 +103,7 @@ fn a_copy_in_the_directory_of_another_controller_is_no_second_database() {
     for id in ["controller-1", "controller-3"] {
         fs::remove_file(cluster.get_database_path(id)).unwrap();
     }
-    for name in ["controller.copy.redb", "controller.before-restore-1.redb"] {
+    for name in ["controller.copy.redb", "controller.before-restore-1.redb", "controller.redb"] {
         let path = cluster.get_database_path("controller-1").with_file_name(name);
         fs::copy(cluster.get_database_path("controller-2"), &path).unwrap();
         let output = cluster.run_lifecycle("restore", &[&path]);

@@ -2,7 +2,7 @@
 
 use super::{
     database::{CLUSTER_ID_KEY, FORMAT_VERSION_KEY, RECORDS, read_unchecked_value},
-    restore::PENDING_HISTORY_KEY,
+    restore::{PENDING_HISTORY_KEY, SUPERSEDED_VERSION_KEY},
     state_machine::HISTORY_IDS_KEY,
     witnesses::WITNESS_SETS_KEY,
 };
@@ -64,18 +64,28 @@ pub(crate) fn has_backup_content(path: &Path) -> bool {
     catch_database_panic(inspect_file).unwrap_or(false)
 }
 
-/// Returns the history IDs of the backup at `path`, and its first and last record in `keys`. It writes nothing.
+/// What a backup records about the restores that preceded it.
+pub(crate) struct BackupHistory {
+    /// Those of all superseded histories, and then its own.
+    pub(crate) ids: Vec<HistoryId>,
+    /// The highest version number that the last restore knew to be used, or 0.
+    pub(crate) superseded_version: u64,
+}
+
+/// Returns the history of the backup at `path`, and its first and last record in `keys`. It writes nothing.
 pub(crate) fn summarize_backup(
     path: &Path,
     keys: RangeInclusive<String>,
-) -> anyhow::Result<(Vec<HistoryId>, [Option<bytes::Bytes>; 2])> {
+) -> anyhow::Result<(BackupHistory, [Option<bytes::Bytes>; 2])> {
     catch_database_panic(|| {
         let store = redb::Builder::new().set_cache_size(CACHE_BYTES).open_read_only(path)?;
         let table = store.begin_read()?.open_table(RECORDS)?;
         let history_ids = table.get(HISTORY_IDS_KEY)?.map(|record| decode_message(record.value())).transpose()?;
+        let version = table.get(SUPERSEDED_VERSION_KEY)?.map(|record| decode_message(record.value())).transpose()?;
+        let history = BackupHistory { ids: history_ids.unwrap_or_default(), superseded_version: version.unwrap_or(0) };
         let open_range = || table.range(keys.start().as_str()..=keys.end().as_str());
         let rows = [open_range()?.next().transpose()?, open_range()?.next_back().transpose()?];
-        Ok((history_ids.unwrap_or_default(), rows.map(|row| row.map(|(_, record)| record.value().to_vec().into()))))
+        Ok((history, rows.map(|row| row.map(|(_, record)| record.value().to_vec().into()))))
     })
 }
 

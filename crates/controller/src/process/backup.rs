@@ -20,9 +20,9 @@ use metaroute_protocol::{
 };
 use metaroute_transport::{DataDirectory, NodeId, catch_database_panic, find_owner};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
-    io::{self, Seek},
+    io::{self, Read, Seek},
     path::{Path, PathBuf},
 };
 
@@ -78,6 +78,8 @@ pub struct RestoreOptions {
 struct SurvivingDatabase {
     summary: HistorySummary,
     evidence: CommitEvidence,
+    /// Each evicted worker, with the position of its eviction unless the snapshot has that.
+    evictions: Vec<(WorkerId, Option<LogPosition>)>,
     first_version: Option<Bytes>,
 }
 
@@ -100,11 +102,12 @@ impl<'a> StagedRestore<'a> {
         let directory = directories.first().context("`directories` is empty")?;
         let mut superseded = HistorySummary::default();
         superseded.counters.version = options.last_version;
-        let (mut evidence, mut first_versions) = (Vec::new(), Vec::new());
+        let (mut evidence, mut first_versions, mut evictions) = (Vec::new(), Vec::new(), Vec::new());
         for directory in directories {
-            let Some(database) = inspect_database(directory, cluster_id)? else { continue };
+            let Some(database) = inspect_database(directory, cluster_id, directories)? else { continue };
             superseded.merge(database.summary);
             evidence.push(database.evidence);
+            evictions.extend(database.evictions);
             first_versions.extend(database.first_version);
         }
         let staging_directory = stage_file(backup_path, directory)?;
@@ -117,7 +120,8 @@ impl<'a> StagedRestore<'a> {
         superseded.merge(history.summarize_history()?);
         // A file with another name may be a copy of another controller's database.
         let has_own_name = backup_path.canonicalize().is_ok_and(|path| path.ends_with(DATABASE_FILE_NAME));
-        evidence.push(history.collect_evidence(node_id.filter(|_| has_own_name).map(|id| id.number))?);
+        let owner = node_id.filter(|_| has_own_name).map(|id| find_first_owner(backup_path, directories).unwrap_or(id));
+        evidence.push(history.collect_evidence(owner.map(|id| id.number))?);
         let skipped_positions = match (origin, node_id) {
             (BackupOrigin::LegacyBackup, None) => Vec::new(),
             // This format records commits, so a rollout without proof was in progress as far as the file knows.
@@ -137,7 +141,9 @@ impl<'a> StagedRestore<'a> {
              cluster_id {cluster_id}, copy it to {} and restore that file",
             directory.path().join("copy.redb").display()
         );
-        state.workers.values_mut().for_each(|worker| worker.reset_for_restore(options.last_version == 0));
+        evictions
+            .retain(|(_, position)| position.is_none_or(|position| decide_commit(position, &evidence) == Some(true)));
+        reset_workers(&mut state, options, &evictions.into_iter().map(|(id, _)| id).collect());
         let mut records = refuse_uncommitted_rollouts(&mut state, &mut summary);
         records.push(suspend_tokens(&mut state, history.read_record(RESTORED_TOKENS_KEY)?, &mut summary)?);
         history.store_state(state, records, superseded)?;
@@ -173,15 +179,18 @@ pub fn is_backup_file(path: &Path) -> bool {
 /// Returns the newest version of the backup at `old_path` if that at `new_path` lacks it, and no restore discarded it.
 pub fn find_lost_version(old_path: &Path, new_path: &Path) -> anyhow::Result<Option<u64>> {
     let read_summary = |path, max_version| {
-        let (history_ids, records) = summarize_backup(path, format_version_key(0)..=format_version_key(max_version))?;
+        let (history, records) = summarize_backup(path, format_version_key(0)..=format_version_key(max_version))?;
         let [first, last] = records.map(|record| record.as_deref().map(decode_json::<VersionIdentity>).transpose());
-        anyhow::Ok((history_ids, first?, last?))
+        anyhow::Ok((history, first?, last?))
     };
-    let (old_ids, old_first, Some(old_last)) = read_summary(old_path, u64::MAX)? else { return Ok(None) };
-    let (new_ids, new_first, new_last) = read_summary(new_path, old_last.version)?;
+    let (old, old_first, Some(old_last)) = read_summary(old_path, u64::MAX)? else { return Ok(None) };
+    let (new, new_first, new_last) = read_summary(new_path, old_last.version)?;
     // The last ID is a backup's own history. A restore that does not list the old file's may have preceded it.
-    let has_old_history = old_ids.last().is_none_or(|id| new_ids.contains(id));
-    let is_restored = new_first == old_first && has_old_history && new_ids.iter().any(|id| !old_ids.contains(id));
+    let has_old_history = old.ids.last().is_none_or(|id| new.ids.contains(id));
+    // The old history continues after a trial restore on other disks, which knows none of its later versions.
+    let has_later_restore =
+        new.ids.iter().any(|id| !old.ids.contains(id)) && new.superseded_version >= old_last.version;
+    let is_restored = new_first == old_first && has_old_history && has_later_restore;
     Ok((!is_restored && new_last.as_ref() != Some(&old_last)).then_some(old_last.version))
 }
 
@@ -194,7 +203,11 @@ fn stage_file(path: &Path, directory: &DataDirectory) -> io::Result<tempfile::Te
 }
 
 /// Reads a copy of the database in `directory`, because opening converts it. A damaged one counts as lost.
-fn inspect_database(directory: &DataDirectory, cluster_id: &str) -> anyhow::Result<Option<SurvivingDatabase>> {
+fn inspect_database(
+    directory: &DataDirectory,
+    cluster_id: &str,
+    directories: &[DataDirectory],
+) -> anyhow::Result<Option<SurvivingDatabase>> {
     let path = directory.path().join(DATABASE_FILE_NAME);
     let copy = match stage_file(&path, directory) {
         Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
@@ -205,11 +218,29 @@ fn inspect_database(directory: &DataDirectory, cluster_id: &str) -> anyhow::Resu
     let inspect_copy = || {
         let mut history = StoredHistory::<State>::load(copy?.path(), cluster_id)?;
         let summary = history.summarize_history()?;
-        let evidence = history.collect_evidence(find_owner(directory.path()).map(|(_, id)| id.number))?;
+        let evidence = history.collect_evidence(find_first_owner(&path, directories).map(|id| id.number))?;
+        let commands = history.list_commands()?;
         history.apply_log(&[])?;
-        Ok(SurvivingDatabase { summary, evidence, first_version: read_first_version(&history)? })
+        let find_eviction = |id| {
+            let entry = commands.iter().rfind(|(_, command)| command.changes.contains(&Change::EvictWorker(id)));
+            (id, entry.map(|&(position, _)| position))
+        };
+        let evictions = history.get_state().evicted_workers.into_iter().map(find_eviction).collect();
+        Ok(SurvivingDatabase { summary, evidence, evictions, first_version: read_first_version(&history)? })
     };
     Ok(catch_database_panic(inspect_copy).ok())
+}
+
+/// Returns the controller of the first of `directories` whose database has the same bytes as `path`. A database does not
+/// name its controller, and must not form a quorum with its own copy.
+fn find_first_owner(path: &Path, directories: &[DataDirectory]) -> Option<NodeId> {
+    let has_copy = |directory: &&Path| has_same_content(path, &directory.join(DATABASE_FILE_NAME)).unwrap_or(false);
+    find_owner(directories.iter().map(DataDirectory::path).find(has_copy)?).map(|(_, id)| id)
+}
+
+fn has_same_content(path: &Path, other_path: &Path) -> io::Result<bool> {
+    let read_bytes = |path| File::open(path).map(|file| io::BufReader::new(file).bytes().map_while(Result::ok));
+    Ok(path == other_path || read_bytes(path)?.eq(read_bytes(other_path)?))
 }
 
 /// Returns the record of the oldest version, whose time and verdict no other cluster shares.
@@ -252,6 +283,15 @@ fn list_uncommitted(
 fn find_database_owner(path: &Path) -> Option<(String, NodeId)> {
     let path = path.canonicalize().ok().filter(|path| path.extension() == Path::new(DATABASE_FILE_NAME).extension())?;
     find_owner(path.parent()?)
+}
+
+/// The counters of a database that has the eviction of one of `evicted_workers` cover the versions on that worker's disk.
+fn reset_workers(state: &mut State, options: RestoreOptions, evicted_workers: &BTreeSet<WorkerId>) {
+    // `add_later_workers` needs a member that shows whether `options.last_version` was unknown.
+    let are_all_evicted = state.workers.keys().all(|id| evicted_workers.contains(id));
+    for (id, worker) in &mut state.workers {
+        worker.reset_for_restore(options.last_version == 0 && (are_all_evicted || !evicted_workers.contains(id)));
+    }
 }
 
 /// The lost history may have refused any of them, and a refusal is final. Returns the records of their verdicts.

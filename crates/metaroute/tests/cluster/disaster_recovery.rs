@@ -69,9 +69,20 @@ fn backup_with_a_discarded_version_is_replaced_only_after_a_restore() {
     cluster.run_lifecycle("up", &[]).assert_status(0);
     assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &newer_backup]), "has a version 2 that");
 
-    cluster.run_lifecycle("down", &[]).assert_status(0);
-    cluster.run_lifecycle("restore", &[&older_backup]).assert_status(0);
-    cluster.run_lifecycle("up", &[]).assert_status(0);
+    let restore_backup = |arguments: Arguments| {
+        cluster.run_lifecycle("down", &[]).assert_status(0);
+        cluster.run_lifecycle("restore", arguments).assert_status(0);
+        cluster.run_lifecycle("up", &[]).assert_status(0);
+    };
+    // No disk has version 2, as in a trial restore.
+    restore_backup(&[&older_backup]);
+    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &newer_backup]), "has a version 2 that");
+    restore_backup(&[&older_backup, &"--last-version=2"]);
+    cluster.write_backup("newer");
+
+    assert_eq!(cluster.deploy_policy("delay-first"), 3);
+    cluster.write_backup("newer");
+    restore_backup(&[&older_backup]);
     cluster.write_backup("newer");
 }
 
@@ -100,8 +111,16 @@ fn old_disks_with_an_earlier_restore_do_not_replace_the_last_backup() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn disks_of_a_trial_restore_do_not_replace_the_last_backup() {
+    check_backup_from_trial_disks(false);
+}
+
+#[test]
+fn disks_of_a_trial_restore_do_not_replace_the_last_backup_of_a_restored_cluster() {
+    check_backup_from_trial_disks(true);
+}
+
+fn check_backup_from_trial_disks(has_earlier_restore: bool) {
     let cluster = TestCluster::start_with(generate_small_network(), 1);
     let run_shell = |script| {
         cluster.run_lifecycle("down", &[]).assert_status(0);
@@ -109,6 +128,11 @@ fn disks_of_a_trial_restore_do_not_replace_the_last_backup() {
         assert!(status.unwrap().success());
     };
     let backup = cluster.write_backup("backup");
+    if has_earlier_restore {
+        cluster.run_lifecycle("down", &[]).assert_status(0);
+        cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
+        cluster.run_lifecycle("up", &[]).assert_status(0);
+    }
     run_shell("cp -a nodes original-nodes");
     cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
     cluster.run_lifecycle("up", &[]).assert_status(0);
@@ -118,8 +142,83 @@ fn disks_of_a_trial_restore_do_not_replace_the_last_backup() {
     cluster.write_backup("backup");
     run_shell("rm -r nodes && mv trial-nodes nodes");
     cluster.run_lifecycle("up", &[]).assert_status(0);
-    let output = cluster.run_command(&[&"cluster", &"backup", &"--out", &backup]);
-    assert!(output.stderr.contains("has a version 2 that"), "known issue: a history with no restore has no ID");
+    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &backup]), "has a version 2 that");
+    assert_eq!(cluster.deploy_policy("delay-first"), 2);
+    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &backup]), "has a version 2 that");
+}
+
+/// The disks are the same after a rollout, the loss of all controllers' disks, and a deliberate restore.
+#[test]
+#[should_panic(expected = "known issue")]
+fn abandoned_restore_discards_no_version_that_only_a_worker_has() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let (backup, path) = (cluster.write_backup("backup"), cluster.get_database_path("controller-1"));
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    fs::remove_file(&path).unwrap();
+    let (root, directory) = (cluster.directory.path(), path.parent().unwrap());
+    run_json(
+        0,
+        &[&"cluster", &"restore", &backup, &"--id=controller-1", &"--config", &root, &"--data-dir", &directory],
+    );
+    fs::rename(&path, root.join("abandoned")).unwrap();
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    assert_eq!(cluster.deploy_policy("delay-first"), 2);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    CONTROLLERS.iter().for_each(|id| fs::remove_file(cluster.get_database_path(id)).unwrap());
+    fs::rename(root.join("abandoned"), &path).unwrap();
+    cluster.run_lifecycle("up", &[]);
+    let status = cluster.run_command(&[&"status", &"--json"]).parse_json();
+    assert_ne!(status["committed_version"], 1, "known issue: only a controller's write blocks a restore");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn version_number_of_a_worker_that_no_other_disk_lists_is_not_reused() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let backup = cluster.write_backup("backup");
+    cluster.run_json(0, &[&"cluster", &"add-worker"]);
+    assert_eq!(cluster.deploy_policy("delay-first"), 2);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    let ids = [&CONTROLLERS[..], &["worker-1"]].concat();
+    ids.iter().for_each(|id| fs::remove_file(cluster.get_database_path(id)).unwrap());
+    cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
+    let _processes = cluster.start_nodes(&ids);
+    assert_ne!(cluster.deploy_policy("delay-first"), 2, "known issue: no running node knows of worker-2");
+}
+
+#[test]
+fn repeated_eviction_skips_no_version_numbers() {
+    let cluster = TestCluster::start_with(generate_small_network(), 2);
+    let backup = cluster.write_backup("backup");
+    assert_eq!(cluster.deploy_policy("delay-first"), 2);
+    cluster.run_json(0, &[&"cluster", &"evict", &"worker-2"]);
+    assert_eq!(cluster.deploy_policy("rasmark"), 3);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
+    let _processes = cluster.start_nodes(&[&CONTROLLERS[..], &["worker-1"]].concat());
+    cluster.run_json(0, &[&"cluster", &"evict", &"worker-2"]);
+    assert_eq!(cluster.deploy_policy("delay-first"), 4);
+}
+
+#[test]
+fn version_number_of_a_worker_that_replaced_all_others_is_not_reused() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let backup = cluster.write_backup("backup");
+    cluster.run_json(0, &[&"cluster", &"add-worker"]);
+    cluster.run_json(0, &[&"cluster", &"evict", &"worker-1"]);
+    assert_eq!(cluster.deploy_policy("delay-first"), 2);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    let copies = CONTROLLERS.map(|id| cluster.get_database_path(id)).map(|path| (fs::read(&path).unwrap(), path));
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    assert_eq!(cluster.deploy_policy("rasmark"), 3);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    copies.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    _ = fs::remove_dir_all(cluster.directory.path().join("nodes/worker-1"));
+    cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
+    let _processes = cluster.start_nodes(&[&CONTROLLERS[..], &["worker-1"]].concat());
+    cluster.run_json(0, &[&"cluster", &"evict", &"worker-2"]);
+    let version = cluster.deploy_policy("delay-first");
+    assert!(version > 3, "version {version} is reused");
 }
 
 #[test]
