@@ -232,7 +232,7 @@ class Cluster:
         for node in self.full_disk_nodes.intersection(self.processes):
             if self.processes[node].poll() is None:
                 self.free_disk(node)
-            elif self._has_exited_after_failed_write(node):
+            elif self.has_exited_after_failed_write(node):
                 self.kill_nodes(node)
         self.full_disk_nodes.clear()
         while self.slow_disk_nodes:
@@ -246,7 +246,8 @@ class Cluster:
         if self._namespaces:
             self._namespaces.delete_namespaces()
 
-    def _has_exited_after_failed_write(self, node: str) -> bool:
+    def has_exited_after_failed_write(self, node: str) -> bool:
+        """Whether the process of `node`, which must have exited, logged a write beyond its file size limit."""
         self._log_threads[node].join()
         return node in self._nodes_with_failed_write
 

@@ -66,6 +66,9 @@ class Injector:
         max_file_bytes = self._generator.randrange(1 << 18, 1 << 19)
         cluster.start_node(node, max_file_bytes)
         while self._wait_for_exit(node):
+            if not cluster.has_exited_after_failed_write(node):
+                exit_status = cluster.processes[node].returncode
+                raise RunAbortedError(f"{node} exited with status {exit_status} without a failed write")
             if (max_file_bytes := 3 * max_file_bytes // 2) > MAX_DATABASE_BYTES:
                 raise RunAbortedError(f"{node} still exits with a file size limit of {max_file_bytes} bytes")
             cluster.kill_nodes(node)

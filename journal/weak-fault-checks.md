@@ -27,3 +27,15 @@ No fault delayed `fsync`, and `full-disk` fails the first write, so it never rea
 - `slow-fsync` preloads a small C library. Attaching `strace` would stop the node at every system call, and needs `ptrace`.
 - `full-catch-up` raises the file size limit after each exit, so it needs no knowledge of the database's size. On 0.5.0 its first
   run left a controller `recovering` for the whole limit of 90 s.
+
+## Two more weak checks
+
+Found by a later review of the fixes.
+
+| check | what passed | now |
+|---|---|---|
+| The simulator's `check_active_versions` | Any old version on an empty or marked disk, if it was unconfirmed. | The worker has no quorum, the version is the one on its disk, and every later deployment skipped it. An empty disk may have only a version that was stored by such a worker, or by one that was marked by an operator or has an old disk. |
+| `full-catch-up` | Any exit of the controller, such as a panic. | The process must have logged a failed write. |
+
+**Tests.** `the_check_of_active_versions_rejects_a_stopped_worker_that_lost_an_acknowledged_version` and
+`test_other_exit_during_a_catch_up_aborts_the_run`.

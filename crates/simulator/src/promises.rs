@@ -25,6 +25,8 @@ const RECONVERGENCE_SECONDS: u64 = 9;
 pub(crate) struct History {
     /// The sources of each committed version.
     committed: BTreeMap<u64, BlobId>,
+    /// For each deployed version, the workers whose acknowledgment it required. It skipped all others.
+    required_workers: BTreeMap<u64, BTreeSet<WorkerId>>,
     /// Every answer to a rollout.
     pub(crate) verdicts: Vec<(Submission, Verdict)>,
     /// The workers that may forward by an old version without a quorum: their disk was restored from a backup, or an
@@ -122,6 +124,7 @@ impl Cluster {
         }
         for id in required.filter(|_| state.deployed_version != previous.deployed_version) {
             assert!(self.active_versions.contains(&(id, version)), "P4: worker {id} never activated {version}");
+            self.leader.history.required_workers.entry(version).or_default().insert(id);
         }
     }
 
@@ -138,7 +141,7 @@ impl Cluster {
             {
                 let is_current = table.convergence.is_none() || table.version >= self.leader.state.deployed_version;
                 assert!(
-                    is_current || self.is_skipped_and_unconfirmed(id) || self.has_exempt_sponsor(id, table),
+                    is_current || self.is_skipped_and_unconfirmed(id, table) || self.has_exempt_sponsor(id, table),
                     "P4: worker {id} forwards by version {}",
                     table.version
                 );
@@ -161,11 +164,24 @@ impl Cluster {
         }
     }
 
-    /// A worker that rollouts may have skipped converges without a quorum, but must not confirm its version.
-    fn is_skipped_and_unconfirmed(&self, id: WorkerId) -> bool {
-        let disk = &self.disks[&id];
-        (disk.is_marked_stopped || disk.snapshot.state.admitted_boot_id.is_none())
-            && !self.get_status(id).is_version_confirmed
+    /// A worker that all later rollouts skipped converges without a quorum on the version that it has stored, but must not
+    /// confirm it. An empty disk can get that version only from such a worker or an exempt one.
+    fn is_skipped_and_unconfirmed(&self, id: WorkerId, table: &TableStatus) -> bool {
+        let (disk, status, history) = (&self.disks[&id], self.get_status(id), &self.leader.history);
+        let was_skipped = |worker| {
+            history.required_workers.range(table.version + 1..).all(|(_, required)| !required.contains(worker))
+        };
+        let has_valid_source = if disk.snapshot.state.admitted_boot_id.is_some() {
+            disk.is_marked_stopped && was_skipped(&id)
+        } else {
+            self.stored_versions.iter().any(|(worker, version, _)| {
+                *version == table.version && (was_skipped(worker) || history.exempt_workers.contains(worker))
+            })
+        };
+        has_valid_source
+            && disk.snapshot.state.get_active().is_some_and(|active| active.version == table.version)
+            && !status.has_quorum
+            && !status.is_version_confirmed
     }
 
     /// A worker with no quorum has the version of its sponsor. Returns true if its view has an exempt member.
