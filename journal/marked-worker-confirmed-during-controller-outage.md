@@ -10,12 +10,29 @@ After the next rollout, `audit --node` gave the old version, `is_version_confirm
 
 **Fix.** Peers keep the list. They remove a worker that is confirmed without a sponsor, as it is after an admission. A pause clears the list.
 
-**Still open.** Peers that never heard of the mark, or have restarted or been paused since, cannot report it. Every restarted worker
-could need a sponsor until a quorum admits it, but the brief lets a confirmed peer end the unconfirmed state, and a rolling restart
-without a quorum would then leave no worker confirmed. That was not tried.
-
 **Cost.** A peer that missed an admission can report an outdated mark to a worker without a quorum. That worker drops its routes for
 one failure timeout, and then needs a sponsor for its confirmation.
 
 **Tests.** `peers_without_a_quorum_tell_a_worker_of_its_mark` and its control `a_peer_without_a_quorum_forgets_the_mark_of_an_admitted_worker`
-in the simulator. `a_worker_whose_peers_missed_its_mark_confirms_no_old_version` is expected to fail.
+in the simulator.
+
+## Peers that do not know of the mark
+
+**Symptom.** The same, if the peers never heard of the mark, or had restarted or been paused since. A worker that was marked
+during a pause had it too.
+
+**Cause.** For a worker with an unmarked disk, a peer's confirmation lasted until the next start or pause.
+
+**Fix.** Until a quorum admits its incarnation, a worker is confirmed only while a chain of sessions connects it to one that was admitted.
+Heartbeats carry the length of that chain. It may grow only after a failure timeout without a confirmation, so that a side
+without an admitted worker cannot confirm itself.
+
+**Rejected.** Requiring a sponsor of every restarted worker needs no new field. But a sponsored worker drops its routes when it loses its sponsor
+and during a rollout, so a registered worker that reaches only its peers would host nothing while a rollout waits for it.
+
+**Cost.** Once every worker of a side has restarted or been paused without a quorum, their reads exit with 1 until it returns.
+They keep their routes. The heartbeat changed, so the protocol is `metaroute/9`.
+
+**Tests.** `a_worker_whose_peers_missed_its_mark_confirms_no_old_version`, `a_paused_worker_whose_peers_missed_its_mark_confirms_no_old_version` and
+`restarted_workers_are_confirmed_only_while_they_reach_an_admitted_worker` in the simulator, and
+`worker_that_starts_without_a_quorum_is_confirmed_only_while_its_peer_runs` on real processes.

@@ -5,7 +5,7 @@ use metaroute_network::Event;
 use metaroute_protocol::{VerdictState, WorkerAction, WorkerRequest};
 use metaroute_transport::NodeId;
 
-use crate::cluster::ControlModel;
+use crate::cluster::{ControlModel, Disk};
 use crate::controllers::{Cluster, Controllers};
 use crate::fixtures::{create_network, load_policy};
 
@@ -75,6 +75,11 @@ fn a_stopped_worker_that_started_alone_blocks_no_rollout_when_it_reaches_its_pee
 /// Kills worker 2, whose disk the controllers cannot mark, and marks it as stopped.
 fn kill_and_mark_worker(cluster: &mut Cluster) {
     cluster.kill_worker(2);
+    mark_worker(cluster);
+}
+
+/// Waits until worker 2 is unreachable, and marks it as stopped.
+fn mark_worker(cluster: &mut Cluster) {
     cluster.run_seconds(8);
     cluster.leader.history.exempt_workers.insert(2);
     let (action, timeout) = (WorkerAction::MarkStopped, Default::default());
@@ -88,6 +93,11 @@ fn start_and_skip_worker(cluster: &mut Cluster) {
     cluster.partition_nodes(&[1, 2, 3], Controllers::CONTROLLERS);
     cluster.run_seconds(8);
     cluster.start_worker(2);
+    skip_worker(cluster);
+}
+
+/// Waits until its peers have confirmed the version of worker 2, isolates it, and deploys version 2 without it.
+fn skip_worker(cluster: &mut Cluster) {
     cluster.run_seconds(9);
     assert!(cluster.get_status(2).is_version_confirmed, "its peers have heard from a quorum");
     cluster.cuts.clear();
@@ -108,13 +118,23 @@ fn peers_without_a_quorum_tell_a_worker_of_its_mark() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_worker_whose_peers_missed_its_mark_confirms_no_old_version() {
     let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 3);
     cluster.partition_nodes(&[1, 3], Controllers::CONTROLLERS);
     kill_and_mark_worker(&mut cluster);
     start_and_skip_worker(&mut cluster);
-    assert!(!cluster.get_status(2).is_version_confirmed, "known issue: worker 2 confirms version 1");
+    assert!(!cluster.get_status(2).is_version_confirmed, "worker 2 confirms version 1");
+}
+
+#[test]
+fn a_paused_worker_whose_peers_missed_its_mark_confirms_no_old_version() {
+    let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 3);
+    cluster.partition_nodes(&[1, 2, 3], Controllers::CONTROLLERS);
+    cluster.pause_worker(2);
+    mark_worker(&mut cluster);
+    cluster.resume_worker(2);
+    skip_worker(&mut cluster);
+    assert!(!cluster.get_status(2).is_version_confirmed, "worker 2 confirms version 1");
 }
 
 #[test]
@@ -130,4 +150,18 @@ fn a_peer_without_a_quorum_forgets_the_mark_of_an_admitted_worker() {
         cluster.run_seconds(1);
         assert!(cluster.get_status(2).is_version_confirmed && !cluster.get_status(2).is_recovering);
     }
+}
+
+#[test]
+#[should_panic(expected = "P4: worker 2 forwards by version 1")]
+fn the_check_of_active_versions_rejects_a_stopped_worker_that_lost_an_acknowledged_version() {
+    let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 2);
+    let old_disk = cluster.get_disk(2).clone();
+    cluster.start_rollout(&load_policy("delay-first"), None, 60.0);
+    cluster.wait_for_clients();
+    cluster.partition_nodes(&[2], &[&[1], Controllers::CONTROLLERS].concat());
+    *cluster.get_disk(2) = Disk { is_marked_stopped: true, ..old_disk };
+    cluster.start_worker(2);
+    cluster.run_seconds(9);
+    cluster.check_active_versions();
 }

@@ -56,6 +56,28 @@ fn an_empty_or_marked_disk_without_a_quorum_is_confirmed_only_while_it_has_a_spo
 }
 
 #[test]
+fn restarted_workers_are_confirmed_only_while_they_reach_an_admitted_worker() {
+    let mut cluster = Cluster::start_converged();
+    cluster.partition_nodes(&[1, 2, 3, 4], &[LEADER]);
+    (1..=3).for_each(|worker| cluster.start_worker(worker));
+    for _ in 0..2 {
+        cluster.run_seconds(6);
+        assert!((1..=4).all(|worker| cluster.get_status(worker).is_version_confirmed));
+        // The three keep their routes, but must not confirm each other.
+        cluster.partition_nodes(&[1, 2, 3], &[4]);
+        cluster.run_for(FAILURE_TIMEOUT * 3 / 4);
+        for _ in 0..100 {
+            for worker in 1..=4 {
+                let status = cluster.get_status(worker);
+                assert_eq!((status.is_version_confirmed, status.is_recovering), (worker == 4, false), "{worker}");
+            }
+            cluster.run_for(FAILURE_TIMEOUT / 20);
+        }
+        cluster.cuts.retain(|&(sender, receiver)| sender == LEADER || receiver == LEADER);
+    }
+}
+
+#[test]
 fn workers_that_were_all_stopped_cleanly_converge_without_a_quorum() {
     let mut cluster = Cluster::start_converged();
     cluster.partition_nodes(&[1, 2, 3, 4], &[LEADER]);

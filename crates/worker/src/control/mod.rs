@@ -58,6 +58,8 @@ pub struct Worker {
     recovery_deadline: Duration,
     /// `Some` while the worker hosts routes.
     sponsor_depth: Option<u32>,
+    /// The last confirmation depth, and the time until which no greater one is accepted.
+    confirmation_limit: Option<(u32, Duration)>,
     leader: Option<Leader>,
     admission: Option<Admission>,
     replica: Replica,
@@ -88,6 +90,7 @@ impl Worker {
             next_status_time: now,
             recovery_deadline: now + options.failure_timeout,
             sponsor_depth: None,
+            confirmation_limit: None,
             leader: None,
             admission: None,
             replica: Replica::new(snapshot),
@@ -368,7 +371,7 @@ impl Worker {
         let status = WorkerStatus {
             is_recovering: !self.is_serving(),
             has_quorum: self.has_quorum(),
-            is_version_confirmed: self.peers.is_version_confirmed,
+            is_version_confirmed: self.peers.is_version_confirmed(),
             stored: self.replica.stored.get_position(),
             stored_version: self.replica.get_stored_version(),
             stored_epoch: self.replica.stored.get_active().map_or(0, |active| active.epoch),

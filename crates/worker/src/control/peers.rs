@@ -24,9 +24,9 @@ struct Peer {
     /// Whether the peer's placement requires the session.
     is_requested: bool,
     stored: Option<LogPosition>,
-    is_version_confirmed: bool,
+    confirmation_depth: Option<u32>,
     sponsor_depth: Option<u32>,
-    /// When `sponsor_depth` expires, which is before the peer can time the session out.
+    /// When both depths expire, which is before the peer can time the session out.
     sponsor_deadline: Duration,
     /// The state that routing was last given.
     state: PeerState,
@@ -52,8 +52,8 @@ pub(super) struct Peers {
     peers: BTreeMap<WorkerId, Peer>,
     /// What heartbeats offer.
     pub(super) sponsor_depth: Option<u32>,
-    /// Whether this process has caught up with a quorum, or with a worker that has.
-    pub(super) is_version_confirmed: bool,
+    /// `Some` while the version is confirmed.
+    confirmation_depth: Option<u32>,
     /// The list of API tokens that heartbeats name.
     pub(super) api_tokens: Option<(LogPosition, BlobId)>,
     /// The deployed version that heartbeats name.
@@ -76,7 +76,7 @@ impl Peers {
             manifest: None,
             peers: BTreeMap::new(),
             sponsor_depth: None,
-            is_version_confirmed: false,
+            confirmation_depth: None,
             api_tokens: None,
             deployment: Default::default(),
             stopped_workers: Vec::new(),
@@ -100,26 +100,42 @@ impl Peers {
         self.peers[&id].address.to_string()
     }
 
-    /// Whether a peer whose version is confirmed has no manifest newer than that at `position`.
-    pub(super) fn has_confirmation(&self, position: Option<LogPosition>) -> bool {
-        self.peers.values().any(|peer| peer.is_version_confirmed && peer.stored <= position)
+    /// Lists the confirmation depth and the manifest position of each peer whose confirmation is current.
+    pub(super) fn list_confirmations(&self, now: Duration) -> impl Iterator<Item = (u32, Option<LogPosition>)> {
+        let peers = self.peers.values().filter(move |peer| now < peer.sponsor_deadline);
+        peers.filter_map(|peer| Some((peer.confirmation_depth?, peer.stored)))
+    }
+
+    pub(super) fn get_confirmation_depth(&self) -> Option<u32> {
+        self.confirmation_depth
+    }
+
+    pub(super) fn is_version_confirmed(&self) -> bool {
+        self.confirmation_depth.is_some()
+    }
+
+    /// Announces a lost confirmation at once, because those of the peers may depend on it.
+    pub(super) fn set_confirmation_depth(&mut self, depth: Option<u32>) {
+        if std::mem::replace(&mut self.confirmation_depth, depth).is_some() && depth.is_none() {
+            self.list_ids().into_iter().for_each(|id| self.send_heartbeat(id));
+        }
     }
 
     /// Whether a reachable peer hosts routes by a confirmed version.
     pub(super) fn has_confirmed_host(&self) -> bool {
-        self.peers.values().any(|peer| peer.is_version_confirmed && peer.state != PeerState::Down)
+        self.peers.values().any(|peer| peer.confirmation_depth.is_some() && peer.state != PeerState::Down)
     }
 
     /// Call it after a pause, during which rollouts may have skipped this worker, and stopped workers may have returned.
     pub(super) fn forget_confirmations(&mut self) {
-        self.is_version_confirmed = false;
-        self.peers.values_mut().for_each(|peer| peer.is_version_confirmed = false);
+        self.confirmation_depth = None;
+        self.peers.values_mut().for_each(|peer| peer.confirmation_depth = None);
         self.stopped_workers.clear();
     }
 
-    /// Removes from `stopped_workers` each peer that is confirmed without a sponsor, as it is once a quorum has admitted it.
+    /// Removes from `stopped_workers` each peer that a quorum has admitted.
     pub(super) fn unmark_admitted_peers(&mut self) {
-        let is_admitted = |peer: &Peer| peer.is_version_confirmed && peer.sponsor_depth == Some(0);
+        let is_admitted = |peer: &Peer| peer.confirmation_depth == Some(0);
         self.stopped_workers.retain(|id| !self.peers.get(id).is_some_and(is_admitted));
     }
 
@@ -194,7 +210,7 @@ impl Peers {
             tracing::warn!(peer = id, "peer is unreachable");
         }
         (peer.session, peer.is_requested, peer.sponsor_depth) = (Session::new(token, now), false, None);
-        peer.is_version_confirmed = false;
+        peer.confirmation_depth = None;
         if !(peer.is_silent && self.is_healing(now)) {
             self.set_state(id, PeerState::Down);
         }
@@ -239,7 +255,9 @@ impl Peers {
             (peer.is_requested, peer.stored) = (heartbeat.address.is_some(), heartbeat.stored);
             peer.sponsor_depth = heartbeat.sponsor_depth;
             // A heartbeat of an earlier session may have waited in a socket throughout a pause.
-            peer.is_version_confirmed = heartbeat.is_version_confirmed && peer.session.is_established();
+            if peer.session.is_established() || heartbeat.confirmation_depth.is_none() {
+                peer.confirmation_depth = heartbeat.confirmation_depth;
+            }
         }
         if disposition == Disposition::Deliver {
             peer.sponsor_deadline = peer.session.progress_time() + sponsor_timeout;
@@ -280,7 +298,7 @@ impl Peers {
             deployment: self.deployment,
             is_receiver_stopped: self.stopped_workers.contains(&id),
             stored,
-            is_version_confirmed: self.is_version_confirmed,
+            confirmation_depth: self.confirmation_depth,
             sponsor_depth: self.sponsor_depth,
             manifest: self.manifest.as_ref().filter(|_| peer.stored < stored).cloned().map(Box::new),
         }
@@ -324,7 +342,7 @@ impl Peers {
                     is_neighbor: false,
                     is_requested: false,
                     stored: None,
-                    is_version_confirmed: false,
+                    confirmation_depth: None,
                     sponsor_depth: None,
                     sponsor_deadline: now,
                     state,

@@ -31,7 +31,7 @@ impl Worker {
             deadline: self.now.saturating_add(request.timeout),
             return_deadline: request.query.accepts_previous_state().then_some(self.now + RETURN_TIMEOUT),
             has_quorum: self.has_quorum() || !self.is_serving(),
-            is_version_confirmed: self.peers.is_version_confirmed || !self.is_serving(),
+            is_version_confirmed: self.peers.is_version_confirmed() || !self.is_serving(),
             request,
             is_deferred: false,
         };
@@ -65,7 +65,7 @@ impl Worker {
         if let Ok(local) = &mut result {
             // A controller checks the version itself.
             local.report.is_version_unconfirmed =
-                read.controller.is_none() && !(read.is_version_confirmed && self.peers.is_version_confirmed);
+                read.controller.is_none() && !(read.is_version_confirmed && self.peers.is_version_confirmed());
             // A read that started before the admission may have missed what the quorum had committed.
             local.report.has_quorum = read.has_quorum && self.has_quorum();
             if local.report.has_quorum && local.report.is_version_unconfirmed {
@@ -78,7 +78,7 @@ impl Worker {
 
     /// Repeats the deferred reads, unless the worker is still catching up with its quorum.
     fn repeat_deferred_reads(&mut self) {
-        let (has_quorum, is_version_confirmed) = (self.has_quorum(), self.peers.is_version_confirmed);
+        let (has_quorum, is_version_confirmed) = (self.has_quorum(), self.peers.is_version_confirmed());
         if has_quorum && !is_version_confirmed {
             return;
         }

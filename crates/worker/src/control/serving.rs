@@ -2,10 +2,14 @@
 //!
 //! No version is deployed without a registered worker, so such a worker always has the deployed version. Rollouts may
 //! skip a worker whose disk is empty or marked as stopped, or that a peer reports as stopped.
-//! Until a quorum admits it, its version is confirmed only while a chain
-//! of sessions connects it to a registered worker. The next worker in that chain is its *sponsor*, and the length of the
+//! Until a quorum admits it, it drops its routes when it loses the chain
+//! of sessions that connects it to a registered worker. The next worker in that chain is its *sponsor*, and the length of the
 //! chain its *sponsor depth*: 0 for a registered worker. The depth never grows while a worker serves, so that workers
 //! cannot sponsor each other in a cycle.
+//!
+//! Any worker may have been marked as stopped while it was down or paused, without its peers knowing. So its version is
+//! confirmed only while a chain of sessions connects it to an incarnation that a quorum has admitted. The length of that chain
+//! is its *confirmation depth*. It grows only after a failure timeout without a confirmation, which likewise prevents cycles.
 
 use crate::Worker;
 
@@ -25,16 +29,14 @@ impl Worker {
 
     /// Starts or stops hosting routes if the conditions have changed.
     pub(super) fn update_serving(&mut self) {
-        let position = self.replica.stored.get_position();
         let previous = self.sponsor_depth;
         self.sponsor_depth = self.select_sponsor_depth();
-        // Rollouts may skip a process that no quorum has admitted, so its confirmation ends with its sponsorship.
         let sponsored_depth = self.sponsor_depth.filter(|&depth| depth != UNSPONSORED_DEPTH);
-        let is_tracked =
-            sponsored_depth.is_some() || self.replica.desired.admitted_boot_id == Some(self.options.boot_id);
-        self.peers.is_version_confirmed = (is_tracked
-            && (self.peers.is_version_confirmed || self.peers.has_confirmation(position)))
-            || self.admission.as_ref().is_some_and(|admission| position >= admission.required_position);
+        let confirmation_depth = self.select_confirmation_depth(sponsored_depth.is_some());
+        if let Some(depth) = confirmation_depth {
+            self.confirmation_limit = Some((depth, self.now + self.options.failure_timeout));
+        }
+        self.peers.set_confirmation_depth(confirmation_depth);
         self.peers.sponsor_depth = sponsored_depth.filter(|_| self.can_sponsor());
         if !self.has_quorum() {
             self.peers.unmark_admitted_peers();
@@ -65,6 +67,25 @@ impl Worker {
         let (is_serving, has_quorum) = (self.is_serving(), self.has_quorum());
         tracing::info!(is_serving, has_quorum, sponsor_depth = self.sponsor_depth, "serving state changed");
         self.peers.set_serving(self.now, is_serving);
+    }
+
+    /// Returns `None` if a rollout may have skipped this worker.
+    fn select_confirmation_depth(&self, is_sponsored: bool) -> Option<u32> {
+        let (position, current_depth) = (self.replica.stored.get_position(), self.peers.get_confirmation_depth());
+        if self.admission.as_ref().is_some_and(|admission| position >= admission.required_position) {
+            return Some(0);
+        }
+        if !is_sponsored && self.replica.desired.admitted_boot_id != Some(self.options.boot_id) {
+            return None;
+        }
+        if current_depth == Some(0) {
+            return Some(0);
+        }
+        let limit = self.confirmation_limit.filter(|&(_, deadline)| self.now < deadline);
+        // Only a worker that is confirmed already may lag behind its peer.
+        let offers = self.peers.list_confirmations(self.now);
+        let depths = offers.filter(|&(_, stored)| current_depth.is_some() || stored <= position);
+        depths.map(|(depth, _)| depth + 1).min().filter(|&depth| limit.is_none_or(|(max_depth, _)| depth <= max_depth))
     }
 
     /// Returns `None` if the worker must not host routes.

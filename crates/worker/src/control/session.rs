@@ -63,7 +63,8 @@ pub(super) struct Heartbeat {
     /// The sender's address, if its placement makes the two workers neighbors. The receiver may not know that yet.
     pub(super) address: Option<String>,
     pub(super) stored: Option<LogPosition>,
-    pub(super) is_version_confirmed: bool,
+    /// The sender's confirmation depth, if its version is confirmed.
+    pub(super) confirmation_depth: Option<u32>,
     /// The deployed version, after the log position at which it was current.
     pub(super) deployment: (LogPosition, u64),
     /// Whether the sender's last directive says that rollouts skip the receiver.
