@@ -1,10 +1,19 @@
-# A worker that shuts down with the leader stays unreachable
+# A worker that shut down with the leader stayed unreachable
 
 Found by an independent check of the restart gate. Release 0.5.0 has it too. In 4 of 5 clean shutdowns of the leader's
 machine, its worker stayed `unreachable`, so rollouts were refused until `cluster mark-stopped`.
 
-**Cause.** By reading: the worker sends `Stopped` once, and only a leader records it.
+**Cause.** The worker sends `Stopped` once to each controller, and followers dropped it.
 
-**Fix.** None yet. Followers could keep the message and replay it when they are elected.
+**Fix.** Each controller keeps the message with the worker's connection. While its state lists that process as running, it
+names it in its reports to the other controllers, and the leader acts on all reports. The message names a boot ID, so a late one cannot
+mark a newer process.
 
-**Test.** `worker_that_shuts_down_without_a_leader_counts_as_stopped` is expected to fail.
+**Rejected.** A replay at the election alone: the next leader may be a controller that was down at the shutdown.
+
+**Limit.** The message is kept in memory. If all controllers that received it stop before there is a leader, a worker on another machine
+is `unreachable` until it starts or is marked, as after a crash.
+
+**Cost.** One more field in the controllers' reports, which is normally empty.
+
+**Tests.** `worker_that_shuts_down_without_a_leader_counts_as_stopped` and `follower_tells_the_leader_of_a_shutdown_that_it_missed`.

@@ -53,7 +53,7 @@ use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{
     Bytes, ConvergenceSample, HistoryId, Leadership, LogPosition, WorkerId, WorkerStatus, encode_value,
 };
-use metaroute_transport::{ClusterConfig, Endpoint, NodeId, Role, load_database};
+use metaroute_transport::{BootId, ClusterConfig, Endpoint, NodeId, Role, load_database};
 use network::Network;
 use openraft::{Instant as _, LinearizerOption, Raft, ReadPolicy, async_runtime::WatchReceiver, errors::ForwardReason};
 use restart_gate::{LogBound, RestartGate, WorkerReport};
@@ -107,6 +107,8 @@ pub(crate) struct Consensus<S: ReplicatedState> {
     /// A node that has seen a committed entry that most controllers lack, including this one.
     lost_entry_witness: watch::Sender<Option<NodeId>>,
     reachable_worker_count: watch::Sender<usize>,
+    /// See [`restart_gate::PeerReport::stopped_workers`].
+    stopped_workers: watch::Sender<Vec<(WorkerId, BootId)>>,
     /// Set once the gate is passed.
     raft: OnceLock<Raft<RaftTypes, StateMachine<S>>>,
 }
@@ -178,6 +180,7 @@ impl<S: ReplicatedState> Consensus<S> {
             verified_term: watch::Sender::default(),
             lost_entry_witness: watch::Sender::default(),
             reachable_worker_count: watch::Sender::default(),
+            stopped_workers: watch::Sender::default(),
             raft: OnceLock::new(),
         })
     }

@@ -10,8 +10,8 @@ use super::{
 };
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use metaroute_protocol::{ControllerId, NodeState, NodeStatus};
-use metaroute_transport::{Connection, NodeId, Role, encode_message};
+use metaroute_protocol::{ControllerId, NodeState, NodeStatus, WorkerId};
+use metaroute_transport::{BootId, Connection, NodeId, Role, encode_message};
 use std::{
     collections::BTreeMap,
     time::{Duration, Instant},
@@ -47,13 +47,16 @@ impl<S: ReplicatedState> Consensus<S> {
         let peers = self.peers.borrow();
         let build_status = |id| {
             let health = if id == self.id { Some(&own_health) } else { peers.get(&id) };
-            let state = match health.filter(|health| health.received_at.is_some_and(is_recent)) {
-                Some(health) if health.report.is_recovering => NodeState::Recovering,
+            let report = health.filter(|health| health.received_at.is_some_and(is_recent)).map(|health| &health.report);
+            let is_stalled = report.is_some_and(|report| report.disk_state == DiskState::Stalled);
+            let state = match report {
+                Some(report) if report.is_recovering || is_stalled => NodeState::Recovering,
                 Some(_) => NodeState::Up,
                 None => NodeState::Unreachable,
             };
             let pid = health.map(|health| health.report.pid);
-            NodeStatus { pid, is_leader: leader == Some(id), ..NodeStatus::new(config, id, state) }
+            let error = is_stalled.then(|| "the disk is stalled: a write to the database has not finished".to_owned());
+            NodeStatus { pid, error, is_leader: leader == Some(id), ..NodeStatus::new(config, id, state) }
         };
         config.get_nodes(Role::Controller).map(|node| build_status(node.id)).collect()
     }
@@ -65,6 +68,13 @@ impl<S: ReplicatedState> Consensus<S> {
             health.received_at.is_some_and(|time| time.elapsed() < self.network.config.settings.failure_timeout() / 2)
         });
         current.map(|(id, health)| (id.number, health.report.clone())).collect()
+    }
+
+    /// Reports `processes` as stopped to the other controllers. Returns them together with those that the others report.
+    pub(crate) fn exchange_stopped_workers(&self, mut processes: Vec<(WorkerId, BootId)>) -> Vec<(WorkerId, BootId)> {
+        self.stopped_workers.send_replace(processes.clone());
+        processes.extend(self.list_current_reports().into_values().flat_map(|report| report.stopped_workers));
+        processes
     }
 
     pub(super) async fn poll_peer(&self, peer: NodeId) {
@@ -126,6 +136,7 @@ impl<S: ReplicatedState> Consensus<S> {
             disk_state: self.database.get_disk_state(self.network.config.settings.failure_timeout() / 2),
             reachable_worker_count: *self.reachable_worker_count.borrow(),
             peer_worker_counts: intact_peers.map(|(number, peer)| (number, peer.reachable_worker_count)).collect(),
+            stopped_workers: self.stopped_workers.borrow().clone(),
         }
     }
 

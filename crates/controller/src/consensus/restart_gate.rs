@@ -45,6 +45,8 @@ pub(super) struct PeerReport {
     pub(super) reachable_worker_count: usize,
     /// The `reachable_worker_count` of each intact controller that answers it.
     pub(super) peer_worker_counts: BTreeMap<ControllerId, usize>,
+    /// The registered worker processes that have announced their shutdown to it, and that its state does not list as stopped.
+    pub(super) stopped_workers: Vec<(WorkerId, BootId)>,
 }
 
 impl PeerReport {

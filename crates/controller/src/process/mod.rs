@@ -146,6 +146,7 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
             result = controller.track_rollouts() => result,
             result = controller.replace_damaged_database() => result,
             () = controller.report_reachable_workers() => Ok(()),
+            () = controller.relay_stopped_workers() => Ok(()),
             () = controller.replicate_samples() => Ok(()),
             result = metrics::update_metrics(&controller) => result,
             result = metaroute_api::serve_controller(&controller.config, id, Arc::new(service::Service(controller.clone()))) => result,

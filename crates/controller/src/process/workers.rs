@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use metaroute_protocol::{
     ControllerMessage, SILENCE_TIMEOUT, STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus, encode_value,
 };
-use metaroute_transport::{Connection, FrameReceiver, FrameSender, NodeId, fence_stopped_node};
+use metaroute_transport::{BootId, Connection, FrameReceiver, FrameSender, NodeId, fence_stopped_node};
 use std::{collections::BTreeMap, io, time::Instant};
 use tokio::sync::{mpsc, watch};
 
@@ -26,6 +26,8 @@ pub(super) struct Link {
     last_status: Option<(Instant, WorkerMessage)>,
     /// Since when the next message is awaited. `None` while one is handled, which takes long on a busy leader.
     idle_since: watch::Receiver<Option<Instant>>,
+    /// The process that has announced its shutdown.
+    stopped_boot_id: Option<BootId>,
 }
 
 impl Controller {
@@ -34,7 +36,8 @@ impl Controller {
         let worker = connection.peer.number;
         let (queue, messages) = mpsc::channel(QUEUE_CAPACITY);
         let (idle_sender, idle_since) = watch::channel(None);
-        self.workers.send_modify(|links| links.extend([(worker, Link { queue, last_status: None, idle_since })]));
+        let link = Link { queue, last_status: None, idle_since, stopped_boot_id: None };
+        self.workers.send_modify(|links| links.extend([(worker, link)]));
         let result = tokio::select! {
             result = self.receive_messages(worker, connection.receiver, idle_sender) => result,
             result = send_messages(messages, connection.sender) => result,
@@ -77,6 +80,26 @@ impl Controller {
         }
     }
 
+    /// A worker announces its shutdown once, when there may be no leader. Repeats what any controller has received until
+    /// the log has it.
+    pub(super) async fn relay_stopped_workers(&self) {
+        loop {
+            tokio::time::sleep(self.config.settings.heartbeat_interval()).await;
+            for (worker, boot_id) in self.consensus.exchange_stopped_workers(self.list_unrecorded_stops()) {
+                self.send_to_driver(Message::Input(Input::Worker(worker, WorkerMessage::Stopped { boot_id }))).await;
+            }
+        }
+    }
+
+    fn list_unrecorded_stops(&self) -> Vec<(WorkerId, BootId)> {
+        let (state, links) = (self.get_state(), self.workers.borrow());
+        let stops = state.workers.iter().filter_map(|(&worker, record)| {
+            let boot_id = links.get(&worker)?.stopped_boot_id?;
+            (record.boot_id == Some(boot_id) && !record.is_stopped).then_some((worker, boot_id))
+        });
+        stops.collect()
+    }
+
     pub(super) fn send_to_worker(&self, worker: WorkerId, mut message: ControllerMessage) {
         if let ControllerMessage::Directive(directive) = &mut message {
             directive.history_id = self.consensus.get_history_id();
@@ -117,6 +140,11 @@ impl Controller {
                 let workers = addresses.into_iter().map(|(id, address)| (id, self.add_api_address(id, address)));
                 self.consensus.observe_worker_set(WorkerSet { position, workers: workers.collect() });
                 continue;
+            }
+            if let WorkerMessage::Stopped { boot_id } = message {
+                self.workers.send_modify(|links| {
+                    _ = links.entry(worker).and_modify(|link| link.stopped_boot_id = Some(boot_id))
+                });
             }
             if let WorkerMessage::Status(status) = &message {
                 self.consensus.observe_worker(worker, status);

@@ -70,6 +70,26 @@ fn leader_with_a_stalled_disk_hands_over() {
 }
 
 #[test]
+fn status_shows_the_stalled_disk_of_a_controller() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let _processes = cluster.preload_fsync_stall();
+    wait_until(|| cluster.list_nodes().iter().all(|node| node["state"] == "up"));
+    let leader = cluster.get_leader_node();
+    let id = CONTROLLERS.into_iter().find(|&id| leader["id"] != id).unwrap();
+    cluster.stall_files(id, "/");
+    cluster.create_read_token("ada");
+    wait_until(|| {
+        let node = cluster.get_node(id);
+        node["state"] == "recovering" && node["error"].as_str().is_some_and(|error| error.contains("disk is stalled"))
+    });
+    std::fs::remove_file(cluster.get_stall_link(id)).unwrap();
+    wait_until(|| {
+        let node = cluster.get_node(id);
+        node["state"] == "up" && node["error"].is_null()
+    });
+}
+
+#[test]
 fn write_needs_no_fsync_of_the_leader() {
     let cluster = TestCluster::start_with(generate_small_network(), 1);
     // No transfer of the leadership can then complete a write that waits for the stalled disk.

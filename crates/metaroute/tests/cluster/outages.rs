@@ -6,6 +6,7 @@ use serde_json::json;
 use std::{
     io,
     net::{Shutdown, TcpListener, TcpStream},
+    path::PathBuf,
     sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
@@ -110,9 +111,8 @@ fn start_proxy(target: String) -> (String, impl Sized) {
     (address, guard)
 }
 
-#[test]
-fn routes_are_read_through_the_next_leader_once_the_workers_lose_this_one() {
-    let cluster = TestCluster::start_with(generate_small_network(), 1);
+/// Returns the path of a configuration that reaches each controller through a proxy, and the guards of the proxies.
+fn start_controller_proxies(cluster: &TestCluster) -> (PathBuf, Vec<impl Sized + use<>>) {
     let (root, controllers) = (cluster.directory.path(), cluster.list_nodes().into_iter().take(3));
     let (mut config, mut proxies) = (std::fs::read_to_string(root.join("cluster.toml")).unwrap(), Vec::new());
     for controller in controllers {
@@ -120,9 +120,16 @@ fn routes_are_read_through_the_next_leader_once_the_workers_lose_this_one() {
         config = config.replace(&controller["address"].to_string(), &format!("{address:?}"));
         proxies.push(guard);
     }
+    (cluster.write_file("proxied.toml", &config), proxies)
+}
+
+#[test]
+fn routes_are_read_through_the_next_leader_once_the_workers_lose_this_one() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let (config_path, mut proxies) = start_controller_proxies(&cluster);
     let old_worker = cluster.get_node("worker-1");
     kill_nodes(std::slice::from_ref(&old_worker));
-    let _worker = start_node("worker-1", &cluster.write_file("proxied.toml", &config), &root.join("nodes/worker-1"));
+    let _worker = start_node("worker-1", &config_path, &cluster.directory.path().join("nodes/worker-1"));
     wait_until(|| {
         let worker = cluster.get_node("worker-1");
         worker["state"] == "up" && worker["pid"] != old_worker["pid"]
@@ -134,7 +141,6 @@ fn routes_are_read_through_the_next_leader_once_the_workers_lose_this_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn worker_that_shuts_down_without_a_leader_counts_as_stopped() {
     let cluster = TestCluster::start();
     let (mut nodes, worker) = (cluster.list_nodes(), cluster.get_node("worker-3"));
@@ -148,5 +154,36 @@ fn worker_that_shuts_down_without_a_leader_counts_as_stopped() {
     let _controllers = cluster.start_nodes(&[0, 1].map(|index| nodes[index]["id"].as_str().unwrap()));
     let get_state = || cluster.get_node("worker-3")["state"].clone();
     wait_until(|| ["stopped", "unreachable"].contains(&get_state().as_str().unwrap()));
-    assert_eq!(get_state(), "stopped", "known issue: only a leader records that a worker has stopped");
+    assert_eq!(get_state(), "stopped");
+    assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["state"], "deployed");
+}
+
+#[test]
+fn follower_tells_the_leader_of_a_shutdown_that_it_missed() {
+    let cluster = TestCluster::start();
+    let (root, old_worker) = (cluster.directory.path(), cluster.get_node("worker-3"));
+    let (config_path, mut proxies) = start_controller_proxies(&cluster);
+    kill_nodes(std::slice::from_ref(&old_worker));
+    wait_until(|| cluster.get_node("worker-3")["state"] == "stopped");
+    std::fs::rename(root.join("nodes/worker-3"), root.join("remote-worker")).unwrap();
+    let _worker = start_node("worker-3", &config_path, &root.join("remote-worker"));
+    wait_until(|| cluster.get_node("worker-3")["state"] == "up");
+    let worker = cluster.get_node("worker-3");
+    drop(proxies.remove(cluster.list_nodes().iter().position(|node| node["is_leader"] == true).unwrap()));
+    signal_node(&worker, Signal::TERM);
+    wait_until(|| cluster.get_node("worker-3")["state"] == "stopped");
+}
+
+#[test]
+fn worker_that_starts_without_a_quorum_is_confirmed_only_while_its_peer_runs() {
+    let cluster = TestCluster::start_with(generate_small_network(), 2);
+    let nodes = cluster.list_nodes();
+    // The controllers go first, so that they cannot mark the directory of worker-1.
+    nodes[..4].chunks(3).for_each(kill_nodes);
+    let _worker = cluster.start_nodes(&["worker-1"]);
+    let audit: Arguments = &[&"audit", &"--node=worker-1", &"--json"];
+    wait_until(|| cluster.run_command(audit).parse_json()["is_version_confirmed"] == true);
+    kill_nodes(&nodes[4..]);
+    wait_until(|| cluster.run_command(audit).parse_json()["is_version_confirmed"] == false);
+    cluster.run_command(audit).assert_status(1);
 }
