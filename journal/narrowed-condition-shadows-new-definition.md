@@ -10,6 +10,17 @@ branch for them in a new `let` or `do`. The edits merged, and the branch had no 
 **Test.** Three more cases of `a_narrowed_condition_conflicts_with_a_new_branch_for_the_routes_that_it_loses`. Without
 the fix, it failed at the first.
 
-**Open.** A second check found two more cases, whose tests are expected to fail. A new branch contributes only its own condition
-(`a_narrowed_condition_conflicts_with_a_branch_within_a_new_branch`). And this fix compares an edited step with the whole old `do`, which
-gives a false conflict (`an_unchanged_branch_in_a_longer_do_is_no_conflict`). The fix stays, because a silent merge is worse.
+A second independent check found two more faults.
+
+**Cause.** A new branch or row contributed only its own condition, and an existing definition or a repeated step none, so a branch
+within them still merged with no effect. And the first fix compared an edited step with the whole old `do`, and a renamed definition
+with its old name, so their unchanged branches conflicted.
+
+**Fix.** The action of a new branch or row is compared with the old default action. Each step of a `do` is paired with one old step,
+through definitions: an equal one, or else the most similar. A new `if` or `match` is compared with the old step that shares a
+condition or a prefix with it.
+
+**Cost.** A new use of a definition or a call conflicts if one of its branches selects routes that the other side removed.
+
+**Tests.** `a_narrowed_condition_conflicts_with_a_branch_within_a_new_branch` and `an_unchanged_branch_in_a_longer_do_is_no_conflict`.
+Both failed without the fix.

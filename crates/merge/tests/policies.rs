@@ -498,26 +498,77 @@ fn a_narrowed_condition_conflicts_with_a_new_branch_for_the_routes_that_it_loses
     }
 }
 
-/// One side removes `1::/16` from the condition around an action that the other side changes.
-fn has_conflict_with_narrowing(actions: [&str; 2]) -> bool {
-    let [base, edited] = actions
-        .map(|action| format!("let x = if prefix in a then y else add 9 let y = {action} let a = [1::/16, 2::/16]"));
-    !merge_template("@", [&base, &base.replace("1::/16, ", ""), &edited]).conflicts.is_empty()
+/// One side removes `prefix` from the condition around an action that the other side changes.
+fn has_conflict_with_narrowing(actions: [&str; 2], prefix: &str) -> bool {
+    let [base, edited] = actions.map(|action| {
+        format!(
+            "let x = if prefix in a then y else add 9 let y = {action} let a = [1::/16, 3::/16, 2::/16] \
+             let rule = RULE let steps = do {{ add 1, rule }} let call = prefer([1:5::/32]) \
+             let prefer(list) = if prefix in list then add 3 else keep"
+        )
+        .replace("RULE", "if prefix in [1:5::/32] then add 3 else keep")
+    });
+    !merge_template("@", [&base, &base.replace(&format!("{prefix}, "), ""), &edited]).conflicts.is_empty()
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_narrowed_condition_conflicts_with_a_branch_within_a_new_branch() {
-    let nested = "if n.a == 1 then (if prefix in [1:5::/32] then add 3 else keep) else keep";
-    assert!(has_conflict_with_narrowing(["keep", nested]), "known issue: only the outer condition is compared");
+    let cases = [
+        ["keep", "if n.a == 1 then (RULE) else keep"],
+        ["keep", "if n.a == 1 then (if n.b == 1 then do { add 1, RULE } else add 2) else keep"],
+        ["keep", "if n.a == 1 then rule else keep"],
+        ["keep", "rule"],
+        ["keep", "steps"],
+        ["keep", "call"],
+        ["keep", "match n.a { 1 => RULE, _ => keep }"],
+        ["keep", "match n.a { 1 => add 1, _ => RULE }"],
+        ["match n.a { 1 => add 1, _ => keep }", "match n.a { 1 => add 1, 2 => RULE, _ => keep }"],
+        ["match n.a { 1 => add 1, _ => keep }", "match n.b { 1 => RULE, _ => keep }"],
+        ["if n.a == 1 then add 1 else keep", "if n.a == 1 then do { add 2, RULE } else keep"],
+        ["do { RULE, add 1 }", "do { RULE, add 1, RULE }"],
+        ["rule", "do { rule, rule }"],
+        ["steps", "do { steps, rule }"],
+        ["prefer([1:5::/32])", "do { prefer([1:5::/32]), prefer([1:5::/32]) }"],
+    ];
+    let results =
+        cases.map(|actions| (actions, ["1::/16", "3::/16"].map(|prefix| has_conflict_with_narrowing(actions, prefix))));
+    let failures = results.iter().filter(|(_, conflicts)| *conflicts != [true, false]).collect_vec();
+    assert!(failures.is_empty(), "{failures:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_unchanged_branch_in_a_longer_do_is_no_conflict() {
-    let old = "do { if prefix in [1:1::/32] then add 4 else if prefix in [2:1::/32] then add 5 else add 7, add 1 }";
-    let new = old.replace("add 5", "add 6").replace("add 1", "add 1, add 2");
-    assert!(!has_conflict_with_narrowing([old, &new]), "known issue: every branch of the edited step counts as new");
+    let cases = [
+        ["do { OLD, add 1 }", "do { NEW, add 1, add 2 }"],
+        ["do { add 1, OLD }", "do { add 2, add 3, NEW }"],
+        ["do { add 1, OLD, add 2 }", "do { NEW, add 2 }"],
+        ["do { OLD, add 1 }", "NEW"],
+        ["z let z = OLD", "w let w = OLD"],
+        ["z let z = OLD", "w let w = NEW"],
+        ["z let z = do { OLD, add 1 }", "w let w = do { NEW, add 1 }"],
+        ["z let z = match n.a { 1 => OLD, _ => keep }", "w let w = match n.a { 1 => NEW, _ => keep }"],
+        ["z let z = RULE", "w let w = if prefix in [1:5::/32, 2:5::/32] then add 3 else keep"],
+        ["steps", "do { steps, add 2 }"],
+        ["steps", "rule"],
+        ["call", "prefer([1:5::/32])"],
+        ["call", "if n.a == 1 then add 1 else call"],
+        ["rule", "w let w = if n.a == 1 then add 1 else rule"],
+        ["rule", "if n.a == 1 then do { add 1, rule } else rule"],
+        ["RULE", "match n.a { 1 => add 1, _ => RULE }"],
+        ["match n.a { 1 => keep, _ => rule }", "match n.a { 1 => keep, 2 => steps, _ => rule }"],
+        ["match n.a { 1 => keep, _ => rule }", "match n.b { 1 => keep, _ => rule }"],
+        ["match n.a { 1 => keep, _ => rule }", "rule"],
+        ["if n.a == 1 then add 1 else rule", "rule"],
+        ["if n.a == 1 then add 1 else steps", "steps"],
+    ];
+    let failures = cases.iter().filter(|actions| {
+        let rule = "if prefix in [1:1::/32] then add 4 else if prefix in [2:1::/32] then add 5 else add 7";
+        let [old, new] =
+            actions.map(|action| action.replace("OLD", rule).replace("NEW", &rule.replace("add 5", "add 6")));
+        has_conflict_with_narrowing([&old, &new], "1::/16")
+    });
+    let failures = failures.collect_vec();
+    assert!(failures.is_empty(), "{failures:?}");
 }
 
 #[test]

@@ -80,7 +80,7 @@ pub(super) fn list_steps(action: Expression<'_>) -> impl Iterator<Item = Express
 }
 
 /// Returns the last `else` of an `if`, or the action of the row `_` of a `match`.
-fn find_default_action(parent: Expression) -> Option<Expression> {
+pub(super) fn find_default_action(parent: Expression) -> Option<Expression> {
     let action = match &parent.node.kind {
         ExprKind::If { otherwise, .. } => otherwise,
         ExprKind::Match { arms, .. } => &arms.iter().find(|(pattern, _)| parent.with_node(pattern).is_wildcard())?.1,

@@ -1,5 +1,6 @@
 //! Which routes an edit adds to a condition, through definitions and prefix files too. A doubt enlarges the answer.
 
+use super::branches::{find_default_action, list_branches, list_steps};
 use super::policy_index::{Expression, ParsedExpression, PolicyIndex, list_code};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
@@ -12,6 +13,8 @@ use std::collections::BTreeMap;
 /// Beyond either limit, a condition counts as new as a whole.
 const MAX_DEPTH: usize = 32;
 const MAX_STEP_COUNT: usize = 10_000;
+/// More changes within one branch are joined into one condition.
+const MAX_SEPARATE_CONDITION_COUNT: usize = 64;
 
 /// The difference between two versions of a policy.
 pub(super) struct PolicyChange<'a> {
@@ -152,6 +155,7 @@ impl<'a> PolicyChange<'a> {
             self.compare_actions(old.with_node(old_node), new.with_node(new_node), is_exhaustive, depth)
                 .or_else(|| is_exhaustive.then(|| vec!["true".to_owned()]))
         };
+        let restrict_changes = if is_exhaustive { restrict_each_condition } else { restrict_conditions };
         match (&old.node.kind, &new.node.kind) {
             (ExprKind::Name(old_name), ExprKind::Name(name)) if old_name == name => {
                 self.compare_actions(old.policy.find_body(name)?, new.policy.find_body(name)?, is_exhaustive, depth)
@@ -163,20 +167,24 @@ impl<'a> PolicyChange<'a> {
                 let changes = old_actions.iter().zip(actions.iter()).map(|(old, new)| compare_nodes(old, new));
                 changes.collect::<Option<Vec<_>>>().map(itertools::concat)
             }
-            (_, ExprKind::Name(name)) if is_exhaustive && old.policy.find_body(name).is_none() => {
+            (_, ExprKind::Name(_) | ExprKind::Do(_) | ExprKind::Call(_))
+                if is_exhaustive && find_default_action(old).is_some_and(|default| has_equal_code(default, new)) =>
+            {
+                compare_nodes(find_default_action(old)?.node, new.node)
+            }
+            (_, ExprKind::Name(name)) if is_exhaustive && new.policy.find_body(name).is_some() => {
                 self.compare_actions(old, new.policy.find_body(name)?, is_exhaustive, depth)
             }
-            (old_kind, ExprKind::Do(actions)) if is_exhaustive => {
-                let old_actions = match old_kind {
-                    ExprKind::Do(old_actions) => &old_actions[..],
-                    _ => std::slice::from_ref(old.node),
-                };
-                let changes = actions.iter().map(|action| {
-                    let kept =
-                        old_actions.iter().find(|node| has_equal_code(old.with_node(node), new.with_node(action)));
-                    compare_nodes(kept.unwrap_or(old.node), action)
-                });
-                changes.collect::<Option<Vec<_>>>().map(itertools::concat)
+            (_, ExprKind::Do(_)) if is_exhaustive => self.compare_steps(old, new, depth),
+            (_, ExprKind::Call(_)) if is_exhaustive && list_steps(old).nth(1).is_some() => {
+                self.compare_steps(old, new, depth)
+            }
+            (_, ExprKind::Call(_)) if is_exhaustive => {
+                let body = ParsedExpression::parse(&new.inline_call()?)?;
+                self.compare_actions(old, body.to_expression(new.policy), is_exhaustive, depth)
+            }
+            (_, ExprKind::If { .. } | ExprKind::Match { .. }) if is_exhaustive && !has_equal_selector(old, new) => {
+                self.compare_new_conditional(old, new, depth)
             }
             (
                 ExprKind::If { branches: old_branches, otherwise: old_otherwise },
@@ -188,15 +196,13 @@ impl<'a> PolicyChange<'a> {
                     changes.extend(self.list_additions(old_condition, condition, depth));
                     changes.extend(self.list_additions(condition, old_condition, depth));
                     match compare_nodes(&old_branch.1, &branch.1) {
-                        Some(action_changes) => {
-                            changes.extend(restrict_conditions(&action_changes, condition.get_text()))
-                        }
+                        Some(action_changes) => changes.extend(restrict_changes(&action_changes, condition.get_text())),
                         None => changes.push(condition.get_text().to_owned()),
                     }
                 }
                 Some(changes)
             }
-            (ExprKind::If { .. }, _) | (_, ExprKind::If { .. }) if is_exhaustive => {
+            (ExprKind::If { .. }, _) if is_exhaustive => {
                 let [(old_branches, old_otherwise), (branches, otherwise)] =
                     [old, new].map(|action| match &action.node.kind {
                         ExprKind::If { branches, otherwise } => (&branches[..], &**otherwise),
@@ -209,11 +215,12 @@ impl<'a> PolicyChange<'a> {
                 for (condition, action) in branches {
                     let condition = new.with_node(condition);
                     let Some((old_condition, old_action)) = old_by_code.remove(&condition.format_code()) else {
-                        changes.push(condition.get_text().to_owned());
+                        let actions = [old.with_node(old_otherwise), new.with_node(action)];
+                        changes.extend(self.compare_new_branch(actions, condition.get_text(), depth));
                         continue;
                     };
                     changes.extend(self.list_additions(old.with_node(old_condition), condition, depth));
-                    changes.extend(restrict_conditions(&compare_nodes(old_action, action)?, condition.get_text()));
+                    changes.extend(restrict_changes(&compare_nodes(old_action, action)?, condition.get_text()));
                 }
                 Some(changes)
             }
@@ -225,14 +232,19 @@ impl<'a> PolicyChange<'a> {
                     old_rows.iter().map(|(pattern, action)| (old.with_node(pattern).format_code(), action)),
                 );
                 let format_condition = |pattern: &str| format!("{} == {pattern}", subject.get_text());
-                let mut changes = Vec::new();
+                let (mut changes, old_default) = (Vec::new(), find_default_action(old).unwrap_or(old));
                 for (pattern, action) in rows.iter() {
                     (!self.has_changed_reference(new.with_node(pattern))).then_some(())?;
                     let pattern = new.with_node(pattern).format_code();
+                    if is_exhaustive && pattern != "_" && !old_actions.contains_key(&pattern) {
+                        let actions = [old_default, new.with_node(action)];
+                        changes.extend(self.compare_new_branch(actions, &format_condition(&pattern), depth));
+                        continue;
+                    }
                     match old_actions.remove(&pattern).and_then(|old_action| compare_nodes(old_action, action)) {
                         action_changes if pattern == "_" => changes.extend(action_changes?),
                         Some(action_changes) => {
-                            changes.extend(restrict_conditions(&action_changes, &format_condition(&pattern)))
+                            changes.extend(restrict_changes(&action_changes, &format_condition(&pattern)))
                         }
                         None => changes.push(format_condition(&pattern)),
                     }
@@ -243,6 +255,79 @@ impl<'a> PolicyChange<'a> {
                 Some(changes)
             }
             _ => None,
+        }
+    }
+
+    /// The exhaustive form of [`Self::compare_actions`].
+    fn list_action_changes(&self, old: Expression, new: Expression, depth: usize) -> Vec<String> {
+        self.compare_actions(old, new, true, depth).unwrap_or_else(|| vec!["true".to_owned()])
+    }
+
+    /// Returns the `condition` of a new branch, and those of the branches that its action `new` adds to the `old` default action.
+    fn compare_new_branch(&self, [old, new]: [Expression; 2], condition: &str, depth: usize) -> Vec<String> {
+        let can_branch = |step: Expression| {
+            matches!(step.node.kind, ExprKind::If { .. } | ExprKind::Match { .. } | ExprKind::Call(_))
+        };
+        let mut nested =
+            if list_steps(new).any(can_branch) { self.list_action_changes(old, new, depth) } else { Vec::new() };
+        nested.retain(|change| change != "true");
+        [vec![condition.to_owned()], restrict_each_condition(&nested, condition)].concat()
+    }
+
+    /// Compares the `if` or `match` `new` with the step of `old` that it is an edit of. With no such step, all its branches are new.
+    fn compare_new_conditional(&self, old: Expression, new: Expression, depth: usize) -> Option<Vec<String>> {
+        let (keys, default) = (list_condition_keys(new), find_default_action(new));
+        let kept_codes = HashSet::from_iter(default.into_iter().flat_map(list_steps).map(Expression::format_code));
+        for step in list_steps(old).filter(|step| !kept_codes.contains(&step.format_code())) {
+            let body = step.inline_call().and_then(|text| ParsedExpression::parse(&text));
+            let step = body.as_ref().map_or(step, |body| body.to_expression(old.policy));
+            if has_equal_selector(step, new) && !list_condition_keys(step).is_disjoint(&keys) {
+                return self.compare_actions(step, new, true, depth);
+            }
+        }
+        let changes = list_branches("", new)
+            .flat_map(|branch| self.compare_new_branch([old, branch.action], &branch.format_condition(), depth));
+        let default_changes = default.into_iter().flat_map(|default| self.list_action_changes(old, default, depth));
+        Some(default_changes.chain(changes).collect())
+    }
+
+    /// Compares each step of `new` with its own step of `old`: an equal one, or else the one with the most common tokens.
+    fn compare_steps(&self, old: Expression, new: Expression, depth: usize) -> Option<Vec<String>> {
+        let mut added = self.flatten_steps(new, depth)?;
+        let (mut removed, mut pairs) = (Vec::new(), Vec::new());
+        for old_step in self.flatten_steps(old, depth)? {
+            match added.iter().position(|step| has_equal_code(old_step, *step)) {
+                Some(index) => pairs.push((old_step, added.remove(index))),
+                None => removed.push(old_step),
+            }
+        }
+        // A short step such as `add 1` must not take the successor of an `if` that has the same tokens.
+        for old_step in removed.into_iter().sorted_by_key(|step| step.get_text().len()).rev() {
+            metaroute_policy::poll_cancellation();
+            let tokens = HashSet::from_iter(list_code(old_step.get_text()));
+            let counts = added
+                .iter()
+                .map(|step| list_code(step.get_text()).unique().filter(|token| tokens.contains(token)).count());
+            pairs.extend(counts.position_max().map(|index| (old_step, added.remove(index))));
+        }
+        let keep = ParsedExpression::parse("keep")?;
+        pairs.extend(added.into_iter().map(|step| (keep.to_expression(old.policy), step)));
+        Some(pairs.into_iter().flat_map(|(old, new)| self.list_action_changes(old, new, depth)).collect())
+    }
+
+    /// Expands each `do` and definition in `action`. A step that runs twice is listed twice.
+    fn flatten_steps<'e>(&self, action: Expression<'e>, depth: usize) -> Option<Vec<Expression<'e>>> {
+        self.take_step(depth)?;
+        match &action.node.kind {
+            ExprKind::Do(steps) => {
+                let steps = steps.iter().map(|step| self.flatten_steps(action.with_node(step), depth + 1));
+                steps.collect::<Option<Vec<_>>>().map(itertools::concat)
+            }
+            ExprKind::Name(name) => match action.policy.find_body(name) {
+                Some(body) => self.flatten_steps(body, depth + 1),
+                None => Some(vec![action]),
+            },
+            _ => Some(vec![action]),
         }
     }
 
@@ -304,6 +389,31 @@ fn compare_calls(
 pub(super) fn restrict_conditions(conditions: &[String], restriction: &str) -> Vec<String> {
     let format_condition = || format!("(({})) and ({restriction})", conditions.join(") or ("));
     Vec::from_iter((!conditions.is_empty()).then(format_condition))
+}
+
+/// As [`restrict_conditions`], but keeps `conditions` apart, since each may select routes by another attribute.
+fn restrict_each_condition(conditions: &[String], restriction: &str) -> Vec<String> {
+    let chunk_size = if conditions.len() > MAX_SEPARATE_CONDITION_COUNT { conditions.len() } else { 1 };
+    conditions.chunks(chunk_size).flat_map(|chunk| restrict_conditions(chunk, restriction)).collect()
+}
+
+/// Whether both actions are an `if`, or both are a `match` on the same attribute.
+fn has_equal_selector(old: Expression, new: Expression) -> bool {
+    match (&old.node.kind, &new.node.kind) {
+        (ExprKind::Match { subject: old_subject, .. }, ExprKind::Match { subject, .. }) => {
+            has_equal_code(old.with_node(old_subject), new.with_node(subject))
+        }
+        kinds => matches!(kinds, (ExprKind::If { .. }, ExprKind::If { .. })),
+    }
+}
+
+/// Lists the conditions of the `if` or `match` `parent`, and the prefixes in them.
+fn list_condition_keys(parent: Expression) -> HashSet<String> {
+    let keys = list_branches("", parent).flat_map(|branch| {
+        let prefixes = list_code(branch.condition.get_text()).filter(|token| token.contains('/'));
+        prefixes.map(str::to_owned).chain([branch.format_key()])
+    });
+    keys.collect()
 }
 
 pub(super) fn has_equal_code(left: Expression, right: Expression) -> bool {
