@@ -173,6 +173,8 @@ struct Element {
     /// The indexes into [`Comparison::descriptions`] of its removal and of its addition. An element that moved has both.
     indexes: [Option<usize>; 2],
     kind: ElementKind,
+    /// Whether its hash changed only with the qualifiers of other prefixes in its line. It is stored, but undoes nothing.
+    is_retained: bool,
 }
 
 struct HunkElement {
@@ -297,10 +299,10 @@ impl Comparison {
         let old_codes = HashSet::default();
         for (side, sign) in SIGNS.into_iter().enumerate() {
             for (line, _) in list_lines(regions, side) {
-                self.add_elements(list_elements(key, line, None, &old_codes), sign, String::new());
+                self.add_elements(list_elements(key, line, None, &old_codes, None), sign, String::new());
             }
         }
-        self.finish_hunk();
+        self.finish_hunk(&HashSet::default());
     }
 
     pub fn from_inventories(old: &Network, new: &Network) -> Self {
@@ -341,7 +343,7 @@ impl Comparison {
             }
             comparison.record_file(DEMANDS_FILE);
         }
-        comparison.finish_hunk();
+        comparison.finish_hunk(&HashSet::default());
         comparison
     }
 
@@ -373,15 +375,25 @@ impl Comparison {
         let describe_line = |side: usize, (text, number)| format!("{}:{number}: {text}", names[side]);
         let mut changed_texts = [BTreeSet::new(), BTreeSet::new()];
         for ranges in list_hunks(&diff_sequences(lines.each_ref().map(|lines| lines.iter().map(|line| line.0)))) {
-            let old_codes = HashSet::from_iter(lines[0][ranges[0].clone()].iter().map(|line| format_code(line.0)));
+            let old_codes =
+                HashSet::from_iter(lines[0][ranges[0].clone()].iter().map(|line| format_unqualified_code(line.0)));
+            // A data file has one prefix in each line.
+            let retained_prefixes = (!module_texts[0].is_empty())
+                .then(|| list_retained_prefixes([0, 1].map(|side| &lines[side][ranges[side].clone()])))
+                .filter(|prefixes| !prefixes.is_empty());
+            let mut retained_hashes = HashSet::default();
             for (side, range) in ranges.into_iter().enumerate() {
                 for &line in &lines[side][range] {
                     changed_texts[side].insert(line.0);
-                    let elements = list_elements(key, line.0, contexts[side].hash_contexts(line.1), &old_codes);
-                    self.add_elements(elements, SIGNS[side], describe_line(side, line));
+                    let line_contexts = contexts[side].hash_contexts(line.1);
+                    let select_elements = |prefixes| list_elements(key, line.0, line_contexts, &old_codes, prefixes);
+                    self.add_elements(select_elements(None), SIGNS[side], describe_line(side, line));
+                    if let Some(prefixes) = &retained_prefixes {
+                        retained_hashes.extend(select_elements(Some(prefixes)).map(|(hash, ..)| hash));
+                    }
                 }
             }
-            self.finish_hunk();
+            self.finish_hunk(&retained_hashes);
         }
         if changed_texts[0].is_disjoint(&changed_texts[1]) {
             return;
@@ -397,11 +409,11 @@ impl Comparison {
                 );
             }
         }
-        self.finish_hunk();
+        self.finish_hunk(&HashSet::default());
     }
 
     /// Equal elements cancel only within a hunk: elsewhere in a file, the same line or prefix means something else.
-    fn finish_hunk(&mut self) {
+    fn finish_hunk(&mut self, retained_hashes: &HashSet<u64>) {
         let hunk = std::mem::take(&mut self.hunk);
         for (&hash, &HunkElement { count, description_index, kind, content_hash }) in &hunk {
             let is_changed =
@@ -409,7 +421,9 @@ impl Comparison {
             self.position_count -=
                 usize::from(kind == ElementKind::Position && (!is_changed || self.elements.contains_key(&hash)));
             if is_changed {
-                let element = self.elements.entry(hash).or_insert(Element { indexes: [None; 2], kind });
+                let element =
+                    self.elements.entry(hash).or_insert(Element { indexes: [None; 2], kind, is_retained: true });
+                element.is_retained &= retained_hashes.contains(&hash);
                 element.indexes[usize::from(count > 0)].get_or_insert(description_index);
             }
         }
@@ -477,7 +491,7 @@ impl Comparison {
     pub fn take_reversals(&mut self, earlier: &ChangeSet, is_strict: bool) -> Vec<String> {
         let mut reversals = BTreeSet::new();
         for (hash, is_added, is_removed) in earlier.list_hashes() {
-            let Some(&Element { indexes, kind }) = self.elements.get(&hash) else { continue };
+            let Some(&Element { indexes, kind, is_retained }) = self.elements.get(&hash) else { continue };
             let reversal = match (indexes, is_added, is_removed) {
                 ([Some(index), Some(_)], true, is_move) if is_move || is_strict => Some((index, "removes")),
                 // A move of an element does not hide who added it.
@@ -490,7 +504,7 @@ impl Comparison {
                 ([removal, Some(index)], _, true) if removal.is_none() || is_strict => Some((index, "restores")),
                 _ => None,
             };
-            reversals.extend(reversal);
+            reversals.extend(reversal.filter(|_| !is_retained));
             self.elements.remove(&hash);
         }
         if is_strict && reversals.is_empty() && self.is_truncated && *earlier != ChangeSet::default() {
@@ -529,6 +543,53 @@ fn format_code(line: &str) -> String {
     list_words(line).filter(|word| *word != "," && !is_prefix(word)).join(" ")
 }
 
+/// Yields each word of `line` other than a comma, and whether it is part of a prefix's qualifiers, such as `le 48`.
+fn mark_qualifiers(line: &str) -> impl Iterator<Item = (&str, bool)> {
+    let mut follows_prefix = false;
+    let words = list_words(line).map(move |word| {
+        let is_qualifier = follows_prefix
+            && (word.parse::<u8>().is_ok()
+                || ["ge", "le", "exact", "orlonger"].iter().any(|name| word.eq_ignore_ascii_case(name)));
+        follows_prefix = is_qualifier || is_prefix(word);
+        (word, is_qualifier)
+    });
+    words.filter(|(word, _)| *word != ",")
+}
+
+/// As [`format_code`], without the qualifiers of the prefixes.
+fn format_unqualified_code(line: &str) -> String {
+    mark_qualifiers(line)
+        .filter(|(word, is_qualifier)| !is_qualifier && !is_prefix(word))
+        .map(|(word, _)| word)
+        .join(" ")
+}
+
+/// Lists each prefix of `line` with the number of words of [`format_unqualified_code`] before it, and its qualifiers.
+fn list_qualified_prefixes(line: &str) -> Vec<(&str, usize, String)> {
+    let (mut entries, mut word_count) = (Vec::<(_, _, String)>::new(), 0);
+    for (word, is_qualifier) in mark_qualifiers(line) {
+        match entries.last_mut() {
+            Some((.., qualifiers)) if is_qualifier => qualifiers.extend([" ", word]),
+            _ if is_prefix(word) => entries.push((word, word_count, String::new())),
+            _ => word_count += 1,
+        }
+    }
+    entries
+}
+
+/// Lists the prefixes that have the same qualifiers and the same position in the same code on both sides of `hunk`.
+fn list_retained_prefixes<'a>(hunk: [&[(&'a str, usize)]; 2]) -> HashSet<&'a str> {
+    let [old, new] = hunk.map(|lines| {
+        let entries = lines.iter().flat_map(|(line, _)| {
+            metaroute_policy::poll_cancellation();
+            let (code_hash, entries) = (hash_text(&format_unqualified_code(line)), list_qualified_prefixes(line));
+            entries.into_iter().map(move |(prefix, offset, qualifiers)| (prefix, (code_hash, offset, qualifiers)))
+        });
+        entries.into_group_map()
+    });
+    old.into_iter().filter(|(prefix, contexts)| new.get(prefix) == Some(contexts)).map(|(prefix, _)| prefix).collect()
+}
+
 /// Yields each prefix of `line` with the number of words of [`format_code`] before it.
 fn list_prefixes(line: &str) -> impl Iterator<Item = (&str, usize)> {
     let mut word_count = 0;
@@ -539,15 +600,17 @@ fn list_prefixes(line: &str) -> impl Iterator<Item = (&str, usize)> {
 }
 
 /// Lists the line without its prefixes, and each prefix both alone and together with that text and its position in it.
-/// Each of those that includes the text is also listed with each of `contexts`.
+/// Each of those that includes the text is also listed with each of `contexts`. With `selected_prefixes`, lists only theirs.
 fn list_elements(
     file: &str,
     line: &str,
     contexts: Option<[u64; 2]>,
     old_codes: &HashSet<String>,
+    selected_prefixes: Option<&HashSet<&str>>,
 ) -> impl Iterator<Item = ElementKey> {
     let code = format_code(line);
-    let is_new_line = !list_words(line).next().is_some_and(is_prefix) && !old_codes.contains(&code);
+    let is_new_line =
+        !list_words(line).next().is_some_and(is_prefix) && !old_codes.contains(&format_unqualified_code(line));
     let prefix_kind = if is_new_line { ElementKind::PrefixInNewLine } else { ElementKind::Content };
     let (has_code, code) = (!code.is_empty(), format!("{file} {code}"));
     let code_hash = hash_text(&code);
@@ -569,5 +632,19 @@ fn list_elements(
             .chain(position)
             .chain(add_positions(format!("{code_hash} {prefix}")))
     };
-    prefixes.flat_map(list_prefix_elements).chain(code.into_iter().flat_map(add_positions)).chain(comment)
+    let is_selected = move |prefix: &str| selected_prefixes.is_none_or(|selected| selected.contains(prefix));
+    // `[A le 48]` and `[A, B le 48]` have the same code, so only this element shows that `A` has lost its qualifier.
+    let qualified = if has_code && line.contains([',', '[']) { list_qualified_prefixes(line) } else { Vec::new() };
+    let list_hash = if qualified.is_empty() { 0 } else { hash_text(&format_unqualified_code(line)) };
+    let qualifiers = (qualified.into_iter())
+        .filter(move |(prefix, _, qualifiers)| !qualifiers.is_empty() && is_selected(prefix))
+        .map(move |(prefix, _, qualifiers)| {
+            (hash_text(&format!("{file} {list_hash} {prefix}{qualifiers}")), ElementKind::Position, None)
+        });
+    let others = code.into_iter().flat_map(add_positions).chain(comment).filter(move |_| selected_prefixes.is_none());
+    prefixes
+        .filter(move |(prefix, _)| is_selected(prefix))
+        .flat_map(list_prefix_elements)
+        .chain(qualifiers)
+        .chain(others)
 }

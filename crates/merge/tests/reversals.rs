@@ -57,6 +57,28 @@ fn a_move_within_a_line_is_a_change() {
 }
 
 #[test]
+fn the_qualifiers_of_one_entry_do_not_change_the_other_entries_of_its_line() {
+    for (old, new, submitted, is_reversal) in [
+        ("", "1::/16 le 48", "1::/16 le 48, 2::/16 le 48", false),
+        ("", "1::/16", "2::/16 GE 24 le 48, 1::/16, 3::/16 orlonger", false),
+        ("1::/16 le 48, 2::/16 le 48", "1::/16 le 48", "1::/16 le 48, 3::/16 le 48", false),
+        ("1::/16 le 24", "1::/16 le 48", "1::/16 le 24, 2::/16 le 48", true),
+        ("1::/16", "1::/16 le 48", "1::/16, 2::/16 le 48", true),
+        ("1::/16 le 48", "1::/16 le 48, 2::/16 le 48", "1::/16 le 48", true),
+        ("1::/16 le 48, 2::/16 le 48", "1::/16 le 48", "1::/16 le 48, 2::/16 le 48", true),
+        ("1::/16 le 48, 2::/16 le 48", "1::/16 le 48", "1::/16 le 48, 2::/16 le 48, 3::/16 exact", true),
+        ("1::/16] or a in [", "] or a in [1::/16", "1::/16, 2::/16 le 48] or a in [", true),
+    ] {
+        let [versions @ .., policy] =
+            create_policies("deny prefix in [<]", [old, new, submitted].map(|list| [list, ""]));
+        for is_strict in [false, true] {
+            let undone = find_undone_versions(&versions, &policy, Comparison::from_sources, is_strict);
+            assert_eq!(undone == [2], is_reversal, "`{old}`, `{new}`, `{submitted}`");
+        }
+    }
+}
+
+#[test]
 fn another_rule_for_a_prefix_does_not_restore_a_removed_rule() {
     let [versions @ .., submitted] = create_policies(
         "a\n<\nb\n>\nc",

@@ -383,13 +383,12 @@ fn a_copied_list_with_one_replaced_prefix_drops_no_removal() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_new_list_entry_with_a_qualifier_undoes_no_change() {
     let cluster = start_cluster();
     PulledDirectory::new(&cluster, "bob").add_rule("1::/16 le 48").roll_out(0, &[]);
     let ada = PulledDirectory::new(&cluster, "ada");
     let verdict = ada.edit_file("p.mr", "le 48", "le 48, 2::/16 le 48").roll_out(0, &[]);
-    assert!(!verdict.to_string().contains("undoes"), "known issue: the qualifiers count as code of the line");
+    assert!(!verdict.to_string().contains("undoes"), "{verdict}");
 }
 
 #[test]
