@@ -424,3 +424,21 @@ fn a_base_version_does_not_undo_a_draft_inventory() {
     ada.roll_out(0, &[]);
     assert_eq!(list_deployed_edits(&cluster), ["1::/16", "a,b"]);
 }
+
+#[test]
+fn the_base_version_of_a_draft_does_not_confirm_a_copied_policy() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    ada.deploy_policy_copy("draft", "1::/16", &[]);
+    bob.run_pull(0, &[]);
+    bob.add_rule("2::/16").edit_file("list.txt", "\n", "\n3::/16\n").roll_out(0, &[]);
+    ada.run_shell("cp ../bob/p.mr ../bob/list.txt .");
+    ada.edit_file("list.txt", "3::/16\n", "");
+    assert_contains(
+        ada.run_pull(1, &[&"--base-version=2"]),
+        "repeat any such removal. Also pass `--base-version 2` again",
+    );
+    ada.run_pull(0, &[&"--base-version=1", &"--base-version=2"]);
+    ada.edit_file("list.txt", "3::/16\n", "").roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "2::/16"]);
+}

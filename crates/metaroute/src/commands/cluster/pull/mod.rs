@@ -157,14 +157,15 @@ impl Arguments {
             );
             return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
         }
+        // A later base version answers only whether the files had the edit of a draft.
         if let Some((checkout, [local, merged])) = policy_checkout.zip(plan.replaced_policy.as_ref())
-            && self.base_versions.is_empty()
+            && self.base_versions.iter().all(|version| *version > checkout.version)
             && files.version > checkout.version
         {
             let bases = files.base_policy.iter().chain(files.other_base_policies.values());
             let bases = bases.map(Sources::normalize_paths).collect_vec();
             if let Some(addition) = find_common_addition(&bases, [local, &policy.normalize_paths(), merged]) {
-                let message = checkout.describe_possible_copy(&addition);
+                let message = checkout.describe_possible_copy(&addition) + &self.format_base_version_hint();
                 return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
             }
         }
@@ -230,14 +231,15 @@ impl Arguments {
         // A base version of the other part rules out only later rollouts.
         for (version, other) in other_bases.range(..=self.base_versions.iter().copied().min().unwrap_or(u64::MAX)) {
             if create_plan(Some(other), target)?.writes != plan.writes {
-                let mut message = checkout.describe_ambiguous_base(part_name, *version);
-                message.extend(
-                    self.base_versions.iter().map(|version| format!(" Also pass `--base-version {version}` again.")),
-                );
+                let message = checkout.describe_ambiguous_base(part_name, *version) + &self.format_base_version_hint();
                 return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
             }
         }
         Ok(plan)
+    }
+
+    fn format_base_version_hint(&self) -> String {
+        self.base_versions.iter().map(|version| format!(" Also pass `--base-version {version}` again.")).join("")
     }
 }
 
