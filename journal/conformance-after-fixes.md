@@ -17,3 +17,24 @@ more than on the 8 cores of the published figures. Release 0.5.0 was not run on 
 | BGP policy | `simulate` | 1.44 | 2 |
 | | one verdict; the median in bursts; the slowest | **0.46**; **2.32**; **4.27** | 0.15; 1; 3 |
 | | GiB | **4.48** | 4 |
+
+## Both releases on 8 cores
+
+To find what the fixes cost, release builds of 0.5.0 and of a commit shortly before 0.6.0 ran the same suites on one such machine, with 8 workers,
+under `taskset -c 0-7`. The two builds alternated, three times each. A cell has the median, then the lowest and the highest.
+
+| in B | 0.5.0 | before 0.6.0 | ratio of the medians |
+|---|---|---|--:|
+| sessions: one verdict | 0.032 (0.031 to 0.034) | 0.047 (0.043 to 0.048) | 1.5 |
+| the slowest in bursts | 0.80 (0.77 to 0.84) | 0.98 (0.97 to 1.07) | 1.2 |
+| `simulate --assertions` | 0.27 (0.24 to 0.30) | 0.34 (0.33 to 0.36) | 1.2 |
+| GiB | 2.2 (2.2 to 2.3) | 2.3 (2.2 to 2.3) | 1.0 |
+| BGP: one verdict | 0.105 (0.096 to 0.147) | 0.200 (0.186 to 0.201) | 1.9 |
+| the median in bursts | 0.92 (0.77 to 1.44) | 1.49 (1.41 to 1.49) | 1.6 |
+| the slowest in bursts | 1.79 (1.58 to 2.66) | 2.71 (2.39 to 3.02) | 1.5 |
+| `simulate` | 1.23 (1.22 to 1.88) | 1.44 (1.24 to 1.46) | 1.2 |
+| GiB | 3.6 (3.6 to 3.6) | 3.6 (3.5 to 3.7) | 1.0 |
+
+Every compared digest was right. B varied from 1.6 to 3.7 s between these runs although nothing else ran on the machine, so the ratios are rough, and the
+ranges overlap for the BGP policy's bursts and `simulate`. The medians miss two goals that 0.5.0 meets: one BGP verdict (0.15) and the median in its
+bursts (1). Which fixes cost the time was not measured.
