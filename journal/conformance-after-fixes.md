@@ -21,7 +21,7 @@ more than on the 8 cores of the published figures. Release 0.5.0 was not run on 
 ## Both releases on 8 cores
 
 To find what the fixes cost, release builds of 0.5.0 and of a commit shortly before 0.6.0 ran the same suites on one such machine, with 8 workers,
-under `taskset -c 0-7`. The two builds alternated, three times each. A cell has the median, then the lowest and the highest.
+under `taskset -c 0-7`. Each ran three times, and they alternated except for the rollouts. A cell has the median, then the lowest and the highest.
 
 | in B | 0.5.0 | before 0.6.0 | ratio of the medians |
 |---|---|---|--:|
@@ -34,7 +34,11 @@ under `taskset -c 0-7`. The two builds alternated, three times each. A cell has 
 | the slowest in bursts | 1.79 (1.58 to 2.66) | 2.71 (2.39 to 3.02) | 1.5 |
 | `simulate` | 1.23 (1.22 to 1.88) | 1.44 (1.24 to 1.46) | 1.2 |
 | GiB | 3.6 (3.6 to 3.6) | 3.6 (3.5 to 3.7) | 1.0 |
+| rollouts: one edit | 0.11 (0.10 to 0.16) | 0.19 (0.19 to 0.22) | 1.7 |
+| the slowest of a burst | 5.1 (4.3 to 6.0) | 4.7 (4.6 to 5.3) | 0.9 |
+| a reranking policy | 2.7 (2.7 to 2.8) | 3.0 (2.8 to 3.4) | 1.1 |
+| GiB | 2.9 (2.8 to 2.9) | 3.0 (3.0 to 3.1) | 1.0 |
 
-Every compared digest was right. B varied from 1.6 to 3.7 s between these runs although nothing else ran on the machine, so the ratios are rough, and the
+Every compared digest was right. B varied from 1.3 to 3.7 s between these runs although nothing else ran on the machine, so the ratios are rough, and the
 ranges overlap for the BGP policy's bursts and `simulate`. The medians miss two goals that 0.5.0 meets: one BGP verdict (0.15) and the median in its
 bursts (1). Which fixes cost the time was not measured.

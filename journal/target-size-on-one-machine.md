@@ -68,6 +68,28 @@ violations came from [the recorder, which stalled its clients](remote-recorder-s
 
 On 360 routers, a run had 2 false conflicts before that fix of the merge. After it, one had no violation, and simulated 99 of its 115 accepted edits.
 
+## Runs before 0.6.0
+
+Consensus changed after run 8, so a release build from shortly before 0.6.0 repeated the test, with the BGP policy, seed 1, 130 generated edits,
+32 workers and `--gate-seconds 90`. Run 9 was too small by mistake: its network had 470,000 rows of destinations, which are 171,000 prefixes, and its
+policy had 28 MB. Run 10 had 470,000 prefixes and 81 MB.
+
+| | 9 | 10 |
+|---|--:|--:|
+| the first rollout | 20 | **81** |
+| a worker is paused; resumes | 9.4; 5.0 | 33; 28 |
+| the leader is paused; resumes | 0.6; 0.3 | 0.9; 1.0 |
+| a worker is lost; returns with an empty disk | 9.6; 5.9 | 33; 20 |
+| the leader and 5 workers are cut off; that heals | 16; 3.7 | 58; 7.4 |
+| all nodes restart after SIGKILL | 18 | 62 |
+| the longest wait of 96 verdicts; of 25 rollouts, with their retries | 21; 46 | 53; 82 |
+| requests; states compared with `simulate` | 966; 15 | 1,160; 10 |
+| accepted edits compared with `simulate --gate` | 8 of 107 | 4 of 104 |
+| violations; false suspicions | 0; 0 | 0; 0 |
+
+The first rollout of run 10 came within 9 s of its default timeout; earlier ones took 46 to 64 s. One run cannot attribute that to the code or to the
+host, whose speed [varied by a factor of two](conformance-after-fixes.md#both-releases-on-8-cores) in the preceding 20 minutes.
+
 ## Starts of 1,000 workers
 
 They had taken [up to 192 s](scale.md#1000-workers-on-one-machine), with changes of leader. That did not recur on `carrier`.
