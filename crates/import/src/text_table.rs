@@ -25,6 +25,9 @@ const ORIGIN_COLUMNS: [&str; 13] = [
 /// Each is one column, also where a single space separates columns.
 const COMPOUND_NAMES: [&str; 6] =
     ["origin as", "autonomous system number", "autonomous system", "as number", "as path", "next hop"];
+/// Before `AS`, each of these words names another AS than the origin.
+const NEIGHBOR_QUALIFIERS: [&str; 9] =
+    ["peer", "neighbor", "neighbour", "next_hop", "upstream", "provider", "transit", "remote", "local"];
 const FIELD_SEPARATORS: [char; 9] = [' ', '\t', ',', ';', '|', '_', '{', '}', '"'];
 
 /// A header with more than two columns.
@@ -63,9 +66,16 @@ impl Header {
                 && !name.starts_with("origin")
                 && columns.contains(&"origin")
         };
+        let is_neighbor = |index: usize| {
+            delimiter == ' '
+                && index > 0
+                && NEIGHBOR_QUALIFIERS.contains(&columns[index - 1])
+                && word_ranges[index - 1].end + 1 == word_ranges[index].start
+                && !columns[index].starts_with("origin")
+        };
         let candidates = names.enumerate().filter(|(_, name)| ORIGIN_COLUMNS.contains(&name.as_str()));
         match candidates.min_set_by_key(|(index, name)| (is_partial_name(*index), name == "origin"))[..] {
-            [(origin_index, ref name)] if !is_ambiguous(origin_index, name) => {
+            [(origin_index, ref name)] if !is_ambiguous(origin_index, name) && !is_neighbor(origin_index) => {
                 Ok(Some(Self { delimiter, column_count: columns.len(), origin_index, unnamed_indexes, word_ranges }))
             }
             _ => Err(ParseError::from_mismatch(line, "a header with one column named `asn`", content)),

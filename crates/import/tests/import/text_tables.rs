@@ -103,6 +103,16 @@ fn right_aligned_and_overflowing_rows_are_read() {
 }
 
 #[test]
+fn the_as_of_a_neighbor_is_no_origin() {
+    for name in ["Peer AS", "peer ASN", "Neighbor AS", "Next Hop AS"] {
+        let aligned = format!("Prefix        {name:>11}  Metric\n192.0.2.0/24  {:>11}  5", 2);
+        for table in [aligned, format!("Prefix {name} Metric\n192.0.2.0/24 2 5")] {
+            assert_refused(&[("topology", TOPOLOGY), ("destinations", &table)], "one column named `asn`");
+        }
+    }
+}
+
+#[test]
 fn the_last_word_of_another_name_is_not_preferred_to_origin() {
     for name in [" peer AS", "peer ASN"] {
         let table = format!("      prefix  {name}  origin next hop\n192.0.2.0/24         1       2 10.0.0.1");
