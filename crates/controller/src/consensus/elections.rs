@@ -1,7 +1,9 @@
 //! The pace of elections, and the transfer of the leadership to a controller that can serve better.
 
 use super::{Consensus, ReplicatedState, database::DiskState, log_store::VoteWrite, restart_gate::PeerReport};
+use futures_util::future::join_all;
 use metaroute_protocol::{ControllerId, LogPosition};
+use metaroute_transport::NodeId;
 use std::{collections::BTreeMap, time::Instant};
 
 /// The backoff ends at this many election timeouts.
@@ -40,10 +42,16 @@ impl<S: ReplicatedState> Consensus<S> {
         self.reachable_worker_count.send_replace(worker_count);
     }
 
-    /// Returns another controller that hears more than `worker_count` workers.
-    pub(crate) fn find_peer_with_more_workers(&self, worker_count: usize) -> Option<ControllerId> {
-        let mut peers = self.list_current_reports().into_iter();
-        peers.find(|(_, peer)| peer.reachable_worker_count > worker_count).map(|(number, _)| number)
+    /// Returns another controller that hears more than `worker_count` workers. It requests new reports, because the periodic
+    /// ones lack the workers that have just connected.
+    pub(crate) async fn find_peer_with_more_workers(&self, worker_count: usize) -> Option<ControllerId> {
+        let timeout = self.network.config.settings.failure_timeout() / 2;
+        let requests = self.list_current_reports().into_iter().map(async |(number, periodic_report)| {
+            let mut client = self.network.create_client(NodeId::controller(number));
+            let report = tokio::time::timeout(timeout, client.fetch_report()).await.ok().and_then(Result::ok);
+            (report.unwrap_or(periodic_report).reachable_worker_count > worker_count).then_some(number)
+        });
+        join_all(requests).await.into_iter().flatten().next()
     }
 
     /// Hands the leadership over while [`find_successor`] names a controller. Returns only if Raft has stopped.

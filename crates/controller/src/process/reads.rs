@@ -19,7 +19,7 @@ impl Controller {
         let result = expect_variant!(Response::Read, self.call_leader(&Caller::default(), request).await?)?;
         // The workers may have lost only this leader. The client repeats the request, and reaches its successor.
         if result.as_ref().is_ok_and(|state| state.local.require_members().is_err())
-            && let Some(peer) = self.consensus.find_peer_with_more_workers(initial_count.min(count_workers()))
+            && let Some(peer) = self.consensus.find_peer_with_more_workers(initial_count.min(count_workers())).await
         {
             return Err(ApiError::unavailable(format!(
                 "the leader reaches no worker that hosts routes, but controller-{peer} reaches more workers"

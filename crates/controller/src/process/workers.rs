@@ -38,6 +38,7 @@ impl Controller {
         let (idle_sender, idle_since) = watch::channel(None);
         let link = Link { queue, last_status: None, idle_since, stopped_boot_id: None };
         self.workers.send_modify(|links| links.extend([(worker, link)]));
+        self.update_reachable_worker_count();
         let result = tokio::select! {
             result = self.receive_messages(worker, connection.receiver, idle_sender) => result,
             result = send_messages(messages, connection.sender) => result,
@@ -68,16 +69,20 @@ impl Controller {
 
     /// Keeps telling the other controllers how many members this one hears, so that one that hears them leads.
     pub(super) async fn report_reachable_workers(&self) {
+        loop {
+            tokio::time::sleep(self.config.settings.heartbeat_interval()).await;
+            self.update_reachable_worker_count();
+        }
+    }
+
+    fn update_reachable_worker_count(&self) {
         let timeout = SILENCE_TIMEOUT.max(self.config.settings.failure_timeout());
         let is_live = |link: &Link| {
             !link.queue.is_closed() && link.idle_since.borrow().is_none_or(|time| time.elapsed() < timeout)
         };
-        loop {
-            tokio::time::sleep(self.config.settings.heartbeat_interval()).await;
-            let (state, links) = (self.get_state(), self.workers.borrow());
-            let reachable_workers = state.workers.keys().filter(|worker| links.get(worker).is_some_and(is_live));
-            self.consensus.set_reachable_worker_count(reachable_workers.count());
-        }
+        let (state, links) = (self.get_state(), self.workers.borrow());
+        let reachable_workers = state.workers.keys().filter(|worker| links.get(worker).is_some_and(is_live));
+        self.consensus.set_reachable_worker_count(reachable_workers.count());
     }
 
     /// A worker announces its shutdown once, when there may be no leader. Repeats what any controller has received until

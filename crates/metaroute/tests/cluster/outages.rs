@@ -126,9 +126,28 @@ fn start_controller_proxies(cluster: &TestCluster) -> (PathBuf, Vec<impl Sized +
 #[test]
 fn routes_are_read_through_the_next_leader_once_the_workers_lose_this_one() {
     let cluster = TestCluster::start_with(generate_small_network(), 1);
-    let (config_path, mut proxies) = start_controller_proxies(&cluster);
     let old_worker = cluster.get_node("worker-1");
     kill_nodes(std::slice::from_ref(&old_worker));
+    assert_routes_are_read_after_connection_loss(&cluster, &old_worker);
+}
+
+/// With this heartbeat interval, the last periodic reports of the followers predate the worker's connections.
+#[test]
+fn routes_are_read_through_the_next_leader_if_the_worker_has_just_connected() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let nodes = cluster.list_nodes();
+    kill_nodes(&nodes);
+    let mut config = metaroute_transport::ClusterConfig::load(cluster.directory.path()).unwrap();
+    config.settings.heartbeat_interval_ms = 1_000;
+    config.save().unwrap();
+    let _controllers = cluster.start_nodes(&["controller-1", "controller-2", "controller-3"]);
+    wait_until(|| cluster.list_nodes()[..3].iter().all(|node| node["state"] == "up"));
+    assert_routes_are_read_after_connection_loss(&cluster, &nodes[3]);
+}
+
+/// Starts worker-1 in place of the stopped `old_worker`, and cuts its connection to the leader between two reads.
+fn assert_routes_are_read_after_connection_loss(cluster: &TestCluster, old_worker: &serde_json::Value) {
+    let (config_path, mut proxies) = start_controller_proxies(cluster);
     let _worker = start_node("worker-1", &config_path, &cluster.directory.path().join("nodes/worker-1"));
     wait_until(|| {
         let worker = cluster.get_node("worker-1");
