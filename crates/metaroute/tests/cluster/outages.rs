@@ -161,19 +161,32 @@ fn assert_routes_are_read_after_connection_loss(cluster: &TestCluster, old_worke
 
 #[test]
 fn worker_that_shuts_down_without_a_leader_counts_as_stopped() {
+    assert_shutdown_without_leader_is_recorded(2);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn shutdown_of_a_worker_survives_a_restart_of_all_controllers() {
+    assert_shutdown_without_leader_is_recorded(3);
+}
+
+/// Two controllers, with the leader, are down during the shutdown. With a `restart_count` of 3, the third stops after it.
+fn assert_shutdown_without_leader_is_recorded(restart_count: usize) {
     let cluster = TestCluster::start();
     let (mut nodes, worker) = (cluster.list_nodes(), cluster.get_node("worker-3"));
     nodes[..3].sort_by_key(|node| node["is_leader"] != true);
     kill_nodes(&nodes[..2]);
     signal_node(&worker, Signal::TERM);
     wait_until(|| !is_process_running(&worker["pid"]));
+    kill_nodes(&nodes[2..restart_count]);
     // A leader can inspect the data directory only of a worker on its own machine.
     let root = cluster.directory.path();
     std::fs::rename(root.join("nodes/worker-3"), root.join("remote-worker")).unwrap();
-    let _controllers = cluster.start_nodes(&[0, 1].map(|index| nodes[index]["id"].as_str().unwrap()));
+    let _controllers =
+        cluster.start_nodes(&Vec::from_iter(nodes[..restart_count].iter().map(|node| node["id"].as_str().unwrap())));
     let get_state = || cluster.get_node("worker-3")["state"].clone();
     wait_until(|| ["stopped", "unreachable"].contains(&get_state().as_str().unwrap()));
-    assert_eq!(get_state(), "stopped");
+    assert_eq!(get_state(), "stopped", "known issue after 3 restarts: the shutdown is not recorded");
     assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["state"], "deployed");
 }
 
