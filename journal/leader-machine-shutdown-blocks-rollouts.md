@@ -19,3 +19,11 @@ controller without a quorum cannot extend; that format change was not attempted.
 **Cost.** One more field in the controllers' reports, which is normally empty.
 
 **Tests.** `worker_that_shuts_down_without_a_leader_counts_as_stopped` and `follower_tells_the_leader_of_a_shutdown_that_it_missed`.
+
+## A later process erased the message
+
+Found by an independent check of that fix. If the worker was stopped, started and stopped again with no leader, it stayed
+`unreachable`. The new connection replaced the record of the first shutdown, and the log did not know the second process. A controller now
+carries the shutdown of the registered process over to the next connection, at the cost of one more boot ID in memory.
+
+**Test.** `shutdown_counts_after_a_later_process_of_the_worker_has_connected`.

@@ -26,8 +26,8 @@ pub(super) struct Link {
     last_status: Option<(Instant, WorkerMessage)>,
     /// Since when the next message is awaited. `None` while one is handled, which takes long on a busy leader.
     idle_since: watch::Receiver<Option<Instant>>,
-    /// The process that has announced its shutdown.
-    stopped_boot_id: Option<BootId>,
+    /// The processes that have announced their shutdown, on any connection: the registered one and the newest one.
+    stopped_boot_ids: Vec<BootId>,
 }
 
 impl Controller {
@@ -36,8 +36,10 @@ impl Controller {
         let worker = connection.peer.number;
         let (queue, messages) = mpsc::channel(QUEUE_CAPACITY);
         let (idle_sender, idle_since) = watch::channel(None);
-        let link = Link { queue, last_status: None, idle_since, stopped_boot_id: None };
-        self.workers.send_modify(|links| links.extend([(worker, link)]));
+        self.workers.send_modify(|links| {
+            let stopped_boot_ids = links.remove(&worker).map(|link| link.stopped_boot_ids).unwrap_or_default();
+            links.insert(worker, Link { queue, last_status: None, idle_since, stopped_boot_ids });
+        });
         self.update_reachable_worker_count();
         let result = tokio::select! {
             result = self.receive_messages(worker, connection.receiver, idle_sender) => result,
@@ -99,8 +101,8 @@ impl Controller {
     fn list_unrecorded_stops(&self) -> Vec<(WorkerId, BootId)> {
         let (state, links) = (self.get_state(), self.workers.borrow());
         let stops = state.workers.iter().filter_map(|(&worker, record)| {
-            let boot_id = links.get(&worker)?.stopped_boot_id?;
-            (record.boot_id == Some(boot_id) && !record.is_stopped).then_some((worker, boot_id))
+            let boot_id = record.boot_id.filter(|_| !record.is_stopped)?;
+            links.get(&worker)?.stopped_boot_ids.contains(&boot_id).then_some((worker, boot_id))
         });
         stops.collect()
     }
@@ -147,8 +149,11 @@ impl Controller {
                 continue;
             }
             if let WorkerMessage::Stopped { boot_id } = message {
+                let registered_id = self.get_state().workers.get(&worker).and_then(|record| record.boot_id);
                 self.workers.send_modify(|links| {
-                    _ = links.entry(worker).and_modify(|link| link.stopped_boot_id = Some(boot_id))
+                    let Some(link) = links.get_mut(&worker) else { return };
+                    link.stopped_boot_ids.retain(|&id| Some(id) == registered_id);
+                    link.stopped_boot_ids.push(boot_id);
                 });
             }
             if let WorkerMessage::Status(status) = &message {

@@ -161,23 +161,33 @@ fn assert_routes_are_read_after_connection_loss(cluster: &TestCluster, old_worke
 
 #[test]
 fn worker_that_shuts_down_without_a_leader_counts_as_stopped() {
-    assert_shutdown_without_leader_is_recorded(2);
+    assert_shutdown_without_leader_is_recorded(2, |_| {});
+}
+
+#[test]
+fn shutdown_counts_after_a_later_process_of_the_worker_has_connected() {
+    assert_shutdown_without_leader_is_recorded(2, |cluster| {
+        let _worker = cluster.start_nodes(&["worker-3"]);
+        let audit: Arguments = &[&"audit", &"--node=worker-3", &"--json"];
+        wait_until(|| cluster.run_command(audit).parse_json()["is_version_confirmed"] == true);
+    });
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn shutdown_of_a_worker_survives_a_restart_of_all_controllers() {
-    assert_shutdown_without_leader_is_recorded(3);
+    assert_shutdown_without_leader_is_recorded(3, |_| {});
 }
 
 /// Two controllers, with the leader, are down during the shutdown. With a `restart_count` of 3, the third stops after it.
-fn assert_shutdown_without_leader_is_recorded(restart_count: usize) {
+fn assert_shutdown_without_leader_is_recorded(restart_count: usize, after_shutdown: impl FnOnce(&TestCluster)) {
     let cluster = TestCluster::start();
     let (mut nodes, worker) = (cluster.list_nodes(), cluster.get_node("worker-3"));
     nodes[..3].sort_by_key(|node| node["is_leader"] != true);
     kill_nodes(&nodes[..2]);
     signal_node(&worker, Signal::TERM);
     wait_until(|| !is_process_running(&worker["pid"]));
+    after_shutdown(&cluster);
     kill_nodes(&nodes[2..restart_count]);
     // A leader can inspect the data directory only of a worker on its own machine.
     let root = cluster.directory.path();
