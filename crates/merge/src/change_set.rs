@@ -21,6 +21,8 @@ const MAX_DESCRIPTION_COUNT: usize = 5;
 const MAX_ELEMENT_COUNT: usize = 500_000;
 /// A file with more changed bytes is compared last, so that it does not displace the elements of the others.
 const LARGE_CHANGE_BYTES: usize = 1 << 20;
+/// Bounds the text that [`list_isolated_elements`] hashes again for each entry of a line.
+const MAX_ISOLATED_CODE_BYTES: usize = 4096;
 
 /// The hashes of the *elements* that a change added and removed: lines, prefixes within a line, rows and cells.
 /// The history stores them, so the text that is hashed must not change.
@@ -173,8 +175,6 @@ struct Element {
     /// The indexes into [`Comparison::descriptions`] of its removal and of its addition. An element that moved has both.
     indexes: [Option<usize>; 2],
     kind: ElementKind,
-    /// Whether its hash changed only with the qualifiers of other prefixes in its line. It is stored, but undoes nothing.
-    is_retained: bool,
 }
 
 struct HunkElement {
@@ -296,13 +296,13 @@ impl Comparison {
 
     /// Adds `regions` as one hunk with no descriptions, which needs no memory for a diff.
     fn add_replaced_file(&mut self, key: &str, regions: &[ChangedRegion]) {
-        let old_codes = HashSet::default();
+        let (old_codes, retained_prefixes) = (HashSet::default(), HashSet::default());
         for (side, sign) in SIGNS.into_iter().enumerate() {
             for (line, _) in list_lines(regions, side) {
-                self.add_elements(list_elements(key, line, None, &old_codes, None), sign, String::new());
+                self.add_elements(list_elements(key, line, None, &old_codes, &retained_prefixes), sign, String::new());
             }
         }
-        self.finish_hunk(&HashSet::default());
+        self.finish_hunk();
     }
 
     pub fn from_inventories(old: &Network, new: &Network) -> Self {
@@ -343,7 +343,7 @@ impl Comparison {
             }
             comparison.record_file(DEMANDS_FILE);
         }
-        comparison.finish_hunk(&HashSet::default());
+        comparison.finish_hunk();
         comparison
     }
 
@@ -377,23 +377,42 @@ impl Comparison {
         for ranges in list_hunks(&diff_sequences(lines.each_ref().map(|lines| lines.iter().map(|line| line.0)))) {
             let old_codes =
                 HashSet::from_iter(lines[0][ranges[0].clone()].iter().map(|line| format_unqualified_code(line.0)));
+            let hunk = [0, 1].map(|side| &lines[side][ranges[side].clone()]);
             // A data file has one prefix in each line.
-            let retained_prefixes = (!module_texts[0].is_empty())
-                .then(|| list_retained_prefixes([0, 1].map(|side| &lines[side][ranges[side].clone()])))
-                .filter(|prefixes| !prefixes.is_empty());
-            let mut retained_hashes = HashSet::default();
-            for (side, range) in ranges.into_iter().enumerate() {
-                for &line in &lines[side][range] {
+            let has_shared_qualifiers = module_texts.iter().any(|text| !text.is_empty())
+                && hunk.into_iter().flatten().any(|line| has_shared_qualifiers(line.0));
+            let [retained_prefixes, requalified_prefixes] =
+                if has_shared_qualifiers { classify_common_prefixes(hunk) } else { Default::default() };
+            let mut prefix_lines = Vec::new();
+            for (side, hunk_lines) in hunk.into_iter().enumerate() {
+                for &line in hunk_lines {
                     changed_texts[side].insert(line.0);
                     let line_contexts = contexts[side].hash_contexts(line.1);
-                    let select_elements = |prefixes| list_elements(key, line.0, line_contexts, &old_codes, prefixes);
-                    self.add_elements(select_elements(None), SIGNS[side], describe_line(side, line));
-                    if let Some(prefixes) = &retained_prefixes {
-                        retained_hashes.extend(select_elements(Some(prefixes)).map(|(hash, ..)| hash));
+                    let elements = list_elements(key, line.0, line_contexts, &old_codes, &retained_prefixes);
+                    self.add_elements(elements, SIGNS[side], describe_line(side, line));
+                    if has_shared_qualifiers && list_words(line.0).any(is_prefix) {
+                        prefix_lines.push((side, line, line_contexts));
                     }
                 }
             }
-            self.finish_hunk(&retained_hashes);
+            self.finish_hunk();
+            // These are separate hunks, because equal hashes of two passes can stand for different entries.
+            for &(side, line, line_contexts) in &prefix_lines {
+                let elements = list_isolated_elements(key, line.0, line_contexts);
+                self.add_elements(elements, SIGNS[side], describe_line(side, line));
+            }
+            self.finish_hunk();
+            // `[A le 48, B]` and `[A, B le 48]` have the same code, and an earlier release stored only that hash of `A`.
+            for &(side, line, _) in prefix_lines.iter().filter(|(side, ..)| *side == 0) {
+                let code_hash = hash_text(&format!("{key} {}", format_code(line.0)));
+                let prefixes = list_words(line.0).filter(|word| requalified_prefixes.contains(word));
+                let elements =
+                    prefixes.map(|prefix| create_content_key(&format!("{code_hash} {prefix}"))).collect_vec();
+                if !elements.is_empty() {
+                    self.add_elements(elements, SIGNS[side], describe_line(side, line));
+                }
+            }
+            self.finish_hunk();
         }
         if changed_texts[0].is_disjoint(&changed_texts[1]) {
             return;
@@ -409,11 +428,11 @@ impl Comparison {
                 );
             }
         }
-        self.finish_hunk(&HashSet::default());
+        self.finish_hunk();
     }
 
     /// Equal elements cancel only within a hunk: elsewhere in a file, the same line or prefix means something else.
-    fn finish_hunk(&mut self, retained_hashes: &HashSet<u64>) {
+    fn finish_hunk(&mut self) {
         let hunk = std::mem::take(&mut self.hunk);
         for (&hash, &HunkElement { count, description_index, kind, content_hash }) in &hunk {
             let is_changed =
@@ -421,9 +440,7 @@ impl Comparison {
             self.position_count -=
                 usize::from(kind == ElementKind::Position && (!is_changed || self.elements.contains_key(&hash)));
             if is_changed {
-                let element =
-                    self.elements.entry(hash).or_insert(Element { indexes: [None; 2], kind, is_retained: true });
-                element.is_retained &= retained_hashes.contains(&hash);
+                let element = self.elements.entry(hash).or_insert(Element { indexes: [None; 2], kind });
                 element.indexes[usize::from(count > 0)].get_or_insert(description_index);
             }
         }
@@ -491,7 +508,7 @@ impl Comparison {
     pub fn take_reversals(&mut self, earlier: &ChangeSet, is_strict: bool) -> Vec<String> {
         let mut reversals = BTreeSet::new();
         for (hash, is_added, is_removed) in earlier.list_hashes() {
-            let Some(&Element { indexes, kind, is_retained }) = self.elements.get(&hash) else { continue };
+            let Some(&Element { indexes, kind }) = self.elements.get(&hash) else { continue };
             let reversal = match (indexes, is_added, is_removed) {
                 ([Some(index), Some(_)], true, is_move) if is_move || is_strict => Some((index, "removes")),
                 // A move of an element does not hide who added it.
@@ -504,7 +521,7 @@ impl Comparison {
                 ([removal, Some(index)], _, true) if removal.is_none() || is_strict => Some((index, "restores")),
                 _ => None,
             };
-            reversals.extend(reversal.filter(|_| !is_retained));
+            reversals.extend(reversal);
             self.elements.remove(&hash);
         }
         if is_strict && reversals.is_empty() && self.is_truncated && *earlier != ChangeSet::default() {
@@ -556,12 +573,13 @@ fn mark_qualifiers(line: &str) -> impl Iterator<Item = (&str, bool)> {
     words.filter(|(word, _)| *word != ",")
 }
 
+fn list_unqualified_words(line: &str) -> impl Iterator<Item = &str> {
+    mark_qualifiers(line).filter(|(word, is_qualifier)| !is_qualifier && !is_prefix(word)).map(|(word, _)| word)
+}
+
 /// As [`format_code`], without the qualifiers of the prefixes.
 fn format_unqualified_code(line: &str) -> String {
-    mark_qualifiers(line)
-        .filter(|(word, is_qualifier)| !is_qualifier && !is_prefix(word))
-        .map(|(word, _)| word)
-        .join(" ")
+    list_unqualified_words(line).join(" ")
 }
 
 /// Lists each prefix of `line` with the number of words of [`format_unqualified_code`] before it, and its qualifiers.
@@ -577,17 +595,32 @@ fn list_qualified_prefixes(line: &str) -> Vec<(&str, usize, String)> {
     entries
 }
 
-/// Lists the prefixes that have the same qualifiers and the same position in the same code on both sides of `hunk`.
-fn list_retained_prefixes<'a>(hunk: [&[(&'a str, usize)]; 2]) -> HashSet<&'a str> {
+/// Whether the result of [`format_code`] for `line` has, for some prefix, the qualifiers of another.
+fn has_shared_qualifiers(line: &str) -> bool {
+    metaroute_policy::poll_cancellation();
+    line.matches('/').nth(1).is_some() && mark_qualifiers(line).any(|(_, is_qualifier)| is_qualifier)
+}
+
+/// Lists the prefixes that have the same position in the same unqualified code on both sides of `hunk`: first those with the
+/// same qualifiers, then those with others.
+fn classify_common_prefixes<'a>(hunk: [&[(&'a str, usize)]; 2]) -> [HashSet<&'a str>; 2] {
     let [old, new] = hunk.map(|lines| {
         let entries = lines.iter().flat_map(|(line, _)| {
             metaroute_policy::poll_cancellation();
             let (code_hash, entries) = (hash_text(&format_unqualified_code(line)), list_qualified_prefixes(line));
-            entries.into_iter().map(move |(prefix, offset, qualifiers)| (prefix, (code_hash, offset, qualifiers)))
+            entries.into_iter().map(move |(prefix, offset, qualifiers)| (prefix, ((code_hash, offset), qualifiers)))
         });
         entries.into_group_map()
     });
-    old.into_iter().filter(|(prefix, contexts)| new.get(prefix) == Some(contexts)).map(|(prefix, _)| prefix).collect()
+    let mut prefixes = <[HashSet<_>; 2]>::default();
+    for (prefix, old_entries) in old {
+        if let Some(entries) = new.get(prefix)
+            && entries.iter().map(|entry| entry.0).eq(old_entries.iter().map(|entry| entry.0))
+        {
+            prefixes[usize::from(*entries != old_entries)].insert(prefix);
+        }
+    }
+    prefixes
 }
 
 /// Yields each prefix of `line` with the number of words of [`format_code`] before it.
@@ -599,14 +632,54 @@ fn list_prefixes(line: &str) -> impl Iterator<Item = (&str, usize)> {
     })
 }
 
+/// Lists the element `text`, alone and with each of `contexts`.
+fn list_context_elements(text: &str, contexts: Option<[u64; 2]>) -> impl Iterator<Item = ElementKey> + use<> {
+    let key @ (hash, ..) = create_content_key(text);
+    let positions =
+        contexts.into_iter().flatten().map(move |context| (hash ^ context, ElementKind::Position, Some(hash)));
+    [key].into_iter().chain(positions)
+}
+
+/// Lists `prefix` together with the code of its line, and with its `offset` in that code unless the code is empty.
+fn list_entry_elements(
+    code_hash: u64,
+    prefix: &str,
+    offset: Option<usize>,
+    contexts: Option<[u64; 2]>,
+) -> impl Iterator<Item = ElementKey> + use<> {
+    let position =
+        offset.map(|offset| (hash_text(&format!("{code_hash} {prefix} @{offset}")), ElementKind::Position, None));
+    position.into_iter().chain(list_context_elements(&format!("{code_hash} {prefix}"), contexts))
+}
+
+/// Lists the elements that each entry would have as the only one of `line`. The other entries do not change these.
+fn list_isolated_elements(file: &str, line: &str, contexts: Option<[u64; 2]>) -> impl Iterator<Item = ElementKey> {
+    let words = list_unqualified_words(line).collect_vec();
+    let code = format!("{file} {}", words.join(" "));
+    let (code_hash, is_long) = (hash_text(&code), code.len() > MAX_ISOLATED_CODE_BYTES);
+    list_qualified_prefixes(line).into_iter().flat_map(move |(prefix, offset, qualifiers)| {
+        let entry_hash = if qualifiers.is_empty() {
+            code_hash
+        } else if is_long {
+            hash_text(&format!("{code_hash}{qualifiers}"))
+        } else {
+            let entry_words = [&words[..offset], &[qualifiers.trim_start()], &words[offset..]].concat();
+            hash_text(&format!("{file} {}", entry_words.join(" ")))
+        };
+        let has_code = !words.is_empty() || !qualifiers.is_empty();
+        list_entry_elements(entry_hash, prefix, has_code.then_some(offset), contexts)
+    })
+}
+
 /// Lists the line without its prefixes, and each prefix both alone and together with that text and its position in it.
-/// Each of those that includes the text is also listed with each of `contexts`. With `selected_prefixes`, lists only theirs.
+/// Each of those that includes the text is also listed with each of `contexts`. Omits the elements of `retained_prefixes`,
+/// whose hashes differ only in the qualifiers of other entries.
 fn list_elements(
     file: &str,
     line: &str,
     contexts: Option<[u64; 2]>,
     old_codes: &HashSet<String>,
-    selected_prefixes: Option<&HashSet<&str>>,
+    retained_prefixes: &HashSet<&str>,
 ) -> impl Iterator<Item = ElementKey> {
     let code = format_code(line);
     let is_new_line =
@@ -614,34 +687,25 @@ fn list_elements(
     let prefix_kind = if is_new_line { ElementKind::PrefixInNewLine } else { ElementKind::Content };
     let (has_code, code) = (!code.is_empty(), format!("{file} {code}"));
     let code_hash = hash_text(&code);
-    let add_positions = move |text: String| {
-        let key @ (hash, ..) = create_content_key(&text);
-        let positions =
-            contexts.into_iter().flatten().map(move |context| (hash ^ context, ElementKind::Position, Some(hash)));
-        [key].into_iter().chain(positions)
-    };
     let mut prefixes = list_prefixes(line).peekable();
     // Many lines differ only in their prefixes, so their common text identifies none of them.
     let code = (has_code && prefixes.peek().is_none()).then_some(code);
     let comment = line.split_once('#').map(|(_, comment)| create_content_key(&format!("{file} #{comment}")));
     let list_prefix_elements = move |(prefix, offset)| {
-        let position =
-            has_code.then(|| (hash_text(&format!("{code_hash} {prefix} @{offset}")), ElementKind::Position, None));
-        [(hash_text(&format!("{file} {prefix}")), prefix_kind, None)]
-            .into_iter()
-            .chain(position)
-            .chain(add_positions(format!("{code_hash} {prefix}")))
+        let elements = list_entry_elements(code_hash, prefix, has_code.then_some(offset), contexts);
+        [(hash_text(&format!("{file} {prefix}")), prefix_kind, None)].into_iter().chain(elements)
     };
-    let is_selected = move |prefix: &str| selected_prefixes.is_none_or(|selected| selected.contains(prefix));
+    let is_selected = move |prefix: &str| !retained_prefixes.contains(prefix);
     // `[A le 48]` and `[A, B le 48]` have the same code, so only this element shows that `A` has lost its qualifier.
-    let qualified = if has_code && line.contains([',', '[']) { list_qualified_prefixes(line) } else { Vec::new() };
+    let is_list = contexts.is_some() || line.contains([',', '[']);
+    let qualified = if has_code && is_list { list_qualified_prefixes(line) } else { Vec::new() };
     let list_hash = if qualified.is_empty() { 0 } else { hash_text(&format_unqualified_code(line)) };
     let qualifiers = (qualified.into_iter())
         .filter(move |(prefix, _, qualifiers)| !qualifiers.is_empty() && is_selected(prefix))
         .map(move |(prefix, _, qualifiers)| {
             (hash_text(&format!("{file} {list_hash} {prefix}{qualifiers}")), ElementKind::Position, None)
         });
-    let others = code.into_iter().flat_map(add_positions).chain(comment).filter(move |_| selected_prefixes.is_none());
+    let others = code.into_iter().flat_map(move |code| list_context_elements(&code, contexts)).chain(comment);
     prefixes
         .filter(move |(prefix, _)| is_selected(prefix))
         .flat_map(list_prefix_elements)

@@ -1,8 +1,8 @@
 //! Which version of a history a change undoes.
 
 use itertools::Itertools;
-use metaroute_merge::{Comparison, ElementFilter, ElementIndex};
-use metaroute_network::Network;
+use metaroute_merge::{ChangeSet, Comparison, ElementFilter, ElementIndex};
+use metaroute_network::{Network, hash_text};
 use metaroute_policy::Sources;
 
 /// Returns the numbers of the `versions`, counted from 1, that a change from the last one to `submitted` undoes.
@@ -76,6 +76,91 @@ fn the_qualifiers_of_one_entry_do_not_change_the_other_entries_of_its_line() {
             assert_eq!(undone == [2], is_reversal, "`{old}`, `{new}`, `{submitted}`");
         }
     }
+}
+
+#[test]
+fn a_new_qualified_entry_does_not_hide_an_earlier_edit_of_its_line() {
+    for list in ["1::/16", "1::/16 le 24", "1::/16, 3::/16 exact"] {
+        let longer = format!("{list}, 2::/16 le 48");
+        let [versions @ .., outdated] = create_policies(
+            "deny prefix in [<] and link.metric == >",
+            [[list, "50"], [list, "60"], [&longer, "60"], [&longer, "50"]],
+        );
+        assert_eq!(find_undone_versions(&versions, &outdated, Comparison::from_sources, true), [3, 2], "{list}");
+    }
+}
+
+/// Each entry of a list has one of these states.
+const QUALIFIERS: [Option<&str>; 4] = [None, Some(""), Some(" le 24"), Some(" le 48")];
+
+/// Lists the indexes into `QUALIFIERS` of the entries of each list of up to three prefixes.
+fn list_entry_states() -> Vec<[usize; 3]> {
+    (0..64).map(|index| [index % 4, index / 4 % 4, index / 16]).collect()
+}
+
+fn create_list_policy(template: &str, states: [usize; 3]) -> Sources {
+    let entries = (1..).zip(states).filter_map(|(number, state)| Some(format!("{number}::/16{}", QUALIFIERS[state]?)));
+    Sources::from_text("a.mr", template.replace('@', &entries.format(", ").to_string()))
+}
+
+fn has_common_changed_entry([old, new, submitted]: [[usize; 3]; 3]) -> bool {
+    (0..3).any(|index| old[index] != new[index] && new[index] != submitted[index])
+}
+
+#[test]
+fn an_edit_of_a_list_is_a_reversal_exactly_if_it_changes_an_entry_of_the_earlier_edit() {
+    let states = list_entry_states();
+    for template in ["deny prefix in [9::/16, @]", "let a = [\n@\n]"] {
+        let compare_states =
+            |old, new| Comparison::from_sources(&create_list_policy(template, old), &create_list_policy(template, new));
+        for (&old, &new) in states.iter().cartesian_product(&states).step_by(13) {
+            let earlier = compare_states(old, new).to_change_set();
+            for &submitted in &states {
+                assert_eq!(
+                    !compare_states(new, submitted).take_reversals(&earlier, true).is_empty(),
+                    has_common_changed_entry([old, new, submitted]),
+                    "`{template}`: {old:?}, {new:?}, {submitted:?}"
+                );
+            }
+        }
+    }
+}
+
+/// Returns what release 0.5.0 stored for a change of the qualifiers of `1::/16`, without the hashes of other prefixes.
+fn create_legacy_change_set(qualifiers: [&str; 2]) -> ChangeSet {
+    let [removed, added] = qualifiers
+        .map(|qualifiers| hash_text(&format!("{} 1::/16", hash_text(&format!(" deny prefix in [{qualifiers} ]")))));
+    serde_json::from_value(serde_json::json!({ "added": [added], "removed": [removed], "is_truncated": false }))
+        .unwrap()
+}
+
+fn reverses_legacy_change(qualifiers: [&str; 2], lists: [&str; 2]) -> bool {
+    let [newest, submitted] = create_policies("deny prefix in [<]", lists.map(|list| [list, ""]));
+    let earlier = create_legacy_change_set(qualifiers);
+    !Comparison::from_sources(&newest, &submitted).take_reversals(&earlier, true).is_empty()
+}
+
+#[test]
+fn a_qualifier_edit_that_an_earlier_release_stored_is_protected() {
+    for (qualifiers, newest, submitted, is_reversal) in [
+        (["", " le 48"], "1::/16 le 48", "1::/16", true),
+        (["", " le 48"], "1::/16 le 48", "1::/16, 2::/16 le 48", true),
+        (["", " le 48"], "1::/16 le 48", "1::/16 le 48, 2::/16 le 48", false),
+        ([" le 24", " le 48"], "1::/16 le 48, 2::/16 le 48", "1::/16 le 24, 2::/16 le 48", true),
+        ([" le 48", " le 48 le 48"], "1::/16 le 48, 3::/16 le 48", "1::/16, 2::/16 le 48, 3::/16 le 48", true),
+    ] {
+        assert_eq!(reverses_legacy_change(qualifiers, [newest, submitted]), is_reversal, "`{newest}`, `{submitted}`");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_edit_of_a_qualified_list_that_an_earlier_release_stored_is_protected_after_the_list_grows() {
+    let lists = ["1::/16 le 48, 2::/16 exact, 3::/16 le 32", "1::/16 le 24, 2::/16 exact, 3::/16 le 32"];
+    assert!(
+        reverses_legacy_change([" le 24 exact", " le 48 exact"], lists),
+        "known issue: the stored hashes include the qualifiers of the other entries"
+    );
 }
 
 #[test]
