@@ -30,6 +30,20 @@ fn new_bogon_conflicts_only_with_a_row_for_its_prefixes() {
 }
 
 #[test]
+fn new_bogon_conflicts_with_a_row_whose_edit_exceeds_the_depth_limit() {
+    let chain: String = (1..=40).map(|index| format!("let d{index} = d{}\n", index - 1)).collect();
+    let base = format!(
+        "let bogons = [9::/16] let d0 = if prefix in [8::/16] then 80 else 100 {chain}
+        let regional = if origin.neighbor_as == 1 then d40 else 100
+        let result = if prefix in bogons then prohibit else match router.region {{ 1 => regional, _ => 90 }}"
+    );
+    let [with_bogon, with_rule] =
+        ["9::/16", "8::/16"].map(|prefix| base.replace(prefix, &format!("{prefix}, 3fff::/20")));
+    let [base, local, deployed] = [&base, &with_rule, &with_bogon].map(|text| Sources::from_text("main.mr", text));
+    assert_ne!(merge_sources(&base, &local, &deployed).conflicts, []);
+}
+
+#[test]
 fn new_drain_conflicts_only_with_a_row_that_tests_its_attribute() {
     let base = "let drained = [9] let cap(value) = if route.preference > value then set value else keep
         let groups = match link.group { 1 => cap(120), 2 => if router.id in [8] then add 1 else keep, _ => keep }

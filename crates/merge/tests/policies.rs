@@ -537,6 +537,25 @@ fn a_narrowed_condition_conflicts_with_a_branch_within_a_new_branch() {
 }
 
 #[test]
+fn a_narrowed_condition_conflicts_with_an_action_that_exceeds_a_limit_of_the_comparison() {
+    let chain = (1..=17).map(|index| format!("let d{index} = if n.a == {index} then add 2 else d{}", index - 1));
+    let deep_action = format!("d17 let d0 = RULE {}", chain.format(" "));
+    let long_action = format!("do {{ {} RULE }}", "keep, ".repeat(10_000));
+    let large_call = format!("repeat(do {{ {} RULE }}) let repeat(step) = do {{ step, step }}", "keep, ".repeat(3000));
+    for (name, action) in [("depth", deep_action), ("step count", long_action), ("inlined bytes", large_call)] {
+        assert!(has_conflict_with_narrowing(["add 1", &action], "1::/16"), "{name}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_unchanged_branch_that_is_reordered_or_wrapped_is_no_conflict() {
+    let cases = [["do { RULE, add 2 }", "do { add 2, RULE }"], ["RULE", "if n.a == 1 then (RULE) else add 7"]];
+    let has_conflict = cases.into_iter().any(|actions| has_conflict_with_narrowing(actions, "1::/16"));
+    assert!(!has_conflict, "known issue: the branch counts as new");
+}
+
+#[test]
 fn an_unchanged_branch_in_a_longer_do_is_no_conflict() {
     let cases = [
         ["do { OLD, add 1 }", "do { NEW, add 1, add 2 }"],

@@ -10,7 +10,7 @@ use metaroute_policy::syntax::parse_prefix_file;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-/// Beyond either limit, a condition counts as new as a whole.
+/// Beyond either limit, a condition counts as new as a whole, and an action as changed for routes of any kind.
 const MAX_DEPTH: usize = 32;
 const MAX_STEP_COUNT: usize = 10_000;
 /// More changes within one branch are joined into one condition.
@@ -21,6 +21,8 @@ pub(super) struct PolicyChange<'a> {
     /// The definitions and prefix files that differ, and the definitions that use them.
     changed_names: HashSet<&'a str>,
     step_count: Cell<usize>,
+    /// Whether a comparison has reached a limit since the start of [`Self::detect_truncation`].
+    is_truncated: Cell<bool>,
 }
 
 /// The value of an entry of a list, and whatever else determines which routes it matches.
@@ -40,7 +42,7 @@ impl<'a> PolicyChange<'a> {
             changed_names.insert(name);
             pending.extend(users.remove(name).into_iter().flatten());
         }
-        Self { changed_names, step_count: Cell::new(0) }
+        Self { changed_names, step_count: Cell::new(0), is_truncated: Cell::new(false) }
     }
 
     pub(super) fn is_changed(&self, name: &str) -> bool {
@@ -53,7 +55,34 @@ impl<'a> PolicyChange<'a> {
 
     fn take_step(&self, depth: usize) -> Option<()> {
         metaroute_policy::poll_cancellation();
-        (depth < MAX_DEPTH && self.step_count.replace(self.step_count.get() + 1) < MAX_STEP_COUNT).then_some(())
+        let is_allowed = depth < MAX_DEPTH && self.step_count.replace(self.step_count.get() + 1) < MAX_STEP_COUNT;
+        self.is_truncated.update(|is_truncated| is_truncated || !is_allowed);
+        is_allowed.then_some(())
+    }
+
+    /// Returns the result of `compare`, and whether it reached a limit. Its conditions then omit the tests beyond that limit.
+    pub(super) fn detect_truncation<T>(&self, compare: impl FnOnce() -> T) -> (T, bool) {
+        self.is_truncated.set(false);
+        (compare(), self.is_truncated.get())
+    }
+
+    /// Parses the inlined `call`. A call of a definition that is too large for that truncates the comparison.
+    fn parse_inlined_call(&self, call: Expression) -> Option<ParsedExpression> {
+        let body = call.inline_call().and_then(|text| ParsedExpression::parse(&text));
+        let has_definition =
+            matches!(&call.node.kind, ExprKind::Call(node) if call.policy.find_body(&node.callee.text).is_some());
+        self.is_truncated.update(|is_truncated| is_truncated || (has_definition && body.is_none()));
+        body
+    }
+
+    /// Applies `compare` to the inlined `calls`.
+    fn compare_calls(
+        &self,
+        calls: [Expression; 2],
+        compare: impl FnOnce(Expression, Expression) -> Option<Vec<String>>,
+    ) -> Option<Vec<String>> {
+        let [old, new] = calls.map(|call| self.parse_inlined_call(call));
+        compare(old?.to_expression(calls[0].policy), new?.to_expression(calls[1].policy))
     }
 
     /// Returns conditions that together hold for every route that satisfies `new` and not `old`.
@@ -75,7 +104,7 @@ impl<'a> PolicyChange<'a> {
                 self.list_additions(old.policy.find_body(name)?, new.policy.find_body(name)?, depth)
             }
             (ExprKind::Call(_), ExprKind::Call(_)) => {
-                compare_calls([old, new], |old, new| Some(self.list_additions(old, new, depth)))?
+                self.compare_calls([old, new], |old, new| Some(self.list_additions(old, new, depth)))?
             }
             (ExprKind::Not(old_operand), ExprKind::Not(operand)) => {
                 self.list_additions(new.with_node(operand), old.with_node(old_operand), depth)
@@ -161,7 +190,7 @@ impl<'a> PolicyChange<'a> {
                 self.compare_actions(old.policy.find_body(name)?, new.policy.find_body(name)?, is_exhaustive, depth)
             }
             (ExprKind::Call(_), ExprKind::Call(_)) => {
-                compare_calls([old, new], |old, new| self.compare_actions(old, new, is_exhaustive, depth))
+                self.compare_calls([old, new], |old, new| self.compare_actions(old, new, is_exhaustive, depth))
             }
             (ExprKind::Do(old_actions), ExprKind::Do(actions)) if old_actions.len() == actions.len() => {
                 let changes = old_actions.iter().zip(actions.iter()).map(|(old, new)| compare_nodes(old, new));
@@ -180,7 +209,7 @@ impl<'a> PolicyChange<'a> {
                 self.compare_steps(old, new, depth)
             }
             (_, ExprKind::Call(_)) if is_exhaustive => {
-                let body = ParsedExpression::parse(&new.inline_call()?)?;
+                let body = self.parse_inlined_call(new)?;
                 self.compare_actions(old, body.to_expression(new.policy), is_exhaustive, depth)
             }
             (_, ExprKind::If { .. } | ExprKind::Match { .. }) if is_exhaustive && !has_equal_selector(old, new) => {
@@ -374,15 +403,6 @@ impl<'a> PolicyChange<'a> {
             _ => None,
         }
     }
-}
-
-/// Applies `compare` to the inlined `calls`.
-fn compare_calls(
-    calls: [Expression; 2],
-    compare: impl FnOnce(Expression, Expression) -> Option<Vec<String>>,
-) -> Option<Vec<String>> {
-    let [old, new] = calls.map(|call| ParsedExpression::parse(&call.inline_call()?));
-    compare(old?.to_expression(calls[0].policy), new?.to_expression(calls[1].policy))
 }
 
 /// Returns at most one condition, for the routes that satisfy `restriction` and any of `conditions`.

@@ -27,6 +27,8 @@ struct BranchEdit<'a> {
     additions: Vec<String>,
     /// Conditions that cover the routes for which the side changed the action.
     targets: Vec<String>,
+    /// Whether the comparison of the actions reached a limit, so that `targets` may omit a test of any attribute.
+    is_truncated: bool,
     /// Whether the side may have changed a definition, file or argument that the branch uses, or has moved it.
     is_indirect: bool,
     /// Whether the side added the whole `if`, as a new call does.
@@ -154,11 +156,12 @@ fn find_narrowed_condition<'a>(
         {
             return None;
         }
-        let targets = sides[editor].compare_actions(&predecessors[editor], branch.action, true)?;
+        let (targets, is_truncated) = sides[editor].compare_actions(&predecessors[editor], branch.action, true);
+        let targets = if is_truncated { vec!["true".to_owned()] } else { targets? };
         let removals = sides[remover].change.list_additions(branch.condition, old_condition, 0);
         let has_common_routes = |(count, (removal, target)): (usize, (&String, &String))| {
             let conditions = [&*format!("{removal} and {}", branch.condition.get_text()), target];
-            (conditions.into_iter().all(has_prefix_test) || has_common_attribute(conditions))
+            (is_truncated || conditions.into_iter().all(has_prefix_test) || has_common_attribute(conditions))
                 && (count >= MAX_PAIR_COUNT
                     || !are_exclusive([removal, target], sides.each_ref().map(|side| side.own), definitions))
         };
@@ -232,9 +235,10 @@ fn find_conflict<'a>(
             && !(is_default && list_steps(earlier.branch.action).any(|step| has_equal_code(step, later.branch.parent)))
             && (additions.iter().cartesian_product(&later.targets))
                 .filter(|(addition, target)| {
-                    earlier.branch.is_comparable(target)
+                    (later.is_truncated || earlier.branch.is_comparable(target))
                         && later.branch.is_comparable(addition)
-                        && (has_prefix_test(target)
+                        && (later.is_truncated
+                            || has_prefix_test(target)
                             || (!is_common_filter && (!later.is_in_row || has_common_attribute([addition, target]))))
                 })
                 .any(|(addition, target)| {
@@ -381,7 +385,8 @@ impl<'a> Side<'a> {
         };
         let moved_routes = self.list_moved_routes(&branch, can_overlap);
         let is_indirect = self.has_indirect_edit(&branch) || !moved_routes.is_empty();
-        let mut targets = match self.compare_actions(&predecessors, action, false) {
+        let (changes, is_truncated) = self.compare_actions(&predecessors, action, false);
+        let mut targets = match changes {
             Some(changes) => [additions.clone(), restrict_conditions(&changes, &text), moved_routes].concat(),
             None => vec![text],
         };
@@ -393,22 +398,23 @@ impl<'a> Side<'a> {
             branch,
             additions,
             targets,
+            is_truncated,
             is_indirect,
             is_in_new_if,
             is_in_row: !rows.is_empty(),
         })
     }
 
-    /// See [`PolicyChange::compare_actions`].
+    /// See [`PolicyChange::compare_actions`] and [`PolicyChange::detect_truncation`].
     fn compare_actions(
         &self,
         predecessors: &[Branch<'a>],
         action: Expression<'a>,
         is_exhaustive: bool,
-    ) -> Option<Vec<String>> {
-        (predecessors.iter().find(|old| has_equal_code(old.action, action)))
-            .or(predecessors.iter().exactly_one().ok())
-            .and_then(|old| self.change.compare_actions(old.action, action, is_exhaustive, 0))
+    ) -> (Option<Vec<String>>, bool) {
+        let old = (predecessors.iter().find(|old| has_equal_code(old.action, action)))
+            .or(predecessors.iter().exactly_one().ok());
+        self.change.detect_truncation(|| self.change.compare_actions(old?.action, action, is_exhaustive, 0))
     }
 
     /// The excerpt has a line number if this side has the branch in `file`.
