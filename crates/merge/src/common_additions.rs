@@ -5,6 +5,7 @@ use crate::source_diff::{FileVersions, align_files};
 use crate::source_merge::is_export;
 use crate::text_differences::list_changed_regions;
 use foldhash::HashSet;
+use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::hash_text;
 use metaroute_policy::Sources;
@@ -104,6 +105,10 @@ fn is_qualifier((kind, code): &(TokenKind, &str)) -> bool {
     *kind == TokenKind::Integer || ["ge", "le", "exact", "orlonger"].iter().any(|word| code.eq_ignore_ascii_case(word))
 }
 
+fn normalize_prefix(text: &str) -> String {
+    text.parse::<IpNet>().map_or_else(|_| text.to_owned(), |prefix| prefix.to_string())
+}
+
 fn list_lines(text: &str) -> impl Iterator<Item = Line<'_>> {
     let mut lines =
         text.lines().map(|line| (line, list_code(line))).filter(|(_, tokens)| !tokens.is_empty()).peekable();
@@ -124,7 +129,8 @@ fn list_lines(text: &str) -> impl Iterator<Item = Line<'_>> {
         let (prefixes, words): (Vec<_>, Vec<_>) = tokens.partition(|(kind, _)| *kind == TokenKind::Prefix);
         let hash = hash_text(&words.iter().map(|(_, code)| *code).filter(|code| *code != ",").join(" "));
         let rule = (is_rule && prefixes.is_empty()).then_some((None, hash));
-        let entries = prefixes.into_iter().map(|(_, prefix)| (Some(prefix.to_owned()), hash)).chain(rule).collect();
+        let entries =
+            prefixes.into_iter().map(|(_, prefix)| (Some(normalize_prefix(prefix)), hash)).chain(rule).collect();
         Some(Line { text, entries, is_unordered })
     })
 }

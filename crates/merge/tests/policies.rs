@@ -605,6 +605,18 @@ fn a_copied_list_is_detected_whatever_the_qualifiers_of_its_entries() {
 }
 
 #[test]
+fn two_spellings_of_a_prefix_are_one_entry_of_a_common_addition() {
+    for (lists, is_common) in [
+        (["1::/16", "1::/16, 2001:DB8:0::/48", "1::/16, 2001:db8::/48, 3::/16"], true),
+        (["2001:DB8:0::/48", "2001:db8::/48", "2001:db8::/48, 3::/16"], false),
+    ] {
+        let [base, local, deployed] = lists.map(|list| Sources::from_text("a.mr", format!("let a = [{list}]")));
+        let addition = find_common_addition(&[std::borrow::Cow::Owned(base)], [&local, &deployed, &deployed]);
+        assert_eq!(addition.is_some(), is_common, "{lists:?}");
+    }
+}
+
+#[test]
 fn a_use_of_another_file_with_the_same_name_hides_no_detached_edit() {
     let base = "import \"d/m.mr\" policy p = filter(h) { deny prefix in prefixes(\"l.txt\") deny prefix in b deny prefix in c }\
                 |d/m.mr|let b = prefixes(\"l.txt\") let c = prefixes(\"../d/l.txt\")|l.txt|9::/16|d/l.txt|1::/16";
