@@ -33,7 +33,8 @@ for a line with no other qualified entry. The hashes with all qualifiers are kep
 match, and are no longer stored for the others, where they hid the earlier author.
 
 **Options.** A new kind of hash would not match any stored version. Computing the changes of old versions again would read the contents
-of the whole history after each change of the leader. It was not tried.
+of the whole history, after each change of the leader or for each edit of a rule that CI deploys. That could make ordinary rollouts
+time out, so it was not implemented.
 
 **Cost.** A line with several entries and a qualifier has up to four more hashes for each, so a very large change of such lines reaches the
 limit of the search earlier.
