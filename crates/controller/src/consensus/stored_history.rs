@@ -89,14 +89,9 @@ impl<S: ReplicatedState> StoredHistory<S> {
         })
     }
 
-    /// Lists the commands of the log that are not applied.
-    pub(crate) fn list_commands(&self) -> anyhow::Result<Vec<(LogPosition, S::Command)>> {
-        Ok(self.log_store.list_commands(self.machine.get_last_log_id())?)
-    }
-
     /// Lists the commands of the log that must not take effect unless they were committed.
     pub(crate) fn list_commands_needing_proof(&self) -> anyhow::Result<Vec<(LogPosition, S::Command)>> {
-        let mut commands = self.list_commands()?;
+        let mut commands = self.log_store.list_commands(self.machine.get_last_log_id())?;
         commands.retain(|(_, command)| S::needs_commit_proof(command));
         Ok(commands)
     }

@@ -20,7 +20,7 @@ use metaroute_protocol::{
 };
 use metaroute_transport::{DataDirectory, NodeId, catch_database_panic, find_owner};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, Read, Seek},
     path::{Path, PathBuf},
@@ -78,8 +78,6 @@ pub struct RestoreOptions {
 struct SurvivingDatabase {
     summary: HistorySummary,
     evidence: CommitEvidence,
-    /// Each evicted worker, with the position of its eviction unless the snapshot has that.
-    evictions: Vec<(WorkerId, Option<LogPosition>)>,
     first_version: Option<Bytes>,
 }
 
@@ -102,12 +100,11 @@ impl<'a> StagedRestore<'a> {
         let directory = directories.first().context("`directories` is empty")?;
         let mut superseded = HistorySummary::default();
         superseded.counters.version = options.last_version;
-        let (mut evidence, mut first_versions, mut evictions) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut evidence, mut first_versions) = (Vec::new(), Vec::new());
         for directory in directories {
             let Some(database) = inspect_database(directory, cluster_id, directories)? else { continue };
             superseded.merge(database.summary);
             evidence.push(database.evidence);
-            evictions.extend(database.evictions);
             first_versions.extend(database.first_version);
         }
         let staging_directory = stage_file(backup_path, directory)?;
@@ -141,9 +138,7 @@ impl<'a> StagedRestore<'a> {
              cluster_id {cluster_id}, copy it to {} and restore that file",
             directory.path().join("copy.redb").display()
         );
-        evictions
-            .retain(|(_, position)| position.is_none_or(|position| decide_commit(position, &evidence) == Some(true)));
-        reset_workers(&mut state, options, &evictions.into_iter().map(|(id, _)| id).collect());
+        state.workers.values_mut().for_each(|worker| worker.reset_for_restore(options.last_version == 0));
         let mut records = refuse_uncommitted_rollouts(&mut state, &mut summary);
         records.push(suspend_tokens(&mut state, history.read_record(RESTORED_TOKENS_KEY)?, &mut summary)?);
         history.store_state(state, records, superseded)?;
@@ -219,14 +214,8 @@ fn inspect_database(
         let mut history = StoredHistory::<State>::load(copy?.path(), cluster_id)?;
         let summary = history.summarize_history()?;
         let evidence = history.collect_evidence(find_first_owner(&path, directories).map(|id| id.number))?;
-        let commands = history.list_commands()?;
         history.apply_log(&[])?;
-        let find_eviction = |id| {
-            let entry = commands.iter().rfind(|(_, command)| command.changes.contains(&Change::EvictWorker(id)));
-            (id, entry.map(|&(position, _)| position))
-        };
-        let evictions = history.get_state().evicted_workers.into_iter().map(find_eviction).collect();
-        Ok(SurvivingDatabase { summary, evidence, evictions, first_version: read_first_version(&history)? })
+        Ok(SurvivingDatabase { summary, evidence, first_version: read_first_version(&history)? })
     };
     Ok(catch_database_panic(inspect_copy).ok())
 }
@@ -283,15 +272,6 @@ fn list_uncommitted(
 fn find_database_owner(path: &Path) -> Option<(String, NodeId)> {
     let path = path.canonicalize().ok().filter(|path| path.extension() == Path::new(DATABASE_FILE_NAME).extension())?;
     find_owner(path.parent()?)
-}
-
-/// The counters of a database that has the eviction of one of `evicted_workers` cover the versions on that worker's disk.
-fn reset_workers(state: &mut State, options: RestoreOptions, evicted_workers: &BTreeSet<WorkerId>) {
-    // `add_later_workers` needs a member that shows whether `options.last_version` was unknown.
-    let are_all_evicted = state.workers.keys().all(|id| evicted_workers.contains(id));
-    for (id, worker) in &mut state.workers {
-        worker.reset_for_restore(options.last_version == 0 && (are_all_evicted || !evicted_workers.contains(id)));
-    }
 }
 
 /// The lost history may have refused any of them, and a refusal is final. Returns the records of their verdicts.

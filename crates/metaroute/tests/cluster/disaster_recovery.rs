@@ -187,17 +187,28 @@ fn version_number_of_a_worker_that_no_other_disk_lists_is_not_reused() {
 }
 
 #[test]
-fn repeated_eviction_skips_no_version_numbers() {
+fn version_number_of_a_worker_whose_eviction_a_restore_reverted_is_not_reused() {
     let cluster = TestCluster::start_with(generate_small_network(), 2);
     let backup = cluster.write_backup("backup");
-    assert_eq!(cluster.deploy_policy("delay-first"), 2);
+    let config = fs::read_to_string(cluster.directory.path().join("cluster.toml")).unwrap();
     cluster.run_json(0, &[&"cluster", &"evict", &"worker-2"]);
-    assert_eq!(cluster.deploy_policy("rasmark"), 3);
+    assert_eq!(cluster.deploy_policy("delay-first"), 2);
+    // With its entry, `cluster up` starts worker-2 again.
+    cluster.write_file("cluster.toml", &config);
     cluster.run_lifecycle("down", &[]).assert_status(0);
+    let copies = CONTROLLERS.map(|id| cluster.get_database_path(id)).map(|path| (fs::read(&path).unwrap(), path));
+    cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    wait_until(|| cluster.get_node("worker-2")["state"] == "up");
+    assert_eq!(cluster.deploy_policy("delay-first"), 3);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    copies.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    fs::remove_file(cluster.get_database_path("worker-1")).unwrap();
     cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
     let _processes = cluster.start_nodes(&[&CONTROLLERS[..], &["worker-1"]].concat());
     cluster.run_json(0, &[&"cluster", &"evict", &"worker-2"]);
-    assert_eq!(cluster.deploy_policy("delay-first"), 4);
+    let version = cluster.deploy_policy("delay-first");
+    assert!(version > 3, "version {version} is reused");
 }
 
 #[test]
