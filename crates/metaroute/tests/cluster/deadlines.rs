@@ -179,7 +179,9 @@ fn a_rollout_that_expired_during_a_reboot_of_all_controllers_is_refused() {
     wait_until(|| [0, 2].iter().all(|&index| TcpStream::connect(nodes[index]["address"].as_str().unwrap()).is_ok()));
     let _last_node = cluster.start_nodes(&["controller-2"]);
     wait_until(|| cluster.run_json(0, &[&"status"])["rollouts"] == json!([]));
-    assert_contains(&cluster.run_json(1, &[&"verdict", &"job-1"])["reason"], "the timeout of");
+    let verdict = cluster.run_json(1, &[&"verdict", &"job-1"]);
+    assert_contains(&verdict["reason"], "the timeout of");
+    assert_contains(&verdict["reason"], "passed before this leader took the rollout");
 }
 
 #[test]

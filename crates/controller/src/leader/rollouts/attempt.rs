@@ -222,6 +222,9 @@ impl Attempt {
         if context.now < self.deadline {
             return Ok(());
         }
+        if self.deadline <= self.start_time {
+            return Err(format!("the timeout of {:?} passed before this leader took the rollout", rollout.timeout));
+        }
         let message = Some(&*self.wait_reason.message).filter(|message| !message.is_empty());
         let message = message.unwrap_or("the merge has not started");
         let delay = self.batch_wait_message.as_ref().filter(|&delay| delay != message);
