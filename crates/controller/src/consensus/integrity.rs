@@ -2,7 +2,7 @@
 
 use super::{
     database::{CLUSTER_ID_KEY, FORMAT_VERSION_KEY, RECORDS, read_unchecked_value},
-    restore::{PENDING_HISTORY_KEY, SUPERSEDED_VERSION_KEY},
+    restore::{DISCARDED_VERSIONS_KEY, PENDING_HISTORY_KEY},
     state_machine::HISTORY_IDS_KEY,
     witnesses::WITNESS_SETS_KEY,
 };
@@ -68,8 +68,8 @@ pub(crate) fn has_backup_content(path: &Path) -> bool {
 pub(crate) struct BackupHistory {
     /// Those of all superseded histories, and then its own.
     pub(crate) ids: Vec<HistoryId>,
-    /// The highest version number that the last restore knew to be used, or 0.
-    pub(crate) superseded_version: u64,
+    /// The record at [`DISCARDED_VERSIONS_KEY`].
+    pub(crate) discarded_versions: Option<Vec<u8>>,
 }
 
 /// Returns the history of the backup at `path`, and its first and last record in `keys`. It writes nothing.
@@ -81,8 +81,8 @@ pub(crate) fn summarize_backup(
         let store = redb::Builder::new().set_cache_size(CACHE_BYTES).open_read_only(path)?;
         let table = store.begin_read()?.open_table(RECORDS)?;
         let history_ids = table.get(HISTORY_IDS_KEY)?.map(|record| decode_message(record.value())).transpose()?;
-        let version = table.get(SUPERSEDED_VERSION_KEY)?.map(|record| decode_message(record.value())).transpose()?;
-        let history = BackupHistory { ids: history_ids.unwrap_or_default(), superseded_version: version.unwrap_or(0) };
+        let discarded_versions = table.get(DISCARDED_VERSIONS_KEY)?.map(|record| record.value().to_vec());
+        let history = BackupHistory { ids: history_ids.unwrap_or_default(), discarded_versions };
         let open_range = || table.range(keys.start().as_str()..=keys.end().as_str());
         let rows = [open_range()?.next().transpose()?, open_range()?.next_back().transpose()?];
         Ok((history, rows.map(|row| row.map(|(_, record)| record.value().to_vec().into()))))

@@ -39,6 +39,7 @@ pub(crate) use counters::Counters;
 pub(crate) use database::FILE_NAME as DATABASE_FILE_NAME;
 pub use integrity::{BackupOrigin, verify_backup};
 pub(crate) use integrity::{has_backup_content, summarize_backup};
+pub(crate) use restore::DISCARDED_VERSIONS_KEY;
 pub(crate) use restore::HistorySummary;
 pub(crate) use samples::SAMPLE_POLL_INTERVAL;
 pub(crate) use shared_ages::{AgeTable, RolloutAge};

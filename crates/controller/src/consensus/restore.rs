@@ -19,7 +19,7 @@ use super::{
 use anyhow::Context;
 use futures_util::future::try_join_all;
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{HistoryId, LogPosition, WorkerStatus, encode_value};
+use metaroute_protocol::{HistoryId, LogPosition, WorkerStatus};
 use metaroute_transport::{BootId, NodeId};
 use openraft::{RaftSnapshotBuilder, storage::RaftLogStorage};
 use std::{
@@ -31,8 +31,8 @@ use std::{
 pub(super) const PENDING_HISTORY_KEY: &str = "pending_history_id";
 /// The key of the newest [`WorkerSet`] of the databases that a pending restore has read.
 pub(super) const KNOWN_WORKERS_KEY: &str = "known_workers";
-/// The key of the record with the highest version number that the last restore knew to be used.
-pub(super) const SUPERSEDED_VERSION_KEY: &str = "superseded_version";
+/// The key of the record with the versions that restores removed from a controller's database.
+pub(crate) const DISCARDED_VERSIONS_KEY: &str = "discarded_versions";
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 
 /// What is known of the histories that a restore supersedes.
@@ -106,7 +106,6 @@ impl<S: ReplicatedState> HistoryStart<S> {
         let mut log_id = machine.get_last_log_id().context("the database is empty")?;
         (log_id.leader_id.term, log_id.index) = (self.counters.term, self.counters.index);
         self.state.start_history(self.counters);
-        self.records.push((SUPERSEDED_VERSION_KEY.to_owned(), encode_value(&self.counters.version)));
         log_store.save_vote(&Vote::new(self.counters.term, NO_CONTROLLER)).await?;
         machine.restart_history(log_id, self);
         machine.build_snapshot().await?;

@@ -13,7 +13,7 @@ use super::{
     witnesses::WITNESSED_KEY,
 };
 use metaroute_protocol::{Bytes, ControllerId, HistoryId, LogPosition};
-use std::{collections::BTreeSet, path::Path};
+use std::{collections::BTreeSet, ops::RangeInclusive, path::Path};
 
 /// The contents of a backup, or of a stopped controller's database.
 pub(crate) struct StoredHistory<S> {
@@ -111,6 +111,13 @@ impl<S: ReplicatedState> StoredHistory<S> {
 
     pub(crate) fn read_record(&self, key: &str) -> anyhow::Result<Option<Bytes>> {
         self.machine.read_record(key)
+    }
+
+    pub(crate) fn read_records(
+        &self,
+        keys: RangeInclusive<String>,
+    ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Bytes>>> {
+        self.machine.read_records(keys)
     }
 
     /// Makes `state` the start of a [pending](super::restore) history above `superseded`, and adds `records` to the archive.

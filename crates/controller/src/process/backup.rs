@@ -3,8 +3,8 @@
 use super::Controller;
 use crate::{
     consensus::{
-        BackupOrigin, CommitEvidence, DATABASE_FILE_NAME, HistorySummary, Record, StoredHistory, WorkerAddresses,
-        decide_commit, has_backup_content, summarize_backup, verify_backup,
+        BackupOrigin, CommitEvidence, DATABASE_FILE_NAME, DISCARDED_VERSIONS_KEY, HistorySummary, Record,
+        StoredHistory, WorkerAddresses, decide_commit, has_backup_content, summarize_backup, verify_backup,
     },
     history::VersionIdentity,
     state::{
@@ -20,7 +20,7 @@ use metaroute_protocol::{
 };
 use metaroute_transport::{DataDirectory, NodeId, catch_database_panic, find_owner};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, Read, Seek},
     path::{Path, PathBuf},
@@ -79,6 +79,8 @@ struct SurvivingDatabase {
     summary: HistorySummary,
     evidence: CommitEvidence,
     first_version: Option<Bytes>,
+    /// Its own, and those that earlier restores discarded.
+    versions: BTreeSet<VersionIdentity>,
 }
 
 /// A backup that is verified and converted, and can replace the database of a stopped controller.
@@ -100,12 +102,13 @@ impl<'a> StagedRestore<'a> {
         let directory = directories.first().context("`directories` is empty")?;
         let mut superseded = HistorySummary::default();
         superseded.counters.version = options.last_version;
-        let (mut evidence, mut first_versions) = (Vec::new(), Vec::new());
+        let (mut evidence, mut first_versions, mut discarded_versions) = (Vec::new(), Vec::new(), BTreeSet::new());
         for directory in directories {
             let Some(database) = inspect_database(directory, cluster_id, directories)? else { continue };
             superseded.merge(database.summary);
             evidence.push(database.evidence);
             first_versions.extend(database.first_version);
+            discarded_versions.extend(database.versions);
         }
         let staging_directory = stage_file(backup_path, directory)?;
         let origin = verify_backup(&staging_directory.path().join(DATABASE_FILE_NAME), cluster_id)?;
@@ -141,6 +144,9 @@ impl<'a> StagedRestore<'a> {
         state.workers.values_mut().for_each(|worker| worker.reset_for_restore(options.last_version == 0));
         let mut records = refuse_uncommitted_rollouts(&mut state, &mut summary);
         records.push(suspend_tokens(&mut state, history.read_record(RESTORED_TOKENS_KEY)?, &mut summary)?);
+        let kept_versions = list_versions(&history).unwrap_or_default();
+        discarded_versions.retain(|version| !kept_versions.contains(version));
+        records.push((DISCARDED_VERSIONS_KEY.to_owned(), encode_json(&discarded_versions)));
         history.store_state(state, records, superseded)?;
         Ok(Self { summary, directory, staging_directory })
     }
@@ -182,10 +188,10 @@ pub fn find_lost_version(old_path: &Path, new_path: &Path) -> anyhow::Result<Opt
     let (new, new_first, new_last) = read_summary(new_path, old_last.version)?;
     // The last ID is a backup's own history. A restore that does not list the old file's may have preceded it.
     let has_old_history = old.ids.last().is_none_or(|id| new.ids.contains(id));
-    // The old history continues after a trial restore on other disks, which knows none of its later versions.
-    let has_later_restore =
-        new.ids.iter().any(|id| !old.ids.contains(id)) && new.superseded_version >= old_last.version;
-    let is_restored = new_first == old_first && has_old_history && has_later_restore;
+    let has_later_restore = new.ids.iter().any(|id| !old.ids.contains(id));
+    // The old history continues after a trial restore on other disks, which can use the same numbers for other versions.
+    let is_discarded = decode_versions(new.discarded_versions.as_deref())?.contains(&old_last);
+    let is_restored = new_first == old_first && has_old_history && has_later_restore && is_discarded;
     Ok((!is_restored && new_last.as_ref() != Some(&old_last)).then_some(old_last.version))
 }
 
@@ -215,7 +221,14 @@ fn inspect_database(
         let summary = history.summarize_history()?;
         let evidence = history.collect_evidence(find_first_owner(&path, directories).map(|id| id.number))?;
         history.apply_log(&[])?;
-        Ok(SurvivingDatabase { summary, evidence, first_version: read_first_version(&history)? })
+        let list_known_versions = || {
+            let mut versions = list_versions(&history)?;
+            versions.extend(decode_versions(history.read_record(DISCARDED_VERSIONS_KEY)?.as_deref())?);
+            Ok(versions)
+        };
+        // The counters of a database with a damaged record are still valid.
+        let versions = catch_database_panic(list_known_versions).unwrap_or_default();
+        Ok(SurvivingDatabase { summary, evidence, first_version: read_first_version(&history)?, versions })
     };
     Ok(catch_database_panic(inspect_copy).ok())
 }
@@ -236,6 +249,15 @@ fn has_same_content(path: &Path, other_path: &Path) -> io::Result<bool> {
 fn read_first_version(history: &StoredHistory<State>) -> anyhow::Result<Option<Bytes>> {
     let mut versions = 1..=history.get_state().get_committed_version();
     versions.find_map(|version| history.read_record(&format_version_key(version)).transpose()).transpose()
+}
+
+fn list_versions(history: &StoredHistory<State>) -> anyhow::Result<BTreeSet<VersionIdentity>> {
+    let records = history.read_records(format_version_key(0)..=format_version_key(u64::MAX))?;
+    records.map(|record| Ok(decode_json(&record?)?)).collect()
+}
+
+fn decode_versions(record: Option<&[u8]>) -> ApiResult<BTreeSet<VersionIdentity>> {
+    Ok(record.map(decode_json).transpose()?.unwrap_or_default())
 }
 
 /// Lists the entries of `history` that would commit a version, but were not committed. Fails if neither `evidence` nor

@@ -78,10 +78,14 @@ fn backup_with_a_discarded_version_is_replaced_only_after_a_restore() {
     restore_backup(&[&older_backup]);
     assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &newer_backup]), "has a version 2 that");
     restore_backup(&[&older_backup, &"--last-version=2"]);
-    cluster.write_backup("newer");
+    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &newer_backup]), "has a version 2 that");
+    fs::remove_file(&newer_backup).unwrap();
 
     assert_eq!(cluster.deploy_policy("delay-first"), 3);
     cluster.write_backup("newer");
+    assert_eq!(cluster.deploy_policy("rasmark"), 4);
+    // The second restore replaces databases that no longer have version 3.
+    restore_backup(&[&older_backup]);
     restore_backup(&[&older_backup]);
     cluster.write_backup("newer");
 }
@@ -127,7 +131,7 @@ fn check_backup_from_trial_disks(has_earlier_restore: bool) {
         let status = std::process::Command::new("sh").args(["-c", script]).current_dir(&cluster.directory).status();
         assert!(status.unwrap().success());
     };
-    let backup = cluster.write_backup("backup");
+    let (backup, older_backup) = (cluster.write_backup("backup"), cluster.write_backup("older"));
     if has_earlier_restore {
         cluster.run_lifecycle("down", &[]).assert_status(0);
         cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
@@ -144,6 +148,11 @@ fn check_backup_from_trial_disks(has_earlier_restore: bool) {
     cluster.run_lifecycle("up", &[]).assert_status(0);
     assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &backup]), "has a version 2 that");
     assert_eq!(cluster.deploy_policy("delay-first"), 2);
+    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &backup]), "has a version 2 that");
+    // A second trial discards another version 2.
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    cluster.run_lifecycle("restore", &[&older_backup]).assert_status(0);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
     assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &backup]), "has a version 2 that");
 }
 
@@ -268,4 +277,18 @@ fn worker_replaces_a_version_whose_number_a_wrong_last_version_has_reused() {
     assert_eq!(cluster.run_json(0, &[&"rollout", &policy])["version"], 2);
     let _worker = cluster.start_second_worker();
     cluster.wait_for_routes("rasmark", 2);
+}
+
+#[test]
+fn pull_into_a_directory_of_a_discarded_version_advises_a_new_directory() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let (backup, directory) = (cluster.write_backup("backup"), cluster.directory.path().join("pulled"));
+    cluster.deploy_policy("delay-first");
+    cluster.run_json(0, &[&"pull", &"--out", &directory]);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    let expected = "version 2 is not in the history; if the cluster was restored from a backup, pull into a new";
+    assert_contains(cluster.run_json(2, &[&"pull", &"--out", &directory]), expected);
+    assert_contains(cluster.run_json(2, &[&"pull", &"--out", &directory, &"--base-version=1"]), expected);
 }
