@@ -82,10 +82,7 @@ impl Arguments {
             base_version: self.base_versions.iter().copied().max(),
         };
         let files = self.cluster.connect("Pull")?.pull_version(&request).map_err(|mut error| {
-            if error.kind == ErrorKind::BadInput
-                && record.is_some()
-                && self.selected_version.or(request.base_version).is_none()
-            {
+            if error.kind == ErrorKind::BadInput && record.is_some() && self.selected_version.is_none() {
                 error.message +=
                     "; if the cluster was restored from a backup, pull into a new directory and copy your edits there";
             }
