@@ -28,6 +28,10 @@ const COMPOUND_NAMES: [&str; 6] =
 /// Before `AS`, each of these words names another AS than the origin.
 const NEIGHBOR_QUALIFIERS: [&str; 9] =
     ["peer", "neighbor", "neighbour", "next_hop", "upstream", "provider", "transit", "remote", "local"];
+/// A name that contains one of these stems describes something other than the origin.
+const ATTRIBUTE_STEMS: [&str; 8] = ["peer", "neighbo", "nexthop", "upstream", "path", "length", "metric", "rank"];
+/// Beside `AS`, a word that starts with one of these stems leaves it the origin, as in `Source AS` or `AS-Nummer`.
+const ORIGIN_STEMS: [&str; 10] = ["source", "src", "owner", "announc", "bgp", "num", "núm", "номер", "list", "set"];
 const FIELD_SEPARATORS: [char; 9] = [' ', '\t', ',', ';', '|', '_', '{', '}', '"'];
 
 /// A header with more than two columns.
@@ -39,6 +43,8 @@ struct Header {
     unnamed_indexes: Vec<usize>,
     /// The result of [`locate_words`].
     word_ranges: Vec<Range<usize>>,
+    /// The positions of words such as `AS Rank`, if the origin column exists only where they are several names.
+    ambiguous_range: Option<Range<usize>>,
 }
 
 impl Header {
@@ -49,7 +55,10 @@ impl Header {
             .fold(content.to_lowercase(), |names, name| names.replace(name, &name.replace(' ', "_")));
         let columns = split_cells(names.trim_end_matches(delimiter), delimiter);
         if columns.len() <= 2 {
-            return Ok(None);
+            return match columns.get(1) {
+                Some(name) if !can_name_origin(name) => Err(create_header_error(line, content)),
+                _ => Ok(None),
+            };
         }
         let unnamed_indexes = columns.iter().positions(|name| name.trim().is_empty()).collect();
         let word_ranges = locate_words(&names, indentation);
@@ -76,9 +85,29 @@ impl Header {
         let candidates = names.enumerate().filter(|(_, name)| ORIGIN_COLUMNS.contains(&name.as_str()));
         match candidates.min_set_by_key(|(index, name)| (is_partial_name(*index), name == "origin"))[..] {
             [(origin_index, ref name)] if !is_ambiguous(origin_index, name) && !is_neighbor(origin_index) => {
-                Ok(Some(Self { delimiter, column_count: columns.len(), origin_index, unnamed_indexes, word_ranges }))
+                // The first word is a name of its own. Single spaces alone do not show where the other names end.
+                let ambiguous_range = (delimiter == ' ' && name_ranges.len() > 1)
+                    .then(|| join_adjacent_words(&word_ranges[1..]))
+                    .and_then(|ranges| ranges.into_iter().find(|name| name.contains(&word_ranges[origin_index].start)))
+                    .filter(|name| {
+                        let words = columns.iter().zip(&word_ranges).filter(|(_, range)| name.contains(&range.start));
+                        *name != word_ranges[origin_index] && !can_name_origin(&words.map(|(word, _)| word).join(" "))
+                    });
+                let column_count = columns.len();
+                Ok(Some(Self { delimiter, column_count, origin_index, unnamed_indexes, word_ranges, ambiguous_range }))
             }
-            _ => Err(ParseError::from_mismatch(line, "a header with one column named `asn`", content)),
+            _ => Err(create_header_error(line, content)),
+        }
+    }
+
+    /// Whether a row with these `words` has more than one cell for the words of the header in `name`.
+    fn has_several_cells(&self, name: &Range<usize>, words: &[Range<usize>]) -> bool {
+        let words_below = words.iter().skip(1).filter(|word| name.start < word.end && word.start < name.end);
+        let has_cell_per_name = join_adjacent_words(words).len() == join_adjacent_words(&self.word_ranges).len();
+        match words_below.collect_vec()[..] {
+            [_, _, ..] => true,
+            [word] if has_cell_per_name && (word.start == name.start || word.end == name.end) => false,
+            _ => words.len() >= self.column_count,
         }
     }
 
@@ -149,6 +178,23 @@ impl Header {
     }
 }
 
+fn create_header_error(line: u32, content: &str) -> ParseError {
+    ParseError::from_mismatch(line, "a header with one column named `asn`", content)
+}
+
+/// Whether nothing in the lower-case `name` of a column indicates other content than the origin.
+fn can_name_origin(name: &str) -> bool {
+    let words = name.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()).collect_vec();
+    let letters = words.concat();
+    let is_as_word = |word: &&str| matches!(*word, "as" | "asn");
+    // A word of one or two letters is a particle or an abbreviation, such as `de` or `No`.
+    let is_neutral = |word: &&str| {
+        is_as_word(word) || word.chars().count() <= 2 || ORIGIN_STEMS.iter().any(|stem| word.starts_with(stem))
+    };
+    let names_other_as = words.iter().any(is_as_word) && !words.iter().all(is_neutral) && !letters.contains("orig");
+    !names_other_as && !ATTRIBUTE_STEMS.iter().any(|stem| letters.contains(stem))
+}
+
 /// Splits at each `delimiter` outside quotes and braces. For `' '`, a run of spaces and tabs is one delimiter.
 fn split_cells(content: &str, delimiter: char) -> Vec<&str> {
     let (mut is_quoted, mut is_in_set) = (false, false);
@@ -191,13 +237,23 @@ fn count_last_fields(content: &str) -> usize {
 /// Parses lines of `PREFIX ASN` (pyasn) or `ADDRESS LENGTH ASN` (CAIDA pfx2as), with any number of origins.
 pub(crate) fn parse_text_table(text: &str) -> Result<PrefixTable, ParseError> {
     let (mut table, mut header) = (PrefixTable::new(), None);
+    // A header with an `ambiguous_range` is refused unless a row shows that the range holds several names.
+    let (mut ambiguity_error, mut is_ambiguous) = (None, None);
     let indentations =
         normalize_line_ends(text).lines().map(|line| line.len() - line.trim_start_matches(' ').len()).collect_vec();
     for (line, content) in list_content_lines(text).into_iter().filter(|(_, content)| !content.starts_with(';')) {
         let indentation = indentations[line as usize - 1];
         if split_fields(&content).first().is_some_and(|field| field.eq_ignore_ascii_case("prefix")) {
             header = Header::parse(line, &content, indentation)?;
+            if header.as_ref().is_some_and(|header| header.ambiguous_range.is_some()) {
+                ambiguity_error = Some(create_header_error(line, &content));
+            }
             continue;
+        }
+        if let Some(header @ Header { ambiguous_range: Some(name), .. }) = &header
+            && is_ambiguous != Some(false)
+        {
+            is_ambiguous = Some(!header.has_several_cells(name, &locate_words(&content, indentation)));
         }
         let content = match &header {
             Some(header) => header
@@ -234,5 +290,5 @@ pub(crate) fn parse_text_table(text: &str) -> Result<PrefixTable, ParseError> {
             table.insert((prefix, asn.ok_or_else(create_error)?));
         }
     }
-    Ok(table)
+    ambiguity_error.filter(|_| is_ambiguous == Some(true)).map_or(Ok(table), Err)
 }

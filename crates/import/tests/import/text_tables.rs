@@ -123,3 +123,58 @@ fn the_last_word_of_another_name_is_not_preferred_to_origin() {
         assert_eq!(list_rows(&imported.files.destinations), ["192.0.2.0/24,AS2,customer,"], "{table}");
     }
 }
+
+#[test]
+fn a_column_with_another_name_is_no_origin() {
+    let assert_header_refused =
+        |table: &str| assert_refused(&[("topology", TOPOLOGY), ("destinations", table)], "one column named `asn`");
+    for name in ["Peer AS", "customer_asn", "Remote AS Number", "NexthopAS", "AS Rank", "AS Path", "peers", "maxLength"]
+    {
+        for delimiter in [',', '\t'] {
+            assert_header_refused(&format!("Prefix{delimiter}{name}\n192.0.2.0/24{delimiter}2"));
+        }
+    }
+    for name in ["Next-Hop AS", "Nexthop AS", "Customer AS"] {
+        assert_header_refused(&format!("Prefix        {name:>11}  Metric\n192.0.2.0/24  {:>11}  5", 2));
+    }
+    assert_header_refused("Prefix        AS Rank  Peers\n192.0.2.0/24  2        3");
+    assert_header_refused("Prefix        AS Rank  Name\n192.0.2.0/24  2        Level 3");
+    assert_header_refused("Prefix        AS Cone\n192.0.2.0/24  2");
+}
+
+#[test]
+fn the_second_of_two_columns_may_have_any_name_for_the_origin() {
+    let names = [
+        "owner",
+        "Ursprung",
+        "ASN(s)",
+        "bgp_asn",
+        "autonomous system number",
+        "Número de AS",
+        "AS-Nummer",
+        "Source AS",
+        "Origin AS Number",
+        "AS d'origine",
+    ];
+    let aligned_headers = ["AS Nummer", "AS d'origine"].map(|name| format!("prefix        {name}"));
+    for header in names.map(|name| format!("prefix,{name}")).iter().chain(&aligned_headers) {
+        let table = format!("{header}\n192.0.2.0/24{}2", if header.contains(',') { "," } else { "  " });
+        let imported = import_files(&[("topology", TOPOLOGY), ("destinations", &table)], false);
+        assert_eq!(list_rows(&imported.expect(header).files.destinations), ["192.0.2.0/24,AS2,customer,"]);
+    }
+}
+
+#[test]
+fn one_row_with_separate_cells_shows_that_a_single_space_separates_two_names() {
+    for table in [
+        "Prefix        ASN Name  Local Pref\n192.0.2.0/24    2       100\n192.0.2.0/24    2 x     100",
+        "Prefix        ASN Name\n192.0.2.0/24    2 x\n192.0.2.0/24    2",
+        "prefix  asn peers\n192.0.2.0/24 2 3",
+        "prefix  asn peers\n192.0.2.0/24\t2\t3",
+        "prefix asn  local pref\n192.0.2.0/24 2 100",
+        "prefix        next-hop as\n192.0.2.0/24  10.0.0.1 2",
+    ] {
+        let imported = import_files(&[("topology", TOPOLOGY), ("destinations", table)], false);
+        assert_eq!(list_rows(&imported.expect(table).files.destinations), ["192.0.2.0/24,AS2,customer,"], "{table}");
+    }
+}
