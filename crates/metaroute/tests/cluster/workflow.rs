@@ -124,6 +124,33 @@ fn a_job_deploys_its_commit_after_a_reset_and_after_a_run_with_other_options() {
 }
 
 #[test]
+fn a_job_deploys_other_generated_files_at_the_same_commit_with_its_message() {
+    let (cluster, repository) = (TestCluster::start(), TempDir::new().unwrap());
+    cluster.run_json(0, &[&"pull", &"--out", &repository.path()]);
+    fs::remove_file(repository.path().join(".metaroute-base")).unwrap();
+    fs::rename(repository.path().join("network"), repository.path().join("generated")).unwrap();
+    let [policy, destinations] = ["rasmark.mr", "generated/destinations.csv"].map(|name| repository.path().join(name));
+    let [original, rows] = [&policy, &destinations].map(|path| fs::read_to_string(path).unwrap());
+    let (_, cells) = rows.lines().nth(1).unwrap().split_once(',').unwrap();
+    fs::write(&policy, format!("{original}# Committed\n")).unwrap();
+    create_commit(&repository);
+    let run_job = |options: &[&str]| {
+        let verdict = run_rollout_job(&cluster, ClusterSource::Variable, &repository, &policy, options);
+        assert_eq!(verdict["state"], "deployed", "{verdict}");
+        verdict["version"].as_u64().unwrap()
+    };
+    assert_eq!(run_job(&[]), 2);
+    fs::write(&destinations, format!("{rows}a::/16,{cells}\n")).unwrap();
+    assert_eq!(run_job(&["--network", "generated"]), 3);
+    fs::write(&destinations, format!("{rows}a::/16,{cells}\nb::/16,{cells}\n")).unwrap();
+    for message_options in [&["--message", "Nightly"][..], &["--message=Nightly"], &["-m", "Nightly"]] {
+        assert_eq!(run_job(&[&["--network", "generated"], message_options].concat()), 4);
+    }
+    let versions = &cluster.run_json(0, &[&"history"])["versions"];
+    assert_eq!([&versions[0]["message"], &versions[1]["message"]], ["Nightly", "Delay"]);
+}
+
+#[test]
 fn a_comment_fits_the_size_limit() {
     let directory = TempDir::new().unwrap();
     let format_comment = |report: &str| {
