@@ -110,6 +110,9 @@ impl Edit {
             ..Verdict::default()
         };
         summary.report.warnings.extend(policy.warning.into_iter().chain(inventory.warning));
+        if self.policy.is_some() {
+            summary.report.warnings.extend(describe_new_hidden_file(&old_sources, merged_policy.load_value()?));
+        }
         if let Some(version) = self.rollback_version.filter(|_| inventory.content.is_none()) {
             summary.report.warnings.extend(describe_kept_inventory(history, version, old_inventory.as_ref())?);
         }
@@ -264,4 +267,13 @@ fn describe_kept_inventory(
     Ok(diff.map(|diff| {
         format!("the inventory differs from that of version {version} ({diff}); `--inventory` restores it too")
     }))
+}
+
+/// Returns a warning if `policy` has a file with a hidden path that `old_policy` lacks.
+fn describe_new_hidden_file(old_policy: &Sources, policy: &Sources) -> Option<String> {
+    let is_hidden = |name: &str| name.split('/').any(|part| part.starts_with('.') && !matches!(part, "." | ".."));
+    let name = policy.files.keys().find(|name| is_hidden(name) && !old_policy.files.contains_key(*name))?;
+    Some(format!(
+        "`pull` cannot write {name}, because its path is hidden. Use a path with no name that starts with `.`."
+    ))
 }

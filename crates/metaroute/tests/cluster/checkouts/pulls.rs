@@ -82,6 +82,22 @@ fn the_keys_of_an_api_request_may_have_a_directory() {
 }
 
 #[test]
+fn a_hidden_file_gets_a_warning_and_a_pull_accepts_a_copy_of_it() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    ada.run_shell("mkdir .cache; mv list.txt .cache");
+    ada.edit_file("p.mr", "list.txt", ".cache/list.txt").roll_out(0, &[]);
+    assert_contains(cluster.run_json(0, &[&"history", &"2"]), "`pull` cannot write .cache/list.txt");
+    assert_contains(bob.run_pull(2, &[]), "save the text");
+    assert!(!bob.path.join(".cache").exists());
+    bob.run_shell("mkdir .cache; echo 1::/16 > .cache/list.txt");
+    bob.run_pull(2, &[]);
+    bob.run_shell("cp list.txt .cache");
+    bob.run_pull(0, &[]);
+    assert_contains(fs::read_to_string(bob.path.join("p.mr")).unwrap(), ".cache/list.txt");
+}
+
+#[test]
 fn a_pull_keeps_modes_and_follows_no_link_out_of_its_directory() {
     let cluster = start_cluster();
     let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));

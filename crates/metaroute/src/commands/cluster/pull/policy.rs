@@ -35,18 +35,30 @@ pub(super) fn find_root(directory: &Path, record: &BaseRecord, policy: &Sources)
 
 /// Resolves `..` in `path`. Whoever submitted the policy chose it, so it may be neither hidden nor outside the directory.
 fn confine_path(path: &Path) -> anyhow::Result<PathBuf> {
-    let mut confined = PathBuf::new();
+    let confined = resolve_parents(path)?;
+    ensure!(
+        !confined.iter().any(|name| name.as_encoded_bytes().starts_with(b".")),
+        "the policy file {} is hidden, and `pull` writes no hidden file; save the text that `history VERSION` shows at that \
+         path in --out, then run `pull` again",
+        confined.display()
+    );
+    Ok(confined)
+}
+
+/// Resolves `..` in `path`, which must stay inside the directory.
+fn resolve_parents(path: &Path) -> anyhow::Result<PathBuf> {
+    let mut resolved = PathBuf::new();
     for component in path.components() {
         match component {
-            Component::Normal(name) if !name.as_encoded_bytes().starts_with(b".") => confined.push(name),
+            Component::Normal(name) => resolved.push(name),
             _ => ensure!(
-                component == Component::ParentDir && confined.pop(),
-                "the policy file {} is hidden or outside --out; try a new directory, or read it with `history VERSION`",
+                component == Component::ParentDir && resolved.pop(),
+                "the policy file {} is outside --out; try a new directory, or read it with `history VERSION`",
                 path.display()
             ),
         }
     }
-    Ok(confined)
+    Ok(resolved)
 }
 
 /// Returns `None` if there is no file.
@@ -107,7 +119,11 @@ impl Plan {
             let is_unchanged = local.files.get(name) == Some(text);
             let path = match self.directory.join(root).with_file_name(name) {
                 path if is_unchanged && path.exists() => path,
-                _ => self.directory.join(confine_path(&root.with_file_name(name))?),
+                _ => match self.directory.join(resolve_parents(&root.with_file_name(name))?) {
+                    // A file that has the text already is not written, so it may be hidden.
+                    path if read_optional_file(&path)?.as_ref() == Some(text) => path,
+                    _ => self.directory.join(confine_path(&root.with_file_name(name))?),
+                },
             };
             let old_text = read_optional_file(&path)?;
             let is_unedited =
