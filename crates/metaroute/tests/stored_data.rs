@@ -112,6 +112,22 @@ fn a_copy_in_the_directory_of_another_controller_is_no_second_database() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_copy_that_another_controller_has_opened_is_no_second_database() {
+    let cluster = unpack_archive(&get_repository_path(&format!("{BACKUP_DIRECTORY}/0.5.0-committed.tar.gz")));
+    let [copy_path, path] = ["controller-1", "controller-2"].map(|id| cluster.get_database_path(id));
+    fs::remove_file(cluster.get_database_path("controller-3")).and_then(|()| fs::copy(&path, &copy_path)).unwrap();
+    let config = ClusterConfig::load(cluster.directory.path()).unwrap();
+    let process = cluster.start_nodes(&["controller-1"]);
+    // A controller listens after it has opened its database.
+    fixture::wait_until(|| std::net::TcpStream::connect(config.nodes[0].address.as_str()).is_ok());
+    drop(process);
+    let output = cluster.run_lifecycle("restore", &[&path]);
+    assert_ne!(output.status, 0, "known issue: a database does not name its controller");
+    fixture::assert_contains(output.assert_status(2).stderr, "whether version 2 was committed");
+}
+
+#[test]
 fn the_backups_of_earlier_releases_are_restored() {
     for release in ["0.3.0", "0.4.0", "0.5.0"] {
         check_archive(&get_repository_path(&format!("{ARCHIVE_DIRECTORY}/{release}.tar.gz")), |cluster| {
