@@ -140,6 +140,32 @@ fn the_backups_of_earlier_releases_are_restored() {
     }
 }
 
+#[test]
+fn the_backup_of_an_earlier_release_is_replaced_only_by_a_cluster_with_its_versions() {
+    for release in ["0.3.0", "0.4.0", "0.5.0"] {
+        let cluster = unpack_archive(&get_repository_path(&format!("{ARCHIVE_DIRECTORY}/{release}.tar.gz")));
+        let compressed = File::open(get_repository_path(&format!("{BACKUP_DIRECTORY}/{release}.gz"))).unwrap();
+        let mut expected = Vec::new();
+        std::io::copy(&mut GzDecoder::new(compressed), &mut expected).unwrap();
+        let path = cluster.directory.path().join("backup");
+        fs::write(&path, &expected).unwrap();
+        cluster.run_lifecycle("up", &[]).assert_status(0);
+        cluster.run_json(0, &[&"cluster", &"backup", &"--out", &path]);
+
+        cluster.run_lifecycle("down", &[]).assert_status(0);
+        fs::remove_dir_all(cluster.directory.path().join("nodes")).and_then(|()| fs::write(&path, &expected)).unwrap();
+        let _processes = cluster.start_nodes(&["controller-1", "controller-2", "controller-3", "worker-1"]);
+        let network = common::generate_small_network();
+        cluster.run_json(0, &[&"rollout", &get_policy("rasmark"), &"--network", &network.path()]);
+        // The snapshot ends with version 2, and only the log has version 3.
+        fixture::assert_contains(
+            cluster.run_json(2, &[&"cluster", &"backup", &"--out", &path]),
+            "has a version 3 that the cluster lacks",
+        );
+        assert!(fs::read(&path).unwrap() == expected, "{release}");
+    }
+}
+
 /// Restores `path`, starts the cluster and confirms all tokens.
 fn restore_file(cluster: &TestCluster, path: &Path) {
     let report = cluster.run_lifecycle("restore", &[&path, &"--json"]).assert_status(0).parse_json();

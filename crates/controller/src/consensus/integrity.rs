@@ -89,6 +89,14 @@ pub(crate) fn summarize_backup(
     })
 }
 
+/// Returns the cluster ID of the backup at `path` if it has a legacy format, whose newest records are only in the log.
+pub(crate) fn find_legacy_cluster_id(path: &Path) -> anyhow::Result<Option<String>> {
+    catch_database_panic(|| {
+        let store = redb::Builder::new().set_cache_size(CACHE_BYTES).open_read_only(path)?;
+        Ok(if is_legacy_format(&store)? { read_unchecked_value(&store, CLUSTER_ID_KEY)? } else { None })
+    })
+}
+
 fn is_legacy_format(store: &impl ReadableDatabase) -> anyhow::Result<bool> {
     Ok(read_unchecked_value(store, FORMAT_VERSION_KEY)? <= Some(6_u32))
 }

@@ -38,7 +38,7 @@ pub(crate) use commit_evidence::{CommitEvidence, decide_commit};
 pub(crate) use counters::Counters;
 pub(crate) use database::FILE_NAME as DATABASE_FILE_NAME;
 pub use integrity::{BackupOrigin, verify_backup};
-pub(crate) use integrity::{has_backup_content, summarize_backup};
+pub(crate) use integrity::{find_legacy_cluster_id, has_backup_content, summarize_backup};
 pub(crate) use restore::DISCARDED_VERSIONS_KEY;
 pub(crate) use restore::HistorySummary;
 pub(crate) use samples::SAMPLE_POLL_INTERVAL;

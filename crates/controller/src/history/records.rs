@@ -31,7 +31,7 @@ pub struct StoredVersion {
 }
 
 /// The fields of a [`StoredVersion`] that distinguish it from a version of another history with the same number.
-#[derive(Serialize, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Serialize, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct VersionIdentity {
     pub(crate) version: u64,
     time: Timestamp,

@@ -4,7 +4,8 @@ use super::Controller;
 use crate::{
     consensus::{
         BackupOrigin, CommitEvidence, DATABASE_FILE_NAME, DISCARDED_VERSIONS_KEY, HistorySummary, Record,
-        StoredHistory, WorkerAddresses, decide_commit, has_backup_content, summarize_backup, verify_backup,
+        StoredHistory, WorkerAddresses, decide_commit, find_legacy_cluster_id, has_backup_content, summarize_backup,
+        verify_backup,
     },
     history::VersionIdentity,
     state::{
@@ -110,7 +111,7 @@ impl<'a> StagedRestore<'a> {
             first_versions.extend(database.first_version);
             discarded_versions.extend(database.versions);
         }
-        let staging_directory = stage_file(backup_path, directory)?;
+        let staging_directory = stage_file(backup_path, directory.path())?;
         let origin = verify_backup(&staging_directory.path().join(DATABASE_FILE_NAME), cluster_id)?;
         let (owner_id, node_id) = find_database_owner(backup_path).unzip();
         if let Some(owner_id) = owner_id.as_ref().filter(|_| origin == BackupOrigin::Unidentified) {
@@ -184,7 +185,18 @@ pub fn find_lost_version(old_path: &Path, new_path: &Path) -> anyhow::Result<Opt
         let [first, last] = records.map(|record| record.as_deref().map(decode_json::<VersionIdentity>).transpose());
         anyhow::Ok((history, first?, last?))
     };
-    let (old, old_first, Some(old_last)) = read_summary(old_path, u64::MAX)? else { return Ok(None) };
+    let (old, mut old_first, mut old_last) = read_summary(old_path, u64::MAX)?;
+    if let Some(cluster_id) = find_legacy_cluster_id(old_path)? {
+        // Opening converts the file, so this reads a copy.
+        let copy = stage_file(old_path, new_path.parent().context("`new_path` has no parent")?)?;
+        let mut versions = catch_database_panic(|| {
+            let mut history = StoredHistory::<State>::load(copy.path(), &cluster_id)?;
+            history.apply_log(&[])?;
+            list_versions(&history)
+        })?;
+        (old_first, old_last) = (versions.first().cloned(), versions.pop_last());
+    }
+    let Some(old_last) = old_last else { return Ok(None) };
     let (new, new_first, new_last) = read_summary(new_path, old_last.version)?;
     // The last ID is a backup's own history. A restore that does not list the old file's may have preceded it.
     let has_old_history = old.ids.last().is_none_or(|id| new.ids.contains(id));
@@ -196,8 +208,8 @@ pub fn find_lost_version(old_path: &Path, new_path: &Path) -> anyhow::Result<Opt
 }
 
 /// Returns a temporary directory in `directory` whose database is a copy of `path`.
-fn stage_file(path: &Path, directory: &DataDirectory) -> io::Result<tempfile::TempDir> {
-    let staging_directory = tempfile::tempdir_in(directory.path())?;
+fn stage_file(path: &Path, directory: &Path) -> io::Result<tempfile::TempDir> {
+    let staging_directory = tempfile::tempdir_in(directory)?;
     // Not `fs::copy`, which would keep the permissions of a read-only backup.
     io::copy(&mut File::open(path)?, &mut File::create(staging_directory.path().join(DATABASE_FILE_NAME))?)?;
     Ok(staging_directory)
@@ -210,7 +222,7 @@ fn inspect_database(
     directories: &[DataDirectory],
 ) -> anyhow::Result<Option<SurvivingDatabase>> {
     let path = directory.path().join(DATABASE_FILE_NAME);
-    let copy = match stage_file(&path, directory) {
+    let copy = match stage_file(&path, directory.path()) {
         Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
             return Err(error).with_context(|| format!("cannot copy {}", path.display()));
         }
