@@ -932,6 +932,32 @@ fn block_within_an_aggregate_is_compared_by_its_own_packets() {
 }
 
 #[test]
+fn new_longer_prefix_is_judged_by_an_exact_block_within_an_aggregate() {
+    let base = create_star("10.0.0.0/16,near").add_rule("deny prefix in [10.0.0.0/16 exact]");
+    for (row, expected) in [("10.0.0.0/25,near", &["assertion"][..]), ("10.0.1.0/25,near", &[])] {
+        for lengths in ["exact", "le 24"] {
+            let assertion = format!("unreachable from name=source to 10.0.0.0/24 {lengths}");
+            assert_findings([&base, &base.add_destinations(row)], &assertion, &[], expected);
+        }
+    }
+}
+
+#[test]
+fn change_cannot_escape_an_assertion_about_a_block_within_an_aggregate() {
+    for (old, new, rule, expected) in [
+        ("10.0.0.0/16,near", "10.0.0.0/16,far 10.0.0.0/25,near", "max delay_us 100", &["assertion"][..]),
+        ("10.0.0.0/16,near", "10.0.0.0/16,far 10.0.0.0/25,near", "origin name=near", &["assertion"]),
+        ("10.0.0.0/16,near", "10.0.0.0/16,far 10.0.0.0/25,near", "max-increase delay_us 5", &["assertion"]),
+        ("10.0.0.0/16,near", "10.0.0.0/16,far 10.0.0.0/24,near", "max delay_us 100", &[]),
+        ("10.0.0.0/16,far", "10.0.0.0/16,far 10.0.0.0/25,near", "max delay_us 100", &[]),
+    ] {
+        let [old, new] = [old, new].map(create_star);
+        let assertion = format!("{rule} from name=source to 10.0.0.0/24");
+        assert_findings([&old, &new], &assertion, &["--allow-loss", "--allow=diversion"], expected);
+    }
+}
+
+#[test]
 fn unreachable_judges_the_addresses_of_a_block_that_its_destinations_lack() {
     let assertion = "unreachable from name=source to 10.0.0.0/24";
     for (rows, lengths, expected) in [

@@ -2,7 +2,7 @@
 //!
 //! The prefixes of both versions together divide the addresses. A prefix has the packets that no longer one contains.
 
-use crate::assertions::Checks;
+use crate::assertions::{Check, Checks};
 use crate::diff::{NEW, OLD, PrefixPair};
 use crate::prefix_tree::{PrefixTree, find_covering_destinations};
 use ipnet::IpNet;
@@ -14,8 +14,8 @@ pub(crate) struct PrefixCorrespondence<'a> {
     checks: [&'a Checks; 2],
     /// The prefixes of both versions, if they differ.
     pub(crate) merged_tree: Option<PrefixTree>,
-    /// By check, if there is a `merged_tree`: its prefixes that have the packets of the change's fallback blocks, sorted.
-    merged_fallbacks: Vec<Vec<IpNet>>,
+    /// By side and check, if there is a `merged_tree`: its prefixes that have the packets of the fallback blocks, sorted.
+    merged_fallbacks: [Vec<Vec<IpNet>>; 2],
 }
 
 impl<'a> PrefixCorrespondence<'a> {
@@ -24,11 +24,13 @@ impl<'a> PrefixCorrespondence<'a> {
         let [old_prefixes, new_prefixes] = checks.map(|checks| &checks.tree.sorted_prefixes);
         let merge_trees = || PrefixTree::new(&old_prefixes.iter().merge(new_prefixes).dedup().copied().collect_vec());
         let merged_tree = (!std::ptr::eq(old, new) && old_prefixes != new_prefixes).then(merge_trees);
-        let merged_fallbacks = merged_tree.iter().cartesian_product(&new.items).map(|(tree, check)| {
+        let merge_fallback = |(tree, check): (&PrefixTree, &Check)| {
             let indexes = check.fallback.blocks.iter().flat_map(|&block| tree.list_forwarding_prefixes(block));
             indexes.sorted_unstable().dedup().map(|index| tree.sorted_prefixes[index]).collect()
-        });
-        Self { networks, checks, merged_fallbacks: merged_fallbacks.collect(), merged_tree }
+        };
+        let merged_fallbacks =
+            checks.map(|checks| merged_tree.iter().cartesian_product(&checks.items).map(merge_fallback).collect());
+        Self { networks, checks, merged_fallbacks, merged_tree }
     }
 
     /// Returns the tree of the prefixes of both versions.
@@ -70,7 +72,8 @@ impl<'a> PrefixCorrespondence<'a> {
             let is_followed = || !check.selects_all_prefixes() || self.find_match(NEW, prefix).is_some();
             return (self.selects_packets(NEW, index, prefix)
                 || self.selects_packets(OLD, index, prefix)
-                || self.is_fallback(NEW, index, prefix))
+                || self.is_fallback(NEW, index, prefix)
+                || self.was_fallback(index, prefix))
                 && self.has_packets(prefix)
                 && (prefix.destinations[NEW].is_some() || is_followed());
         }
@@ -100,9 +103,12 @@ impl<'a> PrefixCorrespondence<'a> {
 
     /// Returns whether a violation of the check at `index` is preexisting for `prefix` if the paths of the base have it too.
     pub(crate) fn was_checked(&self, index: usize, prefix: &PrefixPair) -> bool {
+        // A new destination that the assertion selects does not inherit the violations of an aggregate that it does not.
+        let is_new_selection = || prefix.destinations[OLD].is_none() && self.selects_packets(NEW, index, prefix);
         match prefix.destinations {
             [Some(_), Some(_)] => true,
             _ if self.is_fallback(OLD, index, prefix) => true,
+            _ if self.was_fallback(index, prefix) && !is_new_selection() => true,
             [None, _] => self.checks[NEW].items[index].judges_packets && self.selects_packets(OLD, index, prefix),
             [_, None] => {
                 self.selects_packets(OLD, index, prefix)
@@ -114,9 +120,21 @@ impl<'a> PrefixCorrespondence<'a> {
     /// Returns whether `prefix` has the packets of a fallback block of the change, and the check at `index` of `side`
     /// follows them.
     fn is_fallback(&self, side: usize, index: usize, prefix: &PrefixPair) -> bool {
-        let prefixes = self.merged_fallbacks.get(index).unwrap_or(&self.checks[NEW].items[index].fallback.prefixes);
+        let prefixes =
+            self.merged_fallbacks[NEW].get(index).unwrap_or(&self.checks[NEW].items[index].fallback.prefixes);
         prefixes.binary_search(&prefix.prefix).is_ok()
             && self.find_match(side, prefix).is_some_and(|id| self.checks[side].is_fallback(index, id))
+    }
+
+    /// Returns whether the prefixes of the versions differ, and the check at `index` of the base judges the packets of
+    /// `prefix` as part of a fallback block.
+    fn was_fallback(&self, index: usize, prefix: &PrefixPair) -> bool {
+        let old = self.checks[OLD];
+        self.merged_fallbacks[OLD].get(index).filter(|prefixes| !prefixes.is_empty()).is_some_and(|prefixes| {
+            self.find_match(OLD, prefix).is_some_and(|id| old.is_fallback(index, id))
+                && (prefixes.binary_search(&prefix.prefix).is_ok()
+                    || old.items[index].fallback.blocks.iter().any(|block| block.contains(&prefix.prefix)))
+        })
     }
 
     /// Returns whether the check at `index` of the base lists the prefix of `destination` of the change.

@@ -270,7 +270,8 @@ impl Walker {
     fn find_checked_address(&self, line: u32, prefix: IpNet) -> Option<IpAddr> {
         let is_followed = [2, 3, 7].contains(&line) || !list_matches(&self.network, prefix).is_empty();
         let is_checked = is_followed && self.list_versions().any(|version| version.selects_match(line, prefix));
-        find_address(prefix, &self.list_prefixes()).filter(|_| is_checked || self.is_fallback(self, line, prefix))
+        find_address(prefix, &self.list_prefixes())
+            .filter(|_| is_checked || self.is_fallback(self, line, prefix) || self.was_fallback(line, prefix))
     }
 
     /// Returns whether `prefix` has the packets of a block of `line` that is no destination, here and in `version`.
@@ -282,6 +283,20 @@ impl Walker {
             && list_matches(&version.network, prefix).first().is_some_and(|found| {
                 found.prefix_len() > 0 && list_forwarding_prefixes(block, version.network.prefixes()).contains(found)
             })
+    }
+
+    /// Returns whether `prefix` has an address that the base judges as part of a block of `line` that is no destination.
+    fn was_fallback(&self, line: u32, prefix: IpNet) -> bool {
+        let (block, prefixes): (IpNet, _) = ("10.0.0.8/29".parse().unwrap(), self.list_prefixes());
+        let base = self.base.as_deref().filter(|base| line == 7 && !base.network.prefixes().contains(&block));
+        base.is_some_and(|base| {
+            let forwarding_prefixes = list_forwarding_prefixes(block, base.network.prefixes());
+            (8..16).map(|host| IpAddr::from([10, 0, 0, host])).any(|address| {
+                let base_match = list_matches(&base.network, address).first().copied();
+                prefixes.iter().filter(|prefix| prefix.contains(&address)).max() == Some(&prefix)
+                    && base_match.is_some_and(|found| found.prefix_len() > 0 && forwarding_prefixes.contains(&found))
+            })
+        })
     }
 
     /// Returns whether `line` selects the longest match of `prefix`, unless that is a covering default route.
@@ -303,6 +318,8 @@ impl Walker {
                 .filter(|_| base.network.prefixes().contains(&prefix));
             let was_checked = base.selects_match(line, prefix)
                 || self.is_fallback(base, line, prefix)
+                || (self.was_fallback(line, prefix)
+                    && (base.network.prefixes().contains(&prefix) || !self.selects_match(line, prefix)))
                 || covering.is_some_and(|found| found == prefix || base.names_prefix(line, found));
             find_address(prefix, &prefixes).filter(|_| was_checked)
         })
