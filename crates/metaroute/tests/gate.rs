@@ -666,6 +666,17 @@ fn create_bundle(links: &[&str], mbps: u32) -> Version {
     parse_version("name a b", &links, "prefix,router 10.0.0.0/24,b").set_demands(&format!("a,10.0.0.1,{mbps}"))
 }
 
+#[test]
+fn value_that_equals_a_decimal_percentage_satisfies_it() {
+    for (excess, expected) in [(0, &[][..]), (1, &["assertion"])] {
+        let base = create_bundle(&["1,3000,1000"], 333 + excess);
+        let report = assert_findings([&base; 2], "max utilization 33.3%", &[], &[]);
+        assert_eq!(report["assertions"][0]["holds"], expected.is_empty());
+        let changed = base.replace_text("3000", &(3123 + excess).to_string());
+        assert_findings([&base, &changed], "max-increase delay_us 4.1%", &[], expected);
+    }
+}
+
 /// As [`assert_findings`], also with the rows of either `links.csv` reversed.
 #[track_caller]
 fn assert_findings_in_any_order(versions: [&Version; 2], assertions: &str, expected: &[&str]) -> [Value; 4] {

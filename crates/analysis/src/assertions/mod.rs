@@ -91,6 +91,9 @@ enum Rule {
     OnlyChange(PrefixSelector),
 }
 
+/// A factor on a decimal limit, so that the rounding of `f64` does not put an equal value over it.
+pub(crate) const ROUNDING_MARGIN: f64 = 1.0 + 1e-14;
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum IncreaseLimit {
     Absolute(u64),
@@ -101,7 +104,7 @@ impl IncreaseLimit {
     pub(crate) fn is_exceeded(self, [old, new]: [u64; 2]) -> bool {
         match (self, new.saturating_sub(old)) {
             (Self::Absolute(limit), increase) => increase > limit,
-            (Self::Percent(limit), increase) => 100.0 * increase as f64 > limit * old as f64,
+            (Self::Percent(limit), increase) => 100.0 * increase as f64 > limit * old as f64 * ROUNDING_MARGIN,
         }
     }
 }

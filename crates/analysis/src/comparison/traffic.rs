@@ -2,6 +2,7 @@
 
 use super::moved_demands::{ExplainedMoves, LargestMoves};
 use super::side::Side;
+use crate::assertions::ROUNDING_MARGIN;
 use crate::diff::{NEW, OLD, PrefixPair, SimulationPair};
 use crate::traffic::{Flows, LinkStates, Loads, has_same_demands};
 use crate::{LinkLoad, Traffic, TrafficChange, UtilizationIncrease};
@@ -244,6 +245,7 @@ impl TrafficComparison<'_> {
     /// Returns each link whose utilization exceeds `limit`, and whether that has risen. Under a replaced matrix, only
     /// a rise matters.
     pub(super) fn list_links_over(&self, limit: f64) -> impl Iterator<Item = (ArcId, bool, LinkLoad)> {
+        let limit = limit * ROUNDING_MARGIN;
         let arcs = self.new.list_loaded_arcs().filter(move |&arc| self.new.get_utilization(arc) > Some(limit));
         arcs.filter_map(move |arc| {
             let has_risen = (self.get_increase(arc).is_some() || self.get_old_utilization(arc) <= limit)
