@@ -28,10 +28,11 @@ const COMPOUND_NAMES: [&str; 6] =
 /// Before `AS`, each of these words names another AS than the origin.
 const NEIGHBOR_QUALIFIERS: [&str; 9] =
     ["peer", "neighbor", "neighbour", "next_hop", "upstream", "provider", "transit", "remote", "local"];
-/// A name that contains one of these stems describes something other than the origin.
-const ATTRIBUTE_STEMS: [&str; 8] = ["peer", "neighbo", "nexthop", "upstream", "path", "length", "metric", "rank"];
-/// Beside `AS`, a word that starts with one of these stems leaves it the origin, as in `Source AS` or `AS-Nummer`.
-const ORIGIN_STEMS: [&str; 10] = ["source", "src", "owner", "announc", "bgp", "num", "núm", "номер", "list", "set"];
+/// A name that contains one of these stems, or one of [`NEIGHBOR_QUALIFIERS`], describes something other than the origin.
+const ATTRIBUTE_STEMS: [&str; 11] =
+    ["nexthop", "customer", "path", "length", "maxlen", "prefixlen", "metric", "preference", "weight", "rank", "cone"];
+/// As [`ATTRIBUTE_STEMS`], but only as whole words.
+const ATTRIBUTE_WORDS: [&str; 4] = ["len", "med", "pref", "count"];
 const FIELD_SEPARATORS: [char; 9] = [' ', '\t', ',', ';', '|', '_', '{', '}', '"'];
 
 /// A header with more than two columns.
@@ -103,10 +104,11 @@ impl Header {
     /// Whether a row with these `words` has more than one cell for the words of the header in `name`.
     fn has_several_cells(&self, name: &Range<usize>, words: &[Range<usize>]) -> bool {
         let words_below = words.iter().skip(1).filter(|word| name.start < word.end && word.start < name.end);
-        let has_cell_per_name = join_adjacent_words(words).len() == join_adjacent_words(&self.word_ranges).len();
+        let cells = join_adjacent_words(words);
+        let is_whole_cell = |word| cells.contains(word) && cells.len() == join_adjacent_words(&self.word_ranges).len();
         match words_below.collect_vec()[..] {
             [_, _, ..] => true,
-            [word] if has_cell_per_name && (word.start == name.start || word.end == name.end) => false,
+            [word] if is_whole_cell(word) && (word.start == name.start || word.end == name.end) => false,
             _ => words.len() >= self.column_count,
         }
     }
@@ -186,13 +188,8 @@ fn create_header_error(line: u32, content: &str) -> ParseError {
 fn can_name_origin(name: &str) -> bool {
     let words = name.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()).collect_vec();
     let letters = words.concat();
-    let is_as_word = |word: &&str| matches!(*word, "as" | "asn");
-    // A word of one or two letters is a particle or an abbreviation, such as `de` or `No`.
-    let is_neutral = |word: &&str| {
-        is_as_word(word) || word.chars().count() <= 2 || ORIGIN_STEMS.iter().any(|stem| word.starts_with(stem))
-    };
-    let names_other_as = words.iter().any(is_as_word) && !words.iter().all(is_neutral) && !letters.contains("orig");
-    !names_other_as && !ATTRIBUTE_STEMS.iter().any(|stem| letters.contains(stem))
+    !ATTRIBUTE_STEMS.iter().chain(&NEIGHBOR_QUALIFIERS).any(|stem| letters.contains(stem))
+        && !words.iter().any(|word| ATTRIBUTE_WORDS.contains(word))
 }
 
 /// Splits at each `delimiter` outside quotes and braces. For `' '`, a run of spaces and tabs is one delimiter.

@@ -128,7 +128,10 @@ fn the_last_word_of_another_name_is_not_preferred_to_origin() {
 fn a_column_with_another_name_is_no_origin() {
     let assert_header_refused =
         |table: &str| assert_refused(&[("topology", TOPOLOGY), ("destinations", table)], "one column named `asn`");
-    for name in ["Peer AS", "customer_asn", "Remote AS Number", "NexthopAS", "AS Rank", "AS Path", "peers", "maxLength"]
+    let names =
+        ["Peer AS", "customer_asn", "Remote AS Number", "NexthopAS", "AS Rank", "AS Path", "peers", "maxLength"];
+    for name in
+        names.into_iter().chain(["RemoteAS", "ProviderASN", "TransitAS", "LocalAS", "max_len", "med", "localpref"])
     {
         for delimiter in [',', '\t'] {
             assert_header_refused(&format!("Prefix{delimiter}{name}\n192.0.2.0/24{delimiter}2"));
@@ -155,6 +158,12 @@ fn the_second_of_two_columns_may_have_any_name_for_the_origin() {
         "Source AS",
         "Origin AS Number",
         "AS d'origine",
+        "Ursprungs-AS",
+        "dst_as",
+        "roa_asn",
+        "prefix_asn",
+        "Advertising AS",
+        "ASN (decimal)",
     ];
     let aligned_headers = ["AS Nummer", "AS d'origine"].map(|name| format!("prefix        {name}"));
     for header in names.map(|name| format!("prefix,{name}")).iter().chain(&aligned_headers) {
@@ -170,6 +179,8 @@ fn one_row_with_separate_cells_shows_that_a_single_space_separates_two_names() {
         "Prefix        ASN Name  Local Pref\n192.0.2.0/24    2       100\n192.0.2.0/24    2 x     100",
         "Prefix        ASN Name\n192.0.2.0/24    2 x\n192.0.2.0/24    2",
         "prefix  asn peers\n192.0.2.0/24 2 3",
+        "prefix        asn name\n192.0.2.0/24  AS000002 x",
+        "prefix        asn rank\n192.0.2.0/24  AS000002 7",
         "prefix  asn peers\n192.0.2.0/24\t2\t3",
         "prefix asn  local pref\n192.0.2.0/24 2 100",
         "prefix        next-hop as\n192.0.2.0/24  10.0.0.1 2",
