@@ -8,7 +8,8 @@ new directory, which its message advised.
 **Cause.** `pull` writes no hidden file, because the submitter chooses the path. It also refused one that needed no write.
 
 **Fix.** `pull` accepts a hidden file that has the text already, and its message says to save it from `history N`. A verdict
-warns of a new hidden path.
+warns of a new hidden path. An independent check found that the text form of `history N` adds a final newline, so the message
+names `--json`.
 
 **Options.** Writing the file would let a submitter write into `.git`. Skipping it would make an old copy look like a local
 edit. Refusing the rollout would stop repositories that use such a path and never pull.

@@ -38,6 +38,8 @@ fn run_rollout_job(
             std::env::var("PATH").unwrap()
         ),
     );
+    // A job needs no temporary file.
+    command.env("TMPDIR", repository.path().join("missing"));
     match source {
         ClusterSource::Variable => command.env("METAROUTE_CLUSTER", config_path),
         ClusterSource::Flag => command.env_remove("METAROUTE_CLUSTER").arg("--cluster").arg(config_path),

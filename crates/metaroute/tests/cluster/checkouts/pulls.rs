@@ -85,14 +85,16 @@ fn the_keys_of_an_api_request_may_have_a_directory() {
 fn a_hidden_file_gets_a_warning_and_a_pull_accepts_a_copy_of_it() {
     let cluster = start_cluster();
     let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
-    ada.run_shell("mkdir .cache; mv list.txt .cache");
+    ada.run_shell(r#"mkdir .cache; printf %s "$(cat list.txt)" > .cache/list.txt; rm list.txt"#);
     ada.edit_file("p.mr", "list.txt", ".cache/list.txt").roll_out(0, &[]);
-    assert_contains(cluster.run_json(0, &[&"history", &"2"]), "`pull` cannot write .cache/list.txt");
-    assert_contains(bob.run_pull(2, &[]), "save the text");
+    let history = cluster.run_json(0, &[&"history", &"2"]);
+    assert_contains(&history, "`pull` cannot write .cache/list.txt");
+    assert_contains(bob.run_pull(2, &[]), "save the text that `history VERSION --json` has");
     assert!(!bob.path.join(".cache").exists());
     bob.run_shell("mkdir .cache; echo 1::/16 > .cache/list.txt");
     bob.run_pull(2, &[]);
-    bob.run_shell("cp list.txt .cache");
+    let text = history["versions"][0]["source"]["files"][".cache/list.txt"].as_str().unwrap();
+    fs::write(bob.path.join(".cache/list.txt"), text).unwrap();
     bob.run_pull(0, &[]);
     assert_contains(fs::read_to_string(bob.path.join("p.mr")).unwrap(), ".cache/list.txt");
 }

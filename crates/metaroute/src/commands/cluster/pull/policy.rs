@@ -38,8 +38,8 @@ fn confine_path(path: &Path) -> anyhow::Result<PathBuf> {
     let confined = resolve_parents(path)?;
     ensure!(
         !confined.iter().any(|name| name.as_encoded_bytes().starts_with(b".")),
-        "the policy file {} is hidden, and `pull` writes no hidden file; save the text that `history VERSION` shows at that \
-         path in --out, then run `pull` again",
+        "the policy file {} is hidden, and `pull` writes no hidden file; move away your copy if you have edited it, save the \
+         text that `history VERSION --json` has at that path in --out, and run `pull` again",
         confined.display()
     );
     Ok(confined)
