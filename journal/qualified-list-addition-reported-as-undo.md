@@ -45,3 +45,18 @@ limit of the search earlier.
 **Tests.** `a_new_qualified_entry_does_not_hide_an_earlier_edit_of_its_line`, `a_qualifier_edit_that_an_earlier_release_stored_is_protected`
 and `an_edit_of_a_list_is_a_reversal_exactly_if_it_changes_an_entry_of_the_earlier_edit`. The last compares 40,448 pairs of successive
 edits with a model, for false refusals too. All three failed without the fix.
+
+## What a check of that fix found
+
+| find | cause | result |
+|---|---|---|
+| After an upgrade, a colleague's exact undo by hand was taken for an ordinary edit, so files that still had the edit deployed without it. The fix caused this. | The test required equal sets of hashes, and the two releases store different ones. | Fixed. If the stored sets overlap, `is_exact_undo` compares the contents of the versions. That costs two more comparisons in such a merge. |
+| Ada changed the qualifier of a line's only entry. Her file with no base then restored the metric that Bob had changed. | Every hash of the entry included its qualifier. | Fixed. A qualified entry also has the position that it would have with no qualifier. |
+| The mirror case: Ada changes the metric, and then drops Bob's qualifier. | Every hash of a qualifier includes its line. | Open. A hash without the line would be equal in all rules with that entry, and so refuse edits of other rules. It was not implemented. |
+| On 0.5.0, Bob added `B le 48` to `[A]`, and Ada qualified `A`. After the upgrade, her revert is refused as undoing his change. The fix caused this. | For 0.5.0, his edit changed the hash of `A` too. | Open. Undoing the fix would bring back three silent losses, and `--base-version` avoids the refusal. |
+
+Of 722 random submissions with no base, the second fix refused 6 more that touch none of the colleague's entries or metrics. Five change
+the metric of a line to which he had added an entry, and one adds his prefix to another rule with his old metric.
+
+**Tests.** `an_undo_is_recognized_if_another_release_stored_the_edit` and `a_changed_qualifier_does_not_hide_an_earlier_edit_of_its_line`
+failed without their fixes. The two open cases have tests in `crates/merge/tests/reversals.rs` that are expected to fail.

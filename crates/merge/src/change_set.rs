@@ -647,9 +647,13 @@ fn list_entry_elements(
     offset: Option<usize>,
     contexts: Option<[u64; 2]>,
 ) -> impl Iterator<Item = ElementKey> + use<> {
-    let position =
-        offset.map(|offset| (hash_text(&format!("{code_hash} {prefix} @{offset}")), ElementKind::Position, None));
+    let position = offset.map(|offset| create_offset_key(code_hash, prefix, offset));
     position.into_iter().chain(list_context_elements(&format!("{code_hash} {prefix}"), contexts))
+}
+
+/// Returns the element that `prefix` has at `offset` of a line with no qualifiers, whose code has `code_hash`.
+fn create_offset_key(code_hash: u64, prefix: &str, offset: usize) -> ElementKey {
+    (hash_text(&format!("{code_hash} {prefix} @{offset}")), ElementKind::Position, None)
 }
 
 /// Lists the elements that each entry would have as the only one of `line`. The other entries do not change these.
@@ -667,7 +671,9 @@ fn list_isolated_elements(file: &str, line: &str, contexts: Option<[u64; 2]>) ->
             hash_text(&format!("{file} {}", entry_words.join(" ")))
         };
         let has_code = !words.is_empty() || !qualifiers.is_empty();
-        list_entry_elements(entry_hash, prefix, has_code.then_some(offset), contexts)
+        let unqualified =
+            (!words.is_empty() && !qualifiers.is_empty()).then(|| create_offset_key(code_hash, prefix, offset));
+        list_entry_elements(entry_hash, prefix, has_code.then_some(offset), contexts).chain(unqualified)
     })
 }
 
@@ -699,7 +705,14 @@ fn list_elements(
     // `[A le 48]` and `[A, B le 48]` have the same code, so only this element shows that `A` has lost its qualifier.
     let is_list = contexts.is_some() || line.contains([',', '[']);
     let qualified = if has_code && is_list { list_qualified_prefixes(line) } else { Vec::new() };
-    let list_hash = if qualified.is_empty() { 0 } else { hash_text(&format_unqualified_code(line)) };
+    let list_code = if qualified.is_empty() { String::new() } else { format_unqualified_code(line) };
+    let (list_hash, list_code_hash) = (hash_text(&list_code), hash_text(&format!("{file} {list_code}")));
+    // An edit of a qualifier leaves these unchanged, so it does not hide who edited the rest of the line.
+    let has_qualified_code = !list_code.is_empty() && qualified.iter().any(|(.., qualifiers)| !qualifiers.is_empty());
+    let unqualified = (qualified.iter())
+        .filter(|(prefix, ..)| has_qualified_code && is_selected(prefix))
+        .map(|&(prefix, offset, _)| create_offset_key(list_code_hash, prefix, offset))
+        .collect_vec();
     let qualifiers = (qualified.into_iter())
         .filter(move |(prefix, _, qualifiers)| !qualifiers.is_empty() && is_selected(prefix))
         .map(move |(prefix, _, qualifiers)| {
@@ -710,5 +723,6 @@ fn list_elements(
         .filter(move |(prefix, _)| is_selected(prefix))
         .flat_map(list_prefix_elements)
         .chain(qualifiers)
+        .chain(unqualified)
         .chain(others)
 }

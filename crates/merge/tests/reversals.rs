@@ -90,6 +90,33 @@ fn a_new_qualified_entry_does_not_hide_an_earlier_edit_of_its_line() {
     }
 }
 
+/// Each of `rules` has a list and a metric. The last is the submission.
+fn find_undone_rule_versions(rules: [[&str; 2]; 4]) -> Vec<u64> {
+    let [versions @ .., outdated] = create_policies("deny prefix in [<] and link.metric == >", rules);
+    find_undone_versions(&versions, &outdated, Comparison::from_sources, true)
+}
+
+#[test]
+fn a_changed_qualifier_does_not_hide_an_earlier_edit_of_its_line() {
+    let lists = ["1::/16", "1::/16 le 24", "1::/16 le 48"];
+    for (old, new) in lists.into_iter().cartesian_product(lists).filter(|(old, new)| old != new) {
+        for other in ["", ", 2::/16", ", 2::/16 exact"] {
+            let [old, new] = [old, new].map(|list| format!("{list}{other}"));
+            let rules = [[&*old, "50"], [&old, "70"], [&new, "70"], [&new, "50"]];
+            assert_eq!(find_undone_rule_versions(rules), [3, 2], "{rules:?}");
+            // A further edit of the qualifier keeps the metric.
+            assert_eq!(find_undone_rule_versions([rules[0], rules[1], rules[2], [&old, "70"]]), [3], "{rules:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_edit_of_a_line_does_not_hide_an_earlier_edit_of_its_qualifier() {
+    let rules = [["1::/16", "50"], ["1::/16 le 48", "50"], ["1::/16 le 48", "70"], ["1::/16", "70"]];
+    assert!(find_undone_rule_versions(rules).contains(&2), "known issue: each hash of a qualifier includes its line");
+}
+
 /// Each entry of a list has one of these states.
 const QUALIFIERS: [Option<&str>; 4] = [None, Some(""), Some(" le 24"), Some(" le 48")];
 
@@ -124,6 +151,17 @@ fn an_edit_of_a_list_is_a_reversal_exactly_if_it_changes_an_entry_of_the_earlier
             }
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_entry_that_an_earlier_release_stored_as_changed_only_by_its_line_is_no_reversal() {
+    // The colleague added `2::/16 le 48` to `[1::/16]`. The author then qualified `1::/16`, and now reverts that.
+    let lists = ["1::/16 le 32, 2::/16 le 48", "1::/16, 2::/16 le 48"];
+    assert!(
+        !reverses_legacy_change(["", " le 48"], lists),
+        "known issue: the stored hashes do not name the qualified entry"
+    );
 }
 
 /// Returns what release 0.5.0 stored for a change of the qualifiers of `1::/16`, without the hashes of other prefixes.

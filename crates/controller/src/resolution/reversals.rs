@@ -165,12 +165,12 @@ pub(super) fn describe_rolled_back_edits<P: Part>(
 ) -> ApiResult<Option<String>> {
     let mut comparison = P::compare_versions(local, merged);
     let omitted_changes = comparison.to_change_set();
-    let (mut version, mut later_edits) = (newest, Vec::<(u64, PartEdit)>::new());
+    let (mut version, mut later_edits) = (newest, Vec::<([u64; 2], PartEdit)>::new());
     while version > checkout.version && !comparison.is_empty() {
         poll_cancellation();
         let (_, previous_version, edit) = read_edit::<P>(history, version)?;
         let Some(&(_, submitted)) = edit.checkout.as_ref().filter(|(id, _)| *id == checkout.id) else {
-            later_edits.push((std::mem::replace(&mut version, previous_version), edit));
+            later_edits.push(([previous_version, std::mem::replace(&mut version, previous_version)], edit));
             continue;
         };
         // The author may have undone the edit since. An equal element is then part of another rule.
@@ -185,7 +185,7 @@ pub(super) fn describe_rolled_back_edits<P: Part>(
         }
         // The versions between this one and a later rollback have no effect on the newest.
         let mut restored_version = newest;
-        for (later_version, later) in
+        for (later_versions @ [_, later_version], later) in
             later_edits.iter().filter(|(_, later)| !lines.is_empty() && later.changes != ChangeSet::default())
         {
             let verdict = history.read_version(*later_version)?.verdict;
@@ -197,7 +197,9 @@ pub(super) fn describe_rolled_back_edits<P: Part>(
             // Any other version that touches the edit develops it further, which is an ordinary merge.
             let is_rollback = later.changes.reverses_all(&edit.changes)
                 || (later.changes.reverses_part(&edit.changes) && verdict.rollback_version.is_some())
-                || undone_versions.is_some_and(|versions| versions.contains(&version));
+                || undone_versions.is_some_and(|versions| versions.contains(&version))
+                || (later.changes.reverses_part(&edit.changes)
+                    && is_exact_undo::<P>(history, *later_versions, [previous_version, version])?);
             if is_rollback {
                 let reversal = Reversal { name: format!("the edit of version {version}"), lines, required_token: None };
                 return Ok(Some(format!(
@@ -212,6 +214,21 @@ pub(super) fn describe_rolled_back_edits<P: Part>(
         version = previous_version;
     }
     Ok(None)
+}
+
+/// Whether the change between `later_versions` reverses all of that between `earlier_versions`. It compares their contents,
+/// because different releases store different hashes for one change.
+fn is_exact_undo<P: Part>(
+    history: HistoryReader,
+    later_versions: [u64; 2],
+    earlier_versions: [u64; 2],
+) -> ApiResult<bool> {
+    let compute_changes = |versions| {
+        let contents = read_contents::<P>(history, versions)?;
+        ApiResult::Ok(contents.map(|[old, new]| P::compare_versions(&old, &new).to_change_set()))
+    };
+    let changes = compute_changes(later_versions)?.zip(compute_changes(earlier_versions)?);
+    Ok(changes.is_some_and(|(later, earlier)| later.reverses_all(&earlier)))
 }
 
 /// Returns the author of `version`, the previous version, and the edit between them. The first version has no edit.

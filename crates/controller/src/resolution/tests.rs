@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use itertools::Itertools;
-use metaroute_protocol::{BlobId, Bytes, RolloutRequest, Timestamp, VerdictState};
+use metaroute_protocol::{BlobId, Bytes, Checkout, RolloutRequest, Timestamp, VerdictState};
 
 use super::*;
 use crate::history::{ChangeIndex, StoredVersion};
@@ -36,14 +36,22 @@ impl Environment for Archive {
 
 impl Archive {
     fn merge_policy(&self, policy: &Sources, base_version: Option<u64>) -> MergedEdit {
-        let (policy, base) = (Some(Arc::new(policy.clone()).into()), Base { base_version, ..Base::default() });
+        self.merge_from_base(policy, Base { base_version, ..Base::default() })
+    }
+
+    fn merge_from_base(&self, policy: &Sources, base: Base) -> MergedEdit {
+        let policy = Some(Arc::new(policy.clone()).into());
         let edit = Edit { author: "ada".to_owned(), policy, base, ..Edit::default() };
         edit.merge_into(HistoryReader { environment: self, state: &State::default() }, self.newest).unwrap()
     }
 
     /// Stores `policy` as the next version, with no proof.
     fn commit_policy(&mut self, policy: &Sources) -> BlobId {
-        let (merged, mut records) = (self.merge_policy(policy, None), BTreeMap::new());
+        self.commit_from_base(policy, Base::default())
+    }
+
+    fn commit_from_base(&mut self, policy: &Sources, base: Base) -> BlobId {
+        let (merged, mut records) = (self.merge_from_base(policy, base), BTreeMap::new());
         assert_eq!(merged.refusal, None);
         let blob = merged.policy.load_blob();
         HistoryReader { environment: self, state: &State::default() }.add_contents([blob], &mut records).unwrap();
@@ -96,6 +104,26 @@ fn versions_that_a_restore_discarded_do_not_affect_later_edits() {
         let refusal = edit.merge_into(history, archive.newest).unwrap().refusal;
         assert_eq!(refusal.map(|text| text.contains("version 2 by ada")), expected, "last_version is {last_version}");
     }
+}
+
+#[test]
+fn an_undo_is_recognized_if_another_release_stored_the_edit() {
+    let [original, edited] = ["1::/16 le 48", "1::/16 le 48, 2::/16 le 48"]
+        .map(|list| create_policy(&format!("deny prefix in [{list}]"), "9::/16"));
+    let checkout = Checkout { version: 1, id: "pull".to_owned(), ..Checkout::default() };
+    let base = Base { policy_checkout: Some(checkout), ..Base::default() };
+    let mut archive = Archive::default();
+    archive.commit_policy(&original);
+    archive.commit_from_base(&edited, base.clone());
+    // Release 0.5.0 also stored a hash of the unchanged entry.
+    let record = archive.records.get_mut(&crate::history::format_edit_key(2)).unwrap();
+    let mut edit: serde_json::Value = serde_json::from_slice(record).unwrap();
+    edit["policy"]["changes"]["removed"].as_array_mut().unwrap().push(1.into());
+    *record = encode_json(&edit);
+    archive.commit_from_base(&original, Base { base_version: Some(2), ..Base::default() });
+
+    let refusal = archive.merge_from_base(&edited, base).refusal.unwrap_or_default();
+    assert!(refusal.contains("still has an edit that version 3"), "{refusal}");
 }
 
 #[test]
