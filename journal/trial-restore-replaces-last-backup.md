@@ -17,4 +17,7 @@ database had the file's newest version during a deliberate restore of an older f
 the last copy of the version. `backup_with_a_discarded_version_is_replaced_only_after_a_restore` expected an overwrite after `--last-version`.
 It now expects the refusal, and an overwrite after a restore on disks with the version.
 
+An independent check showed that this includes a restore with `--id` on a lagging controller, although the other two had the version. The
+refusal loses nothing and names the remedy, so it was kept, and the runbook states the rule.
+
 **Tests.** That one, and the two `disks_of_a_trial_restore_do_not_replace_the_last_backup` tests in `tests/cluster/disaster_recovery.rs`.

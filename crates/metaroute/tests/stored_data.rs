@@ -150,6 +150,7 @@ fn the_backup_of_an_earlier_release_is_replaced_only_by_a_cluster_with_its_versi
         let path = cluster.directory.path().join("backup");
         fs::write(&path, &expected).unwrap();
         cluster.run_lifecycle("up", &[]).assert_status(0);
+        assert_full_disk_is_not_reported_as_damage(&cluster, &path);
         cluster.run_json(0, &[&"cluster", &"backup", &"--out", &path]);
 
         cluster.run_lifecycle("down", &[]).assert_status(0);
@@ -164,6 +165,20 @@ fn the_backup_of_an_earlier_release_is_replaced_only_by_a_cluster_with_its_versi
         );
         assert!(fs::read(&path).unwrap() == expected, "{release}");
     }
+}
+
+/// Replaces a copy of the backup at `path` on a tmpfs that has inodes only for its root and the two backups.
+fn assert_full_disk_is_not_reported_as_damage(cluster: &TestCluster, path: &Path) {
+    let (volume, config_path) = (tempfile::tempdir().unwrap(), cluster.directory.path().join("cluster.toml"));
+    let script = r#"mount -t tmpfs -o nr_inodes=3 tmpfs "$0" && echo mounted && cp "$1" "$0/backup" &&
+        exec "$2" cluster backup --out "$0/backup" --cluster "$3""#;
+    let mut command = std::process::Command::new("unshare");
+    command.args(["--user", "--map-root-user", "--mount", "sh", "-c", script]);
+    let output = command.args([volume.path(), path, Path::new(env!("CARGO_BIN_EXE_metaroute")), &config_path]).output();
+    let Some(output) = output.ok().filter(|output| output.stdout.starts_with(b"mounted")) else {
+        return eprintln!("skipped: `unshare` cannot mount a tmpfs");
+    };
+    fixture::assert_contains(String::from_utf8_lossy(&output.stderr), "with the new backup, so it is unchanged");
 }
 
 /// Restores `path`, starts the cluster and confirms all tokens.

@@ -24,6 +24,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, Read, Seek},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
@@ -209,7 +210,8 @@ pub fn find_lost_version(old_path: &Path, new_path: &Path) -> anyhow::Result<Opt
 
 /// Returns a temporary directory in `directory` whose database is a copy of `path`.
 fn stage_file(path: &Path, directory: &Path) -> io::Result<tempfile::TempDir> {
-    let staging_directory = tempfile::tempdir_in(directory)?;
+    let staging_directory =
+        tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o700)).tempdir_in(directory)?;
     // Not `fs::copy`, which would keep the permissions of a read-only backup.
     io::copy(&mut File::open(path)?, &mut File::create(staging_directory.path().join(DATABASE_FILE_NAME))?)?;
     Ok(staging_directory)

@@ -39,8 +39,14 @@ impl BackupArguments {
         self.cluster.connect("Writing the backup")?.write_backup(file.as_file())?;
         verify_backup(file.path(), &self.cluster.load_config()?.cluster_id)
             .context("the received backup is invalid")?;
+        let add_context = |error: anyhow::Error| match error.is::<std::io::Error>() {
+            true => {
+                error.context(format!("cannot compare {} with the new backup, so it is unchanged", self.out.display()))
+            }
+            false => error.context(describe_unreadable()),
+        };
         if has_content()?
-            && let Some(version) = find_lost_version(&path, file.path()).with_context(describe_unreadable)?
+            && let Some(version) = find_lost_version(&path, file.path()).map_err(add_context)?
         {
             anyhow::bail!(
                 "--out {} has a version {version} that the cluster lacks; restore that backup, remove it, or choose \
