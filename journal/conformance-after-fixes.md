@@ -42,3 +42,14 @@ under `taskset -c 0-7`. Each ran three times, and they alternated except for the
 Every compared digest was right. B varied from 1.3 to 3.7 s between these runs although nothing else ran on the machine, so the ratios are rough, and the
 ranges overlap for the BGP policy's bursts and `simulate`. The medians miss two goals that 0.5.0 meets: one BGP verdict (0.15) and the median in its
 bursts (1). Which fixes cost the time was not measured.
+
+## A last run on 32 cores
+
+With a later build, the suites for path exploration, faults and the speed of `simulate` passed again. The other three again missed only goals of speed or memory.
+
+| | measured | goal |
+|---|---|---|
+| sessions policy, in B: `simulate`; one verdict; the slowest in bursts | 0.40; 0.10; 1.31 | 0.35; 0.1; 1 |
+| its rollouts: one; a burst; a reranking policy | 0.30; 5.54; 2.67 | 0.3; 4; 3 |
+| BGP policy: `simulate`; one verdict; the median in bursts; the slowest | 1.43; 0.38; 1.91; 3.51 | 2; 0.15; 1; 3 |
+| GiB: sessions policy; its rollouts; BGP policy | 3.16; 3.41; 4.18 | 3; 4; 4 |

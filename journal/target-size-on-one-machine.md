@@ -90,6 +90,11 @@ policy had 28 MB. Run 10 had 470,000 prefixes and 81 MB.
 The first rollout of run 10 came within 9 s of its default timeout; earlier ones took 46 to 64 s. One run cannot attribute that to the code or to the
 host, whose speed [varied by a factor of two](conformance-after-fixes.md#both-releases-on-8-cores) in the preceding 20 minutes.
 
+Run 11 repeated run 10 with a later build. It had no violation and no false suspicion in 1,236 requests; 10 states and 3 of 97 accepted edits were
+compared with `simulate`. The first rollout took 81 s again. The recoveries, in the order of the table, took 33 and 29 s; 0.7 and 0.6 s; 43 and 28 s;
+76 and 7.0 s; and **82 s**, which leaves 8 s of the limit. The longest waits were 66 s for a verdict and 94 s for a rollout with its retries.
+Of the 96 verdicts, 15 ended in an error, and 8 of the 25 rollouts were refused. The slower recoveries were not traced to the code or to the host.
+
 ## Starts of 1,000 workers
 
 They had taken [up to 192 s](scale.md#1000-workers-on-one-machine), with changes of leader. That did not recur on `carrier`.
