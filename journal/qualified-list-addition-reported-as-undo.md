@@ -57,6 +57,8 @@ edits with a model, for false refusals too. All three failed without the fix.
 
 Of 722 random submissions with no base, the second fix refused 6 more that touch none of the colleague's entries or metrics. Five change
 the metric of a line to which he had added an entry, and one adds his prefix to another rule with his old metric.
+A further check found a third form: two rules that differ only in a qualifier share the new hash, so an edit of one can count as undoing
+an edit of the other. That refusal is open, because the loss that the hash prevents is worse.
 
 **Tests.** `an_undo_is_recognized_if_another_release_stored_the_edit` and `a_changed_qualifier_does_not_hide_an_earlier_edit_of_its_line`
-failed without their fixes. The two open cases have tests in `crates/merge/tests/reversals.rs` that are expected to fail.
+failed without their fixes. The three open cases have tests in `crates/merge/tests/reversals.rs` that are expected to fail.

@@ -28,9 +28,23 @@ const COMPOUND_NAMES: [&str; 6] =
 /// Before `AS`, each of these words names another AS than the origin.
 const NEIGHBOR_QUALIFIERS: [&str; 9] =
     ["peer", "neighbor", "neighbour", "next_hop", "upstream", "provider", "transit", "remote", "local"];
-/// A name that contains one of these stems, or one of [`NEIGHBOR_QUALIFIERS`], describes something other than the origin.
-const ATTRIBUTE_STEMS: [&str; 11] =
-    ["nexthop", "customer", "path", "length", "maxlen", "prefixlen", "metric", "preference", "weight", "rank", "cone"];
+/// A name that contains one of these stems describes something other than the origin.
+const ATTRIBUTE_STEMS: [&str; 12] = [
+    "hop",
+    "path",
+    "length",
+    "maxlen",
+    "prefixlen",
+    "metric",
+    "preference",
+    "weight",
+    "rank",
+    "cone",
+    "degree",
+    "localpref",
+];
+/// These stems and [`NEIGHBOR_QUALIFIERS`] indicate another AS, unless the name also says that it is the origin.
+const NEIGHBOR_STEMS: [&str; 4] = ["customer", "nbr", "next", "adjacent"];
 /// As [`ATTRIBUTE_STEMS`], but only as whole words.
 const ATTRIBUTE_WORDS: [&str; 4] = ["len", "med", "pref", "count"];
 const FIELD_SEPARATORS: [char; 9] = [' ', '\t', ',', ';', '|', '_', '{', '}', '"'];
@@ -188,7 +202,9 @@ fn create_header_error(line: u32, content: &str) -> ParseError {
 fn can_name_origin(name: &str) -> bool {
     let words = name.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()).collect_vec();
     let letters = words.concat();
-    !ATTRIBUTE_STEMS.iter().chain(&NEIGHBOR_QUALIFIERS).any(|stem| letters.contains(stem))
+    let is_neighbor = NEIGHBOR_STEMS.iter().chain(&NEIGHBOR_QUALIFIERS).any(|stem| letters.contains(stem));
+    (!is_neighbor || letters.contains("orig"))
+        && !ATTRIBUTE_STEMS.iter().any(|stem| letters.contains(stem))
         && !words.iter().any(|word| ATTRIBUTE_WORDS.contains(word))
 }
 

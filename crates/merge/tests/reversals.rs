@@ -117,6 +117,16 @@ fn an_edit_of_a_line_does_not_hide_an_earlier_edit_of_its_qualifier() {
     assert!(find_undone_rule_versions(rules).contains(&2), "known issue: each hash of a qualifier includes its line");
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn rules_that_differ_only_in_a_qualifier_are_edited_independently() {
+    let template =
+        "deny prefix in [1::/16 le 24] and link.metric == <\ndeny prefix in [1::/16 ge 25] and link.metric == >";
+    let [versions @ .., submitted] = create_policies(template, [["50", "70"], ["70", "70"], ["70", "80"]]);
+    let undone_versions = find_undone_versions(&versions, &submitted, Comparison::from_sources, true);
+    assert!(undone_versions.is_empty(), "known issue: both rules have the same hash without their qualifiers");
+}
+
 /// Each entry of a list has one of these states.
 const QUALIFIERS: [Option<&str>; 4] = [None, Some(""), Some(" le 24"), Some(" le 48")];
 

@@ -130,9 +130,20 @@ fn a_column_with_another_name_is_no_origin() {
         |table: &str| assert_refused(&[("topology", TOPOLOGY), ("destinations", table)], "one column named `asn`");
     let names =
         ["Peer AS", "customer_asn", "Remote AS Number", "NexthopAS", "AS Rank", "AS Path", "peers", "maxLength"];
-    for name in
-        names.into_iter().chain(["RemoteAS", "ProviderASN", "TransitAS", "LocalAS", "max_len", "med", "localpref"])
-    {
+    for name in names.into_iter().chain([
+        "RemoteAS",
+        "ProviderASN",
+        "TransitAS",
+        "LocalAS",
+        "max_len",
+        "med",
+        "localpref",
+        "nbr_as",
+        "Next AS",
+        "Adjacent AS",
+        "AS hops",
+        "AS degree",
+    ]) {
         for delimiter in [',', '\t'] {
             assert_header_refused(&format!("Prefix{delimiter}{name}\n192.0.2.0/24{delimiter}2"));
         }
@@ -161,6 +172,8 @@ fn the_second_of_two_columns_may_have_any_name_for_the_origin() {
         "Ursprungs-AS",
         "dst_as",
         "roa_asn",
+        "customer_origin_as",
+        "local_origin",
         "prefix_asn",
         "Advertising AS",
         "ASN (decimal)",
