@@ -30,7 +30,7 @@ const NEIGHBOR_QUALIFIERS: [&str; 9] =
     ["peer", "neighbor", "neighbour", "next_hop", "upstream", "provider", "transit", "remote", "local"];
 /// A name that contains one of these stems describes something other than the origin.
 const ATTRIBUTE_STEMS: [&str; 12] = [
-    "hop",
+    "nexthop",
     "path",
     "length",
     "maxlen",
@@ -43,10 +43,10 @@ const ATTRIBUTE_STEMS: [&str; 12] = [
     "degree",
     "localpref",
 ];
-/// These stems and [`NEIGHBOR_QUALIFIERS`] indicate another AS, unless the name also says that it is the origin.
-const NEIGHBOR_STEMS: [&str; 4] = ["customer", "nbr", "next", "adjacent"];
+/// These stems and [`NEIGHBOR_QUALIFIERS`] indicate another AS, except in names such as `customer_origin_as`.
+const NEIGHBOR_STEMS: [&str; 4] = ["customer", "nbras", "nextas", "adjacent"];
 /// As [`ATTRIBUTE_STEMS`], but only as whole words.
-const ATTRIBUTE_WORDS: [&str; 4] = ["len", "med", "pref", "count"];
+const ATTRIBUTE_WORDS: [&str; 5] = ["len", "med", "pref", "count", "hops"];
 const FIELD_SEPARATORS: [char; 9] = [' ', '\t', ',', ';', '|', '_', '{', '}', '"'];
 
 /// A header with more than two columns.
@@ -203,7 +203,7 @@ fn can_name_origin(name: &str) -> bool {
     let words = name.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()).collect_vec();
     let letters = words.concat();
     let is_neighbor = NEIGHBOR_STEMS.iter().chain(&NEIGHBOR_QUALIFIERS).any(|stem| letters.contains(stem));
-    (!is_neighbor || letters.contains("orig"))
+    (!is_neighbor || ["customerorigin", "localorigin"].iter().any(|start| letters.starts_with(start)))
         && !ATTRIBUTE_STEMS.iter().any(|stem| letters.contains(stem))
         && !words.iter().any(|word| ATTRIBUTE_WORDS.contains(word))
 }
