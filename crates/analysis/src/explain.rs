@@ -3,7 +3,6 @@
 use crate::error::{AnalysisError, Result};
 use crate::groups::get_table;
 use crate::path::{Path, list_names};
-use crate::prefix_tree::{find_covering_destinations, find_prefixes_within};
 use crate::replay::{PathEvaluator, locate_source};
 use crate::routes::trace_packet;
 use crate::slice::list_origin_routers;
@@ -13,6 +12,7 @@ use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation, Table};
 use metaroute_network::{ArcId, DestinationId, RouterId};
 use metaroute_policy::{Program, Weight};
+use metaroute_selector::{find_covering_destinations, find_prefixes_within};
 use std::{
     cmp::Ordering,
     collections::{BinaryHeap, VecDeque},

@@ -3,13 +3,13 @@
 use crate::diff::DiffRows;
 use crate::dry_run::DryRunOutput;
 use crate::error::{AnalysisError, Result};
-use crate::selector::list_destinations_within;
 use crate::sweep::{SweepOutput, count_sweep_slices};
 use crate::{
     Assertions, DiffFilter, DryRunReport, ExplainQuery, Explanation, Overrides, Slice, SweepQuery, SweepReport,
 };
 use metaroute_network::{EventScript, Network};
 use metaroute_policy::{Sources, Timings};
+use metaroute_selector::list_destinations_within;
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 

@@ -19,16 +19,11 @@ mod gate;
 mod groups;
 mod job;
 mod path;
-mod prefix_tree;
-mod query;
 mod recheck;
-mod render;
 mod replay;
-mod report;
 mod route_counter;
 mod routes;
 mod scenario;
-mod selector;
 mod slice;
 mod sparse_vector;
 mod sweep;
@@ -42,17 +37,11 @@ pub use dry_run::{BaseVersion, DryRun, validate_new_assertions};
 pub use error::AnalysisError;
 pub use executor::{Executor, NetworkState};
 pub use explain::explain_simulated_route;
-pub use gate::{Allowance, FindingKind, Overrides, Verdict, VerdictState};
 pub use job::{Job, JobOutput, JobReport, Task};
 pub use metaroute_engine::Progress;
-pub use query::*;
-pub use render::{
-    Format, render_assertions, render_dry_run, render_explanation, render_outcome, render_phases, render_simulation,
-    render_sweep, render_verdict,
-};
-pub use report::*;
+pub use metaroute_report::*;
+pub use metaroute_selector::{PrefixItem, list_destinations_within};
 pub use routes::{Lookup, list_routes, parse_lookups, parse_routes_csv, write_routes_csv};
 pub use scenario::Scenario;
-pub use selector::{PrefixItem, list_destinations_within};
 pub use slice::{Slice, list_base_destinations};
 pub use traffic::write_loads_csv;

@@ -2,10 +2,10 @@
 
 use crate::SourceLine;
 use crate::path::Path;
-use crate::render::abbreviate_text;
 use metaroute_engine::Model;
 use metaroute_network::{ArcContext, ArcId, DestinationId, OriginContext};
 use metaroute_policy::{GuardIndex, Prohibition, Span, Weight};
+use metaroute_report::abbreviate_text;
 use std::sync::{Arc, OnceLock};
 
 /// The index of one policy's rules, which the first evaluator that needs it builds.

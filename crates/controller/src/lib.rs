@@ -1,16 +1,15 @@
 //! The controller node: consensus, verdicts and rollouts.
 //!
-//! [`state`] and [`leader`] do no I/O. `consensus` replicates the state, and `process` connects all three to workers
-//! and to the HTTP API. [`history`] reads committed versions, and `resolution` merges an edit into the newest.
+//! [`state`] and [`leader`] do no I/O. `process` connects them to the replicated log, to workers and to the
+//! HTTP API. [`history`] reads committed versions, and `resolution` merges an edit into the newest.
 
-mod consensus;
 pub mod history;
 pub mod leader;
 mod process;
 mod resolution;
 pub mod state;
 
-pub use consensus::{BackupOrigin, verify_backup};
+pub use metaroute_consensus::{BackupOrigin, verify_backup};
 pub use process::{
     RestoreOptions, RestoreSummary, StagedRestore, find_lost_version, is_backup_file, retire_database, run,
 };

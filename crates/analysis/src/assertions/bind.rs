@@ -8,13 +8,13 @@ use super::selection::SelectionIndex;
 use super::transit::Avoidance;
 use super::{Assertion, Assertions, Rule};
 use crate::forwarding::Owners;
-use crate::prefix_tree::PrefixTree;
-use crate::selector::{PrefixItem, RouterIndex, RouterSelector, RouterTable, VersionRule};
 use crate::sweep::list_missing_groups;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_network::{ArcId, DEMANDS_FILE, Network, RouterId};
 use metaroute_policy::PrefixList;
+use metaroute_selector::PrefixTree;
+use metaroute_selector::{PrefixItem, RouterIndex, RouterSelector, RouterTable, VersionRule};
 use std::sync::{Arc, LazyLock};
 
 const DELAY_COLUMN: &str = "delay_us";

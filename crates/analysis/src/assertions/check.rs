@@ -7,12 +7,12 @@ use super::measure::{Measure, SEQUENCE_LIMIT, UNKNOWN_SUM, merge_costs};
 use super::selection::SelectionIndex;
 use super::transit::Avoidance;
 use crate::forwarding::{Forwarding, Owners, PathForest};
-use crate::prefix_tree::PrefixTree;
-use crate::selector::ColumnTypes;
 use fixedbitset::FixedBitSet;
 use ipnet::IpNet;
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
 use metaroute_policy::PrefixList;
+use metaroute_selector::ColumnTypes;
+use metaroute_selector::PrefixTree;
 use smallvec::SmallVec;
 use std::{cmp::Reverse, sync::Arc};
 

@@ -1,10 +1,10 @@
 //! The destinations that have the packets of a block of a `to` clause that is no destination.
 
 use super::{Assertion, Rule};
-use crate::prefix_tree::PrefixTree;
 use ipnet::IpNet;
 use itertools::{Itertools, chain};
 use metaroute_network::{DestinationId, Network};
+use metaroute_selector::PrefixTree;
 
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Fallback {

@@ -18,14 +18,14 @@ mod utilization;
 
 use crate::Allowance;
 use crate::error::{AnalysisError, Result};
-use crate::prefix_tree::PrefixTree;
-use crate::selector::{ColumnTypes, PrefixItem, PrefixSelector, RouterSelector, RouterTable};
 pub(crate) use check::{Check, CheckResults, Checks, Margins, Violation};
 pub(crate) use difference::CheckDifference;
 pub(crate) use lanes::{LaneChecker, LaneViolations};
 pub(crate) use measure::UNKNOWN_SUM;
 use metaroute_network::{Network, hash_text, list_content_lines};
 use metaroute_policy::{Sources, compile};
+use metaroute_selector::PrefixTree;
+use metaroute_selector::{ColumnTypes, PrefixItem, PrefixSelector, RouterSelector, RouterTable};
 pub(crate) use results::{AssertionOutputs, describe_failure};
 pub(crate) use screen::ViolationScreen;
 use serde::{Deserialize, Serialize};

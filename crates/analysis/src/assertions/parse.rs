@@ -2,9 +2,9 @@
 
 use super::{Assertion, IncreaseLimit, Rule};
 use crate::FailureKind;
-use crate::render::abbreviate_text;
-use crate::selector::{Clauses, parse_clauses};
 use itertools::Itertools;
+use metaroute_report::abbreviate_text;
+use metaroute_selector::{Clauses, parse_clauses};
 
 const USAGE: &str = "expected `reachable`, `unreachable`, `origin ROUTERS`, `avoid ROUTERS`, `max COLUMN NUMBER`, \
     `max-increase COLUMN NUMBER`, `max utilization NUMBER%`, `survives KINDS`, `prohibited`, \

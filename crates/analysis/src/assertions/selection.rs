@@ -1,9 +1,9 @@
 //! Which checks select each destination, so that no prefix list is searched while paths are judged.
 
-use crate::prefix_tree::PrefixTree;
 use fixedbitset::FixedBitSet;
 use metaroute_network::DestinationId;
 use metaroute_policy::PrefixList;
+use metaroute_selector::PrefixTree;
 
 #[derive(Default)]
 pub(super) struct SelectionIndex {

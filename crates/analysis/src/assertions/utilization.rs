@@ -1,7 +1,7 @@
 //! `max utilization N%`, which only the merged loads of all slices can decide.
 
 use super::{Assertions, Rule};
-use crate::selector::{RouterTable, VersionRule, select_in_versions};
+use metaroute_selector::{RouterTable, VersionRule, select_in_versions};
 use serde::{Deserialize, Serialize};
 
 /// A `max utilization` assertion.

@@ -4,10 +4,10 @@ use super::side::Side;
 use crate::Assertions;
 use crate::cache::{get_or_compute, lock_computation};
 use crate::error::Result;
-use crate::selector::ColumnTypes;
 use metaroute_engine::{Progress, Simulation};
 use metaroute_network::DestinationId;
 use metaroute_policy::poll_cancellation;
+use metaroute_selector::ColumnTypes;
 use quick_cache::sync::Cache;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 

@@ -1,11 +1,11 @@
 //! The distribution of the change in path delay, and its worst cases.
 
 use crate::assertions::UNKNOWN_SUM;
-use crate::selector::REGION_COLUMN;
 use crate::{LatencyBucket, LatencyChange, LatencyIncrease};
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{Network, RouterId, to_mbps};
+use metaroute_selector::REGION_COLUMN;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 

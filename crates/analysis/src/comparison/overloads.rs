@@ -3,10 +3,10 @@
 use super::traffic::TrafficComparison;
 use crate::assertions::{UtilizationLimit, describe_failure};
 use crate::gate::{SenderExemptions, StateFinding, Subject, format_count};
-use crate::render::format_link;
 use crate::{AssertionResult, FindingKind, LinkLoad, Overloads};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network};
+use metaroute_report::format_link;
 
 pub(super) struct LinkJudge<'a> {
     pub(super) matrices: Vec<&'a TrafficComparison<'a>>,

@@ -5,9 +5,9 @@
 use super::output::format_pairs;
 use crate::RouteCount;
 use crate::gate::{FindingCounter, qualify_state};
-use crate::prefix_tree::PrefixTree;
 use crate::route_counter::RouteCounter;
 use ipnet::IpNet;
+use metaroute_selector::PrefixTree;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 

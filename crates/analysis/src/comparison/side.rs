@@ -8,13 +8,13 @@ use crate::assertions::{Checks, Margins, Violation};
 use crate::diff::{NEW, OLD, PrefixPair, SimulationPair, match_destination};
 use crate::forwarding::{PacketClassId, PacketClasses, PathForest, Zones};
 use crate::groups::Groups;
-use crate::selector::{ColumnTypes, RouterTable};
 use crate::traffic::{DemandIndex, Flows, Loads};
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{ArcId, DestinationId, Rate, RouterId};
 use metaroute_policy::poll_cancellation;
+use metaroute_selector::{ColumnTypes, RouterTable};
 use rayon::prelude::*;
 use std::sync::{Arc, OnceLock};
 

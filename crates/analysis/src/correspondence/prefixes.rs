@@ -4,10 +4,10 @@
 
 use crate::assertions::{Check, Checks};
 use crate::diff::{NEW, OLD, PrefixPair};
-use crate::prefix_tree::{PrefixTree, find_covering_destinations};
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{DestinationId, Network};
+use metaroute_selector::{PrefixTree, find_covering_destinations};
 
 pub(crate) struct PrefixCorrespondence<'a> {
     pub(crate) networks: [&'a Network; 2],

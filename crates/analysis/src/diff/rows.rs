@@ -5,12 +5,12 @@ use crate::error::{AnalysisError, Result};
 use crate::groups::Groups;
 use crate::path::get_next_hop;
 use crate::routes::escape_formula;
-use crate::selector::{RouterTable, select_routers};
 use crate::slice::{get_slice_key, list_origin_routers};
 use crate::{ChangeKind, DiffFilter};
 use itertools::Itertools;
 use metaroute_engine::{Model, Simulation};
 use metaroute_network::{DestinationId, Network, RouterId};
+use metaroute_selector::{RouterTable, select_routers};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc};
@@ -34,14 +34,12 @@ struct Row {
     next_hops: [RouterId; 2],
 }
 
-impl DiffFilter {
-    /// Returns whether each router passes the filter.
-    pub(crate) fn select_routers(&self, model: &Model) -> Result<Vec<bool>> {
-        let selector = self.routers.as_deref().map(str::parse).transpose();
-        let (is_selected, errors) =
-            select_routers(&selector.map_err(AnalysisError::Input)?.unwrap_or_default(), &RouterTable::new(model));
-        errors.into_iter().next().map_or(Ok(is_selected), |message| Err(AnalysisError::Input(message)))
-    }
+/// Returns whether each router passes `filter`.
+fn select_filtered_routers(filter: &DiffFilter, model: &Model) -> Result<Vec<bool>> {
+    let selector = filter.routers.as_deref().map(str::parse).transpose();
+    let (is_selected, errors) =
+        select_routers(&selector.map_err(AnalysisError::Input)?.unwrap_or_default(), &RouterTable::new(model));
+    errors.into_iter().next().map_or(Ok(is_selected), |message| Err(AnalysisError::Input(message)))
 }
 
 impl DiffRows {
@@ -53,7 +51,7 @@ impl DiffRows {
         filter: &DiffFilter,
     ) -> Result<Self> {
         let network = proposed.model().network();
-        let is_router_selected = filter.select_routers(proposed.model())?;
+        let is_router_selected = select_filtered_routers(filter, proposed.model())?;
         let is_kind_selected = ChangeKind::ALL.map(|kind| filter.kinds.is_empty() || filter.kinds.contains(&kind));
         let list_rows = |group: &[DestinationId]| {
             let mut rows = Vec::new();

@@ -1,13 +1,13 @@
 //! Merges the counts of slices, and ranks them into a [`Diff`].
 
 use super::sample::{SAMPLE_SIZE, SampledChange, Sampler};
-use crate::selector::REGION_COLUMN;
 use crate::sparse_vector::SparseVector;
 use crate::{ChangeKind, Diff, DiffCause, DiffGroup, DiffSample, LinkLoadChange};
 use foldhash::HashMap;
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, RouterId};
+use metaroute_selector::REGION_COLUMN;
 use serde::{Deserialize, Serialize};
 use std::{cmp::Reverse, ops::AddAssign};
 

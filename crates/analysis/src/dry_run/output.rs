@@ -4,7 +4,7 @@ use crate::comparison::ComparisonOutput;
 use crate::gate::{StateFinding, Subject, merge_findings, summarize_names};
 use crate::{AssertionResult, Assertions, DryRunReport, FindingKind, PhaseReport, StateComparison, UndecidedAssertion};
 use itertools::Itertools;
-use metaroute_engine::{Totals, Violation};
+use metaroute_engine::Totals;
 use metaroute_network::Network;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, btree_map::Entry};
@@ -184,29 +184,4 @@ fn measure_union(mut intervals: Vec<[f64; 2]>) -> f64 {
         false => Err((first, second)),
     });
     disjoint.map(|[start, end]| end - start).sum()
-}
-
-impl PhaseReport {
-    /// Returns the report of a phase that converged.
-    pub fn from_totals(totals: &Totals, version: u64, convergence_seconds: f64, network: &Network) -> Self {
-        Self {
-            converged: true,
-            version,
-            convergence_seconds,
-            routed_count: totals.routed_count,
-            prohibited_count: totals.prohibited_count,
-            route_change_count: totals.route_change_count,
-            violation_count: totals.violation_count,
-            destination_class_count: totals.class_count,
-            forwarding_digest: format!("{:016x}", totals.digest),
-            violations: totals.violations.iter().map(|violation| describe_violation(violation, network)).collect(),
-            traffic: None,
-        }
-    }
-}
-
-fn describe_violation(violation: &Violation, network: &Network) -> String {
-    let prefix = network.prefixes().get(violation.destination as usize);
-    let prefix = prefix.map_or("a prefix that an event announced".into(), ToString::to_string);
-    format!("{prefix} at {}: {}", network.get_router_name(violation.router), violation.kind)
 }

@@ -3,13 +3,13 @@
 use super::owners::Ownership;
 use super::{Forwarding, Owners, ParallelLinks, TableView};
 use crate::derivation::derive_simulation;
-use crate::prefix_tree::PrefixTree;
 use crate::replay::{PathEvaluator, SharedGuards};
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_engine::{ClassId, Progress, Simulation, Table};
 use metaroute_network::{DestinationId, Network};
 use metaroute_policy::Fact;
+use metaroute_selector::PrefixTree;
 use std::sync::{Arc, OnceLock};
 
 /// An index into [`PacketClasses`].

@@ -1,10 +1,10 @@
 //! Who owns the addresses of each destination. A packet is delivered only if it ends at its owner.
 
-use crate::prefix_tree::PrefixTree;
 use foldhash::fast::RandomState;
 use indexmap::IndexSet;
 use itertools::Itertools;
 use metaroute_network::{DestinationId, Network, Origination, RouterId, hash_text, parse_integer};
+use metaroute_selector::PrefixTree;
 
 const ORIGIN_AS_COLUMN: &str = "origin_as";
 pub(crate) const CLASS_COLUMN: &str = "class";

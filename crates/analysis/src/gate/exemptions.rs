@@ -5,11 +5,11 @@ use crate::Assertions;
 use crate::assertions::{LaneViolations, Violation};
 use crate::error::{AnalysisError, Result};
 use crate::route_counter::RouteCounter;
-use crate::selector::{RouterTable, VersionRule, select_in_versions, select_routers};
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{Network, RouterId};
 use metaroute_policy::PrefixList;
+use metaroute_selector::{RouterTable, VersionRule, select_in_versions, select_routers};
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, collections::BTreeMap};
 

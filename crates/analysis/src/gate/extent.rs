@@ -1,10 +1,10 @@
 //! The routers and prefixes of some findings, as selectors that are short enough to print.
 
 use super::FindingKind;
-use crate::selector::{PrefixItem, REGION_COLUMN, is_selectable};
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{Network, RouterId};
+use metaroute_selector::{PrefixItem, REGION_COLUMN, is_selectable};
 use serde::{Deserialize, Serialize};
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,19 +1,14 @@
 //! The gate: it refuses what a change makes worse.
 
-mod decision;
 mod exemptions;
 mod extent;
 mod findings;
 mod inventory;
-mod overrides;
 mod unknown_names;
-mod verdict;
 
-pub(crate) use decision::{format_count, qualify_state, summarize_names};
 pub(crate) use exemptions::{Exemptions, PairSet, SenderExemptions};
 pub(crate) use extent::Extent;
 pub(crate) use findings::{FindingCounter, StateFinding, Subject, merge_findings};
 pub(crate) use inventory::{count_rejected_originations, judge_inventory};
-pub use overrides::{Allowance, FindingKind, Overrides};
+pub(crate) use metaroute_report::{Allowance, FindingKind, Overrides, format_count, qualify_state, summarize_names};
 pub(crate) use unknown_names::list_new_unknown_names;
-pub use verdict::{Verdict, VerdictState};

@@ -2,12 +2,12 @@
 
 use crate::correspondence::match_arc;
 use crate::error::{AnalysisError, Result};
-use crate::selector::{NAME_COLUMN, REGION_COLUMN, RouterTable};
 use crate::{FailureKind, Slice, SweepQuery};
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_engine::{Failure, LANE_COUNT};
 use metaroute_network::{ArcId, LinkId, Network, RouterId, normalize_unicode};
+use metaroute_selector::{NAME_COLUMN, REGION_COLUMN, RouterTable};
 use std::collections::BTreeMap;
 
 /// The column of `links.csv` and `routers.csv` that names shared-risk groups.

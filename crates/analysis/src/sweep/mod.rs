@@ -21,7 +21,6 @@ mod traffic;
 
 use crate::assertions::Checks;
 use crate::error::Result;
-use crate::selector::RouterTable;
 use crate::traffic::DemandIndex;
 use crate::{Assertions, Progress, Slice, SweepQuery};
 use batch::Sweep;
@@ -30,6 +29,7 @@ use failures::{list_cases, match_failures};
 use groups::{list_destinations, retain_affected_destinations};
 use itertools::Itertools;
 use metaroute_engine::{Failure, Simulation};
+use metaroute_selector::RouterTable;
 pub(crate) use output::SweepOutput;
 pub(crate) use shared_loads::LoadCache;
 use shared_loads::LoadSweep;

@@ -8,12 +8,12 @@ use crate::comparison::UTILIZATION_TOLERANCE;
 use crate::error::Result;
 use crate::gate::format_count;
 use crate::route_counter::RouteCounter;
-use crate::selector::{ColumnTypes, RouterTable};
 use crate::{
     AssertionResult, Assertions, ComparisonOutput, FailureImpact, FailureTraffic, LinkLoad, SweepQuery, SweepReport,
 };
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, Rate, to_mbps};
+use metaroute_selector::{ColumnTypes, RouterTable};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 

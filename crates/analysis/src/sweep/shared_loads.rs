@@ -13,12 +13,12 @@ use super::{FailureScope, Plan, SweepOutput};
 use crate::cache::lock_computation;
 use crate::derivation::derive_simulation;
 use crate::error::Result;
-use crate::selector::ColumnTypes;
 use crate::{Slice, SweepQuery};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_engine::Simulation;
 use metaroute_network::{ArcId, DestinationId};
+use metaroute_selector::ColumnTypes;
 use quick_cache::sync::Cache;
 use std::sync::Arc;
 

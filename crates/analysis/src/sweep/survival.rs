@@ -14,12 +14,12 @@ use crate::diff::{NEW, OLD};
 use crate::error::Result;
 use crate::forwarding::Origin;
 use crate::gate::{Exemptions, FindingCounter, PairSet};
-use crate::selector::RouterTable;
 use crate::{Assertions, FailureKind, FindingKind, Progress};
 use itertools::Itertools;
 use metaroute_engine::Failure;
 use metaroute_network::RouterId;
 use metaroute_policy::poll_cancellation;
+use metaroute_selector::RouterTable;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 

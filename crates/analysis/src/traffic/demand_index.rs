@@ -1,9 +1,9 @@
 //! Assigns each demand to the destinations whose packets it consists of.
 
-use crate::prefix_tree::PrefixTree;
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{Demand, Network, Rate, RouterId};
+use metaroute_selector::PrefixTree;
 use std::collections::BTreeMap;
 
 /// The fraction that stands for all addresses of a target.

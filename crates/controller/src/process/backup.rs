@@ -2,11 +2,6 @@
 
 use super::Controller;
 use crate::{
-    consensus::{
-        BackupOrigin, CommitEvidence, DATABASE_FILE_NAME, DISCARDED_VERSIONS_KEY, HistorySummary, Record,
-        StoredHistory, WorkerAddresses, decide_commit, find_legacy_cluster_id, has_backup_content, summarize_backup,
-        verify_backup,
-    },
     history::VersionIdentity,
     state::{
         Change, RESTORED_TOKENS_KEY, Rollout, State, Tokens, WorkerRecord, decode_json, encode_json,
@@ -16,6 +11,10 @@ use crate::{
 use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_api::{ApiError, ApiResult, run_computation};
+use metaroute_consensus::{
+    BackupOrigin, CommitEvidence, DATABASE_FILE_NAME, DISCARDED_VERSIONS_KEY, HistorySummary, Record, StoredHistory,
+    WorkerAddresses, decide_commit, find_legacy_cluster_id, has_backup_content, summarize_backup, verify_backup,
+};
 use metaroute_protocol::{
     Blob, Bytes, LogPosition, NetworkCache, Placement, Timestamp, Topology, Verdict, VerdictState, WorkerId,
 };

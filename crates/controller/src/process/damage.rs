@@ -1,9 +1,9 @@
 //! Recovery from damage that a running controller finds in its database.
 
 use super::Controller;
-use crate::consensus::DATABASE_FILE_NAME;
 use anyhow::Context;
 use metaroute_api::ApiError;
+use metaroute_consensus::DATABASE_FILE_NAME;
 use metaroute_protocol::Timestamp;
 use std::{env, fs, os::unix::process::CommandExt, process::Command};
 

@@ -2,12 +2,12 @@
 
 use super::Controller;
 use crate::{
-    consensus::Applied,
     history::ChangeIndex,
     leader::{Environment, Input, Leader, LeaderOptions, Output, Request, RequestId, Response},
     state::Rollout,
 };
 use metaroute_api::{ApiResult, Caller};
+use metaroute_consensus::Applied;
 use metaroute_policy::{CancelOnDrop, Cancellation};
 use metaroute_protocol::{Bytes, ControllerMessage, Leadership, LogPosition, Timestamp, WorkerMessage};
 use std::{collections::HashMap, io, sync::Arc, time::Duration};

@@ -20,10 +20,10 @@ mod workers;
 pub use backup::{RestoreOptions, RestoreSummary, StagedRestore, find_lost_version, is_backup_file, retire_database};
 
 use crate::{
-    consensus::{Consensus, Counters, Record, ReplicatedState, WorkerAddresses, WorkerSet},
     history::ChangeIndex,
     state::{Change, Command, State, WorkerRecord},
 };
+use metaroute_consensus::{Consensus, Counters, Record, ReplicatedState, WorkerAddresses, WorkerSet};
 use metaroute_protocol::{LogPosition, WorkerId};
 use metaroute_transport::{ClusterConfig, DataDirectory, Endpoint, NodeId, Role, wait_for_termination};
 use std::{

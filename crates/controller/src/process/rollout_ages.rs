@@ -2,11 +2,9 @@
 //! clocks of two machines. A file carries the ages across a restart.
 
 use super::Controller;
-use crate::{
-    consensus::{AgeTable, RolloutAge},
-    state::Rollout,
-};
+use crate::state::Rollout;
 use futures_util::{FutureExt, future::join_all};
+use metaroute_consensus::{AgeTable, RolloutAge};
 use metaroute_transport::{PUBLIC_MODE, Role, write_durably};
 use serde::{Deserialize, Serialize};
 use std::{

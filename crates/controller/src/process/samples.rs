@@ -1,10 +1,10 @@
 //! Keeps the convergence history up to date, from the leader and from the other controllers.
 
 use super::{Controller, service::expect_variant};
-use crate::consensus::SAMPLE_POLL_INTERVAL;
 use crate::leader::{Request, Response};
 use futures_util::future::join_all;
 use metaroute_api::{ApiError, ApiResult, Caller, ConvergenceSample};
+use metaroute_consensus::SAMPLE_POLL_INTERVAL;
 use metaroute_transport::Role;
 
 impl Controller {

@@ -2,11 +2,11 @@
 
 use super::{Controller, driver::Message};
 use crate::{
-    consensus::{WorkerAddresses, WorkerSet},
     leader::Input,
     state::{Change, Command},
 };
 use futures_util::{StreamExt, stream};
+use metaroute_consensus::{WorkerAddresses, WorkerSet};
 use metaroute_protocol::{
     ControllerMessage, SILENCE_TIMEOUT, STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus, encode_value,
 };

@@ -9,7 +9,6 @@ use metaroute_protocol::{Blob, Configuration, Verdict, VerdictState};
 use super::attempt::{Attempt, Parent};
 use super::chain::Chain;
 use super::{Context, Proposal, RolloutQueue};
-use crate::consensus::NO_WITNESSES;
 use crate::history::StoredVersion;
 use crate::leader::Intent;
 use crate::leader::acknowledgments::{WaitReason, check_health, collect_acknowledgments};
@@ -17,6 +16,7 @@ use crate::resolution::Resolution;
 use crate::state::{
     Change, Reservation, Rollout, decode_json, encode_json, format_stopped_workers_key, format_version_key,
 };
+use metaroute_consensus::NO_WITNESSES;
 
 /// Why a batch does not advance.
 enum Interruption {

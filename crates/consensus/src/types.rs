@@ -1,0 +1,101 @@
+//! The types that parameterize Raft.
+
+use super::Counters;
+use bytes::Bytes;
+use metaroute_protocol::{LogPosition, WorkerId};
+use openraft::{EmptyNode, alias::LogIdOf, impls::leader_id_std::LeaderId};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
+
+openraft::declare_raft_types!(
+    /// Raft knows a controller by its number. Addresses come from `cluster.toml`, so a controller can move.
+    pub(crate) RaftTypes: D = Proposal, R = (), Node = EmptyNode, LeaderId = LeaderId<u64, u64>,
+);
+
+pub(crate) type LogId = LogIdOf<RaftTypes>;
+pub(crate) type Entry = openraft::alias::EntryOf<RaftTypes>;
+pub(crate) type Vote = openraft::alias::VoteOf<RaftTypes>;
+pub(crate) type SnapshotMeta = openraft::alias::SnapshotMetaOf<RaftTypes>;
+
+/// A key and a value that are kept on disk only.
+pub type Record = (String, Bytes);
+
+/// The deterministic state that the log replicates.
+pub trait ReplicatedState: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
+    type Command: Serialize + DeserializeOwned + Sync;
+
+    /// Returns the records to archive. Each replaces any earlier record with its key.
+    fn apply_command(&mut self, position: LogPosition, command: Self::Command) -> Vec<Record>;
+
+    /// Lists the workers that are members of the cluster.
+    fn list_workers(&self) -> BTreeSet<WorkerId>;
+
+    fn get_worker_set(&self) -> WorkerSet;
+
+    /// Adds each of `workers` that has never been a member.
+    fn add_workers(&mut self, workers: BTreeMap<WorkerId, WorkerAddresses>) -> anyhow::Result<()>;
+
+    /// Returns the highest version and epoch that are used.
+    fn get_counters(&self) -> Counters;
+
+    /// Continues from `counters`, as the first state of a restored history.
+    fn start_history(&mut self, counters: Counters);
+
+    /// Whether `command` is more than the cluster's own bookkeeping.
+    fn is_client_write(command: &Self::Command) -> bool;
+
+    /// Whether a client may have been told the opposite of `command`, if its entry was not committed.
+    fn needs_commit_proof(command: &Self::Command) -> bool;
+
+    /// Whether a leader proposes `later` only after it has applied `earlier`, which precedes it in the log.
+    fn proves_commit(later: &Self::Command, earlier: &Self::Command) -> bool;
+}
+
+/// The members of the manifest at `position`. The newest set is the greatest.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WorkerSet {
+    pub position: Option<LogPosition>,
+    pub workers: BTreeMap<WorkerId, WorkerAddresses>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WorkerAddresses {
+    pub address: String,
+    /// Empty if it is unknown.
+    pub api_address: String,
+}
+
+/// The state after the entry at `position`.
+#[derive(Clone, Default)]
+pub struct Applied<S> {
+    pub position: LogPosition,
+    pub state: Arc<S>,
+}
+
+/// An encoded command. It takes effect only in an entry of `term`, since it was decided on that term's state.
+/// A reserved value of `term` marks a [fragment](super::fragments) of a command.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    pub(crate) term: u64,
+    pub(crate) command: Bytes,
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "command of {} bytes for term {}", self.command.len(), self.term)
+    }
+}
+
+impl fmt::Debug for Proposal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+pub(crate) fn to_position(log_id: LogId) -> LogPosition {
+    LogPosition { term: log_id.leader_id.term, index: log_id.index }
+}

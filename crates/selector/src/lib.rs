@@ -1,0 +1,51 @@
+//! Selectors of routers and of prefixes, as assertions and filters write them.
+
+mod prefix_tree;
+mod prefixes;
+mod router_table;
+mod routers;
+
+pub use prefix_tree::*;
+pub use prefixes::{PrefixItem, PrefixSelector, list_destinations_within};
+pub use router_table::{ColumnTypes, NAME_COLUMN, RouterTable};
+pub use routers::{RouterIndex, RouterSelector, VersionRule, select_in_versions, select_routers};
+
+/// A line that may end in `from ROUTERS` and `to PREFIXES`.
+pub struct Clauses<'a> {
+    /// The first word, in lower case.
+    pub name: String,
+    pub arguments: Vec<&'a str>,
+    pub routers: Option<RouterSelector>,
+    pub prefixes: Option<PrefixSelector>,
+}
+
+fn is_keyword(word: &str) -> bool {
+    word.eq_ignore_ascii_case("from") || word.eq_ignore_ascii_case("to")
+}
+
+/// Whether `from COLUMN=value` parses to that one `value`.
+pub fn is_selectable(value: &str) -> bool {
+    !value.contains([',', '=', '#'])
+        && value.split(' ').eq(value.split_whitespace())
+        && !value.split(' ').skip(1).any(is_keyword)
+}
+
+pub fn parse_clauses(text: &str) -> Result<Clauses<'_>, String> {
+    let words: Vec<_> = text.split_whitespace().collect();
+    let mut clauses =
+        words.chunk_by(|_, next| !is_keyword(next)).map(|clause| (clause[0].to_lowercase(), &clause[1..]));
+    let ((name, arguments), mut routers, mut prefixes) = (clauses.next().unwrap_or_default(), None, None);
+    for (keyword, arguments) in clauses {
+        let is_repeated = match keyword.as_str() {
+            "from" => routers.replace(arguments.join(" ").parse()?).is_some(),
+            _ => prefixes.replace(arguments.join(" ").parse()?).is_some(),
+        };
+        if is_repeated {
+            return Err(format!("`{keyword}` appears twice; separate its values with commas"));
+        }
+    }
+    Ok(Clauses { name, arguments: arguments.to_vec(), routers, prefixes })
+}
+
+/// The column of `routers.csv` by which diffs are summarized and regions fail.
+pub const REGION_COLUMN: &str = "region";
