@@ -68,3 +68,13 @@ fn a_report_replaces_only_an_earlier_report() {
         assert_eq!(simulate(&notes), if flag == "--markdown" { 0 } else { 2 }, "{flag}");
     }
 }
+
+#[test]
+fn an_assertions_file_without_assertions_is_refused() {
+    let (network, policy) = (generate_small_network(), get_policy("rasmark"));
+    for (command, text) in [("simulate", ""), ("simulate", "# max hops 9\n"), ("sweep", "\n")] {
+        let assertions = write_file(&network, "intent.txt", text);
+        let output = run_command(&[&command, &policy, &"--network", &network.path(), &"--assertions", &assertions]);
+        assert!(output.assert_status(2).stderr.contains("intent.txt: the assertions file has no assertion"));
+    }
+}

@@ -1,7 +1,8 @@
 //! The attribute cells of one file, stored once for each distinct tuple (a profile).
 
-use crate::csv_file::CsvFile;
+use crate::csv_file::{CsvFile, summarize_warnings};
 use crate::interner::Interner;
+use crate::near_misses::list_near_misses;
 use crate::{NetworkError, Problem, ProfileId};
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +37,7 @@ pub(crate) struct Attributes {
     buffer: Vec<CellId>,
     /// See [`crate::Network::list_file_warnings`].
     #[serde(skip)]
-    pub(crate) warning: Option<String>,
+    pub(crate) warnings: Vec<String>,
 }
 
 impl Attributes {
@@ -50,8 +51,13 @@ impl Attributes {
             profiles,
             lines,
             buffer,
-            warning: None,
+            warnings: Vec::new(),
         }
+    }
+
+    /// Call this once all rows of `file` are in the table.
+    pub(crate) fn collect_warnings(&mut self, file: &CsvFile) {
+        self.warnings = summarize_warnings(file).into_iter().chain(list_near_misses(file.name, self)).collect();
     }
 
     pub(crate) fn columns(&self) -> &[String] {
@@ -145,7 +151,7 @@ impl Attributes {
                 profiles,
                 lines,
                 buffer: Vec::new(),
-                warning: None,
+                warnings: Vec::new(),
             },
             profile_ids,
         )

@@ -69,6 +69,12 @@ pub enum Problem {
     InvalidRate { column: &'static str, text: String },
     #[error("the demands sum to more than {MAX_MBPS:e} Mb/s")]
     TotalRateTooHigh,
+    #[error("no check reads column {column:?}; did you mean {expected:?}?")]
+    SimilarColumn { column: String, expected: String },
+    #[error("{column} has both {:?} and {:?}, which are different values unless the policy declares an enum", values[0], values[1])]
+    SimilarValues { column: String, values: [String; 2] },
+    #[error("demands are read only from demands.csv; rename this file, or move it out of the directory")]
+    SimilarFileName,
     #[error("no column {column:?}; the attribute columns are [{columns}]")]
     UnknownColumn { column: String, columns: String },
     #[error("{attribute} has no value, and the policy does not declare it optional")]

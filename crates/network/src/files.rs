@@ -4,15 +4,21 @@ use crate::csv_file::quote_stored_cells;
 use crate::destinations::{OriginTable, PrefixTable};
 use crate::links::parse_links;
 use crate::load_destinations::parse_destinations;
+use crate::near_misses::is_near_miss;
 use crate::network::Faults;
 use crate::overlay::Overlay;
 use crate::routers::Routers;
 use crate::schema::{DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
 use crate::text::{normalize_file, read_text};
-use crate::{DEMANDS_FILE, Network, NetworkError};
+use crate::{DEMANDS_FILE, Network, NetworkError, Problem};
 use metaroute_policy::SourceText;
 use serde::{Deserialize, Serialize};
-use std::{convert::Infallible, fs, path::Path, sync::Arc};
+use std::{
+    convert::Infallible,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 /// The texts of the files of a network directory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,11 +119,11 @@ impl Network {
             .with_demands(read_demands(directory)?.as_deref())
     }
 
-    /// Yields a warning for each parsed file in which a row has two valid readings. A stored network has none.
+    /// Yields the warnings about rows with two valid readings, and about misspelled names. A stored network has none.
     pub fn list_file_warnings(&self) -> impl Iterator<Item = String> {
-        let warnings =
-            [&self.routers.attributes, &self.arcs.attributes, &self.origins.attributes].map(|table| &table.warning);
-        warnings.into_iter().chain(self.demands().map(|demands| &demands.warning)).flatten().cloned()
+        let tables = [&self.routers.attributes, &self.arcs.attributes, &self.origins.attributes];
+        let demand_warning = self.demands().and_then(|demands| demands.warning.as_ref());
+        tables.into_iter().flat_map(|table| &table.warnings).chain(demand_warning).cloned()
     }
 
     /// Parses the texts of the three files.
@@ -157,7 +163,17 @@ impl Network {
 /// A symbolic link whose target is missing is an error, not a network without demands.
 fn read_demands(directory: &Path) -> Result<Option<String>, NetworkError> {
     let path = directory.join(DEMANDS_FILE);
-    path.symlink_metadata().is_ok().then(|| read_text(&path)).transpose()
+    if path.symlink_metadata().is_ok() {
+        return read_text(&path).map(Some);
+    }
+    let mut paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
+    let is_misspelled = |path: &PathBuf| {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        name.to_lowercase().ends_with(".csv") && is_near_miss(&name, DEMANDS_FILE)
+    };
+    paths
+        .find(is_misspelled)
+        .map_or(Ok(None), |path| Err(Problem::SimilarFileName.locate(&path.to_string_lossy(), None)))
 }
 
 type DestinationTables = (Overlay<PrefixTable>, Overlay<OriginTable>);

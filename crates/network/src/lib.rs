@@ -30,6 +30,7 @@ mod hash;
 mod interner;
 mod links;
 mod load_destinations;
+mod near_misses;
 mod network;
 mod overlay;
 mod parts;
@@ -57,7 +58,7 @@ pub use network::Network;
 pub use parts::NetworkPart;
 pub use prefix::parse_prefix;
 pub use routers::is_total_label;
-pub use schema::{DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
+pub use schema::{DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE, SRLG_COLUMN, split_risk_groups};
 pub use tables::{InventoryRow, Table};
 pub use text::{decode_text, list_content_lines, normalize_line_ends, normalize_unicode, read_text};
 

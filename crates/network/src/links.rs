@@ -1,7 +1,7 @@
 //! Links, and the loading of `links.csv`.
 
 use crate::attributes::Attributes;
-use crate::csv_file::{Chunk, CsvFile, Row, summarize_warnings};
+use crate::csv_file::{Chunk, CsvFile, Row};
 use crate::hash::hash_next_hop;
 use crate::routers::Routers;
 use crate::schema::CAPACITY_COLUMN;
@@ -116,7 +116,7 @@ pub(crate) fn parse_links(text: &str, routers: &Routers) -> Result<(Graph, ArcAt
     let merge_attributes = || {
         let (mut attributes, ids) =
             Attributes::merge_chunks(&chunks.iter().map(|(_, arcs)| &arcs.attributes).collect_vec());
-        attributes.warning = summarize_warnings(&file);
+        attributes.collect_warnings(&file);
         let profiles = (chunks.iter().zip(&ids))
             .flat_map(|((_, arcs), ids)| arcs.profiles.iter().map(|&profile| ids[profile as usize]));
         ArcAttributes { attributes, profiles: profiles.collect() }

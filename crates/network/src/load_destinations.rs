@@ -4,7 +4,7 @@
 //! locally. Only the distinct sets are then merged serially.
 
 use crate::attributes::Attributes;
-use crate::csv_file::{Chunk, CsvFile, summarize_warnings};
+use crate::csv_file::{Chunk, CsvFile};
 use crate::destinations::{OriginTable, Origination, PrefixTable};
 use crate::interner::Interner;
 use crate::routers::Routers;
@@ -96,7 +96,7 @@ pub(crate) fn parse_destinations(text: &str, routers: &Routers) -> Result<(Prefi
         CsvFile::open(DESTINATIONS_FILE, text, &["prefix", "router"])?.with_known_keys(&is_router).with_address_key(0);
     let chunks = file.parse_chunks(|chunk| parse_chunk(&file, chunk, routers))?;
     let (prefixes, mut origins) = Runs::merge_chunks(chunks).group_by_prefix();
-    origins.attributes.warning = summarize_warnings(&file);
+    origins.attributes.collect_warnings(&file);
     if origins.sets.iter().any(|set| find_repeated_router(set).is_some()) {
         for (destination, &prefix) in (0..).zip(&prefixes) {
             if let Some(router) = find_repeated_router(origins.get_originations(destination)) {

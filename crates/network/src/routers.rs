@@ -1,7 +1,7 @@
 //! Routers, and the loading of `routers.csv`.
 
 use crate::attributes::Attributes;
-use crate::csv_file::{CsvFile, summarize_warnings};
+use crate::csv_file::CsvFile;
 use crate::interner::Interner;
 use crate::schema::ROUTERS_FILE;
 use crate::{NetworkError, Problem, ProfileId, RouterId, normalize_unicode};
@@ -37,7 +37,7 @@ impl Routers {
             attributes.intern_profile(std::iter::once(name).chain(cells), Some(row.line));
             Ok(())
         })?;
-        attributes.warning = summarize_warnings(&file);
+        attributes.collect_warnings(&file);
         // A failed export leaves only the header. Such a network has no router that a diff could count a loss at.
         if lines.is_empty() {
             return Err(Problem::NoRouters.locate(ROUTERS_FILE, None));

@@ -7,3 +7,9 @@ pub const DEMANDS_FILE: &str = "demands.csv";
 pub(crate) const CAPACITY_COLUMN: &str = "bandwidth_mbps";
 /// The limit of a capacity, and of the sum of all demands.
 pub(crate) const MAX_MBPS: f64 = 1e12;
+pub const SRLG_COLUMN: &str = "srlg";
+
+/// Yields the names of the shared-risk groups in a cell of [`SRLG_COLUMN`].
+pub fn split_risk_groups(cell: &str) -> impl Iterator<Item = &str> {
+    cell.split(|character: char| character.is_whitespace() || ",;|".contains(character)).filter(|name| !name.is_empty())
+}

@@ -6,12 +6,11 @@ use crate::{FailureKind, Slice, SweepQuery};
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_engine::{Failure, LANE_COUNT};
-use metaroute_network::{ArcId, LinkId, Network, RouterId, normalize_unicode};
+use metaroute_network::{ArcId, LinkId, Network, RouterId, SRLG_COLUMN, normalize_unicode, split_risk_groups};
 use metaroute_selector::{NAME_COLUMN, REGION_COLUMN, RouterTable};
 use std::collections::BTreeMap;
 
 /// The column of `links.csv` and `routers.csv` that names shared-risk groups.
-const SRLG_COLUMN: &str = "srlg";
 /// Slightly less than four blocks of classes, because a slice's boundaries are not exact.
 const SLICE_ORIGIN_SET_COUNT: usize = 4 * LANE_COUNT - 4;
 /// The failed links of all failures in a slice. It bounds how long a verdict waits behind a sweep.
@@ -81,8 +80,7 @@ fn has_shared_risk_groups(network: &Network) -> bool {
 }
 
 fn split_groups<'a>(cells: impl IntoIterator<Item = &'a str>) -> impl Iterator<Item = &'a str> {
-    let is_separator = |character: char| character.is_whitespace() || ",;|".contains(character);
-    cells.into_iter().flat_map(move |cell| cell.split(is_separator)).filter(|name| !name.is_empty()).unique()
+    cells.into_iter().flat_map(split_risk_groups).unique()
 }
 
 fn list_router_groups(network: &Network, router: RouterId) -> impl Iterator<Item = &str> {

@@ -3,5 +3,6 @@
 mod demands;
 mod events;
 mod loading;
+mod near_misses;
 mod spreadsheets;
 mod support;

@@ -3,7 +3,7 @@
 use crate::output::{ExitStatus, Output};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use metaroute_analysis::Assertions;
-use metaroute_network::{EventScript, read_text};
+use metaroute_network::{EventScript, list_content_lines, read_text};
 use metaroute_policy::{Policy, Sources, compile, compile_submission};
 use metaroute_prover::{CheckReport, check, is_accepted};
 use serde::Serialize;
@@ -69,7 +69,13 @@ pub(super) fn load_events(path: Option<&Path>) -> anyhow::Result<EventScript> {
 
 pub(super) fn load_assertions(path: Option<&Path>) -> anyhow::Result<Assertions> {
     let Some(path) = path else { return Ok(Assertions::default()) };
-    Ok(Assertions::parse(&path.display().to_string(), &read_text(path)?)?)
+    let text = read_text(path)?;
+    anyhow::ensure!(
+        !list_content_lines(&text).is_empty(),
+        "{}: the assertions file has no assertion, so it would check nothing",
+        path.display()
+    );
+    Ok(Assertions::parse(&path.display().to_string(), &text)?)
 }
 
 /// Returns a parser for an option whose value is the name of one of `kinds`.
