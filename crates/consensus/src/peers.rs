@@ -118,25 +118,31 @@ impl<S: ReplicatedState> Consensus<S> {
         let position = self.log_store.get_last_log_id().map(to_position);
         let (raft, witness_sets) = (self.raft.get(), self.get_witness_sets());
         let intact_peers = self.list_current_reports().into_iter().filter(|(_, peer)| peer.can_lead());
+        // A guard in the expression below would live until its end, and a second `borrow` would then deadlock with a writer.
+        let witnessed_position = *self.witnessed_position.borrow();
+        let boot_id = self.boot_log.borrow().own_ids[0];
+        let is_restore_blocked = *self.is_restore_blocked.borrow();
+        let reachable_worker_count = *self.reachable_worker_count.borrow();
+        let stopped_workers = self.stopped_workers.borrow().clone();
         PeerReport {
             bound: LogBound { term, position: position.unwrap_or_default() },
             // Raft reports the end of its leadership only once the next vote is durable.
             is_elected: raft.is_some_and(|raft| raft.is_leader())
                 && vote == Some(Vote::new_committed(term, self.id.number.into())),
             is_recovering: raft.is_none() || position < Some(self.network.get_required_position()),
-            witnessed_position: *self.witnessed_position.borrow(),
+            witnessed_position,
             witness_sets,
             pid: std::process::id(),
-            boot_id: self.boot_log.borrow().own_ids[0],
+            boot_id,
             pending_history_id,
-            is_restore_blocked: *self.is_restore_blocked.borrow(),
+            is_restore_blocked,
             awaits_restore: self.check_restore().is_err(),
             history_ids: self.state_machine.list_history_ids(),
             is_damaged: self.is_damaged(),
             disk_state: self.database.get_disk_state(self.network.config.settings.failure_timeout() / 2),
-            reachable_worker_count: *self.reachable_worker_count.borrow(),
+            reachable_worker_count,
             peer_worker_counts: intact_peers.map(|(number, peer)| (number, peer.reachable_worker_count)).collect(),
-            stopped_workers: self.stopped_workers.borrow().clone(),
+            stopped_workers,
         }
     }
 

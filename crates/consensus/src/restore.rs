@@ -137,7 +137,8 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Fails while a restore is pending, because it will discard whatever the other controllers confirm.
     pub(crate) fn check_restore(&self) -> ApiResult<()> {
-        let own = self.pending_history_id.borrow().map(|_| (self.id, *self.is_restore_blocked.borrow()));
+        let is_pending = self.pending_history_id.borrow().is_some();
+        let own = is_pending.then(|| (self.id, *self.is_restore_blocked.borrow()));
         let gate = self.gate.borrow();
         let peer = gate
             .find_restoring_peer()
