@@ -65,6 +65,10 @@ Two-phase commits would prevent that, but add an `fsync` to every write and do n
 misses a damaged commit slot. So the restore sets the two-phase flag in its own copy of the file, and a test changes each byte
 of the header. A node that starts on such a file needs no check: it has an old disk, which the gate handles.
 
+That last argument made the durability of one node depend on the others, and hid the damage from the operator. Both databases
+now commit in two phases, for one more `fsync` in each write, so a damaged last commit is an error. The restore keeps its flag for
+the files of 0.6.0 and earlier.
+
 ## Tokens
 
 A lease would have left a follower wrong for up to two seconds. Instead, each check of a named token asks the leader for a

@@ -2,7 +2,9 @@
 
 use super::checksums::{TableWriter, read_rows};
 use anyhow::{Context, ensure};
-use metaroute_transport::{IncompatibleDatabase, catch_database_panic, has_database_content, open_verified_database};
+use metaroute_transport::{
+    IncompatibleDatabase, begin_durable_write, catch_database_panic, has_database_content, open_verified_database,
+};
 use redb::{ReadTransaction, ReadableDatabase, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
@@ -188,7 +190,7 @@ fn open_store(path: &Path, cluster_id: &str) -> anyhow::Result<redb::Database> {
     );
     let stored_id: Option<String> = read_unchecked_value(&store, CLUSTER_ID_KEY)?;
     if version < FORMAT_VERSION || stored_id.is_none() {
-        let transaction = store.begin_write()?;
+        let transaction = begin_durable_write(&store)?;
         if version < FIRST_VERSION_WITH_CHECKSUMS {
             initialize_tables(&transaction)?;
         }
@@ -235,7 +237,7 @@ fn run_writer(
         let (edits, completions): (Vec<_>, Vec<_>) = [first].into_iter().chain(writes.try_iter()).unzip();
         times.send_modify(|times| times.current_start = Some(Instant::now()));
         let result = catch_database_panic(|| {
-            let transaction = store.begin_write()?;
+            let transaction = begin_durable_write(store)?;
             edits.into_iter().try_for_each(|edit| edit(&transaction))?;
             Ok(transaction.commit()?)
         });

@@ -50,6 +50,14 @@ pub fn open_verified_database(path: &Path, cache_bytes: usize) -> Result<redb::D
     Ok(database)
 }
 
+/// Begins a transaction with a two-phase commit. After a one-phase commit and an unclean exit, redb takes a wrong checksum
+/// for an interrupted write, and silently opens the commit before it.
+pub fn begin_durable_write(database: &redb::Database) -> Result<redb::WriteTransaction, TransactionError> {
+    let mut transaction = database.begin_write()?;
+    transaction.set_two_phase_commit(true);
+    Ok(transaction)
+}
+
 /// After a failed fsync, even of an earlier process, Linux keeps serving the pages that it could not write.
 #[cfg(target_os = "linux")]
 fn discard_cached_pages(path: &Path) -> io::Result<()> {
@@ -113,6 +121,29 @@ mod tests {
             return eprintln!("skipped: reads of {} are not counted as reads from a device", file.path().display());
         }
         assert!(is_device_read(open_database), "only cached pages were verified");
+    }
+
+    #[test]
+    fn a_damaged_last_commit_is_an_error_after_an_unclean_exit() {
+        const TABLE: redb::TableDefinition<(), &str> = redb::TableDefinition::new("values");
+        const LAST_VALUE: &str = "value of the last commit";
+        let directory = tempfile::tempdir().unwrap();
+        let [path, copy_path] = ["database", "copy"].map(|name| directory.path().join(name));
+        let database = redb::Database::create(&path).unwrap();
+        for value in ["earlier value", LAST_VALUE] {
+            let transaction = begin_durable_write(&database).unwrap();
+            transaction.open_table(TABLE).unwrap().insert((), value).unwrap();
+            transaction.commit().unwrap();
+        }
+        let open_copy = |bytes: &[u8]| {
+            std::fs::write(&copy_path, bytes).unwrap();
+            open_verified_database(&copy_path, 1 << 20).map(drop)
+        };
+        let mut bytes = std::fs::read(&path).unwrap();
+        open_copy(&bytes).unwrap();
+        let offset = bytes.windows(LAST_VALUE.len()).position(|window| window == LAST_VALUE.as_bytes()).unwrap();
+        bytes[offset] ^= 1;
+        assert!(matches!(open_copy(&bytes), Err(DatabaseError::Storage(StorageError::Corrupted(_)))));
     }
 
     #[test]

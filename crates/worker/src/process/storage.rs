@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use metaroute_protocol::{Blob, encode_value};
 use metaroute_transport::{
-    IncompatibleDatabase, catch_database_panic, has_database_content, load_database, open_verified_database,
+    IncompatibleDatabase, begin_durable_write, catch_database_panic, has_database_content, load_database,
+    open_verified_database,
 };
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
@@ -110,7 +111,7 @@ fn write_tables(
     stored_hashes: Option<HashSet<u128>>,
     Snapshot { state, blobs }: &Snapshot,
 ) -> anyhow::Result<HashSet<u128>> {
-    let (transaction, mut hashes) = (database.begin_write()?, HashSet::new());
+    let (transaction, mut hashes) = (begin_durable_write(database)?, HashSet::new());
     transaction.open_table(STATE)?.insert((), (FORMAT_VERSION, &*encode_value(state)))?;
     let mut table = transaction.open_table(BLOBS)?;
     let read_hashes = || table.iter()?.map(|row| Ok(row?.0.value())).collect::<anyhow::Result<_>>();
