@@ -79,6 +79,7 @@ impl<'a> Tree<'a> {
             | ExprKind::Field(_)
             | ExprKind::Prefixes(_)
             | ExprKind::PrefixFile(_)
+            | ExprKind::Property(..)
             | ExprKind::Range(..)
             | ExprKind::Compare(..)
             | ExprKind::Has(..) => Vec::new(),

@@ -250,7 +250,9 @@ fn push_children<'a>(node: &'a Expr, children: &mut Vec<&'a Expr>) {
         | ExprKind::Field(_)
         | ExprKind::Prefixes(_)
         | ExprKind::PrefixFile(_) => {}
-        ExprKind::Qualified(operand, _) | ExprKind::Not(operand) => children.push(operand),
+        ExprKind::Qualified(operand, _) | ExprKind::Property(operand, _) | ExprKind::Not(operand) => {
+            children.push(operand)
+        }
         ExprKind::Range(left, right)
         | ExprKind::Compare(left, _, right)
         | ExprKind::In(left, right)

@@ -9,13 +9,15 @@ use super::{Checker, Phase, Term, ValueType, format_list, suggest_name};
 use crate::limits::MAX_INTEGER;
 use crate::load::RPKI_CONDITIONS;
 use crate::syntax::ast::{ExprKind, Name};
-use crate::{Comparison, ComponentId, ComponentKind, Condition, Diagnostic, Domain, Operand, Source};
+use crate::{ABSENT, Comparison, ComponentId, ComponentKind, Condition, Diagnostic, Domain, Operand, Source, Span};
 
 /// The side of a comparison that determines the type of the other.
 pub(super) struct Subject {
     pub source: Source,
     pub value_type: Rc<ValueType>,
-    is_optional: bool,
+    pub is_optional: bool,
+    /// The `route.NAME` of a tag set or sequence, if it stands for the cost or length without saying so.
+    pub implicit_measure: Option<Span>,
 }
 
 impl Source {
@@ -40,6 +42,10 @@ fn swap_comparison(comparison: Comparison) -> Comparison {
         Comparison::Greater => Comparison::Less,
         Comparison::GreaterOrEqual => Comparison::LessOrEqual,
     }
+}
+
+fn is_route_subject(kind: &ExprKind) -> bool {
+    matches!(kind, ExprKind::Property(..)) || matches!(kind, ExprKind::Field(field) if field.0.text == "route")
 }
 
 impl<'a> Checker<'a> {
@@ -68,7 +74,7 @@ impl<'a> Checker<'a> {
             ExprKind::Compare(left, comparison, right) => {
                 checker.check_comparison(term, term.with_expression(left), *comparison, term.with_expression(right))
             }
-            ExprKind::In(item, list) => checker.check_in(term.with_expression(item), term.with_expression(list)),
+            ExprKind::In(item, list) => checker.check_in(term, term.with_expression(item), term.with_expression(list)),
             ExprKind::Has(collection, member) => {
                 checker.check_has(term.with_expression(collection), term.with_expression(member))
             }
@@ -100,6 +106,9 @@ impl<'a> Checker<'a> {
             return self
                 .report_in(term, Diagnostic::error(term.span(), message).with_help("use `==`, `!=` or `in [...]`"));
         }
+        if right != Operand::Constant(ABSENT) {
+            self.check_implicit_measure(term, &subject, is_ordering);
+        }
         Some(subject.source.build_comparison(comparison, right))
     }
 
@@ -107,13 +116,28 @@ impl<'a> Checker<'a> {
     fn is_subject_on_right(&mut self, left: Term<'a>, right: Term<'a>) -> Option<bool> {
         let left = self.expand_term(left)?;
         Some(match left.kind() {
-            ExprKind::Field(field) if field.0.text == "route" => false,
+            kind if is_route_subject(kind) => false,
             ExprKind::Field(field) => {
                 let (_, value_type) = self.resolve_attribute(left, field)?;
-                matches!(self.expand_value(right, &value_type)?.kind(), ExprKind::Field(field) if field.0.text == "route")
+                is_route_subject(self.expand_value(right, &value_type)?.kind())
             }
-            _ => matches!(self.expand_term(right)?.kind(), ExprKind::Field(_)),
+            _ => matches!(self.expand_term(right)?.kind(), ExprKind::Field(_) | ExprKind::Property(..)),
         })
+    }
+
+    pub(super) fn build_route_subject(&self, component: ComponentId, term: Term<'a>) -> Subject {
+        let signature = &self.signatures[component];
+        let is_collection = matches!(*signature.kind, ComponentKind::Tags { .. } | ComponentKind::Sequence { .. });
+        let value_type = match is_collection {
+            true => ValueType::from_max(MAX_INTEGER, signature.span),
+            false => signature.value_type.clone(),
+        };
+        Subject {
+            source: Source::Route(component),
+            value_type,
+            is_optional: signature.absent.is_some(),
+            implicit_measure: is_collection.then(|| term.span()),
+        }
     }
 
     pub(super) fn check_subject(&mut self, term: Term<'a>) -> Option<Subject> {
@@ -121,18 +145,10 @@ impl<'a> Checker<'a> {
         let value_type = match term.kind() {
             ExprKind::Field(field) if field.0.text == "route" => {
                 let component = self.resolve_component(term, &field.1)?;
-                let signature = &self.signatures[component];
-                let value_type = match *signature.kind {
-                    ComponentKind::Tags { .. } | ComponentKind::Sequence { .. } => {
-                        ValueType::from_max(MAX_INTEGER, signature.span)
-                    }
-                    _ => signature.value_type.clone(),
-                };
-                return Some(Subject {
-                    source: Source::Route(component),
-                    value_type,
-                    is_optional: signature.absent.is_some(),
-                });
+                return Some(self.build_route_subject(component, term));
+            }
+            ExprKind::Property(collection, property) => {
+                return self.check_property(term.with_expression(collection), *property);
             }
             ExprKind::Field(field) => self.resolve_attribute(term, field)?.1,
             ExprKind::Integer(_) => ValueType::from_max(MAX_INTEGER, term.span()),
@@ -147,15 +163,22 @@ impl<'a> Checker<'a> {
             _ => return self.report_mismatch(term, "an attribute or `route.NAME`", &["prefix"]),
         };
         let operand = self.check_operand(term, &value_type)?;
-        Some(Subject { source: Source::Operand(operand), value_type, is_optional: self.is_optional(operand) })
+        Some(Subject {
+            source: Source::Operand(operand),
+            value_type,
+            is_optional: self.is_optional(operand),
+            implicit_measure: None,
+        })
     }
 
-    fn check_in(&mut self, item: Term<'a>, list: Term<'a>) -> Option<Condition> {
+    fn check_in(&mut self, term: Term<'a>, item: Term<'a>, list: Term<'a>) -> Option<Condition> {
         let item = self.expand_unless(item, |_, name| name == "prefix")?;
         if item.as_name() == Some("prefix") {
             return self.check_prefix_list(list).map(Condition::PrefixIn);
         }
-        let Subject { source, value_type, is_optional } = self.check_subject(item)?;
+        let subject = self.check_subject(item)?;
+        self.check_implicit_measure(term, &subject, false);
+        let Subject { source, value_type, is_optional, .. } = subject;
         let list = self.expand_term(list)?;
         if !matches!(list.kind(), ExprKind::List(_)) {
             return self.report_mismatch(list, "a list such as `[a, b]`", &[]);
@@ -176,23 +199,8 @@ impl<'a> Checker<'a> {
         Some(Condition::disjoin(tests))
     }
 
-    fn check_has(&mut self, collection: Term<'a>, member: Term<'a>) -> Option<Condition> {
-        let collection = self.expand_term(collection)?;
-        let component = match collection.kind() {
-            ExprKind::Field(field) if field.0.text == "route" => self.resolve_component(collection, &field.1)?,
-            _ => return self.report_mismatch(collection, "`route.NAME` before `has`", &[]),
-        };
-        let signature = self.signatures[component].clone();
-        if !matches!(*signature.kind, ComponentKind::Tags { .. } | ComponentKind::Sequence { .. }) {
-            let diagnostic = Diagnostic::error(collection.span(), "`has` needs a tag set or a sequence");
-            return self
-                .report_in(collection, diagnostic.with_label(format!("this is a `{}`", signature.constructor.name)));
-        }
-        Some(Condition::RouteHas(component, self.check_comparand(member, &signature.value_type, false)?))
-    }
-
     /// Resolves `route.NAME`, where `NAME` is a `let`, or a parameter whose argument is the name of one.
-    fn resolve_component(&mut self, term: Term<'a>, field: &'a Name) -> Option<ComponentId> {
+    pub(super) fn resolve_component(&mut self, term: Term<'a>, field: &'a Name) -> Option<ComponentId> {
         self.require_phase(term, Phase::Extend)?;
         let (mut name, mut span, mut frame) = (field.text.as_str(), term.locate_span(field.span), term.frame);
         while let Some(argument) = self.find_argument(frame, name, span) {

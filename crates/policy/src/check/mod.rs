@@ -11,6 +11,7 @@ mod action;
 mod allow_list;
 mod arguments;
 mod base;
+mod collection;
 mod complete;
 mod condition;
 mod declaration;

@@ -18,13 +18,13 @@ impl<'a> Checker<'a> {
             let diagnostic = Diagnostic::error(term.span(), format!("`{name}` takes a quoted path and the origin AS"));
             return self.report_in(term, diagnostic.with_help(format!("write `{name}(\"vrps.csv\", router.asn)`")));
         };
-        let Subject { source, value_type, .. } = self.check_subject(term.with_expression(origin))?;
+        let Subject { source, value_type, implicit_measure, .. } = self.check_subject(term.with_expression(origin))?;
         if !matches!(value_type.domain, Domain::Integer { .. }) {
             let message = format!("the origin AS must be an integer, but this is {}", value_type.describe_kind());
             return self.report_in(term, Diagnostic::error(term.locate_span(origin.span), message));
         }
         if let Source::Route(id) = source {
-            self.check_origin_component(term.with_expression(origin), id)?;
+            self.check_origin_component(term.with_expression(origin), id, implicit_measure.is_some())?;
         }
         let table = self.load_vrps(term.with_expression(file), path)?;
         let is_covered = Condition::PrefixIn(table);
@@ -35,11 +35,11 @@ impl<'a> Checker<'a> {
         Some(if name == "rpki_valid" { is_valid } else { Condition::conjoin([is_covered, is_valid.negate()]) })
     }
 
-    /// Checks the component `id`, which `term` names as the origin AS.
-    fn check_origin_component(&mut self, term: Term<'a>, id: ComponentId) -> Option<()> {
+    /// Checks the component `id`, which `term` names as the origin AS. `is_whole` is false for the cost of a set.
+    fn check_origin_component(&mut self, term: Term<'a>, id: ComponentId, is_whole: bool) -> Option<()> {
         match &*self.signatures[id].kind {
             ComponentKind::Number { .. } => Some(()),
-            kind @ ComponentKind::Tags { .. } if !kind.has_symbols() => Some(()),
+            kind @ ComponentKind::Tags { .. } if is_whole && !kind.has_symbols() => Some(()),
             _ => {
                 let diagnostic = Diagnostic::error(term.span(), "the origin AS must be a number or a set of numbers");
                 let help = "carry it in `tags(router.asn, rank = none) { originate {router.asn}  extend keep }`";

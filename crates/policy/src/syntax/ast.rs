@@ -79,6 +79,8 @@ pub enum ExprKind {
     Name(CompactString),
     /// `link.delay_us` or `route.hops`.
     Field(Box<(Name, Name)>),
+    /// `route.as_path length`.
+    Property(Box<Expr>, Property),
     Range(Box<Expr>, Box<Expr>),
     /// One prefix, or several that are consecutive items of a list.
     Prefixes(Arc<PrefixEntries>),
@@ -113,6 +115,24 @@ pub enum ExprKind {
         operand: Box<Expr>,
         count: Option<Box<Expr>>,
     },
+}
+
+/// What a condition reads of a tag set or sequence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Property {
+    Length,
+    Cost,
+}
+
+impl Property {
+    pub const ALL: [Self; 2] = [Self::Length, Self::Cost];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Length => "length",
+            Self::Cost => "cost",
+        }
+    }
 }
 
 /// A prefix as it is written in a list or file.
@@ -202,6 +222,7 @@ impl ExprKind {
         let description = match self {
             Self::Name(name) => return format!("`{name}`"),
             Self::Field(field) => return format!("`{}.{}`", field.0.text, field.1.text),
+            Self::Property(_, property) => return format!("the `{}` of a component", property.as_str()),
             Self::Call(call) => return format!("`{}(...)`", call.callee.text),
             Self::Error => "a syntax error",
             Self::Integer(_) => "an integer",

@@ -1,6 +1,6 @@
 //! The grammar of expressions.
 
-use super::ast::{Block, Call, Expr, ExprKind, Name, RelativeSpan, Verb};
+use super::ast::{Block, Call, Expr, ExprKind, Name, Property, RelativeSpan, Verb};
 use super::lexer::TokenKind;
 use super::{Items, Parser};
 use crate::{Comparison, Span};
@@ -88,8 +88,13 @@ impl Parser<'_> {
         })
     }
 
-    /// Parses an optional `exact` or `orlonger` after `list`. A prefix has already consumed its own.
+    /// Parses an optional [`Property`], `exact` or `orlonger` after `list`. A prefix has already consumed its own.
     fn parse_qualifier(&mut self, list: Expr, start: Span) -> Expr {
+        if matches!(list.kind, ExprKind::Field(_) | ExprKind::Name(_))
+            && let Some(property) = Property::ALL.into_iter().find(|property| self.consume_if(property.as_str()))
+        {
+            return Expr { kind: ExprKind::Property(Box::new(list), property), span: self.close_span(start) };
+        }
         if !matches!(list.kind, ExprKind::Prefixes(_))
             && let Some(match_type) = self.parse_match_type()
         {

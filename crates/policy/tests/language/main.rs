@@ -1,6 +1,7 @@
 //! Tests of the compiler and the reference evaluator through their public API.
 
 mod allow_lists;
+mod collections;
 mod diagnostics;
 mod edit_cost;
 mod examples;

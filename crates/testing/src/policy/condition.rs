@@ -87,6 +87,7 @@ impl Generator {
                 format!("{subject} has {}", self.generate_operand(component.domain, Clause::Extend))
             }
             Kind::Tags | Kind::Sequence => {
+                let subject = format!("{subject} {}", if component.kind == Kind::Tags { "cost" } else { "length" });
                 self.generate_comparison(&subject, Domain::Integer { min: 0, max: 5 }, Clause::Extend)
             }
             _ if self.rng.random_bool(0.2) => {
