@@ -6,6 +6,7 @@ mod compatibility;
 mod computation;
 mod deadline;
 mod error;
+mod file_groups;
 mod http;
 mod read_conversion;
 mod regions;

@@ -1,5 +1,6 @@
 //! A client has no copy of the base, so it names the chunks that the leader has, and sends only the others.
 
+use crate::file_groups::FileGroups;
 use crate::{ApiError, ApiResult, ErrorKind, http::MAX_DEPLOY_BODY_BYTES};
 use itertools::Itertools;
 use metaroute_network::NetworkFiles;
@@ -15,7 +16,7 @@ const MIN_PATCHED_BYTES: usize = 128 << 10;
 /// Less text is hashed faster than threads are started.
 const MIN_PARALLEL_BYTES: usize = 4 << 20;
 /// The base may be replaced between a client's two requests.
-const CACHED_INDEX_COUNT: usize = 2;
+const CACHED_BASE_COUNT: usize = 2;
 
 /// The field of a request that has files, and the field that has their short form.
 type Fields<'a, F, P> = (&'a mut Option<F>, &'a mut Option<P>);
@@ -51,34 +52,50 @@ pub(crate) fn shorten_request<R: Upload>(
     fetch_chunks: impl Fn(&str) -> ApiResult<PolicyChunks>,
 ) -> ApiResult<R> {
     // Files that are too large are sent whole, for the error that names their limit.
-    let fetch_base = |path, texts: Vec<&SourceText>, max_bytes| {
+    let should_patch = |texts: Vec<&SourceText>, max_bytes| {
         let byte_count = texts.iter().map(|text| text.len()).sum();
-        if byte_count >= MIN_PARALLEL_BYTES {
-            texts.par_iter().flat_map(|text| text.chunks()).for_each(|chunk| _ = chunk.id());
-        }
-        let chunks = (MIN_PATCHED_BYTES..=max_bytes).contains(&byte_count).then(|| fetch_chunks(path)).transpose();
-        chunks.map(|chunks| chunks.filter(|chunks| !chunks.hashes.is_empty()))
+        (MIN_PATCHED_BYTES..=max_bytes).contains(&byte_count)
     };
     let (policy, patch) = request.policy_mut();
-    if let Some(Sources { root, files, .. }) = policy
-        && let Some(PolicyChunks { base, hashes }) =
-            fetch_base("/v1/policy-chunks", files.values().collect(), MAX_SOURCE_BYTES)?
+    if let Some(sources) =
+        policy.as_ref().filter(|sources| should_patch(sources.files.values().collect(), MAX_SOURCE_BYTES))
     {
-        let list_parts = create_encoder(&hashes);
-        let files = files.iter().map(|(name, text)| (name.clone(), list_parts(text.clone()))).collect();
-        (*patch, *policy) = (Some(PolicyPatch { base, root: root.clone(), files }), None);
+        let groups = FileGroups::new(sources);
+        let PolicyChunks { base, hashes, unchanged_groups } =
+            fetch_chunks(&format!("/v1/policy-chunks?group_hashes={}", groups.hashes))?;
+        if !base.is_empty() {
+            let list_parts = create_encoder(&hashes);
+            let files = groups.list_files(&unchanged_groups, false);
+            let files =
+                files.map(|(name, text)| list_parts(text.clone()).map(|parts| (name.clone(), parts))).try_collect()?;
+            (*patch, *policy) = (Some(PolicyPatch { base, root: sources.root.clone(), files, unchanged_groups }), None);
+        }
     }
     if let Some((network, patch)) = request.network_mut()
-        && let Some(files) = network.clone()
-        && let Some(PolicyChunks { base, hashes }) =
-            fetch_base("/v1/network-chunks", files.list_texts().collect(), MAX_DEPLOY_BODY_BYTES)?
+        && let Some(files) =
+            network.clone().filter(|files| should_patch(files.list_texts().collect(), MAX_DEPLOY_BODY_BYTES))
     {
-        (*patch, *network) = (Some(NetworkPatch { base, files: files.map_texts(create_encoder(&hashes)) }), None);
+        if files.list_texts().any(|text| text.len() >= MIN_PARALLEL_BYTES) {
+            files.list_texts().collect_vec().par_iter().flat_map(|text| text.chunks()).for_each(|chunk| _ = chunk.id());
+        }
+        let PolicyChunks { base, hashes, .. } = fetch_chunks("/v1/network-chunks")?;
+        if !base.is_empty() {
+            (*patch, *network) =
+                (Some(NetworkPatch { base, files: files.try_map_texts(create_encoder(&hashes))? }), None);
+        }
+    }
+    load_policy_texts(request)
+}
+
+/// Reads the deferred files of a policy that is sent whole.
+pub(crate) fn load_policy_texts<R: Upload>(mut request: R) -> ApiResult<R> {
+    if let Some(sources) = request.policy_mut().0 {
+        sources.files.par_iter().try_for_each(|(_, text)| text.load_text()).map_err(ApiError::bad_input)?;
     }
     Ok(request)
 }
 
-fn create_encoder(hashes: &[String]) -> impl Fn(SourceText) -> Vec<FilePart> {
+fn create_encoder(hashes: &[String]) -> impl Fn(SourceText) -> ApiResult<Vec<FilePart>> {
     let indexes: HashMap<_, _> = hashes.iter().zip(0..).collect();
     move |text| {
         let mut parts = Vec::new();
@@ -86,10 +103,10 @@ fn create_encoder(hashes: &[String]) -> impl Fn(SourceText) -> Vec<FilePart> {
             match (parts.last_mut(), indexes.get(&hash)) {
                 (Some(FilePart::Chunks([_, end])), _) if hashes.get(*end) == Some(&hash) => *end += 1,
                 (_, Some(&index)) => parts.push(FilePart::Chunks([index, index + 1])),
-                (_, None) => parts.push(FilePart::Text(chunk.to_string())),
+                (_, None) => parts.push(FilePart::Text(chunk.load_text().map_err(ApiError::bad_input)?.to_owned())),
             }
         }
-        parts
+        Ok(parts)
     }
 }
 
@@ -100,79 +117,91 @@ fn format_hash(chunk: &TextChunk) -> String {
 /// The chunks that patches may name.
 #[derive(Default)]
 pub(crate) struct ChunkIndexes {
-    /// Those of the last committed policies.
-    policies: RecentIndexes,
-    /// Those of the last submitted inventories. A version does not store its CSV texts.
-    inventories: RecentIndexes,
+    /// The last committed policies.
+    policies: RecentBases<FileGroups>,
+    /// The last submitted inventories. A version does not store its CSV texts.
+    inventories: RecentBases<ChunkIndex>,
 }
 
-/// Newest first.
-#[derive(Default)]
-struct RecentIndexes(Mutex<VecDeque<Arc<ChunkIndex>>>);
+/// By the `base` of a patch, newest first.
+struct RecentBases<T>(Mutex<VecDeque<(String, Arc<T>)>>);
 
-impl RecentIndexes {
-    fn lock_indexes(&self) -> MutexGuard<'_, VecDeque<Arc<ChunkIndex>>> {
+impl<T> Default for RecentBases<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<T> RecentBases<T> {
+    fn lock_entries(&self) -> MutexGuard<'_, VecDeque<(String, Arc<T>)>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn find_index(&self, base: &str) -> Option<Arc<ChunkIndex>> {
-        self.lock_indexes()
-            .iter()
-            .find(|index| index.summary.base == base)
-            .cloned()
-            .or(base.is_empty().then(Arc::default))
+    fn find_entry(&self, base: &str) -> Option<(String, Arc<T>)> {
+        self.lock_entries().iter().find(|(other, _)| other == base).cloned()
     }
 
-    fn insert_index(&self, index: ChunkIndex) -> Arc<ChunkIndex> {
-        let mut indexes = self.lock_indexes();
-        indexes.retain(|other| other.summary.base != index.summary.base);
-        indexes.push_front(index.into());
-        indexes.truncate(CACHED_INDEX_COUNT);
-        indexes[0].clone()
+    fn insert_entry(&self, base: String, value: T) -> (String, Arc<T>) {
+        let mut entries = self.lock_entries();
+        entries.retain(|(other, _)| *other != base);
+        entries.push_front((base, value.into()));
+        entries.truncate(CACHED_BASE_COUNT);
+        entries[0].clone()
     }
 }
 
 impl ChunkIndexes {
     /// `newest` is a `Sources`.
-    pub(crate) fn list_policy_chunks(&self, newest: Option<Blob>) -> ApiResult<PolicyChunks> {
-        Ok(self.load_policy_index(newest)?.summary.clone())
+    pub(crate) fn list_policy_chunks(&self, newest: Option<Blob>, group_hashes: &str) -> ApiResult<PolicyChunks> {
+        let (base, groups) = self.load_policy(newest)?;
+        let unchanged_groups = groups.list_equal_groups(group_hashes);
+        let ChunkIndex { summary, .. } = ChunkIndex::from_groups(base, &groups, &unchanged_groups);
+        Ok(PolicyChunks { unchanged_groups, ..summary })
     }
 
     pub(crate) fn list_network_chunks(&self) -> PolicyChunks {
-        self.inventories.lock_indexes().front().map(|index| index.summary.clone()).unwrap_or_default()
+        self.inventories.lock_entries().front().map(|(_, index)| index.summary.clone()).unwrap_or_default()
     }
 
-    fn load_policy_index(&self, newest: Option<Blob>) -> ApiResult<Arc<ChunkIndex>> {
-        let Some(newest) = newest else { return Ok(Arc::default()) };
-        let base = format!("{:?}", newest.id());
-        if let Some(index) = self.policies.find_index(&base) {
-            return Ok(index);
+    fn load_policy(&self, blob: Option<Blob>) -> ApiResult<(String, Arc<FileGroups>)> {
+        let Some(blob) = blob else { return Ok((String::new(), FileGroups::new(&Sources::default()).into())) };
+        let base = format!("{:?}", blob.id());
+        if let Some(entry) = self.policies.find_entry(&base) {
+            return Ok(entry);
         }
-        let sources: Sources = newest.decode_shared().map_err(ApiError::internal)?;
-        Ok(self.policies.insert_index(ChunkIndex::new(Some(base), sources.files.values())))
+        Ok(self.policies.insert_entry(base, FileGroups::new(&blob.decode_shared().map_err(ApiError::internal)?)))
     }
 
     /// The inverse of [`shorten_request`].
     pub(crate) fn expand_request<R: Upload>(&self, mut request: R, newest: Option<Blob>) -> ApiResult<R> {
         let (policy, patch) = request.policy_mut();
-        if let Some(PolicyPatch { base, root, files }) = patch.take() {
-            let index = self.policies.find_index(&base).map_or_else(|| self.load_policy_index(newest), Ok)?;
+        *policy = policy.take().map(Sources::normalize_files);
+        if let Some(PolicyPatch { base, root, files, unchanged_groups }) = patch.take() {
+            let entry = self.policies.find_entry(&base);
+            let (own_base, groups) = entry.map_or_else(|| self.load_policy(newest.filter(|_| !base.is_empty())), Ok)?;
+            let index = ChunkIndex::from_groups(own_base, &groups, &unchanged_groups);
             let mut build_file = index.create_decoder("policy", policy.is_some(), &base, MAX_SOURCE_BYTES)?;
             let files = files.into_iter().map(|(name, parts)| build_file(parts).map(|text| (name, text)));
-            *policy = Some(Sources::from_texts(root, files.try_collect()?));
+            let Sources { root, files, .. } = Sources::from_texts(root, files.try_collect()?).normalize_files();
+            // A client's hashes are those of normalized files, so the files with equal hashes need no change.
+            *policy = Some(Sources::from_texts(
+                root,
+                groups.list_files(&unchanged_groups, true).cloned().chain(files).collect(),
+            ));
         }
-        *policy = policy.take().map(Sources::normalize_files);
         // An edit with a base is compiled only after it has been replicated.
         if let Some(message) = policy.as_ref().and_then(Sources::check_size) {
             return Err(ApiError::bad_input(message));
         }
         if let Some((network, patch)) = request.network_mut() {
             if let Some(NetworkPatch { base, files }) = patch.take() {
-                let index = self.inventories.find_index(&base).unwrap_or_default();
+                let index = self.inventories.find_entry(&base).unwrap_or_default().1;
                 let build_file = index.create_decoder("network", network.is_some(), &base, MAX_DEPLOY_BODY_BYTES)?;
                 *network = Some(files.try_map_texts(build_file)?);
             }
-            network.as_ref().map(|files| self.inventories.insert_index(ChunkIndex::new(None, files.list_texts())));
+            if let Some(index) = network.as_ref().map(|files| ChunkIndex::new(None, files.list_texts())) {
+                self.inventories.insert_entry(index.summary.base.clone(), index);
+            }
         }
         Ok(request)
     }
@@ -195,7 +224,11 @@ impl ChunkIndex {
             hashes.extend(text.chunks().iter().map(format_hash));
         }
         let base = base.unwrap_or_else(|| format!("{:032x}", hash_content(hashes.concat().as_bytes())));
-        Self { summary: PolicyChunks { base, hashes }, chunks }
+        Self { summary: PolicyChunks { base, hashes, unchanged_groups: Vec::new() }, chunks }
+    }
+
+    fn from_groups(base: String, groups: &FileGroups, unchanged_groups: &[u8]) -> Self {
+        Self::new(Some(base), groups.list_files(unchanged_groups, false).map(|(_, text)| text))
     }
 
     /// Returns the function that builds each file of the patch for `field`.
@@ -258,6 +291,28 @@ mod tests {
         (0..200_000).map(|index| format!("deny règle_{index} # 規則\n")).collect()
     }
 
+    fn fetch_chunks(indexes: &ChunkIndexes, newest: &Option<Blob>, path: &str) -> ApiResult<PolicyChunks> {
+        match path.strip_prefix("/v1/policy-chunks?group_hashes=") {
+            Some(group_hashes) => indexes.list_policy_chunks(newest.clone(), group_hashes),
+            None => Ok(indexes.list_network_chunks()),
+        }
+    }
+
+    #[test]
+    fn patch_names_few_of_many_unchanged_files() {
+        let files = (0..5_000).map(|index| (format!("{index}.txt"), format!("10.0.0.0/8 # of customer {index}\n")));
+        let base = Sources::new("0.txt", files.collect());
+        let mut new = base.clone();
+        new.files.remove("1.txt");
+        new.files.extend([("2.txt", "edited"), ("added.txt", "")].map(|(name, text)| (name.to_owned(), text.into())));
+        let (indexes, newest) = (ChunkIndexes::default(), Some(Blob::from_value(base)));
+        let request = VerifyRequest { policy: Some(new.clone()), ..VerifyRequest::default() };
+        let request = shorten_request(request, |path| fetch_chunks(&indexes, &newest, path)).unwrap();
+        let file_count = request.policy_patch.as_ref().unwrap().files.len();
+        assert!(file_count < 200, "file_count is {file_count}");
+        assert!(indexes.expand_request(request, newest).unwrap().policy == Some(new));
+    }
+
     #[test]
     fn patch_round_trips_and_omits_unchanged_chunks() {
         let rules = create_rules();
@@ -269,10 +324,7 @@ mod tests {
         let previous = Some(NetworkFiles { links: rules.as_str().into(), ..NetworkFiles::default() });
         indexes.expand_request(VerifyRequest { network: previous, ..VerifyRequest::default() }, None).unwrap();
         let request = VerifyRequest { policy: Some(new.clone()), network: network.clone(), ..VerifyRequest::default() };
-        let request = shorten_request(request, |path| match path {
-            "/v1/policy-chunks" => indexes.list_policy_chunks(newest.clone()),
-            _ => Ok(indexes.list_network_chunks()),
-        });
+        let request = shorten_request(request, |path| fetch_chunks(&indexes, &newest, path));
         let body = serde_json::to_string(&request.unwrap()).unwrap();
         assert!(body.len() < rules.len() / 20, "{} bytes", body.len());
         let request: VerifyRequest = indexes.expand_request(serde_json::from_str(&body).unwrap(), newest).unwrap();

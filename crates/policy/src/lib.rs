@@ -39,6 +39,7 @@ mod condition;
 mod diagnostic;
 mod evaluate;
 mod excerpt;
+mod file_index;
 mod file_table;
 mod format;
 mod guard_index;

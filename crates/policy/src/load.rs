@@ -5,11 +5,15 @@ use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::SystemTime;
 
 use itertools::Itertools;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
+use crate::file_index::FileIndex;
 use crate::limits::{MAX_EXPORT_BYTES, MAX_FILE_COUNT, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
 use crate::memo::{Memoized, get_or_compute};
 use crate::parallel::{MIN_PARALLEL_BYTES, run_in_pool};
@@ -32,7 +36,7 @@ pub struct LoadError {
 }
 
 /// What a policy uses another file for.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum FileKind {
     Module,
     PrefixList,
@@ -69,6 +73,34 @@ impl FileKind {
             Self::PrefixList if is_json(name) => bgpq4::parse_prefix_list(&text).map(|_| (text, None)),
             _ => Ok((text, None)),
         }
+    }
+}
+
+/// The paths that a module names, as written, and their uses.
+pub(crate) type References = Option<Arc<[(Box<str>, FileKind)]>>;
+
+pub(crate) struct LoadedFile {
+    pub(crate) text: SourceText,
+    pub(crate) references: References,
+    pub(crate) export: Option<Retained>,
+}
+
+impl LoadedFile {
+    pub(crate) fn prepare(path: &Path, kind: FileKind, text: io::Result<String>) -> Result<Self, String> {
+        let text = text.map_err(|cause| cause.to_string())?;
+        let (text, export) = kind.prepare_text(&path.to_string_lossy(), text.into())?;
+        Ok(Self { export, ..Self::new(text, kind) })
+    }
+
+    fn new(text: SourceText, kind: FileKind) -> Self {
+        let list_references = || {
+            let paths = list_paths("", &text).map(|(path, _, kind)| (path, kind)).unique();
+            paths.take(MAX_FILE_COUNT + 1).map(|(path, kind)| (path.into(), kind)).collect()
+        };
+        // Every use of the sources needs the hashes, and here they are computed in parallel.
+        let (references, ()) =
+            rayon::join(|| (kind == FileKind::Module).then(list_references), || text.hash_in_parallel());
+        Self { text, references, export: None }
     }
 }
 
@@ -143,14 +175,20 @@ impl Sources {
 
     /// As [`Sources::load`], but through `read_file`. An editor supplies unsaved text this way.
     pub fn load_with(path: &Path, read_file: impl Fn(&Path) -> io::Result<String> + Sync) -> Result<Self, LoadError> {
-        let mut sources = Self::load_by_keys(path, read_file)?;
-        for (name, cause) in sources.list_misresolved_files() {
-            if name != sources.root {
-                sources.files.remove(&name);
-            }
-            sources.read_errors.insert(name, cause);
-        }
-        Ok(sources)
+        Ok(Self::load_by_reader(path, read_file)?.check_links())
+    }
+
+    /// As [`Sources::load`], but a file that has not changed since an earlier call with the same `index_path` is read only
+    /// when its text is needed: see [`SourceText::load_text`].
+    pub fn load_indexed(path: &Path, index_path: &Path) -> Result<Self, LoadError> {
+        Self::load_from_index(path, FileIndex::open(index_path, SystemTime::now()))
+    }
+
+    pub(crate) fn load_from_index(path: &Path, index: FileIndex) -> Result<Self, LoadError> {
+        let loader = Loader::load_root(path, read_source_file(path), &|path, kind| index.load_file(path, kind))?;
+        // Without the index, the next command is only slower.
+        _ = index.save();
+        Ok(loader.check_links())
     }
 
     /// Returns the first of [`Self::read_errors`] about a path through a symbolic link. Its key is an unrelated file.
@@ -158,90 +196,19 @@ impl Sources {
         self.read_errors.values().find(|cause| cause.ends_with(LINK_ERROR_SUFFIX))
     }
 
-    /// Lists each key that is another file on disk than the path from which [`join_path`] made it, with an error message.
-    fn list_misresolved_files(&self) -> Vec<(String, String)> {
-        let mut errors = Vec::new();
-        let has_parent_path = |text: &str| memchr::memmem::find(text.as_bytes(), b"../").is_some();
-        for (module, text) in self
-            .files
-            .iter()
-            .filter(|(name, text)| (**name == self.root || FileKind::Module.allows_path(name)) && has_parent_path(text))
-        {
-            let paths = list_paths(module, text).filter(|(path, ..)| has_parent_path(path));
-            for (path, name, _) in paths.unique().take(MAX_FILE_COUNT + 1) {
-                let written = self.directory.join(module).with_file_name(path);
-                if resolve_links(&written) != resolve_links(&self.directory.join(&name)) {
-                    errors.push((name.clone(), format!("`{path}` in {module} is not {name}, {LINK_ERROR_SUFFIX}")));
-                }
-            }
-        }
-        errors
-    }
-
     /// As [`Sources::load_with`], with no access to the file system but through `read_file`.
     pub(crate) fn load_by_keys(
         path: &Path,
         read_file: impl Fn(&Path) -> io::Result<String> + Sync,
     ) -> Result<Self, LoadError> {
-        let text = read_file(path).map_err(|cause| LoadError { path: path.to_owned(), cause })?;
-        let root = path.file_name().unwrap_or_default().to_string_lossy();
-        let (root, text) = (root.into_owned(), SourceText::from(text));
-        let mut sources = Self::from_texts(&root, [(root.clone(), text.clone())].into());
-        sources.directory = path.parent().unwrap_or(path).to_owned();
-        let pending = match text.len() < MIN_PARALLEL_BYTES {
-            true => find_dependencies(&root, &text),
-            false => {
-                run_in_pool(true, || rayon::join(|| text.hash_in_parallel(), || find_dependencies(&root, &text))).1
-            }
-        };
-        if !pending.is_empty() {
-            run_in_pool(true, || sources.load_dependencies(pending, &read_file));
-        }
-        Ok(sources)
+        Ok(Self::load_by_reader(path, read_file)?.sources)
     }
 
-    /// Reads the files of each level of imports in parallel, until a size limit is exceeded.
-    fn load_dependencies(
-        &mut self,
-        mut pending: Dependencies,
-        read_file: &(impl Fn(&Path) -> io::Result<String> + Sync),
-    ) {
-        let (byte_count, mut data_files) = (AtomicUsize::new(self.count_bytes()), Dependencies::new());
-        let mut exports = Vec::new();
-        while !pending.is_empty() || !data_files.is_empty() {
-            // Data files name no others, so all of them form the last level.
-            data_files.extend(pending.extract_if(.., |(_, kind)| *kind != FileKind::Module));
-            let level = std::mem::take(if pending.is_empty() { &mut data_files } else { &mut pending });
-            let level = level.into_iter().filter(|(name, _)| !self.files.contains_key(name));
-            let mut level: Vec<_> = level.take((MAX_FILE_COUNT + 1).saturating_sub(self.count_files())).collect();
-            // An RPKI export takes longest, so it starts first.
-            level.sort_by_key(|(_, kind)| *kind != FileKind::Vrps);
-            let load_file = |(name, kind): (String, FileKind)| {
-                (byte_count.load(Ordering::Relaxed) <= MAX_SOURCE_BYTES).then_some(())?;
-                let text = read_file(&self.directory.join(&name)).map_err(|cause| cause.to_string());
-                let text = text.and_then(|text| kind.prepare_text(&name, text.into()));
-                // Every use of the sources needs this hash, and here it is computed in parallel.
-                text.iter().for_each(|(text, _)| text.hash_in_parallel());
-                let content = text.as_ref().map_or("", |(text, _)| text);
-                byte_count.fetch_add(content.len(), Ordering::Relaxed);
-                Some((find_dependencies(&name, if kind == FileKind::Module { content } else { "" }), name, text))
-            };
-            for (dependencies, name, text) in
-                level.into_par_iter().with_max_len(8).filter_map(load_file).collect::<Vec<_>>()
-            {
-                pending.extend(dependencies);
-                match text {
-                    Ok((text, export)) => {
-                        self.files.entry(name).or_insert(text);
-                        exports.extend(export);
-                    }
-                    Err(cause) => _ = self.read_errors.insert(name, cause),
-                }
-            }
-        }
-        if !exports.is_empty() {
-            get_or_compute(&self.files, || LoadedExports { _exports: exports, byte_count: self.count_bytes() });
-        }
+    fn load_by_reader(
+        path: &Path,
+        read_file: impl Fn(&Path) -> io::Result<String> + Sync,
+    ) -> Result<Loader, LoadError> {
+        Loader::load_root(path, read_file(path), &|path, kind| LoadedFile::prepare(&path, kind, read_file(&path)))
     }
 
     /// Gives the files of a request the form that [`Sources::load`] gives them.
@@ -300,6 +267,102 @@ impl Sources {
 
     fn count_bytes(&self) -> usize {
         self.files.values().map(|text| text.len()).sum()
+    }
+}
+
+type LoadFile<'a> = &'a (dyn Fn(PathBuf, FileKind) -> Result<LoadedFile, String> + Sync);
+
+/// Follows the references of a root file.
+struct Loader {
+    sources: Sources,
+    /// By the key of the module.
+    references: Vec<(String, References)>,
+}
+
+impl Loader {
+    fn load_root(path: &Path, text: io::Result<String>, load_file: LoadFile) -> Result<Self, LoadError> {
+        let text = text.map_err(|cause| LoadError { path: path.to_owned(), cause })?;
+        let root = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let mut sources = Sources::from_texts(&root, Default::default());
+        sources.directory = path.parent().unwrap_or(path).to_owned();
+        let mut loader = Self { sources, references: Vec::new() };
+        let is_large = text.len() >= MIN_PARALLEL_BYTES || list_paths("", &text).next().is_some();
+        run_in_pool(is_large, || {
+            let pending = loader.add_file(root, LoadedFile::new(text.into(), FileKind::Module));
+            loader.load_dependencies(pending, load_file);
+        });
+        Ok(loader)
+    }
+
+    /// Returns the dependencies of `file`.
+    fn add_file(&mut self, name: String, file: LoadedFile) -> Vec<(String, FileKind)> {
+        let references = file.references.iter().flat_map(|references| references.iter());
+        let dependencies = references.map(|(path, kind)| (join_path(&name, path), *kind)).collect_vec();
+        self.references.extend((!dependencies.is_empty()).then(|| (name.clone(), file.references)));
+        self.sources.files.entry(name).or_insert(file.text);
+        dependencies
+    }
+
+    /// Reads the files of each level of imports in parallel, until a size limit is exceeded.
+    fn load_dependencies(&mut self, mut pending: Vec<(String, FileKind)>, load_file: LoadFile) {
+        let (byte_count, mut data_files) = (AtomicUsize::new(self.sources.count_bytes()), Vec::new());
+        let mut exports = Vec::new();
+        while !pending.is_empty() || !data_files.is_empty() {
+            // Data files name no others, so all of them form the last level.
+            data_files.extend(pending.extract_if(.., |(_, kind)| *kind != FileKind::Module));
+            let level = std::mem::take(if pending.is_empty() { &mut data_files } else { &mut pending });
+            let level =
+                level.into_iter().sorted_unstable().dedup().filter(|(name, _)| !self.sources.files.contains_key(name));
+            let mut level: Vec<_> =
+                level.take((MAX_FILE_COUNT + 1).saturating_sub(self.sources.count_files())).collect();
+            // An RPKI export takes longest, so it starts first.
+            level.sort_by_key(|(_, kind)| *kind != FileKind::Vrps);
+            let load_entry = |(name, kind): (String, FileKind)| {
+                (byte_count.load(Ordering::Relaxed) <= MAX_SOURCE_BYTES).then_some(())?;
+                let file = load_file(self.sources.directory.join(&name), kind);
+                byte_count.fetch_add(file.as_ref().map_or(0, |file| file.text.len()), Ordering::Relaxed);
+                Some((name, file))
+            };
+            for (name, file) in level.into_par_iter().with_max_len(8).filter_map(load_entry).collect::<Vec<_>>() {
+                match file {
+                    Ok(mut file) => {
+                        exports.extend(file.export.take());
+                        pending.extend(self.add_file(name, file));
+                    }
+                    Err(cause) => _ = self.sources.read_errors.insert(name, cause),
+                }
+            }
+        }
+        if !exports.is_empty() {
+            let byte_count = self.sources.count_bytes();
+            get_or_compute(&self.sources.files, || LoadedExports { _exports: exports, byte_count });
+        }
+    }
+
+    /// Replaces with an error each key that is another file on disk than the path from which [`join_path`] made it.
+    fn check_links(self) -> Sources {
+        let Self { mut sources, references } = self;
+        // Most paths leave the same few directories in the same way.
+        let mut is_plain_by_steps = foldhash::HashMap::default();
+        for (module, references) in &references {
+            for (path, _) in references.iter().flat_map(|references| references.iter()) {
+                let Some(steps) = path.rfind("../").map(|start| &path[..start + 3]) else { continue };
+                let is_plain = |path: &str| {
+                    let written = sources.directory.join(module).with_file_name(path);
+                    resolve_links(&written) == resolve_links(&sources.directory.join(join_path(module, path)))
+                };
+                let key = (module.rsplit_once('/').map(|(directory, _)| directory), steps);
+                if !*is_plain_by_steps.entry(key).or_insert_with(|| is_plain(steps)) && !is_plain(path) {
+                    let name = join_path(module, path);
+                    if name != sources.root {
+                        sources.files.remove(&name);
+                    }
+                    let cause = format!("`{path}` in {module} is not {name}, {LINK_ERROR_SUFFIX}");
+                    sources.read_errors.insert(name, cause);
+                }
+            }
+        }
+        sources
     }
 }
 

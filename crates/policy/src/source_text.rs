@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::ir::compute_fingerprint;
-use crate::text_chunks::{TextChunk, list_complete_chunks};
+use crate::text_chunks::{DeferredText, TextChunk, list_complete_chunks};
 
 /// A copy-on-write string. It is cloned in constant time, hashed once, and serialized as a plain string.
 ///
@@ -66,6 +66,23 @@ impl SourceText {
         let mut list = ChunkList::default();
         chunks.into_iter().for_each(|chunk| list.push_chunk(chunk));
         Self(Arc::new(Content { chunks: list.into(), ..Content::default() }))
+    }
+
+    /// A text of which only the id and length of each chunk are known, until `read_text` is needed.
+    pub(crate) fn from_deferred(
+        chunks: impl Iterator<Item = (u128, usize)>,
+        read_text: impl FnOnce() -> Result<String, String> + Send + 'static,
+    ) -> Self {
+        let (buffer, mut end) = (Arc::new(DeferredText::new(Box::new(read_text))), 0);
+        Self::from_chunks(chunks.map(|(id, length)| {
+            end += length;
+            TextChunk::from_deferred(&buffer, end - length..end, id)
+        }))
+    }
+
+    /// See [`TextChunk::load_text`].
+    pub fn load_text(&self) -> Result<(), String> {
+        self.chunks().iter().try_for_each(|chunk| chunk.load_text().map(drop))
     }
 
     /// No chunk is empty. Most end with a line feed.

@@ -2,7 +2,7 @@
 //! transfers and on disk.
 
 use std::ops::{Deref, Range};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use fastcdc::v2020::FastCDC;
 use sha2::{Digest, Sha256};
@@ -40,8 +40,16 @@ fn find_chunk_end(bytes: &[u8]) -> Option<usize> {
 #[derive(Clone)]
 pub struct TextChunk(Arc<ChunkContent>);
 
+/// The text of a file that is read when it is first needed.
+pub(crate) type DeferredText = LazyLock<Result<String, String>, Box<dyn FnOnce() -> Result<String, String> + Send>>;
+
+enum Buffer {
+    Loaded(Arc<String>),
+    Deferred(Arc<DeferredText>),
+}
+
 struct ChunkContent {
-    buffer: Arc<String>,
+    buffer: Buffer,
     range: Range<usize>,
     id: OnceLock<u128>,
     line_count: OnceLock<usize>,
@@ -49,7 +57,30 @@ struct ChunkContent {
 
 impl TextChunk {
     pub(crate) fn new(buffer: &Arc<String>, range: Range<usize>) -> Self {
-        Self(Arc::new(ChunkContent { buffer: buffer.clone(), range, id: OnceLock::new(), line_count: OnceLock::new() }))
+        let buffer = Buffer::Loaded(buffer.clone());
+        Self(Arc::new(ChunkContent { buffer, range, id: OnceLock::new(), line_count: OnceLock::new() }))
+    }
+
+    pub(crate) fn from_deferred(buffer: &Arc<DeferredText>, range: Range<usize>, id: u128) -> Self {
+        let buffer = Buffer::Deferred(buffer.clone());
+        Self(Arc::new(ChunkContent { buffer, range, id: id.into(), line_count: OnceLock::new() }))
+    }
+
+    /// Reads a deferred chunk. `Deref` panics where this fails.
+    pub fn load_text(&self) -> Result<&str, String> {
+        let buffer: &String = match &self.0.buffer {
+            Buffer::Loaded(buffer) => buffer,
+            Buffer::Deferred(buffer) => Result::as_ref(buffer).map_err(String::clone)?,
+        };
+        Ok(&buffer[self.0.range.clone()])
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.range.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.range.is_empty()
     }
 
     /// Identifies the text in every process.
@@ -74,6 +105,6 @@ impl Deref for TextChunk {
     type Target = str;
 
     fn deref(&self) -> &str {
-        &self.0.buffer[self.0.range.clone()]
+        self.load_text().unwrap_or_else(|cause| panic!("{cause}"))
     }
 }

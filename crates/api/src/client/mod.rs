@@ -6,7 +6,7 @@ mod request_timer;
 mod response;
 mod session;
 
-use crate::uploads::{Upload, shorten_request};
+use crate::uploads::{Upload, load_policy_texts, shorten_request};
 use crate::{ApiError, ApiResult, ErrorKind, http};
 use bytes::Bytes;
 pub use command_timer::CommandTimer;
@@ -244,7 +244,7 @@ impl Client {
                 result => return result,
             }
         }
-        send(request)
+        send(&load_policy_texts(request.clone())?)
     }
 
     /// Sends a write whose body has no request ID. Every retry has the same new one.

@@ -40,12 +40,13 @@ pub(super) async fn check_source(Input(sources): Input<Sources>) -> ApiResult<Js
 }
 
 /// The chunks of the newest policy, which a `policy_patch` may refer to
-#[utoipa::path(get, path = "/v1/policy-chunks", responses((status = OK, body = PolicyChunks)))]
+#[utoipa::path(get, path = "/v1/policy-chunks", params(ChunksQuery), responses((status = OK, body = PolicyChunks)))]
 pub(super) async fn list_policy_chunks(
     plane: Plane,
     indexes: Extension<Arc<ChunkIndexes>>,
+    query: QueryInput<ChunksQuery>,
 ) -> ApiResult<Json<PolicyChunks>> {
-    run_computation(move || indexes.list_policy_chunks(plane.get_policy_blob()).map(Json)).await
+    run_computation(move || indexes.list_policy_chunks(plane.get_policy_blob(), &query?.group_hashes).map(Json)).await
 }
 
 /// The chunks of the last submitted inventory, which a `network_patch` may refer to

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod completions;
+mod file_index;
 mod inventory;
 mod overrides;
 mod policy;

@@ -120,6 +120,18 @@ pub struct PolicyChunks {
     pub base: String,
     /// The first 16 bytes of the SHA-256 of each chunk, in hex.
     pub hashes: Vec<String>,
+    /// The groups of files that equal the client's. `hashes` omits their chunks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unchanged_groups: Vec<u8>,
+}
+
+/// The query of `GET /v1/policy-chunks`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ChunksQuery {
+    /// The hash of each group of the client's files, in hex.
+    pub group_hashes: String,
 }
 
 /// A policy whose unchanged parts refer to [`PolicyChunks`].
@@ -129,6 +141,9 @@ pub struct PolicyPatch {
     pub base: String,
     pub root: String,
     pub files: BTreeMap<String, Vec<FilePart>>,
+    /// As in [`PolicyChunks`]. The policy also has the base's files of these groups.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unchanged_groups: Vec<u8>,
 }
 
 /// An inventory whose unchanged parts refer to [`PolicyChunks`].

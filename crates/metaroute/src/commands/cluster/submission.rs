@@ -3,6 +3,7 @@
 use super::ClusterArguments;
 use super::checkout::{BaseArguments, Part, PulledPath, add_submission, confirm_submission, lock_directory};
 use super::record::{BaseRecord, NETWORK_DIRECTORY, hash_inventory};
+use crate::commands::file_index::load_indexed_sources;
 use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_api::{
@@ -109,7 +110,7 @@ impl BaseArguments {
 
 /// Reports a file that cannot be loaded as `check` does, because a request does not carry the cause.
 fn load_policy(path: &Path) -> anyhow::Result<Sources> {
-    let policy = Sources::load(path)?;
+    let policy = load_indexed_sources(path)?;
     if policy.list_unreadable_files().next().is_some() {
         check_policy(&policy)?;
     }
