@@ -176,7 +176,7 @@ fn assert_full_disk_is_not_reported_as_damage(cluster: &TestCluster, path: &Path
     command.args(["--user", "--map-root-user", "--mount", "sh", "-c", script]);
     let output = command.args([volume.path(), path, Path::new(env!("CARGO_BIN_EXE_metaroute")), &config_path]).output();
     let Some(output) = output.ok().filter(|output| output.stdout.starts_with(b"mounted")) else {
-        return eprintln!("skipped: `unshare` cannot mount a tmpfs");
+        return metaroute_testing::report_missing_tool("an `unshare` that can mount a tmpfs");
     };
     fixture::assert_contains(String::from_utf8_lossy(&output.stderr), "with the new backup, so it is unchanged");
 }

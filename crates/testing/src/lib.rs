@@ -9,6 +9,7 @@ mod oracle;
 mod policy;
 mod schema;
 mod seeds;
+mod tools;
 mod version_chain;
 
 pub use case::{RandomCase, list_pairs};
@@ -20,4 +21,5 @@ pub use oracle::{Oracle, OracleRoute};
 pub use policy::{Safety, Scale, compile_policy, generate_policy};
 pub use schema::Schema;
 pub use seeds::{TestRng, create_rng, for_each_seed};
+pub use tools::report_missing_tool;
 pub use version_chain::VersionChain;

@@ -25,15 +25,13 @@ const KERNEL_SETTINGS: [(&str, &str); 4] = [
     ("ipv4/conf/default/rp_filter", "0"),
 ];
 
-/// Returns false, with a message that the test runner does not capture, if BIRD cannot run in a namespace.
+/// Returns false if BIRD cannot run in a namespace.
 pub(crate) fn can_run_bird() -> bool {
     let script = "bird --version && ip link add type veth && setpriv --version";
     let probe = Command::new("unshare").args(["--net", "sh", "-c", script]).output();
     let is_available = probe.is_ok_and(|output| output.status.success());
     if !is_available {
-        let message = "the comparison with BIRD needs root, bird2, iproute2 and util-linux";
-        assert!(std::env::var_os("METAROUTE_REQUIRE_BIRD").is_none(), "{message}");
-        std::io::stderr().write_all(format!("SKIPPED: {message}\n").as_bytes()).unwrap();
+        metaroute_testing::report_missing_tool("root, bird2, iproute2 and util-linux");
     }
     is_available
 }

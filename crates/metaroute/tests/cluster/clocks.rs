@@ -13,8 +13,7 @@ fn find_library() -> Option<String> {
 #[test]
 fn nodes_connect_and_deploy_whatever_their_wall_clocks_say() {
     let Some(library) = find_library() else {
-        assert!(std::env::var_os("METAROUTE_REQUIRE_FAKETIME").is_none(), "faketime is not installed");
-        return eprintln!("skipped: faketime is not installed");
+        return metaroute_testing::report_missing_tool("faketime");
     };
     let cluster = TestCluster::start();
     let get_clock_path = |clock: &str| cluster.directory.path().join(clock);

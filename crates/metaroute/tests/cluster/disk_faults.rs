@@ -124,7 +124,7 @@ fn backup_that_exceeds_the_free_space_of_the_leader_succeeds() {
         command
     };
     if !create_command(CONTROLLERS[0]).arg("--version").output().is_ok_and(|output| output.status.success()) {
-        return eprintln!("skipped: `unshare` cannot mount a tmpfs");
+        return metaroute_testing::report_missing_tool("an `unshare` that can mount a tmpfs");
     }
     let _processes = cluster.restart_controllers_with(&create_command);
     let hasher = BuildHasherDefault::<DefaultHasher>::default();
