@@ -38,7 +38,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let start = Instant::now();
         let (output, timings) = Timings::record(|| executor.run_slice(&state, &job, slice, &Progress::default()));
         let rest_seconds = start.elapsed().as_secs_f64() - timings.sum_seconds();
-        let get_seconds = |name| timings.0.iter().find(|time| time.stage.ends_with(name)).map_or(0.0, |time| time.seconds);
+        let get_seconds =
+            |name| timings.0.iter().find(|time| time.stage.ends_with(name)).map_or(0.0, |time| time.seconds);
         let mut output = output?;
         let bytes = postcard::to_stdvec(&output.clone().omit_repeated_parts(Slice { index: 1, count: 2 }))?;
         let report = output.clone().finish(&job, &state.network)?;

@@ -11,12 +11,6 @@ use std::sync::{Arc, OnceLock};
 /// The index of one policy's rules, which the first evaluator that needs it builds.
 pub(crate) type SharedGuards = Arc<OnceLock<GuardIndex>>;
 
-#[cfg(test)]
-thread_local! {
-    /// The number of calls of [`PathEvaluator::extend_weight`] on this thread.
-    pub(crate) static EXTENSION_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
-}
-
 pub(crate) struct PathEvaluator<'a> {
     model: &'a Model,
     guards: SharedGuards,
@@ -54,8 +48,6 @@ impl<'a> PathEvaluator<'a> {
         weight: &Weight,
         arc: ArcId,
     ) -> Result<Weight, Prohibition> {
-        #[cfg(test)]
-        EXTENSION_COUNT.set(EXTENSION_COUNT.get() + 1);
         let (network, bindings, program) = (self.model.network(), self.model.bindings(), &self.model.policy().program);
         self.load_guards()
             .extend(weight, &ArcContext { program, network, bindings, arc, prefix: network.get_prefix(destination) })

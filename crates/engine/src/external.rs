@@ -1,6 +1,7 @@
 //! Routes that another protocol has converged.
 
 use crate::graph::Graph;
+use crate::recheck::evaluate_ties;
 use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT};
 use crate::{Classes, Findings, Model, Selection, Simulation, Table};
 use itertools::Itertools;
@@ -28,7 +29,9 @@ impl Simulation {
                     )),
                 }
             });
-            (Arc::new(empty.apply_patch(slots.collect(), Vec::new())), 0)
+            let mut table = empty.apply_patch(slots.collect(), Vec::new());
+            table.ties = evaluate_ties(&model, destinations[0], &table);
+            (Arc::new(table), 0)
         };
         let results = classes.iter().map(build_table).collect();
         Self::from_results(model.clone(), graph.clone(), classes, results)

@@ -33,7 +33,7 @@ mod lane_hashes;
 mod lane_slots;
 mod merge;
 mod model;
-mod parallel_links;
+
 mod parallel_run;
 mod progress;
 mod recheck;
@@ -44,6 +44,7 @@ mod simd;
 mod simulation;
 mod sweep;
 mod table;
+mod ties;
 mod totals;
 mod transition;
 mod translation;
@@ -52,7 +53,7 @@ mod varint;
 pub use classes::{ClassId, Classes};
 pub use lane_slots::{vectorize, visit_slot_lanes};
 pub use model::Model;
-pub use parallel_links::PrefixRanking;
+
 pub use progress::Progress;
 pub use shard::{
     BlockBases, Checkpoint, CheckpointId, InitialState, MissingSessions, RepairCosts, RepairStrategy, Shard,

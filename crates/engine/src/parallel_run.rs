@@ -124,7 +124,8 @@ impl<'a> ParallelRun<'a> {
 
     /// If `is_rechecked`, the reference evaluator audits the first class too.
     fn save_tables(&self, block: &mut Block, is_rechecked: bool) -> Vec<Table> {
-        let mut tables = block.save_tables(self.model, self.graph);
+        let (mut tables, ties) = (block.save_tables(self.model, self.graph), block.list_ties(self.model, self.graph));
+        tables.iter_mut().enumerate().for_each(|(lane, table)| table.ties = table.ties.apply_updates(&ties, lane));
         if is_rechecked && tables[0].findings.violations.is_empty() {
             let destination = self.classes.get_destinations(block.classes()[0])[0];
             let router_count = (RECHECK_RULE_COUNT / (self.model.bound.translator.rule_count() + 1))

@@ -1,5 +1,6 @@
 //! The audit of one table with the reference evaluator, which checks the compiled policy and the packed table.
 
+use crate::ties::Ties;
 use crate::{Model, Selection, Table, ViolationKind};
 use metaroute_network::{ArcContext, ArcId, DestinationId, OriginContext, RouterId};
 use metaroute_policy::Weight;
@@ -15,6 +16,14 @@ pub(crate) fn recheck_table(
     let mut recheck = Recheck { model, destination, table, weights: Default::default() };
     let routers = (destination as usize % stride..router_count).step_by(stride).map(|router| router as RouterId);
     routers.filter_map(|router| Some((router, recheck.find_violation(router)?))).collect()
+}
+
+/// Returns the ties of `table`, which hosts every router, whatever it has recorded.
+pub(crate) fn evaluate_ties(model: &Model, destination: DestinationId, table: &Table) -> Ties {
+    let (mut recheck, bundles) =
+        (Recheck { model, destination, table, weights: Default::default() }, &table.format.bundles);
+    let bits = bundles.items.iter().flat_map(|bundle| bundle.bits.clone());
+    Ties::default().set_bits(bits.map(|bit| (bit, recheck.is_tie(bundles.get_arc(bit)))))
 }
 
 struct Recheck<'a> {
@@ -38,7 +47,19 @@ impl Recheck<'_> {
             }
         }
         let expected = best.map_or(Selection::Prohibited, |(_, selection)| selection);
-        (self.table.get_selection(router) != expected).then_some(ViolationKind::NotBest)
+        let has_wrong_tie =
+            network.get_incoming_arcs(router).iter().any(|&arc| self.table.is_tie(arc) != self.is_tie(arc));
+        (self.table.get_selection(router) != expected || has_wrong_tie).then_some(ViolationKind::NotBest)
+    }
+
+    fn is_tie(&mut self, arc: ArcId) -> bool {
+        let network = self.model.network();
+        let Selection::Learned(selected) = self.table.get_selection(network.get_receiver(arc)) else { return false };
+        selected != arc && network.get_sender(selected) == network.get_sender(arc) && {
+            self.replay_path(network.get_sender(arc));
+            let offers = self.extend(selected).zip(self.extend(arc));
+            offers.is_some_and(|(selected, offer)| self.model.policy().program.compare(&offer, &selected).is_eq())
+        }
     }
 
     /// Computes the weights along the path of `router`, as far as they are not known.

@@ -3,6 +3,7 @@
 //! A route shrinks to its *slot*: the index of the selected candidate, in tie-break order. Its path is the chain of
 //! next hops, and its weight is recomputed along that path. A slot takes one byte, or more at a hub.
 
+use crate::ties::{Bundles, Ties};
 use crate::{Totals, Violation, ViolationKind};
 use itertools::Itertools;
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
@@ -45,6 +46,7 @@ pub(crate) struct TableFormat {
     /// By index into `routers`: whether the slot has more than one byte.
     is_hub: Vec<bool>,
     hosts_all_routers: bool,
+    pub(crate) bundles: Bundles,
 }
 
 impl TableFormat {
@@ -58,7 +60,14 @@ impl TableFormat {
         }
         let (mut is_hub, hosts_all_routers) = (vec![false; routers.len()], routers.len() == network.router_count());
         bytes[routers.len()..].iter().for_each(|&(hub, _)| is_hub[hub as usize] = true);
-        Self { network: network.clone(), routers: routers.to_vec(), bytes, is_hub, hosts_all_routers }
+        Self {
+            network: network.clone(),
+            routers: routers.to_vec(),
+            bytes,
+            is_hub,
+            hosts_all_routers,
+            bundles: Bundles::new(network),
+        }
     }
 
     /// Returns the index and the shift of each byte of a router's slot.
@@ -125,11 +134,13 @@ pub struct Table {
     /// The slots that replace those in `words`, sorted by the index of the router.
     patch: Vec<(u32, u32)>,
     pub(crate) findings: Findings,
+    /// Empty unless the table hosts every router.
+    pub(crate) ties: Ties,
 }
 
 impl Table {
     pub(crate) fn new(format: Arc<TableFormat>, words: Vec<u64>, findings: Findings) -> Self {
-        Self { format, words: Arc::new(words), patch: Vec::new(), findings }
+        Self { format, words: Arc::new(words), patch: Vec::new(), findings, ties: Ties::default() }
     }
 
     /// Returns this table with the slots of `patch`, each given with the index of its router.
@@ -140,7 +151,8 @@ impl Table {
             findings.replace_slot(&self.format.network, self.format.routers[router_index as usize], slots);
         }
         patch.extend(&self.patch);
-        Self { format: self.format.clone(), words: self.words.clone(), patch, findings }.normalize_patch()
+        Self { format: self.format.clone(), words: self.words.clone(), patch, findings, ties: self.ties.clone() }
+            .normalize_patch()
     }
 
     /// Returns a table in another `format`. Each of `runs` moves the lowest bytes of some routers to a new first index.
@@ -151,6 +163,7 @@ impl Table {
         runs: &[(Range<usize>, usize)],
         mut patch: Vec<(u32, u32)>,
         findings: Findings,
+        ties: Ties,
     ) -> Self {
         let has_same_routers = [format, &self.format].iter().all(|format| runs == [(0..format.routers.len(), 0)]);
         let words = if has_same_routers && format.get_high_bytes() == self.format.get_high_bytes() {
@@ -164,7 +177,7 @@ impl Table {
             }
             Arc::new(bytes.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)).collect())
         };
-        Self { format: format.clone(), words, patch, findings }.normalize_patch()
+        Self { format: format.clone(), words, patch, findings, ties }.normalize_patch()
     }
 
     /// Sorts the patch, in which the first entry of a router counts, and writes a large one into a copy of the words.
@@ -191,6 +204,34 @@ impl Table {
         let TableFormat { routers, hosts_all_routers, .. } = &*self.format;
         let router_index = if *hosts_all_routers { Ok(router as usize) } else { routers.binary_search(&router) };
         router_index.map_or(PROHIBITED_SLOT, |router_index| self.get_slot(router_index))
+    }
+
+    /// Returns whether `arc` is parallel to the arc that its receiver selects, and offers a route of equal rank.
+    #[inline]
+    pub fn is_tie(&self, arc: ArcId) -> bool {
+        !self.ties.is_empty() && self.format.bundles.find_bit(arc).is_some_and(|bit| self.ties.contains(bit))
+    }
+
+    /// Returns whether another arc has the receiver and the sender of `arc`.
+    #[inline]
+    pub fn has_parallel_arc(&self, arc: ArcId) -> bool {
+        self.format.bundles.find_bit(arc).is_some()
+    }
+
+    /// As [`Self::is_tie`], for the arc of `router` with `slot`.
+    pub(crate) fn is_tied_slot(&self, router: RouterId, slot: u32) -> bool {
+        matches!(Selection::from_slot(&self.format.network, router, slot), Selection::Learned(arc) if self.is_tie(arc))
+    }
+
+    /// Returns the arcs for which [`Self::is_tie`] holds.
+    pub fn list_ties(&self) -> impl Iterator<Item = ArcId> {
+        static NO_TIES: std::sync::LazyLock<Ties> = std::sync::LazyLock::new(Ties::default);
+        self.ties.list_differences(&NO_TIES).map(|bit| self.format.bundles.get_arc(bit))
+    }
+
+    /// Returns the arcs that are a tie in exactly one of the tables, whose networks must have the same topology.
+    pub fn list_tie_differences(&self, other: &Self) -> impl Iterator<Item = ArcId> {
+        self.ties.list_differences(&other.ties).map(|bit| self.format.bundles.get_arc(bit))
     }
 
     /// Returns the slot of each hosted router modulo 256, eight to a word in little-endian order; other bytes follow.

@@ -2,6 +2,7 @@
 
 use crate::block::OutdatedTable;
 use crate::table::{FIRST_ARC_SLOT, PROHIBITED_SLOT, TableFormat};
+use crate::ties::Ties;
 use crate::{Selection, Table};
 use itertools::Itertools;
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
@@ -93,7 +94,13 @@ impl<'a> Translation<'a> {
             }
             patch.extend(router.map(|router| (router, slot)));
         }
-        OutdatedTable { table: Arc::new(table.move_routers(format, &maps.runs, patch, findings)), changed_slots }
+        let find_bit = |old_arc: ArcId| {
+            let router = maps.routers[self.old.get_receiver(old_arc) as usize]?;
+            let index = maps.slots[old_arc as usize].checked_sub(FIRST_ARC_SLOT)?;
+            format.bundles.find_bit(self.new.get_incoming_arcs(router)[index as usize])
+        };
+        let ties = Ties::default().set_bits(table.list_ties().filter_map(find_bit).map(|bit| (bit, true)));
+        OutdatedTable { table: Arc::new(table.move_routers(format, &maps.runs, patch, findings, ties)), changed_slots }
     }
 }
 

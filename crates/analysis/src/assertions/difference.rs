@@ -3,10 +3,10 @@
 use super::check::{Checks, Test};
 use super::measure::{Measure, SEQUENCE_LIMIT, Triggers, fold_triggers};
 use crate::diff::{NEW, OLD, SimulationPair};
-use crate::forwarding::{Forwarding, PacketClasses, PathForest, list_parallel_arcs};
+use crate::forwarding::{Forwarding, PathForest};
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
-use metaroute_engine::Selection;
+
 use metaroute_network::{ArcId, RouterId};
 use std::sync::Arc;
 
@@ -15,14 +15,8 @@ use std::sync::Arc;
 pub(crate) struct CheckDifference {
     /// The routers of the changed network that are new, or that a selector matches in only one version.
     pub(crate) routers: FixedBitSet,
-    /// The arcs of the changed network that are new, or that a measure reads differently. That depends on the
-    /// parallel links that share their packets.
+    /// The arcs of the changed network that are new, or that a measure reads differently.
     pub(crate) arcs: FixedBitSet,
-    /// The old and new ids of the other arcs that a measure may read differently for some routes. Their parallel links are
-    /// unchanged.
-    pub(crate) route_dependent_arcs: Vec<[ArcId; 2]>,
-    /// As `route_dependent_arcs`, but only where the receiver forwards by the route to another prefix.
-    prefix_dependent_arcs: Vec<[ArcId; 2]>,
     /// `routers` and the receivers of `arcs`.
     pub(crate) candidates: Vec<RouterId>,
     /// Whether the two networks differ in more than their destinations.
@@ -31,66 +25,10 @@ pub(crate) struct CheckDifference {
 
 impl CheckDifference {
     /// Returns `None` if a check selects other prefixes.
-    pub(crate) fn new(pair: &SimulationPair, [old, new]: [&Checks; 2], classes: [&PacketClasses; 2]) -> Option<Self> {
-        let mut difference =
-            if std::ptr::eq(old, new) { Self::default() } else { Self::compare_checks(pair, [old, new])? };
-        let list_members =
-            |side: usize, arc| classes[side].load_parallel_links().list_fixed_members(pair.networks[side], arc);
-        let match_bundle = |arc| {
-            let ids = [pair.match_link(NEW, arc)?, arc];
-            let [old, new] = [OLD, NEW].map(|side| list_parallel_arcs(pair.networks[side], ids[side]));
-            let match_arc = |arc| pair.match_link(NEW, arc).filter(|_| !difference.arcs.contains(arc as usize));
-            old.map(Some).eq(new.map(match_arc)).then_some(ids)
-        };
-        let has_same_ranking = |ids: &[ArcId; 2]| {
-            let [old, new] = [OLD, NEW].map(|side| classes[side].load_parallel_links().find_prefix_ranking(ids[side]));
-            old.zip(new).is_some_and(|(old, new)| old.has_same_addends(new))
-        };
-        let has_same_members = |arc| {
-            let (old, new) = (list_members(OLD, pair.match_link(NEW, arc)?)?, list_members(NEW, arc)?);
-            let is_unchanged = |&arc: &ArcId| {
-                !difference.arcs.contains(arc as usize) && pair.match_link(NEW, arc).is_some_and(|id| old.contains(&id))
-            };
-            Some(old.len() == new.len() && new.iter().all(is_unchanged))
-        };
-        let old_arcs = old.mixed_arcs.ones().filter_map(|arc| pair.match_link(OLD, arc as ArcId));
-        let mixed_arcs = new.mixed_arcs.ones().map(|arc| arc as ArcId).chain(old_arcs);
-        let (matched_arcs, arcs): (Vec<_>, Vec<_>) = mixed_arcs
-            .sorted_unstable()
-            .dedup()
-            .filter(|&arc| pair.networks[NEW].is_arc_up(arc) && has_same_members(arc) != Some(true))
-            .map(|arc| match_bundle(arc).ok_or(arc))
-            .partition_result();
-        (difference.prefix_dependent_arcs, difference.route_dependent_arcs) =
-            matched_arcs.into_iter().partition(has_same_ranking);
-        difference.arcs.extend(arcs.into_iter().map(|arc| arc as usize));
-        let receivers = difference.arcs.ones().map(|arc| pair.networks[NEW].get_receiver(arc as ArcId));
-        difference.candidates =
-            difference.routers.ones().map(|router| router as RouterId).chain(receivers).unique().collect();
-        Some(difference)
-    }
-
-    /// Returns the routers that select the same arc on both sides, which `arcs` lacks, and whose packets use other
-    /// parallel links.
-    pub(crate) fn list_rebalanced_routers(
-        &self,
-        pair: &SimulationPair,
-        forwardings: &[Forwarding; 2],
-    ) -> impl Iterator<Item = RouterId> {
-        let has_one_match = forwardings.iter().all(|side| side.is_destination && side.tables.len() == 1);
-        let prefix_dependent_arcs = if has_one_match { &[] } else { &self.prefix_dependent_arcs[..] };
-        self.route_dependent_arcs.iter().chain(prefix_dependent_arcs).filter_map(move |ids| {
-            let routers = [OLD, NEW].map(|side| pair.networks[side].get_receiver(ids[side]));
-            if (OLD..=NEW).any(|side| forwardings[side].find_match(routers[side]).0 != Selection::Learned(ids[side])) {
-                return None;
-            }
-            let [old, new] = [OLD, NEW].map(|side| forwardings[side].list_members(ids[side]).into_iter());
-            old.map(Some).ne(new.map(|arc| pair.match_link(NEW, arc))).then_some(routers[NEW])
-        })
-    }
-
-    /// Leaves out `candidates`, and ignores parallel links.
-    fn compare_checks(pair: &SimulationPair, [old, new]: [&Checks; 2]) -> Option<Self> {
+    pub(crate) fn new(pair: &SimulationPair, [old, new]: [&Checks; 2]) -> Option<Self> {
+        if std::ptr::eq(old, new) {
+            return Some(Self::default());
+        }
         let (checks, mut sets) = (old.items.iter().zip(&new.items), Vec::new());
         for (old, new) in checks {
             sets.push([&old.is_router_checked, &new.is_router_checked]);
@@ -125,7 +63,9 @@ impl CheckDifference {
             .map(|arc| arc as usize)
             .collect();
         let has_other_topology = !(pair.has_same_ids && routers.is_clear() && arcs.is_clear());
-        Some(Self { has_other_topology, routers, arcs, ..Self::default() })
+        let receivers = arcs.ones().map(|arc| network.get_receiver(arc as ArcId));
+        let candidates = routers.ones().map(|router| router as RouterId).chain(receivers).unique().collect();
+        Some(Self { routers, arcs, candidates, has_other_topology })
     }
 }
 

@@ -48,7 +48,7 @@ pub(crate) struct LaneOutcomes {
     sums: Vec<Vec<LaneValues>>,
     /// By measure: at least the value of any path of the last [`Self::fold_paths`].
     pub(super) maxima: Vec<LaneValues>,
-    /// Whether a hop whose members depend on the route has the worst value of all its links.
+    /// Whether a hop has the worst value of all its parallel links.
     computes_upper_bounds: bool,
 }
 
@@ -67,17 +67,12 @@ impl LaneOutcomes {
         get_forwarding: impl Fn(usize) -> F,
     ) {
         let visit_members = |step: &LaneStep, visit: &mut dyn FnMut(LaneMask, &[ArcId])| {
-            for lane in iterate_lanes(step.lanes) {
-                let forwarding = get_forwarding(lane);
-                let forwarding = forwarding.borrow();
-                if !forwarding.classes.load_parallel_links().depends_on_route(step.arc) {
-                    return visit(step.lanes, &forwarding.list_members(step.arc));
-                }
-                if self.computes_upper_bounds {
-                    return visit(step.lanes, forwarding.network.find_arcs(step.receiver, step.sender));
-                }
-                visit(1 << lane, &forwarding.list_members(step.arc));
+            if self.computes_upper_bounds {
+                let forwarding = get_forwarding(step.lanes.trailing_zeros() as usize);
+                return visit(step.lanes, forwarding.borrow().network.find_arcs(step.receiver, step.sender));
             }
+            iterate_lanes(step.lanes)
+                .for_each(|lane| visit(1 << lane, &get_forwarding(lane).borrow().list_members(step.arc)));
         };
         self.masks.resize(paths.routers.len(), PathMasks::default());
         let masks = &mut self.masks[..];

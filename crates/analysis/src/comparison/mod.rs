@@ -8,7 +8,7 @@ mod output;
 mod overloads;
 mod paths;
 mod reassignment;
-mod rebalancing;
+
 mod side;
 mod side_checks;
 mod side_traffic;
@@ -93,13 +93,10 @@ fn compare_with_base(
     poll_cancellation();
     old.load_summaries(prefixes.iter().filter_map(|prefix| prefix.destinations[OLD]));
     let comparison = PathComparison::new(&pair, [&old, &new], exemptions);
-    let (mut counts, mut demand_changes) = comparison.compare_prefixes(&prefixes);
+    let (mut counts, demand_changes) = comparison.compare_prefixes(&prefixes);
     counts.violations.merge(AssertionOutputs::new(assertions, network, &new.state.checks, Some(&old.state.checks)));
     let versions = [(changed, &new.state.checks), (&base.simulation, &old.state.checks)];
     counts.violations.merge(check_survival(&versions, assertions, exemptions, progress)?);
-    if new.has_traffic() {
-        demand_changes.rates.moved += comparison.sum_rebalanced_rate(&demand_changes.switched_prefixes);
-    }
     Ok(ComparisonOutput {
         diff: Some(count_changes(&pair, [&old.classes, &new.classes], &prefixes)),
         counts,
@@ -135,7 +132,7 @@ fn load_sides(
     if base.differs_only_in_policy(changed) {
         let old = base.load_side(assertions, &[], progress)?;
         let new = old.apply_policy(changed, progress);
-        let prefixes = new.list_relevant_prefixes(&old, pair);
+        let prefixes = new.list_relevant_prefixes(&old);
         return Ok((old, new, prefixes));
     }
     let prefixes = pair.list_prefixes();

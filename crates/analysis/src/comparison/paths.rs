@@ -94,7 +94,7 @@ impl<'a> PathComparison<'a> {
             removed_routers: pair.list_removed_routers().collect(),
             has_unknown_values: &new.has_unknown_values,
             has_events: pair.networks[OLD].has_events_in_force(),
-            check_difference: CheckDifference::new(pair, [old, new], sides.map(|side| &side.classes)),
+            check_difference: CheckDifference::new(pair, [old, new]),
             base_triggers: Checks::list_base_triggers(pair, [old, new]),
             only_change_indexes: new.items.iter().positions(|check| check.get_exempt_prefixes().is_some()).collect(),
             merged_demand_index: prefixes

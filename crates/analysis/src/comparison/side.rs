@@ -8,7 +8,7 @@ use crate::assertions::{Checks, Margins, Violation};
 use crate::diff::{NEW, OLD, PrefixPair, SimulationPair, match_destination};
 use crate::forwarding::{PacketClassId, PacketClasses, PathForest, Zones};
 use crate::groups::Groups;
-use crate::traffic::{DemandIndex, Flows, Loads};
+use crate::traffic::{DemandIndex, Loads};
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Simulation};
@@ -64,7 +64,7 @@ pub(super) struct Side {
     pub(super) all_routers: Vec<RouterId>,
     /// By packet class, computed on first use.
     summaries: Vec<OnceLock<ClassSummary>>,
-    pub(super) traffic: OnceLock<(Flows, Loads)>,
+    pub(super) traffic: OnceLock<Loads>,
 }
 
 impl Side {
@@ -181,23 +181,9 @@ impl Side {
 
     /// Returns the destinations, except those that have the same paths in `old` and are known to violate nothing.
     /// This side must be a result of the [`Self::apply_policy`] of `old`.
-    pub(super) fn list_relevant_prefixes(&self, old: &Self, pair: &SimulationPair) -> Vec<PrefixPair> {
+    pub(super) fn list_relevant_prefixes(&self, old: &Self) -> Vec<PrefixPair> {
         let (network, mut prefixes) = (self.classes.network(), Vec::new());
         let get_classes = |&destination: &DestinationId| (old.get_class(destination), self.get_class(destination));
-        // A policy can move packets between parallel links and change no table.
-        let (checks, mut edited) = (&*self.state.checks, Vec::new());
-        if CheckDifference::new(pair, [checks; 2], [&old.classes, &self.classes])
-            .is_some_and(|difference| !difference.arcs.is_clear() || !difference.route_dependent_arcs.is_empty())
-        {
-            let destinations =
-                self.classes.simulations.iter().flat_map(|simulation| simulation.classes().iter().flatten());
-            let [old_model, model] = pair.simulations.map(Simulation::model);
-            edited =
-                old_model.list_affected_destinations(model, &destinations.copied().sorted_unstable().collect_vec());
-        }
-        let is_edited = |&destination: &DestinationId| {
-            checks.tree.list_matches(destination).any(|id| edited.binary_search(&id).is_ok())
-        };
         let route_classes = self.classes.simulations[0].classes().iter();
         for group in
             route_classes.flat_map(|members| members.chunk_by(|left, right| get_classes(left) == get_classes(right)))
@@ -205,9 +191,7 @@ impl Side {
             let (old_class, class) = get_classes(&group[0]);
             let has_no_violation =
                 old.summaries[old_class as usize].get().is_some_and(|summary| summary.violations.is_empty());
-            if !(has_no_violation && self.classes.has_same_tables(class, &old.classes, old_class))
-                || (!edited.is_empty() && group.iter().any(is_edited))
-            {
+            if !(has_no_violation && self.classes.has_same_tables(class, &old.classes, old_class)) {
                 prefixes.extend(
                     group.iter().map(|&id| PrefixPair { prefix: network.get_prefix(id), destinations: [Some(id); 2] }),
                 );
@@ -220,9 +204,7 @@ impl Side {
     fn inherit_summaries(&self, old: &Self) {
         let (network, pair) =
             (self.classes.network(), SimulationPair::new(&old.classes.simulations[0], &self.classes.simulations[0]));
-        let Some(difference) =
-            CheckDifference::new(&pair, [&old.state.checks, &self.state.checks], [&old.classes, &self.classes])
-        else {
+        let Some(difference) = CheckDifference::new(&pair, [&old.state.checks, &self.state.checks]) else {
             return;
         };
         let create_buffers = || (PathForest::new(network), Zones::new(network));

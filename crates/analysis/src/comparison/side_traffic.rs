@@ -1,7 +1,7 @@
 //! The traffic of one side, computed from all of its demands.
 
 use super::side::Side;
-use crate::forwarding::{ParallelLinks, PathForest};
+use crate::forwarding::PathForest;
 use crate::traffic::{DemandIndex, Flows, Loads};
 use itertools::Itertools;
 use metaroute_network::Network;
@@ -10,59 +10,46 @@ use rayon::prelude::*;
 use std::sync::Arc;
 
 impl Side {
-    pub(super) fn load_parallel_links(&self) -> &ParallelLinks {
-        self.classes.load_parallel_links()
-    }
-
     /// Returns whether the flows of this side are those of `base`, corrected on the paths that differ.
     pub(super) fn has_comparable_flows(&self, base: &Self) -> bool {
-        Arc::ptr_eq(&self.state, &base.state)
-            && self.state.demand_index.is_some()
-            && self.load_parallel_links().has_same_fixed_members(base.load_parallel_links())
+        Arc::ptr_eq(&self.state, &base.state) && self.state.demand_index.is_some()
     }
 
     pub(super) fn has_traffic(&self) -> bool {
         self.state.demand_index.as_ref().is_some_and(|index| index.total_rate > 0)
     }
 
-    pub(super) fn compute_loads(&self, flows: &Flows) -> Loads {
-        flows.to_loads(&self.classes)
-    }
-
     /// Returns the loads of this side's routes under the demands of `source`, if that has any.
     pub(super) fn route_demands(&self, source: &Network) -> Option<Loads> {
         let index = DemandIndex::new(source, self.classes.network(), &self.state.checks.tree)?;
-        Some(self.compute_loads(&self.compute_flows(&index)))
+        Some(self.compute_loads(&index))
     }
 
     /// Returns `None` if the network has no demands.
-    pub(super) fn load_traffic(&self) -> Option<&(Flows, Loads)> {
+    pub(super) fn load_traffic(&self) -> Option<&Loads> {
         self.traffic.get().or_else(|| {
             // A rayon call inside `get_or_init` could run another job that waits for the same value.
-            let flows = self.compute_flows(self.state.demand_index.as_ref()?);
-            let loads = self.compute_loads(&flows);
-            Some(self.traffic.get_or_init(|| (flows, loads)))
+            let loads = self.compute_loads(self.state.demand_index.as_ref()?);
+            Some(self.traffic.get_or_init(|| loads))
         })
     }
 
-    fn compute_flows(&self, index: &DemandIndex) -> Flows {
-        let network = self.classes.network();
-
-        let (groups, links) = (self.group_destinations(), self.load_parallel_links());
-        let create_state = || (Flows::default(), PathForest::new(network));
+    fn compute_loads(&self, index: &DemandIndex) -> Loads {
+        let (groups, create_state) =
+            (self.group_destinations(), || (Flows::default(), PathForest::new(self.classes.network())));
         let states = groups.par_iter().fold(create_state, |(mut flows, mut forest), group| {
             poll_cancellation();
-            let rows =
-                group.iter().flat_map(|&id| index.list_demands(id as usize).map(move |(_, demand)| (id, demand)));
-            let rows = rows.collect_vec();
-            let routers = rows.iter().map(|(_, demand)| demand.router).collect_vec();
-            forest.load_paths(&self.classes.get_forwarding(self.classes.get_class(group[0]), true), &routers);
-            rows.into_iter().for_each(|(destination, demand)| flows.add_demand(links, &forest, destination, demand));
+            let demands =
+                group.iter().flat_map(|&id| index.list_demands(id as usize)).map(|(_, demand)| demand).collect_vec();
+            let forwarding = self.classes.get_forwarding(self.classes.get_class(group[0]), true);
+            forest.load_paths(&forwarding, &demands.iter().map(|demand| demand.router).collect_vec());
+            demands.into_iter().for_each(|demand| flows.add_demand(&forwarding, &forest, demand));
             (flows, forest)
         });
-        states.map(|(flows, _)| flows).reduce(Flows::default, |mut flows, other| {
-            flows.merge(&other);
+        let flows = states.map(|(flows, _)| flows).reduce_with(|mut flows, other| {
+            flows.merge(other);
             flows
-        })
+        });
+        flows.unwrap_or_default().into_loads()
     }
 }

@@ -3,13 +3,13 @@
 use super::moved_demands::{ExplainedMoves, LargestMoves};
 use super::side::Side;
 use crate::assertions::ROUNDING_MARGIN;
-use crate::diff::{NEW, OLD, PrefixPair, SimulationPair};
+use crate::diff::{NEW, OLD, SimulationPair};
 use crate::traffic::{Flows, LinkStates, Loads, has_same_demands};
 use crate::{LinkLoad, Traffic, TrafficChange, UtilizationIncrease};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, Rate, to_mbps};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 const LINK_LIMIT: usize = 5;
 /// A smaller difference of utilizations is an error of rounding, such as that of a division among parallel links.
@@ -38,16 +38,13 @@ pub(super) struct DemandChanges {
     pub(super) largest_moves: LargestMoves,
     /// The new flows minus the old ones, if [`Side::has_comparable_flows`].
     pub(super) flows: Flows,
-    /// The prefixes with a demand whose path has the same routers and selects another parallel link.
-    pub(super) switched_prefixes: BTreeSet<PrefixPair>,
 }
 
 impl DemandChanges {
     pub(super) fn merge(&mut self, other: Self) {
         self.rates.merge(other.rates);
         self.largest_moves.merge(other.largest_moves);
-        self.flows.merge(&other.flows);
-        self.switched_prefixes.extend(other.switched_prefixes);
+        self.flows.merge(other.flows);
     }
 }
 
@@ -117,7 +114,7 @@ pub(super) struct TrafficOutput {
 impl TrafficOutput {
     /// Returns the traffic of a side that has no base, if it has demands.
     pub(super) fn from_side(side: &Side) -> Option<Self> {
-        Self::from_loads(side, side, side.load_traffic()?.1.clone())
+        Self::from_loads(side, side, side.load_traffic()?.clone())
     }
 
     /// Returns both sides under the demands of the base, if it has any and the change replaces them.
@@ -126,7 +123,7 @@ impl TrafficOutput {
             return None;
         }
         let output = Self::from_loads(new, old, new.route_demands(pair.networks[OLD])?)?;
-        Some(Self { is_replaced: true, ..output.with_base(SideLoads::from_base(pair, old, &old.load_traffic()?.1)) })
+        Some(Self { is_replaced: true, ..output.with_base(SideLoads::from_base(pair, old, old.load_traffic()?)) })
     }
 
     fn with_base(mut self, old: SideLoads) -> Self {
@@ -149,18 +146,14 @@ impl TrafficOutput {
     /// Returns `None` if the changed network has no demands.
     pub(super) fn from_changes(pair: &SimulationPair, [old, new]: [&Side; 2], changes: DemandChanges) -> Option<Self> {
         new.state.demand_index.as_ref()?;
-        let output = match old.load_traffic().filter(|_| new.has_comparable_flows(old)) {
-            Some((old_flows, _)) => {
-                let mut flows = old_flows.clone();
-                flows.merge(&changes.flows);
-                Self::from_loads(new, new, new.compute_loads(&flows))?
-            }
-            None => Self::from_side(new)?,
-        };
-        let output = output.with_base(match has_same_demands(pair.networks) {
-            true => SideLoads::from_base(pair, old, &old.load_traffic()?.1),
+        let old_loads = match has_same_demands(pair.networks) {
+            true => SideLoads::from_base(pair, old, old.load_traffic()?),
             false => SideLoads::from_base(pair, old, &old.route_demands(pair.networks[NEW])?),
-        });
+        };
+        let output = match new.has_comparable_flows(old) {
+            true => Self { old: Some(old_loads), ..Self::from_loads(new, new, changes.flows.into_loads())? },
+            false => Self::from_side(new)?.with_base(old_loads),
+        };
         Some(Self { changes: changes.rates, moves: changes.largest_moves.explain_moves(pair, [old, new]), ..output })
     }
 

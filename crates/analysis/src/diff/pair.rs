@@ -76,6 +76,22 @@ impl<'a> SimulationPair<'a> {
         }
     }
 
+    /// Appends the routers of the changed network whose ties differ between `tables`. One may repeat.
+    pub(crate) fn append_rebalanced_routers(&self, tables: [&Table; 2], routers: &mut Vec<RouterId>) {
+        if self.has_same_ids {
+            return routers
+                .extend(tables[OLD].list_tie_differences(tables[NEW]).map(|arc| self.networks[NEW].get_receiver(arc)));
+        }
+        let [old_routers, new_routers] = [OLD, NEW].map(|side| {
+            let is_shared = move |arc| self.match_link(side, arc).is_some_and(|other| tables[1 - side].is_tie(other));
+            tables[side]
+                .list_ties()
+                .filter(move |&arc| !is_shared(arc))
+                .map(move |arc| self.networks[side].get_receiver(arc))
+        });
+        routers.extend(old_routers.filter_map(|router| self.match_router(OLD, router)).chain(new_routers));
+    }
+
     /// Returns the destinations that the changed simulation holds, and the removed ones that the base holds.
     pub(crate) fn list_prefixes(&self) -> Vec<PrefixPair> {
         let list_side = |side: usize| {

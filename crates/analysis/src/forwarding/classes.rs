@@ -1,16 +1,16 @@
 //! Packet classes: destinations whose packets have the same path and the same outcome from every router.
 
 use super::owners::Ownership;
-use super::{Forwarding, Owners, ParallelLinks, TableView};
+use super::{Forwarding, Owners, TableView};
 use crate::derivation::derive_simulation;
 use crate::replay::{PathEvaluator, SharedGuards};
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_engine::{ClassId, Progress, Simulation, Table};
 use metaroute_network::{DestinationId, Network};
-use metaroute_policy::Fact;
+
 use metaroute_selector::PrefixTree;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 /// An index into [`PacketClasses`].
 pub(crate) type PacketClassId = u32;
@@ -32,7 +32,6 @@ pub(crate) struct PacketClasses {
     classes: Vec<PacketClass>,
     owners: Arc<Owners>,
     guards: SharedGuards,
-    parallel_links: OnceLock<ParallelLinks>,
 }
 
 /// Returns the index of `destination` among the destinations of the first of `simulations` followed by those of the second.
@@ -95,14 +94,7 @@ impl PacketClasses {
                 classes.len() as PacketClassId - 1
             });
         }
-        Self {
-            simulations,
-            ids,
-            classes,
-            owners: owners.clone(),
-            guards: Arc::default(),
-            parallel_links: OnceLock::new(),
-        }
+        Self { simulations, ids, classes, owners: owners.clone(), guards: Arc::default() }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -116,22 +108,6 @@ impl PacketClasses {
     #[inline]
     pub(crate) fn get_class(&self, destination: DestinationId) -> Option<PacketClassId> {
         find_position(&self.simulations, destination).map(|position| self.ids[position])
-    }
-
-    pub(crate) fn load_parallel_links(&self) -> &ParallelLinks {
-        self.parallel_links.get_or_init(|| ParallelLinks::new(self.simulations[0].model()))
-    }
-
-    /// Returns one of the destinations of a table. They all have equal weights.
-    pub(super) fn get_representative(&self, table_index: u32) -> DestinationId {
-        let (simulation, class) = self.locate_table(table_index);
-        simulation.classes().get_destinations(class)[0]
-    }
-
-    /// Returns the facts that hold for the destinations of a table.
-    pub(super) fn get_signature(&self, table_index: u32) -> &[Fact] {
-        let (simulation, class) = self.locate_table(table_index);
-        simulation.classes().get_signature(class)
     }
 
     pub(crate) fn create_evaluator(&self) -> PathEvaluator<'_> {
@@ -174,19 +150,18 @@ impl PacketClasses {
         let tables = self.list_chain(class).map(|&PacketClass { table_index, ownership, .. }| {
             let (simulation, class) = self.locate_table(table_index);
             let (origins, is_default_route) = (self.owners.get_origins(ownership.origins), ownership.is_default_route);
-            TableView { table: simulation.get_table(class), table_index, origins, is_default_route, overrides: &[] }
+            TableView { table: simulation.get_table(class), origins, is_default_route, overrides: &[], failure: None }
         });
         let ownership = class.map(|id| self.classes[id as usize].ownership);
         Forwarding {
             network: self.network(),
-            classes: self,
+
             failed_links: &[],
             tables: tables.collect(),
             is_destination,
             owner: ownership.map_or(&[], |ownership| self.owners.get_origins(ownership.owner)),
             candidates: ownership.map_or(&[], |ownership| self.owners.get_origins(ownership.candidates)),
             is_assigned: ownership.is_some_and(|ownership| ownership.is_assigned),
-            replay_cache: Default::default(),
         }
     }
 }

@@ -8,30 +8,35 @@ mod classes;
 mod forest;
 mod lanes;
 mod owners;
-mod parallel_links;
+
 mod zones;
 
 use crate::path::Path;
 pub(crate) use classes::{PacketClassId, PacketClasses};
 pub(crate) use forest::PathForest;
 pub(crate) use lanes::{ArcIndex, LanePaths, LaneStep, RouterLanes};
-pub(crate) use parallel_links::{Members, ParallelLinks, ReplayCache, list_parallel_arcs};
+
 pub(crate) use zones::Zones;
 
-use metaroute_engine::{Selection, Table};
-use metaroute_network::{LinkId, Network, RouterId};
+use metaroute_engine::{ClassId, FailureSweeper, Selection, Table};
+use metaroute_network::{ArcId, LinkId, Network, RouterId};
 pub(crate) use owners::{CLASS_COLUMN, Origin, Owners};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
+
+/// The arcs among which a router divides some packets equally, in row order.
+pub(crate) type Members = SmallVec<[ArcId; 4]>;
 
 /// The routes to one destination.
 #[derive(Clone, Copy)]
 pub(crate) struct TableView<'a> {
     pub(crate) table: &'a Table,
-    table_index: u32,
+
     pub(crate) origins: &'a [Origin],
     pub(crate) is_default_route: bool,
     /// Selections that replace those of `table`, sorted by router.
     pub(crate) overrides: &'a [(RouterId, Selection)],
+    /// Under a failure: the sweeper that has the ties, the index of the failure, and the class of `table`.
+    pub(crate) failure: Option<(&'a FailureSweeper<'a>, usize, ClassId)>,
 }
 
 impl TableView<'_> {
@@ -44,6 +49,11 @@ impl TableView<'_> {
     }
 
     #[inline]
+    fn is_tie(&self, arc: ArcId) -> bool {
+        self.failure.map_or_else(|| self.table.is_tie(arc), |(sweeper, index, class)| sweeper.is_tie(index, class, arc))
+    }
+
+    #[inline]
     pub(crate) fn find_origin(&self, router: RouterId) -> Option<Origin> {
         self.origins.binary_search_by_key(&router, |origin| origin.router).ok().map(|index| self.origins[index])
     }
@@ -53,7 +63,7 @@ impl TableView<'_> {
 #[derive(Clone)]
 pub(crate) struct Forwarding<'a> {
     pub(crate) network: &'a Network,
-    pub(crate) classes: &'a PacketClasses,
+
     /// The links that a sweep has failed.
     pub(crate) failed_links: &'a [LinkId],
     /// The tables that match, longest first.
@@ -65,7 +75,6 @@ pub(crate) struct Forwarding<'a> {
     pub(crate) candidates: &'a [Origin],
     /// Whether a destination of the inventory other than a default route contains the addresses.
     pub(crate) is_assigned: bool,
-    pub(crate) replay_cache: ReplayCache,
 }
 
 impl Forwarding<'_> {
@@ -80,6 +89,20 @@ impl Forwarding<'_> {
             }
         }
         (Selection::Prohibited, false)
+    }
+
+    /// Returns the arcs that carry the packets where a router selects `arc` for them: that one and its ties.
+    #[inline]
+    pub(crate) fn list_members(&self, arc: ArcId) -> Members {
+        if !self.tables[0].table.has_parallel_arc(arc) {
+            return smallvec![arc];
+        }
+        let (receiver, (last, longer)) =
+            (self.network.get_receiver(arc), self.tables.split_last().expect("a table matches"));
+        let view = longer.iter().find(|view| view.get_selection(receiver) != Selection::Prohibited).unwrap_or(last);
+        let is_member =
+            |&other: &ArcId| other == arc || (view.is_tie(other) && !self.failed_links.contains(&(other / 2)));
+        self.network.find_arcs(receiver, self.network.get_sender(arc)).iter().copied().filter(is_member).collect()
     }
 
     /// Returns the selection of `router` for the prefix itself.

@@ -112,7 +112,12 @@ impl<'a> FailedSide<'a> {
     pub(super) fn get_forwarding(&self, class: PacketClassId) -> Forwarding<'_> {
         let mut forwarding = Forwarding { failed_links: &self.failure.links, ..self.intact.get_forwarding(class) };
         for (view, index) in forwarding.tables.iter_mut().zip(self.intact.classes.list_table_indexes(Some(class))) {
+            let (simulation_index, class) = self.intact.locate_table(index);
             view.overrides = &self.changes[index as usize];
+            view.failure = self.sweepers[simulation_index]
+                .as_ref()
+                .zip(self.failure_index)
+                .map(|(sweeper, index)| (sweeper, index, class));
         }
         forwarding
     }
@@ -130,15 +135,5 @@ impl<'a> FailedSide<'a> {
             Ok(index) => changes[index].1,
             Err(_) => self.intact.classes.simulations[index].get_table(class).get_selection(router),
         }
-    }
-
-    /// Returns whether `arc` shares the packets of `class` with the parallel arc that its receiver has selected.
-    pub(super) fn shares_packets(&self, class: PacketClassId, arc: ArcId) -> bool {
-        let (router, mut tables) =
-            (self.intact.network().get_receiver(arc), self.intact.classes.list_table_indexes(Some(class)));
-        let table_index = tables.find(|&index| self.get_selection(index, router) != Selection::Prohibited);
-        let (index, class) = self.intact.locate_table(table_index.expect("the receiver has a match"));
-        let sweeper = self.sweepers[index].as_ref().expect("the table is in use");
-        !self.failure.links.contains(&(arc / 2)) && sweeper.offers_equal_route(self.failure_index, arc, class)
     }
 }

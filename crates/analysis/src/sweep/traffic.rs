@@ -71,9 +71,7 @@ impl<'a> BatchTraffic<'a> {
             let forwarding = side.get_forwarding(class);
             let flows = rates.into_iter().sorted_unstable().map(|(router, rate)| {
                 let start = hops.len();
-                let is_delivered = forward_rate(inputs, side, (class, &forwarding), (router, rate), |arc, rate| {
-                    hops.push((arc, rate))
-                });
+                let is_delivered = forward_rate(&forwarding, (router, rate), |arc, rate| hops.push((arc, rate)));
                 Flow { router, rate, is_delivered, hops: start..hops.len() }
             });
             let flows = flows.collect_vec();
@@ -120,8 +118,7 @@ impl<'a> BatchTraffic<'a> {
             let forwarding = side.get_forwarding(class);
             for flow in indexes.drain(..).dedup().map(|index| &flows[index as usize]) {
                 self.hops[flow.hops.clone()].iter().for_each(|&(arc, rate)| add_rate(arc, -rate));
-                let is_delivered =
-                    forward_rate(self.inputs, side, (class, &forwarding), (flow.router, flow.rate), &mut add_rate);
+                let is_delivered = forward_rate(&forwarding, (flow.router, flow.rate), &mut add_rate);
                 dropped_rate += flow.rate * (Rate::from(flow.is_delivered) - Rate::from(is_delivered));
                 self.changed_flows.extend((is_delivered != flow.is_delivered).then_some((group_index, flow.router)));
             }
@@ -180,23 +177,14 @@ impl DifferingFlows {
 /// Visits each arc that carries `rate` from `router`, with its share. Returns whether the packets are delivered.
 #[inline]
 fn forward_rate(
-    inputs: &TrafficInputs,
-    side: &FailedSide,
-    (class, forwarding): (PacketClassId, &Forwarding),
+    forwarding: &Forwarding,
     (mut router, rate): (RouterId, Rate),
     mut visit: impl FnMut(ArcId, Rate),
 ) -> bool {
-    let network = side.intact.network();
     while let Selection::Learned(arc) = forwarding.find_match(router).0 {
-        if inputs.has_parallel_link[arc as usize] {
-            let arcs = network.find_arcs(router, network.get_sender(arc)).iter().copied();
-            let arcs: smallvec::SmallVec<[_; 8]> =
-                arcs.filter(|&other| other == arc || side.shares_packets(class, other)).collect();
-            arcs.iter().for_each(|&arc| visit(arc, rate / arcs.len() as Rate));
-        } else {
-            visit(arc, rate);
-        }
-        router = network.get_sender(arc);
+        let members = forwarding.list_members(arc);
+        members.iter().for_each(|&arc| visit(arc, rate / members.len() as Rate));
+        router = forwarding.network.get_sender(arc);
     }
     forwarding.delivers_at(router)
 }

@@ -1,6 +1,5 @@
 //! The load and the utilization of each link.
 
-use crate::forwarding::Members;
 use crate::routes::escape_formula;
 use crate::sparse_vector::SparseVector;
 use crate::{LinkLoad, Traffic};
@@ -18,24 +17,13 @@ pub(crate) struct Loads {
 }
 
 impl Loads {
-    /// `own_rates` are the undivided rates by arc. Each of `shares` divides its rate equally among its arcs.
-    pub(super) fn new(
-        mut own_rates: Vec<Rate>,
-        shares: impl Iterator<Item = (Members, Rate)>,
-        delivered_rate: Rate,
-    ) -> Self {
-        let mut shared_rates = BTreeMap::<u32, BTreeMap<ArcId, Rate>>::new();
-        for (arcs, rate) in shares {
-            for &arc in &arcs {
-                *match arcs.len() {
-                    1 => &mut own_rates[arc as usize],
-                    count => shared_rates.entry(count as u32).or_default().entry(arc).or_default(),
-                } += rate;
-            }
-        }
-        let rates =
-            shared_rates.into_iter().map(|(count, rates)| (count, SparseVector::from_entries(rates.into_iter())));
-        Self { rates: rates.chain([(1, SparseVector::from_dense(own_rates))]).collect(), delivered_rate }
+    /// Each of `rates` has the number of links that share it, one of their arcs, and the undivided rate.
+    pub(super) fn new(mut rates: Vec<((u32, ArcId), Rate)>, delivered_rate: Rate) -> Self {
+        rates.sort_unstable();
+        let rates = rates.chunk_by(|left, right| left.0.0 == right.0.0).map(|shared| {
+            (shared[0].0.0, SparseVector::from_entries(shared.iter().map(|&((_, arc), rate)| (arc, rate))))
+        });
+        Self { rates: rates.collect(), delivered_rate }
     }
 
     /// Adds `other`, multiplied by `sign`.

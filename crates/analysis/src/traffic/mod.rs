@@ -1,7 +1,4 @@
 //! Link loads: demands follow the packets of their destinations.
-//!
-//! [`Flows`] sums the demands on the arcs that routers select, so a changed path corrects it. [`Loads`] then divides
-//! those sums among parallel links, which depends on weights and so can change while no path does.
 
 mod demand_index;
 mod flows;

@@ -19,6 +19,7 @@ mod repair;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod ties;
 mod undo;
 mod worklist;
 

@@ -63,12 +63,18 @@ impl Block {
         }
         self.converge(model, graph);
         let outcome = self.audit_repair(model, graph, &candidates);
+        let tie_updates = self.list_repaired_ties(model, graph, &candidates);
         let active_lanes = self.state.overlay.as_ref().map_or(0, |overlay| overlay.active_lanes);
         let results = itertools::izip!(0.., outdated, outcome.patches, outcome.violations);
         let build_table = |(lane, outdated, patch, violations): (u32, &&OutdatedTable, Vec<_>, Vec<_>)| {
-            (active_lanes >> lane & 1 == 1).then(|| match patch.is_empty() && violations.is_empty() {
-                true => outdated.table.clone(),
-                false => Arc::new(outdated.table.apply_patch(patch, violations)),
+            (active_lanes >> lane & 1 == 1).then(|| {
+                let ties = outdated.table.ties.apply_updates(&tie_updates, lane as usize);
+                if patch.is_empty() && violations.is_empty() && ties == outdated.table.ties {
+                    return outdated.table.clone();
+                }
+                let mut table = outdated.table.apply_patch(patch, violations);
+                table.ties = ties;
+                Arc::new(table)
             })
         };
         results.map(build_table).collect()

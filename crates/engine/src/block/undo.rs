@@ -64,19 +64,20 @@ impl Block {
         })
     }
 
-    /// Returns the lanes in which incoming edge `index` of `node` offers a route that ranks equal to its own.
-    pub(crate) fn find_equal_offers(
+    /// Returns those of `lanes` in which incoming edge `index` of `node` offers a route that ranks equal to its own.
+    pub(super) fn find_equal_offers(
         &mut self,
-        model: &Model,
-        graph: &Graph,
+        (model, graph): (&Model, &Graph),
         node: NodeIndex,
         index: usize,
+        lanes: LaneMask,
     ) -> LaneMask {
         let (routes, (row, scratch)) = (&self.state.routes, self.state.scratch.split_at_mut(model.layout.word_count));
         row.fill(NO_ROUTES);
         dispatch_kernel!(self, model, graph, |kernel| {
             let source = kernel.get_row(routes, graph.incoming.edges[index].node);
-            let offer = kernel.extend(&graph.incoming, index, source, kernel.find_routed_lanes(source), scratch);
+            let offer =
+                kernel.extend(&graph.incoming, index, source, lanes & kernel.find_routed_lanes(source), scratch);
             kernel.accept_offer(row, &offer) & !kernel.compare_ranks(kernel.get_row(routes, node), row)
         })
     }

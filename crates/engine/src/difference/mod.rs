@@ -109,7 +109,10 @@ impl<'a> Difference<'a> {
     /// Whether a changed arc can affect `class`. If its old `table` is known, a failed arc that it does not use cannot.
     pub(crate) fn has_changed_arc(&self, class: ClassId, table: Option<&Table>) -> bool {
         let is_relevant = |change: &ArcChange| {
-            change.is_usable || table.is_none_or(|table| table.get_slot(change.receiver as usize) == change.slot)
+            let &ArcChange { receiver, slot, is_usable, .. } = change;
+            is_usable
+                || table
+                    .is_none_or(|table| table.get_slot(receiver as usize) == slot || table.is_tied_slot(receiver, slot))
         };
         self.get_open_guards(class).iter().flat_map(|&guard| &self.guards[guard as usize].changes).any(is_relevant)
     }

@@ -6,6 +6,7 @@ mod rounds;
 mod runner;
 
 use crate::simd::{LaneMask, iterate_lanes};
+use crate::ties::TieUpdate;
 use crate::{ClassId, LANE_COUNT, Selection, Simulation};
 use metaroute_network::{ArcId, LinkId, Network, RouterId};
 use runner::Runner;
@@ -32,34 +33,24 @@ struct SlotChange {
     lanes: LaneMask,
 }
 
-/// Of `lanes`, the `equal_lanes` are those in which `arc` offers a route that ranks equal to its receiver's.
-#[derive(Clone, Copy)]
-struct ParallelOffer {
-    arc: ArcId,
-    lanes: LaneMask,
-    equal_lanes: LaneMask,
-}
-
 /// What one failure does to one block.
 #[derive(Clone, Default)]
 struct Effect {
     /// Sorted by router.
     changes: Vec<SlotChange>,
-    /// Sorted by arc. The first entry for a lane counts.
-    offers: Vec<ParallelOffer>,
+    /// Sorted by bit. The first entry for a lane counts.
+    ties: Vec<TieUpdate>,
 }
 
 struct BlockEffects {
     class_ids: Vec<ClassId>,
     /// By failure.
     effects: Vec<Effect>,
-    /// For each arc that has a parallel one, sorted by arc.
-    intact_offers: Vec<ParallelOffer>,
 }
 
 /// The stable states of some classes of a simulation under each of some failures.
 pub struct FailureSweeper<'a> {
-    network: &'a Network,
+    simulation: &'a Simulation,
     blocks: Vec<BlockEffects>,
 }
 
@@ -79,7 +70,7 @@ impl<'a> FailureSweeper<'a> {
     ) -> Self {
         let runners = class_ids.chunks(LANE_COUNT).map(|class_ids| Runner::new(simulation, class_ids, watched));
         let blocks = runners.map(|runner| runner.run_failures(failures));
-        Self { network: simulation.model().network(), blocks: blocks.collect() }
+        Self { simulation, blocks: blocks.collect() }
     }
 
     /// Visits the selections that differ from the simulation's, for each class in ascending order of routers. Failed
@@ -88,23 +79,22 @@ impl<'a> FailureSweeper<'a> {
     pub fn for_each_change(&self, failure_index: usize, mut visit: impl FnMut(RouterId, ClassId, Selection)) {
         for block in &self.blocks {
             for &SlotChange { router, slot, lanes } in &block.effects[failure_index].changes {
-                let selection = Selection::from_slot(self.network, router, slot);
+                let selection = Selection::from_slot(self.simulation.model().network(), router, slot);
                 iterate_lanes(lanes).for_each(|lane| visit(router, block.class_ids[lane], selection));
             }
         }
     }
 
-    /// Returns whether `arc` offers a route that ranks equal to its receiver's. It must not have failed, and the receiver
-    /// must have selected a parallel arc.
-    pub fn offers_equal_route(&self, failure_index: Option<usize>, arc: ArcId, class: ClassId) -> bool {
-        self.blocks.iter().any(|block| {
-            let Some(lane) = block.class_ids.iter().position(|&other| other == class) else { return false };
-            let lists =
-                failure_index.map(|index| &block.effects[index].offers).into_iter().chain([&block.intact_offers]);
-            let mut offers = lists.flat_map(|offers| {
-                offers[offers.partition_point(|offer| offer.arc < arc)..].iter().take_while(|offer| offer.arc == arc)
-            });
-            offers.find(|offer| offer.lanes >> lane & 1 != 0).is_some_and(|offer| offer.equal_lanes >> lane & 1 != 0)
-        })
+    /// As [`crate::Table::is_tie`] under a failure. `arc` must not have failed.
+    pub fn is_tie(&self, failure_index: usize, class: ClassId, arc: ArcId) -> bool {
+        let Some(bit) = self.simulation.graph.format.bundles.find_bit(arc) else { return false };
+        let recorded = self.blocks.iter().find_map(|block| {
+            let lane = block.class_ids.iter().position(|&other| other == class)?;
+            let ties = &block.effects[failure_index].ties;
+            let mut updates =
+                ties[ties.partition_point(|update| update.bit < bit)..].iter().take_while(|update| update.bit == bit);
+            updates.find(|update| update.lanes >> lane & 1 != 0).map(|update| update.tied_lanes >> lane & 1 != 0)
+        });
+        recorded.unwrap_or_else(|| self.simulation.get_table(class).is_tie(arc))
     }
 }

@@ -1,11 +1,12 @@
 //! Converges one block under each failure, and records the effects.
 
 use super::rounds::{RoundPlanner, Task};
-use super::{BlockEffects, Effect, Failure, ParallelOffer, SlotChange};
+use super::{BlockEffects, Effect, Failure, SlotChange};
 use crate::block::{Block, ranks_before};
 use crate::graph::Graph;
 use crate::simd::{LANE_COUNT, LaneMask, iterate_lanes};
 use crate::table::PROHIBITED_SLOT;
+use crate::ties::TieUpdate;
 use crate::{ClassId, FIRST_ARC_SLOT, Model, Simulation};
 use itertools::Itertools;
 use metaroute_network::{ArcId, LinkId, RouterId};
@@ -22,8 +23,6 @@ pub(super) struct Runner<'a> {
     planner: RoundPlanner,
     /// By arc.
     slots: Vec<u32>,
-    /// By node: the indexes of its incoming edges that have a parallel one.
-    parallel_edges: Vec<Vec<usize>>,
     failed_arcs: Vec<(ArcId, LaneMask)>,
 }
 
@@ -37,28 +36,15 @@ impl<'a> Runner<'a> {
         block.restore_tables(model, &graph, &tables);
         block.converge(model, &graph);
         block.take_snapshot();
-        let (mut slots, mut parallel_edges) = (vec![0; model.network().arc_count()], Vec::new());
-        for (node, &router) in (0..).zip(&graph.routers) {
+        let mut slots = vec![0; model.network().arc_count()];
+        for &router in &graph.routers {
             let arcs = model.network().get_incoming_arcs(router);
             (FIRST_ARC_SLOT..).zip(arcs).for_each(|(slot, &arc)| slots[arc as usize] = slot);
-            let (edges, pairs) = (&graph.incoming.edges, graph.incoming.get_range(node).tuple_windows());
-            let pairs = pairs.filter(|&(first, second)| edges[first].node == edges[second].node);
-            parallel_edges.push(pairs.flat_map(<[_; 2]>::from).dedup().collect());
         }
         let planner = RoundPlanner::new(simulation, class_ids);
         let class_count = class_ids.len();
         let relevant_lanes = find_relevant_lanes((model, &graph), &block, class_count, watched);
-        Self {
-            model,
-            graph,
-            block,
-            class_count,
-            relevant_lanes,
-            planner,
-            slots,
-            parallel_edges,
-            failed_arcs: Vec::new(),
-        }
+        Self { model, graph, block, class_count, relevant_lanes, planner, slots, failed_arcs: Vec::new() }
     }
 
     pub(super) fn run_failures(mut self, failures: &[&Failure]) -> BlockEffects {
@@ -72,9 +58,7 @@ impl<'a> Runner<'a> {
         for (failure, effect) in failures.iter().zip(&mut effects) {
             self.finish_effect(failure, effect);
         }
-        let nodes = (0..self.graph.routers.len() as u32).map(|node| (node, LaneMask::MAX));
-        let intact_offers = self.list_offers(nodes.collect()).into_iter().sorted_by_key(|offer| offer.arc).collect();
-        BlockEffects { class_ids: self.block.classes()[..self.class_count].to_vec(), effects, intact_offers }
+        BlockEffects { class_ids: self.block.classes()[..self.class_count].to_vec(), effects }
     }
 
     /// Groups the failures of two links by the link that carries more routes. All others form one group.
@@ -167,29 +151,23 @@ impl<'a> Runner<'a> {
                 lanes &= !task.lanes;
             }
         });
-        let nodes = self.block.list_changes().filter(|&(node, _)| !self.parallel_edges[node as usize].is_empty());
-        for (offer, task) in self.list_offers(nodes.collect()).into_iter().cartesian_product(tasks) {
-            let [lanes, equal_lanes] =
-                [offer.lanes, offer.equal_lanes].map(|lanes| (lanes & task.lanes) >> task.first_lane);
-            let offer = ParallelOffer { lanes, equal_lanes, ..offer };
-            effects[task.failure_index].offers.extend((offer.lanes != 0).then_some(offer));
-        }
-    }
-
-    fn list_offers(&mut self, nodes: Vec<(u32, LaneMask)>) -> Vec<ParallelOffer> {
-        let mut offers = Vec::new();
-        for (node, lanes) in nodes {
-            for &index in &self.parallel_edges[node as usize] {
-                let equal_lanes = self.block.find_equal_offers(self.model, &self.graph, node, index);
-                offers.push(ParallelOffer { arc: self.graph.incoming.arcs[index], lanes, equal_lanes });
+        let (bundles, mut updates) = (&self.graph.format.bundles, Vec::new());
+        let changes = self.block.list_changes().take_while(|_| !bundles.items.is_empty());
+        for (node, lanes) in changes.collect_vec() {
+            for bundle in &bundles.items[bundles.get_incoming(self.graph.routers[node as usize])] {
+                self.block.append_ties((self.model, &self.graph), bundle, lanes, &mut updates);
             }
         }
-        offers
+        for (update, task) in updates.into_iter().cartesian_product(tasks) {
+            let [lanes, tied_lanes] =
+                [update.lanes, update.tied_lanes].map(|lanes| (lanes & task.lanes) >> task.first_lane);
+            effects[task.failure_index].ties.extend((lanes != 0).then_some(TieUpdate { lanes, tied_lanes, ..update }));
+        }
     }
 
     /// Makes `effect`, which is relative to the state after `first`, relative to the intact state, which the block has.
     fn prepend_effect(&self, first: &Effect, effect: &mut Effect) {
-        effect.offers.extend(&first.offers);
+        effect.ties.extend(&first.ties);
         let mut second = std::mem::replace(&mut effect.changes, first.changes.clone());
         for change in &mut second {
             let start = effect.changes.partition_point(|other| other.router < change.router);
@@ -215,7 +193,7 @@ impl<'a> Runner<'a> {
         }
         effect.changes.iter_mut().for_each(|change| change.lanes &= LaneMask::MAX >> (LANE_COUNT - self.class_count));
         effect.changes.sort_by_key(|change| change.router);
-        effect.offers.sort_by_key(|offer| offer.arc);
+        effect.ties.sort_by_key(|update| update.bit);
     }
 }
 

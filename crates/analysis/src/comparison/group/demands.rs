@@ -1,10 +1,11 @@
 //! Follows the demands of one group from their old paths to their new ones.
 
-use super::{GroupComparison, has_same_routers};
+use super::GroupComparison;
 use crate::comparison::moved_demands::Move;
 use crate::comparison::paths::Accumulator;
 use crate::diff::{NEW, OLD, PrefixPair};
-use metaroute_network::Demand;
+use crate::forwarding::PathForest;
+use metaroute_network::{ArcId, Demand, Rate, RouterId};
 use std::cmp::Reverse;
 
 impl GroupComparison<'_> {
@@ -27,6 +28,21 @@ impl GroupComparison<'_> {
         });
     }
 
+    /// Returns the fraction of the packets from one loaded router that can use the same links on both sides.
+    fn compute_kept_fraction(&self, forests: &[PathForest; 2], ids: [RouterId; 2]) -> f64 {
+        let pair = self.context.pair;
+        let old_senders = forests[OLD].list_senders(ids[OLD]).map(|router| pair.match_router(OLD, router));
+        if old_senders.ne(forests[NEW].list_senders(ids[NEW]).map(Some)) {
+            return 0.0;
+        }
+        let compare_hop = |(old_arc, arc): (ArcId, ArcId)| {
+            let (old, new) = (self.forwardings[OLD].list_members(old_arc), self.forwardings[NEW].list_members(arc));
+            let kept = old.iter().filter_map(|&arc| pair.match_link(OLD, arc)).filter(|arc| new.contains(arc));
+            kept.count() as f64 / old.len().max(new.len()) as f64
+        };
+        forests[OLD].list_arcs(ids[OLD]).zip(forests[NEW].list_arcs(ids[NEW])).map(compare_hop).product()
+    }
+
     fn compare_demand(&self, member: &PrefixPair, target_index: u32, demand: Demand, accumulator: &mut Accumulator) {
         let (pair, Demand { router, rate }) = (self.context.pair, demand);
         let Accumulator { forests, counts, demand_changes: changes, .. } = accumulator;
@@ -45,20 +61,16 @@ impl GroupComparison<'_> {
                 if self.context.delay_index.is_some() {
                     counts.latency.by_rate.add_change([old.get_value(old_router), new.get_value(router)], rate);
                 }
-                if old_arcs.clone().eq(new.list_arcs(router).map(Some)) {
+                let kept_fraction = self.compute_kept_fraction(forests, [old_router, router]);
+                if kept_fraction == 1.0 {
                     return;
                 }
-                if has_same_routers(pair, forests, [old_router, router]) {
-                    changes.switched_prefixes.insert(*member);
-                } else {
-                    changes.rates.moved += rate;
-                }
+                changes.rates.moved += ((1.0 - kept_fraction) * rate as f64).round() as Rate;
             }
         }
-        if let Some(destination) = member.destinations[NEW].filter(|_| self.context.has_comparable_flows) {
-            let links = self.context.sides[NEW].load_parallel_links();
-            changes.flows.add_demand(links, old, destination, Demand { router, rate: -rate });
-            changes.flows.add_demand(links, new, destination, demand);
+        if self.context.has_comparable_flows {
+            changes.flows.add_demand(&self.forwardings[OLD], old, Demand { router, rate: -rate });
+            changes.flows.add_demand(&self.forwardings[NEW], new, demand);
         }
         let old_arcs: smallvec::SmallVec<[_; 32]> = old_arcs.flatten().collect();
         let mut diversion = None;

@@ -12,7 +12,7 @@ use super::paths::{Accumulator, PathComparison, PathCounts};
 use super::side::ClassSummary;
 use crate::FindingKind;
 use crate::assertions::{CheckResults, Checks, Violation};
-use crate::diff::{NEW, OLD, PrefixPair, RouterPair, SimulationPair};
+use crate::diff::{NEW, OLD, PrefixPair, RouterPair};
 use crate::forwarding::{Forwarding, PathForest};
 use crate::gate::{FindingCounter, PairSet};
 use crate::path::list_names;
@@ -22,14 +22,6 @@ use itertools::Itertools;
 use metaroute_engine::Selection;
 use metaroute_network::RouterId;
 pub(super) use zones::list_heads;
-
-/// Returns whether the packets from one loaded router visit the same routers on both sides.
-pub(super) fn has_same_routers(pair: &SimulationPair, forests: &[PathForest; 2], ids: [RouterId; 2]) -> bool {
-    forests[OLD]
-        .list_senders(ids[OLD])
-        .map(|router| pair.match_router(OLD, router))
-        .eq(forests[NEW].list_senders(ids[NEW]).map(Some))
-}
 
 pub(super) struct GroupComparison<'a> {
     context: &'a PathComparison<'a>,
@@ -141,8 +133,7 @@ impl<'a> GroupComparison<'a> {
         let owner = self.forwardings[OLD].owner.iter().map(|&origin| self.translate_origin(OLD, origin)).collect_vec();
         for (owner, is_former_owner) in [(&owner[..], true), (forwarding.owner, false)] {
             let (is_destination, tables) = (!forwarding.tables.is_empty(), forwarding.tables.iter().copied().collect());
-            let covering =
-                Forwarding { owner, is_destination, tables, replay_cache: Default::default(), ..*forwarding };
+            let covering = Forwarding { owner, is_destination, tables, ..*forwarding };
             forest.load_paths(&covering, routers);
             let results = checks.find_violations(&covering, forest, routers, |index| self.selected.contains(index));
             for (index, violations) in &results.violations {

@@ -34,7 +34,7 @@ struct Shift {
 pub(in crate::comparison) fn list_heads(
     pair: &SimulationPair,
     difference: &CheckDifference,
-    forwardings @ [old, new]: &[Forwarding; 2],
+    [old, new]: &[Forwarding; 2],
 ) -> Option<Vec<RouterId>> {
     let has_same_origins = |old: &[Origin], new: &[Origin]| {
         let translate_origin =
@@ -48,33 +48,36 @@ pub(in crate::comparison) fn list_heads(
     for views in old.tables.iter().zip_longest(&new.tables) {
         let (old_view, view) = views.both().filter(|(old, new)| has_same_origins(old.origins, new.origins))?;
         pair.append_changed_routers([old_view.table, view.table], &mut routers);
+        pair.append_rebalanced_routers([old_view.table, view.table], &mut routers);
     }
     if routers.len() > new.network.router_count() {
         return None;
     }
     routers.sort_unstable();
     routers.dedup();
-    // With one table and the same ids, each router that is listed has another selection.
-    let is_exact = pair.has_same_ids && new.tables.len() == 1 && difference.candidates.is_empty();
-    routers.retain(|&router| {
-        if is_exact {
-            return true;
-        }
-        let (selection, has_route) = new.find_match(router);
-        let old_selection = match selection {
-            Selection::Learned(arc) => {
-                pair.match_link(NEW, arc).filter(|_| !difference.arcs.contains(arc as usize)).map(Selection::Learned)
-            }
-            // The router may now originate another match, with another owner.
-            Selection::Originated => None,
-            Selection::Prohibited => Some(selection),
+    // With one table and the same ids, each router that is listed has other members.
+    if !(pair.has_same_ids && new.tables.len() == 1 && difference.candidates.is_empty()) {
+        let has_same_match = |router: RouterId| {
+            let old_router =
+                pair.match_router(NEW, router).filter(|_| !difference.routers.contains(router as usize))?;
+            let match_arc = |arc| pair.match_link(NEW, arc).filter(|_| !difference.arcs.contains(arc as usize));
+            let ((old_selection, had_route), (selection, has_route)) =
+                (old.find_match(old_router), new.find_match(router));
+            Some(
+                had_route == has_route
+                    && match (old_selection, selection) {
+                        (Selection::Learned(old_arc), Selection::Learned(arc)) => old
+                            .list_members(old_arc)
+                            .into_iter()
+                            .map(Some)
+                            .eq(new.list_members(arc).into_iter().map(match_arc)),
+                        // A router that originates may now originate another match, with another owner.
+                        selections => selections == (Selection::Prohibited, Selection::Prohibited),
+                    },
+            )
         };
-        let old_router = pair.match_router(NEW, router).filter(|_| !difference.routers.contains(router as usize));
-        old_router.zip(old_selection).is_none_or(|(router, selection)| old.find_match(router) != (selection, has_route))
-    });
-    routers.extend(difference.list_rebalanced_routers(pair, forwardings));
-    routers.sort_unstable();
-    routers.dedup();
+        routers.retain(|&router| has_same_match(router) != Some(true));
+    }
     (routers.len() <= new.network.router_count() / MAX_VISITED_FRACTION).then_some(routers)
 }
 
@@ -139,7 +142,10 @@ impl GroupComparison<'_> {
         let router_checks = checks[NEW].list_router_checks(&self.selected);
         let may_have_edited_relation = |head| {
             self.context.base_triggers.is_some()
-                && forests[NEW].list_arcs(head).any(|arc| difference.arcs.contains(arc as usize))
+                && forests[NEW]
+                    .list_arcs(head)
+                    .flat_map(|arc| self.forwardings[NEW].list_members(arc))
+                    .any(|arc| difference.arcs.contains(arc as usize))
         };
         let find_shift = |&head: &RouterId| {
             let ids = [pair.match_router(NEW, head).filter(|_| !difference.routers.contains(head as usize))?, head];

@@ -1,7 +1,7 @@
-//! The work that parallel links cause, counted in evaluations, arcs and routers.
+//! The members of parallel links, and the routers that an edit of them makes the comparison visit.
 
 use super::*;
-use crate::replay::EXTENSION_COUNT;
+
 use metaroute_engine::Selection;
 use metaroute_network::Network;
 use metaroute_policy::{Sources, compile};
@@ -44,16 +44,6 @@ fn summarize_side(simulation: &Simulation) -> Side {
 }
 
 #[test]
-fn summary_evaluates_each_link_at_most_once_and_none_if_the_prefix_decides() {
-    for (action, link_count) in [(PREFIX_ACTION, 0), (WEIGHT_ACTION, 2 * (ROUTER_COUNT - 1))] {
-        let simulation = simulate_action(&create_network(), action);
-        EXTENSION_COUNT.set(0);
-        let class_count = summarize_side(&simulation).classes.len();
-        assert_eq!(EXTENSION_COUNT.get(), class_count * link_count, "{action}");
-    }
-}
-
-#[test]
 fn edit_makes_heads_only_of_the_routers_whose_members_change() {
     let network = create_network();
     for (action, listed_heads) in [(PREFIX_ACTION, &[][..]), (WEIGHT_ACTION, &["n3"])] {
@@ -61,7 +51,7 @@ fn edit_makes_heads_only_of_the_routers_whose_members_change() {
         let [base, changed] = [action, &edited_action].map(|action| simulate_action(&network, action));
         let old = summarize_side(&base);
         let (new, pair) = (old.apply_policy(&changed, &Progress::default()), SimulationPair::new(&base, &changed));
-        let difference = CheckDifference::new(&pair, [&*old.state.checks; 2], [&old.classes, &new.classes]).unwrap();
+        let difference = CheckDifference::new(&pair, [&*old.state.checks; 2]).unwrap();
         for (prefix, expected) in [("10.1.0.0/16", listed_heads), ("10.2.0.0/16", &["n3"])] {
             let destination = network.find_destination(&prefix.parse().unwrap()).unwrap();
             let forwardings =
@@ -70,17 +60,6 @@ fn edit_makes_heads_only_of_the_routers_whose_members_change() {
             assert_eq!(heads.into_iter().map(|id| network.get_router_name(id)).collect_vec(), expected, "{action}");
         }
     }
-}
-
-#[test]
-fn edit_that_keeps_the_members_for_each_prefix_leaves_no_arc_to_visit() {
-    let network = create_network();
-    let action = format!("do {{ if route.hops > 3 then add 1 else keep, {PREFIX_ACTION} }}");
-    let [base, changed] = [PREFIX_ACTION, &action].map(|action| simulate_action(&network, action));
-    let old = summarize_side(&base);
-    let (new, pair) = (old.apply_policy(&changed, &Progress::default()), SimulationPair::new(&base, &changed));
-    let difference = CheckDifference::new(&pair, [&*old.state.checks; 2], [&old.classes, &new.classes]).unwrap();
-    assert_eq!((difference.arcs.count_ones(..), difference.route_dependent_arcs.len()), (0, 0));
 }
 
 fn generate_action(rng: &mut impl Rng, depth: usize) -> String {
