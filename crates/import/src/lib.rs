@@ -33,6 +33,8 @@ pub struct ImportOptions<'a> {
     pub topology: &'a Path,
     /// An MRT table dump or a prefix-to-AS table. Without one, each router originates one prefix.
     pub destinations: Option<&'a Path>,
+    /// The name of the origin AS in the header of a prefix-to-AS table, if that is not `asn` or `origin_as`.
+    pub origin_column: Option<&'a str>,
     /// A REPETITA or SNDlib traffic matrix, which replaces the demands in `topology`.
     pub demands: Option<&'a Path>,
     /// Whether each demand flows in both directions. `None` infers it from the files.
@@ -69,7 +71,7 @@ pub fn import_network(options: ImportOptions) -> Result<ImportedNetwork, ImportE
     let links = links::format_links(&graph, &names, &mut assumptions);
     let mut originations = destinations::Originations::new();
     if let Some(path) = options.destinations {
-        let table = prefix_table::read_prefix_table(create_input(path), &mut assumptions)?;
+        let table = prefix_table::read_prefix_table(create_input(path), options.origin_column, &mut assumptions)?;
         originations = destinations::assign_origins(&table, &graph, &names, &mut assumptions)
             .map_err(|error| error.locate(path))?;
     }

@@ -18,7 +18,11 @@ const AS_TRANS: u32 = 23_456;
 const TABLE_DUMP: u8 = 12;
 const TABLE_DUMP_V2: u8 = 13;
 
-pub(crate) fn read_prefix_table(input: Input, assumptions: &mut Assumptions) -> Result<PrefixTable, ImportError> {
+pub(crate) fn read_prefix_table(
+    input: Input,
+    origin_column: Option<&str>,
+    assumptions: &mut Assumptions,
+) -> Result<PrefixTable, ImportError> {
     let (reader, mrt_type) = input.open()?;
     match mrt_type {
         Some(TABLE_DUMP | TABLE_DUMP_V2) => read_table_dump(input, reader, assumptions),
@@ -26,7 +30,8 @@ pub(crate) fn read_prefix_table(input: Input, assumptions: &mut Assumptions) -> 
             let message = format!("expected an MRT table dump (type 12 or 13), found type {record_type}");
             Err(ParseError::new(None, message).locate(input.path))
         }
-        None => parse_text_table(&input.read_text(reader, assumptions)?).map_err(|error| error.locate(input.path)),
+        None => parse_text_table(&input.read_text(reader, assumptions)?, origin_column)
+            .map_err(|error| error.locate(input.path)),
     }
 }
 

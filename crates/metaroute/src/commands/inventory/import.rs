@@ -18,6 +18,9 @@ pub(crate) struct Arguments {
     /// An MRT table dump or a prefix-to-AS table [default: one prefix for each router]
     #[arg(long, value_name = "FILE")]
     destinations: Option<PathBuf>,
+    /// The column of the prefix-to-AS table that has the origin AS [default: `asn` or `origin_as`]
+    #[arg(long, value_name = "NAME", requires = "destinations")]
+    origin_column: Option<String>,
     /// A REPETITA or SNDlib traffic matrix, for demands.csv [default: the demands in an SNDlib network]
     #[arg(long, value_name = "FILE")]
     demands: Option<PathBuf>,
@@ -52,6 +55,7 @@ impl Arguments {
         let imported = import_network(ImportOptions {
             topology: &self.file,
             destinations: self.destinations.as_deref(),
+            origin_column: self.origin_column.as_deref(),
             demands: self.demands.as_deref(),
             has_undirected_demands: self.demand_model.map(|model| model == DemandModel::Undirected),
             devices: self.devices.as_deref(),
