@@ -2,9 +2,9 @@
 
 use metaroute_policy::ir::compute_fingerprint;
 use metaroute_policy::memo::{Memoized, get_or_compute};
-use metaroute_policy::{Algebra, Policy};
+use metaroute_policy::{Algebra, Component, Policy};
 
-use crate::abstraction::DataMode;
+use crate::abstraction::{Abstraction, DataMode};
 use crate::budget::{Budget, WORK_LIMIT};
 use crate::composition::derive_effect;
 use crate::encode::Layout;
@@ -17,6 +17,9 @@ use crate::{Finding, Invariant, Violation};
 
 /// An estimate of the memory of an invariant or a witness.
 const PROOF_BYTES: usize = 16 << 10;
+/// The limits of [`prove_without_long_lists`]: the actions of each component that it reads, and its share of the work.
+const MAX_SHORT_PROOF_ACTION_COUNT: usize = 4096;
+const SHORT_PROOF_BUDGET_DIVISOR: u64 = 16;
 
 /// A policy with its verdict.
 pub(crate) struct Version<'a> {
@@ -80,6 +83,13 @@ fn decide_verdict(layout: &Layout, algebra: &Algebra) -> Decision {
     if effect == Effect::Worsens {
         return Decision::accept_on(Invariant::default(), true);
     }
+    let is_long =
+        |component: &Component| component.extend.list_descendants().nth(MAX_SHORT_PROOF_ACTION_COUNT).is_some();
+    if (layout.program.denials.len() > MAX_SHORT_PROOF_ACTION_COUNT || layout.program.components.iter().any(is_long))
+        && let Some(decision) = prove_without_long_lists(layout, algebra, MAX_SHORT_PROOF_ACTION_COUNT)
+    {
+        return decision;
+    }
     let rules = compute_fingerprint(&(layout, effect));
     get_or_compute(&rules, || AnyDataProof(prove_for_any_data(layout, algebra))).0.clone().unwrap_or_else(|| {
         let input = (rules, &layout.program.prefix_lists);
@@ -122,6 +132,17 @@ fn decide_with_data(layout: &Layout, algebra: &Algebra) -> Decision {
     Decision::from_findings([monotonic, Finding::Fails(violation)])
 }
 
+/// Proves the policy strictly monotonic whatever its long lists of rules do, in a time that does not depend on them. The rules of
+/// BGP sessions usually may do anything, because a short, more significant component worsens on each session.
+fn prove_without_long_lists(layout: &Layout, algebra: &Algebra, max_action_count: usize) -> Option<Decision> {
+    let budget = Budget(WORK_LIMIT / SHORT_PROOF_BUDGET_DIVISOR);
+    let mut abstraction = Abstraction::new(layout, layout.program, algebra.components.clone(), budget);
+    abstraction.limit_actions(max_action_count);
+    let invariant = Invariant::default();
+    let finding = abstraction.decide_property(Property::StrictlyMonotonic, &invariant, DataMode::Unconstrained);
+    matches!(finding, Finding::Holds).then(|| Decision::accept_on(invariant, !abstraction.reads_members()))
+}
+
 /// Proves the policy strictly monotonic without reading any list, so that no edit of a list can change the result.
 fn prove_for_any_data(layout: &Layout, algebra: &Algebra) -> Option<Decision> {
     let mut verifier = Verifier::new(layout, algebra, DataMode::Unconstrained);
@@ -135,4 +156,30 @@ fn prove_for_any_data(layout: &Layout, algebra: &Algebra) -> Option<Decision> {
         Err(_) => return None,
     };
     Some(Decision::accept_on(invariant, !verifier.abstraction.reads_members()))
+}
+
+#[cfg(test)]
+mod tests {
+    use metaroute_testing::{Safety, Scale, compile_policy, for_each_seed, generate_policy};
+
+    use super::*;
+
+    #[test]
+    fn proof_that_omits_rules_never_accepts_a_policy_that_has_a_violation() {
+        let mut accepted_counts = [0; 3];
+        for_each_seed(1500, |seed| {
+            let safety = if seed % 2 == 0 { Safety::Arbitrary } else { Safety::UsuallyAccepted };
+            let source = generate_policy(seed, Scale::Small, safety);
+            let Policy { program, algebra, .. } = &compile_policy(&source);
+            let layout = Layout::new(program, algebra);
+            for (count, max_action_count) in accepted_counts.iter_mut().zip([1, 3, 8]) {
+                if prove_without_long_lists(&layout, algebra, max_action_count).is_some() {
+                    let findings = Search::new(&layout, algebra, true).decide_monotonicity(&mut Budget(WORK_LIMIT));
+                    assert!(matches!(findings[1], Finding::Holds), "{max_action_count} actions of:\n{source}");
+                    *count += 1;
+                }
+            }
+        });
+        assert!(0 < accepted_counts[0] && accepted_counts[0] < accepted_counts[2], "{accepted_counts:?}");
+    }
 }

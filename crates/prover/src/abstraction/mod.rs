@@ -106,6 +106,11 @@ impl<'a> Abstraction<'a> {
         }
     }
 
+    /// Omits the rules beyond `max_action_count` of each component. A property that holds then holds with any such rules.
+    pub(crate) fn limit_actions(&mut self, max_action_count: usize) {
+        self.preconditions.max_action_count = max_action_count;
+    }
+
     /// Whether the solver may have seen a set or sequence. If not, all that it proved holds for any domain of members.
     pub(crate) fn reads_members(&self) -> bool {
         let is_collection = |&id: &ComponentId| {

@@ -43,6 +43,9 @@ pub(super) struct Preconditions<'a> {
     /// The condition of each rule that has been read, by its address.
     rule_conditions: HashMap<*const Condition, Formula>,
     is_denied: Option<Formula>,
+    /// The number of actions that one pass visits at most. A list that exceeds its share counts as an action that may do
+    /// anything, and a longer list of denials as empty. Both only add violations.
+    pub max_action_count: usize,
 }
 
 /// One pass over an action of one component.
@@ -56,7 +59,16 @@ struct Pass<'p, 'a> {
 impl<'a> Preconditions<'a> {
     pub(super) fn new(layout: &'a Layout<'a>, reduced: &'a Program, scope: Range<ComponentId>) -> Self {
         let (facts, rule_conditions) = Default::default();
-        Self { formulas: Formulas::new(), layout, reduced, scope, facts, rule_conditions, is_denied: None }
+        Self {
+            formulas: Formulas::new(),
+            layout,
+            reduced,
+            scope,
+            facts,
+            rule_conditions,
+            is_denied: None,
+            max_action_count: usize::MAX,
+        }
     }
 
     /// Holds if the result violates `property`, provided that it is not prohibited.
@@ -93,7 +105,7 @@ impl<'a> Preconditions<'a> {
     pub(super) fn build_permission(&mut self, property: Property) -> Formula {
         let phase = property.into();
         let mut requirements = self.scope.clone().map(|id| self.build_fact(id, phase, Fact::IsPermitted)).collect_vec();
-        if phase == Phase::Extend {
+        if phase == Phase::Extend && self.reduced.denials.len() <= self.max_action_count {
             let is_denied = self.is_denied.unwrap_or_else(|| {
                 self.lower_disjunction(self.reduced.denials.iter().map(|rule| &rule.condition), false)
             });
@@ -133,14 +145,27 @@ impl<'a> Preconditions<'a> {
             return held_before;
         }
         let mut pass = Pass { id, fact: &fact, summarizer, transfers: HashMap::default() };
-        let Transfer { generates, preserves } = self.lower_action(&mut pass, action, Guard::UNBOUNDED, true);
+        let Transfer { generates, preserves } =
+            self.lower_action(&mut pass, action, Guard::UNBOUNDED, true, self.max_action_count);
         let formula = self.formulas.build_list([(generates, true), (!preserves, false), (held_before, true)], false);
         self.facts.insert((id, phase, fact), formula);
         formula
     }
 
-    fn lower_action(&mut self, pass: &mut Pass<'_, 'a>, action: &'a Action, guard: Guard, is_first: bool) -> Transfer {
+    fn lower_action(
+        &mut self,
+        pass: &mut Pass<'_, 'a>,
+        action: &'a Action,
+        guard: Guard,
+        is_first: bool,
+        max_count: usize,
+    ) -> Transfer {
         poll_cancellation();
+        let share = match max_count.checked_div(action.list_children().count()) {
+            _ if max_count == usize::MAX => max_count,
+            Some(0) => return Transfer { generates: Formula::TRUE, preserves: Formula::TRUE },
+            share => share.unwrap_or(0),
+        };
         let mut children = SmallVec::<[Transfer; 4]>::new();
         match action {
             Action::Apply(operation, _) => {
@@ -158,7 +183,7 @@ impl<'a> Preconditions<'a> {
             }
             Action::Steps(steps) => {
                 for (index, step) in steps.iter().enumerate() {
-                    children.push(self.lower_action(pass, step, guard, is_first && index == 0));
+                    children.push(self.lower_action(pass, step, guard, is_first && index == 0, share));
                 }
                 let cases = children.iter().rev().flat_map(|step| [(step.generates, true), (!step.preserves, false)]);
                 return Transfer {
@@ -170,13 +195,13 @@ impl<'a> Preconditions<'a> {
                 let mut guard = guard;
                 for (condition, branch) in branches.iter() {
                     let branch_guard = pass.summarizer.narrow_guard(guard, condition, true);
-                    children.push(self.lower_action(pass, branch, branch_guard, is_first));
+                    children.push(self.lower_action(pass, branch, branch_guard, is_first, share));
                     guard = pass.summarizer.narrow_guard(guard, condition, false);
                 }
-                children.push(self.lower_action(pass, otherwise, guard, is_first));
+                children.push(self.lower_action(pass, otherwise, guard, is_first, share));
             }
             Action::Match { .. } => {
-                children.extend(action.list_children().map(|arm| self.lower_action(pass, arm, guard, is_first)))
+                children.extend(action.list_children().map(|arm| self.lower_action(pass, arm, guard, is_first, share)))
             }
         }
         Transfer {
