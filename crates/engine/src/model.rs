@@ -1,6 +1,7 @@
 //! A policy compiled for one state of a network.
 
 use crate::compile::{ExtensionId, Extensions, Functions, Layout};
+use crate::difference::ArcDifferenceCache;
 use crate::graph::Graph;
 use crate::translation::Translation;
 use metaroute_network::{
@@ -17,6 +18,7 @@ pub struct Model {
     pub(crate) layout: Layout,
     pub(crate) extensions: Arc<Extensions>,
     pub(crate) full_graph: OnceLock<Arc<Graph>>,
+    pub(crate) arc_differences: ArcDifferenceCache,
 }
 
 /// A policy with the values that its attributes have in a network.
@@ -34,7 +36,7 @@ pub(crate) struct Change<'a> {
     pub(crate) old: &'a Model,
     pub(crate) new: &'a BoundPolicy,
     pub(crate) translation: &'a Translation<'a>,
-    pub(crate) programs: ProgramDifference,
+    pub(crate) programs: Arc<ProgramDifference>,
     /// Whether the arcs and their attributes are known to be the same.
     pub(crate) has_same_arc_values: bool,
 }
@@ -53,8 +55,11 @@ impl Model {
     fn compile(policy: Arc<Policy>, network: Network, base: Option<&Self>) -> Result<Self, NetworkError> {
         let bound = BoundPolicy::new(policy, network, base.map(|base| &base.bound))?;
         let translation = base.map(|base| Translation::new(base.network(), &bound.network));
-        let change =
-            base.zip(translation.as_ref()).and_then(|(base, translation)| Change::new(base, &bound, translation));
+        let change = base.zip(translation.as_ref()).and_then(|(base, translation)| {
+            let programs =
+                ProgramDifference::from_rules(&base.policy().program, &base.bound.translator, &bound.translator)?;
+            Some(Change::new(base, &bound, translation, programs.into()))
+        });
         let functions = Functions::new(&bound, change.as_ref());
         let layout = match change
             .as_ref()
@@ -64,7 +69,14 @@ impl Model {
             None => Layout::new(bound.translator.list_registers(), &bound.network, &functions),
         };
         let extensions = Extensions::build(&functions, &layout, change.as_ref());
-        Ok(Self { bound, functions, layout, extensions, full_graph: OnceLock::new() })
+        Ok(Self {
+            bound,
+            functions,
+            layout,
+            extensions,
+            full_graph: OnceLock::new(),
+            arc_differences: Default::default(),
+        })
     }
 
     pub fn policy(&self) -> &Arc<Policy> {
@@ -156,13 +168,16 @@ impl BoundPolicy {
 }
 
 impl<'a> Change<'a> {
-    /// Returns `None` if the registers differ.
-    pub(crate) fn new(old: &'a Model, new: &'a BoundPolicy, translation: &'a Translation<'a>) -> Option<Self> {
-        let programs = ProgramDifference::new(&old.policy().program, &old.bound.translator, &new.translator)?;
+    pub(crate) fn new(
+        old: &'a Model,
+        new: &'a BoundPolicy,
+        translation: &'a Translation<'a>,
+        programs: Arc<ProgramDifference>,
+    ) -> Self {
         let has_same_arc_values = old.bound.has_normal_symbols
             && new.has_normal_symbols
             && old.network().shares_attributes_with(&new.network);
-        Some(Self { old, new, translation, programs, has_same_arc_values })
+        Self { old, new, translation, programs, has_same_arc_values }
     }
 
     /// Whether the guard of `part` covers all differences between an old arc and a new one.

@@ -49,6 +49,18 @@ impl<'a> Translation<'a> {
         self.maps.as_ref().map_or(Some(arc), |maps| maps.arcs[arc as usize])
     }
 
+    /// Converts `values`, which has `width` entries for each old arc, to the new arcs. An added arc gets the default.
+    pub(crate) fn translate_arc_values<T: Copy + Default>(&self, values: &[T], width: usize) -> Vec<T> {
+        let Some(maps) = &self.maps else { return values.to_vec() };
+        let mut result = vec![T::default(); maps.arcs.len() * width];
+        for (entries, old_arc) in result.chunks_mut(width).zip(&maps.arcs) {
+            if let Some(old_arc) = *old_arc {
+                entries.copy_from_slice(&values[old_arc as usize * width..][..width]);
+            }
+        }
+        result
+    }
+
     #[inline]
     pub(crate) fn find_old_destination(&self, destination: DestinationId) -> Option<DestinationId> {
         let (old, new) = (self.old.prefixes(), self.new.prefixes());

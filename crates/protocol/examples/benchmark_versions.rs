@@ -50,7 +50,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         edits.push(match path.is_dir() {
             true => Edit::Inventory(Network::load(path)?),
             false => Edit::Policy(
-                BlobPatch::compute(&deployed, &Blob::from_value(Sources::load(path)?)).ok_or("the edit is too large")?,
+                BlobPatch::compute(&deployed, &Blob::from_value(Sources::load(path)?))
+                    .ok_or("the edit is too large")?,
             ),
         });
     }

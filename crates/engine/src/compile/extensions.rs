@@ -5,6 +5,7 @@ use super::functions::Functions;
 use super::lower::{Lowering, RuleIds, Target};
 use super::{Code, ExtensionId, Instruction, Layout, PrefixTests, RuleLists, Step};
 use crate::model::Change;
+use crate::translation::Translation;
 use itertools::Itertools;
 use metaroute_network::ArcId;
 use metaroute_policy::poll_cancellation;
@@ -135,30 +136,25 @@ impl Extensions {
     pub(crate) fn build(functions: &Functions, layout: &Layout, change: Option<&Change>) -> Arc<Self> {
         let arc_count = functions.parts[0].ids.len();
         if let Some(Change { old, translation, .. }) = change.filter(|change| change.old.layout == *layout) {
-            let parts = functions.list_changed_parts(&old.functions, translation);
-            let find_kept_arc = |arc| {
-                let is_same = |&old_arc: &ArcId| {
-                    parts.iter().all(|(_, old, new)| old.get_statement(old_arc) == new.get_statement(arc))
-                };
-                translation.find_old_arc(arc).filter(is_same)
-            };
-            let kept_arcs = (0..arc_count as ArcId).map(find_kept_arc).collect_vec();
-            let changed_count = kept_arcs.iter().filter(|arc| arc.is_none()).count();
-            let replaced_count = old.extensions.replaced_count + changed_count;
-            if changed_count == 0 && translation.is_identity() {
+            let changed_arcs = functions.list_changed_arcs(&old.functions, translation);
+            let replaced_count = old.extensions.replaced_count + changed_arcs.len();
+            if changed_arcs.is_empty() && translation.is_identity() {
                 return old.extensions.clone();
-            } else if changed_count <= arc_count / MAX_REPLACED_FRACTION && replaced_count <= arc_count {
-                return Arc::new(Self {
-                    replaced_count,
-                    ..Self::new(functions, layout, Some((&old.extensions, &kept_arcs)))
-                });
+            } else if changed_arcs.len() <= arc_count / MAX_REPLACED_FRACTION && replaced_count <= arc_count {
+                let extensions = Self::new(functions, layout, Some((&old.extensions, translation)), changed_arcs);
+                return Arc::new(Self { replaced_count, ..extensions });
             }
         }
-        Arc::new(Self::new(functions, layout, None))
+        Arc::new(Self::new(functions, layout, None, 0..arc_count as ArcId))
     }
 
-    /// `base` has the old extensions, and for each arc the old one with the same statements.
-    fn new(functions: &Functions, layout: &Layout, base: Option<(&Self, &[Option<ArcId>])>) -> Self {
+    /// Lowers `arcs`, and takes the other arcs from `base`.
+    fn new(
+        functions: &Functions,
+        layout: &Layout,
+        base: Option<(&Self, &Translation)>,
+        arcs: impl IntoIterator<Item = ArcId>,
+    ) -> Self {
         let (arc_count, key_word_count, part_count) =
             (functions.parts[0].ids.len(), layout.key_word_count, functions.parts.len());
         let rules = base.map(|(old, _)| (old.prefix_tests.clone(), old.rule_lists.clone(), old.rule_ids.clone()));
@@ -179,15 +175,19 @@ impl Extensions {
             Some((old, _)) => fragments.choices = old.choices.clone(),
             None => fragments.choose_masking(arc_count),
         }
-        let (mut operands, mut insertions) =
-            (vec![0; arc_count * key_word_count], vec![Insertion::default(); arc_count]);
+        let (mut ids, mut operands, mut insertions) = match base {
+            Some((old, translation)) => (
+                translation.translate_arc_values(&old.ids, 1),
+                translation.translate_arc_values(&old.operands, key_word_count),
+                translation.translate_arc_values(&old.insertions, 1),
+            ),
+            None => (vec![0; arc_count], vec![0; arc_count * key_word_count], vec![Insertion::default(); arc_count]),
+        };
         let mut instructions = Vec::new();
-        let lower_arc = |(arc, (operands, insertion)): (usize, (&mut [u64], &mut Insertion))| {
-            if let Some((old, old_arc)) = base.and_then(|(old, kept_arcs)| Some((old, kept_arcs[arc]?))) {
-                operands.copy_from_slice(old.get_operands(old_arc));
-                *insertion = old.get_insertion(old_arc);
-                return old.get_extension(old_arc);
-            }
+        for arc in arcs.into_iter().map(|arc| arc as usize) {
+            let (operands, insertion) = (&mut operands[arc * key_word_count..][..key_word_count], &mut insertions[arc]);
+            operands.fill(0);
+            *insertion = Insertion::default();
             // The `deny` rules run first.
             let parts = [part_count - 1].into_iter().chain(0..part_count - 1);
             let indexes: SmallVec<[_; 8]> = parts.map(|part| (part, fragments.load_fragment(part, arc))).collect();
@@ -198,13 +198,12 @@ impl Extensions {
                 *insertion = fragment.insertion.unwrap_or(*insertion);
                 operands[layout.fields[fragments.get_register(part)].word] |= fragment.operand.unwrap_or(0);
             }
-            match instructions[..] {
+            ids[arc] = match instructions[..] {
                 [] if insertion.bit == 0 => Self::ADDITIVE,
                 _ if instructions.contains(&prohibition) => Self::CLOSED,
                 _ => fragments.code.intern_extension(&instructions, insertion.bit != 0),
-            }
-        };
-        let ids = operands.chunks_mut(key_word_count).zip(&mut insertions).enumerate().map(lower_arc).collect();
+            };
+        }
         let combine_operands =
             |word| operands.iter().skip(word).step_by(key_word_count).fold(0, |bound, operand| bound | operand);
         let Fragments { lowering: Lowering { prefix_tests, rule_lists, ids: rule_ids, .. }, choices, code, .. } =

@@ -12,8 +12,9 @@ use rayon::prelude::*;
 use std::sync::Arc;
 
 /// The statements of one *part* of the policy: the `extend` action of a component, or the `deny` rules.
+#[derive(Default)]
 pub(crate) struct PartTable {
-    /// Distinct, in the order of their first arcs.
+    /// Distinct, and each is that of some arc.
     pub(crate) statements: IndexSet<Shared<Statement>>,
     /// The index of the statement of each arc.
     pub(crate) ids: Vec<u32>,
@@ -30,8 +31,8 @@ pub(crate) struct Functions {
 }
 
 impl Functions {
-    /// `change` only saves time: an arc keeps its statement of a part if the rules of that part and its inputs are the same.
-    /// An equivalent statement would not do, because the layout depends on the members that the statements name.
+    /// `change` only saves time, and must have the guards of `ProgramDifference::from_rules`. An arc cannot keep a statement
+    /// that is merely equivalent, because the layout depends on the members that the statements name.
     pub(crate) fn new(policy: &BoundPolicy, change: Option<&Change>) -> Self {
         let register_count = policy.policy.program.components.len();
         let build_part = |index| {
@@ -65,6 +66,18 @@ impl Functions {
             && self.origin_ranges.iter().zip(&old.origin_ranges).all(|(new, old)| Arc::ptr_eq(new, old))
     }
 
+    /// Returns the arcs that are new or that have another statement than in `old`, in ascending order.
+    pub(crate) fn list_changed_arcs(&self, old: &Self, translation: &Translation) -> Vec<ArcId> {
+        let mut is_changed = vec![false; self.parts[0].ids.len()];
+        for (_, old, new) in self.list_changed_parts(old, translation) {
+            for (arc, is_changed) in (0..).zip(&mut is_changed) {
+                let old_arc = translation.find_old_arc(arc);
+                *is_changed |= old_arc.is_none_or(|old_arc| old.get_statement(old_arc) != new.get_statement(arc));
+            }
+        }
+        is_changed.into_iter().positions(|is_changed| is_changed).map(|arc| arc as ArcId).collect()
+    }
+
     /// Returns the index and the old and new table of each part in which the statement of some arc may differ.
     pub(crate) fn list_changed_parts<'a>(
         &'a self,
@@ -84,49 +97,69 @@ impl PartTable {
     }
 
     fn build(policy: &BoundPolicy, mut specializer: Specializer, change: Option<(&Change, usize)>) -> Arc<Self> {
-        let old = change.map(|(change, index)| &change.old.functions.parts[index]);
-        let reusable = old.zip(change).filter(|(_, (change, index))| change.programs.has_same_rules[*index]);
-        if let Some((old, _)) = reusable.filter(|(_, (change, _))| change.has_same_arc_values) {
-            return old.clone();
-        }
-        let find_kept_id = |arc| {
-            let (old, (change, index)) = reusable?;
-            let old_arc = change.translation.find_old_arc(arc)?;
-            change.has_same_inputs(index, [old_arc, arc]).then(|| old.ids[old_arc as usize])
+        let (arc_count, empty) = (policy.network.arc_count(), Arc::default());
+        let old: &Arc<Self> = change.map_or(&empty, |(change, part)| &change.old.functions.parts[part]);
+        let (mut ids, outdated_arcs) = match change {
+            Some((change, part)) if change.has_same_arc_values && change.programs.parts[part].is_false() => {
+                return old.clone();
+            }
+            Some((change, part)) => old.translate_ids(change, part),
+            None => (vec![0; arc_count], (0..arc_count as ArcId).collect()),
         };
-        // The ids of the specializer follow those of the old table.
-        let old_count = old.map_or(0, |old| old.statements.len() as u32);
-        let specialize_arc = |arc| {
-            find_kept_id(arc).unwrap_or_else(|| {
-                let id = specializer.specialize(&policy.read_arc(arc));
-                let old_id = old.and_then(|old| old.statements.get_index_of(specializer.get_statement(id)));
-                old_id.map_or(old_count + id, |id| id as u32)
-            })
-        };
-        let mut ids = (0..policy.network.arc_count() as ArcId).map(specialize_arc).collect_vec();
-        if let Some(old) = old.filter(|old| old.ids == ids) {
-            return old.clone();
-        }
-        let mut new_ids = vec![None; ids.iter().fold(old_count, |count, id| count.max(id + 1)) as usize];
-        let mut statements = IndexSet::with_capacity_and_hasher(old_count as usize, Default::default());
-        for id in &mut ids {
-            *id = *new_ids[*id as usize].get_or_insert_with(|| {
-                let kept = old.and_then(|old| old.statements.get_index(*id as usize));
-                statements.insert_full(kept.unwrap_or_else(|| specializer.get_statement(*id - old_count)).clone()).0
-                    as u32
+        // The ids of the statements that the old table lacks follow its own.
+        let (mut added, mut table_ids) = (IndexSet::default(), Vec::new());
+        for arc in outdated_arcs {
+            let id = specializer.specialize(&policy.read_arc(arc));
+            table_ids.resize(table_ids.len().max(id as usize + 1), None);
+            ids[arc as usize] = *table_ids[id as usize].get_or_insert_with(|| {
+                let statement = specializer.get_statement(id);
+                let old_id = old.statements.get_index_of(statement);
+                old_id.unwrap_or_else(|| old.statements.len() + added.insert_full(statement.clone()).0) as u32
             });
         }
-        let (kept_ids, added_ids) = new_ids.split_at(old_count as usize);
-        let removed = kept_ids.iter().positions(Option::is_none).collect_vec();
-        let counted_usage = match old.filter(|_| 2 * removed.len() < kept_ids.len()) {
-            Some(old) => {
-                let added = added_ids.iter().flatten().map(|&id| (&statements[id as usize], 1));
-                old.counted_usage
-                    .clone()
-                    .apply_changes(added.chain(removed.iter().map(|&id| (&old.statements[id], -1))))
-            }
-            None => CountedUsage::default().apply_changes(statements.iter().map(|statement| (statement, 1))),
+        if old.ids == ids { old.clone() } else { Arc::new(old.replace_statements(ids, &added)) }
+    }
+
+    /// Returns the id that each new arc has in this old table of `part`, and the arcs for which that id may be outdated.
+    fn translate_ids(&self, change: &Change, part: usize) -> (Vec<u32>, Vec<ArcId>) {
+        let (policy, guard) = (change.new, &change.programs.parts[part]);
+        let arcs = 0..policy.network.arc_count() as ArcId;
+        let mut outdated_arcs = if guard.is_false() { Vec::new() } else { arcs.clone().collect() };
+        guard.retain_sites(&policy.translator, &mut outdated_arcs, |arc| policy.read_arc(arc));
+        if change.has_same_arc_values {
+            return (self.ids.clone(), outdated_arcs);
+        }
+        let translate_id = |arc| {
+            let old_arc = change.translation.find_old_arc(arc);
+            let old_arc = old_arc.filter(|&old_arc| change.has_same_inputs(part, [old_arc, arc]));
+            outdated_arcs.extend(old_arc.is_none().then_some(arc));
+            old_arc.map_or(0, |old_arc| self.ids[old_arc as usize])
         };
-        Arc::new(Self { usage: counted_usage.usage.clone(), counted_usage, statements, ids })
+        (arcs.map(translate_id).collect(), outdated_arcs)
+    }
+
+    /// Returns the table in which the arcs have `ids`, which index the statements of this table and then `added`.
+    fn replace_statements(&self, mut ids: Vec<u32>, added: &IndexSet<Shared<Statement>>) -> Self {
+        let mut is_used = vec![false; self.statements.len() + added.len()];
+        ids.iter().for_each(|&id| is_used[id as usize] = true);
+        let removed = self.statements.iter().zip(&is_used).filter(|(_, is_used)| !**is_used);
+        let removed = removed.map(|(statement, _)| (statement, -1)).collect_vec();
+        let mut statements = self.statements.clone();
+        statements.extend(added.iter().cloned());
+        if !removed.is_empty() {
+            let mut flags = is_used.iter();
+            statements.retain(|_| flags.next() == Some(&true));
+            let new_ids =
+                is_used.iter().scan(0, |count, &is_used| Some(std::mem::replace(count, *count + u32::from(is_used))));
+            let new_ids = new_ids.collect_vec();
+            ids.iter_mut().for_each(|id| *id = new_ids[*id as usize]);
+        }
+        let counted_usage = match 2 * removed.len() < self.statements.len() {
+            true => {
+                self.counted_usage.clone().apply_changes(added.iter().map(|statement| (statement, 1)).chain(removed))
+            }
+            false => CountedUsage::default().apply_changes(statements.iter().map(|statement| (statement, 1))),
+        };
+        Self { usage: counted_usage.usage.clone(), counted_usage, statements, ids }
     }
 }

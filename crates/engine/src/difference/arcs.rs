@@ -5,13 +5,15 @@ use super::{ArcChange, Budget, Guard, GuardId, UNCONDITIONAL};
 use crate::compile::{Extensions, PrefixTests, Test};
 use crate::model::Change;
 use crate::table::FIRST_ARC_SLOT;
+use crate::translation::Translation;
 use crate::{IndexSet, Model};
 use foldhash::HashMap;
-use itertools::{Itertools, izip};
+use itertools::Itertools;
 use metaroute_network::{ArcId, RouterId};
-use metaroute_policy::ir::{ConditionSpecializer, Predicate, PredicateId};
-use metaroute_policy::{Action, Component, ComponentKind, Operand, Operation, Preference};
+use metaroute_policy::ir::{ConditionSpecializer, Predicate, PredicateId, ProgramDifference};
+use metaroute_policy::{Action, Component, ComponentKind, Operand, Operation, Preference, PrefixList};
 use smallvec::SmallVec;
+use std::sync::{Arc, Mutex};
 
 /// A larger guard only selects classes, because testing it on a route can cost more than the repair that it saves.
 const MAX_ROUTE_TEST_SIZE: usize = 128;
@@ -30,12 +32,45 @@ struct GuardBuilder<'a> {
     counts_hops: Vec<bool>,
 }
 
-/// Returns `None` if the guards exceed `budget`.
-pub(super) fn compare_arcs(
-    change: &Change,
-    new: &Model,
-    budget: &mut Budget,
-) -> Option<(Vec<Guard>, PrefixTests, Properties)> {
+/// The part of a difference that is the same for all destinations.
+pub(super) struct ArcDifference {
+    pub(super) programs: Arc<ProgramDifference>,
+    pub(super) guards: Vec<Guard>,
+    pub(super) prefix_tests: PrefixTests,
+    pub(super) properties: Properties,
+    /// The prefix lists that the guards read, and those of `originate` if a filter evaluates it.
+    pub(super) lists: Vec<PrefixList>,
+    /// What it has cost of a [`Budget`].
+    node_count: usize,
+}
+
+/// The last [`ArcDifference`] that led to one model. The slices of a job and the running network all need the same one.
+#[derive(Default)]
+pub(crate) struct ArcDifferenceCache {
+    /// Its address identifies the model.
+    identity: Arc<()>,
+    /// With the identity of the old model.
+    last: Mutex<Option<(Arc<()>, Arc<ArcDifference>)>>,
+}
+
+impl ArcDifference {
+    /// Returns `None` if the registers differ, or if the guards exceed `budget`.
+    pub(super) fn load(old: &Model, new: &Model, translation: &Translation, budget: &mut Budget) -> Option<Arc<Self>> {
+        let lock_last = || new.arc_differences.last.lock().expect("no thread panics while it has the lock");
+        let (old_identity, last) = (&old.arc_differences.identity, lock_last().clone());
+        if let Some((_, difference)) = last.filter(|(identity, _)| Arc::ptr_eq(identity, old_identity)) {
+            return budget.charge_nodes(difference.node_count).map(|()| difference);
+        }
+        let programs = ProgramDifference::new(&old.policy().program, &old.bound.translator, &new.bound.translator)?;
+        let change = Change::new(old, &new.bound, translation, programs.into());
+        let difference = Arc::new(compare_arcs(&change, new, budget)?);
+        *lock_last() = Some((old_identity.clone(), difference.clone()));
+        Some(difference)
+    }
+}
+
+fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) -> Option<ArcDifference> {
+    let initial_budget = budget.0;
     let Change { old, translation, .. } = *change;
     let components = old.policy().program.components.iter().zip(&new.policy().program.components);
     let mut builder = GuardBuilder {
@@ -79,9 +114,13 @@ pub(super) fn compare_arcs(
         }
     }
     let create_guard = |(test, filter, requires_origin)| Guard { test, filter, requires_origin, changes: Vec::new() };
-    let mut guards = builder.guards.into_iter().map(create_guard).collect_vec();
+    let mut guards = builder.guards.drain(..).map(create_guard).collect_vec();
     changes.into_iter().for_each(|change| guards[change.guard as usize].changes.push(change));
-    Some((guards, builder.prefix_tests, builder.properties))
+    let (GuardBuilder { prefix_tests, properties, .. }, programs) = (builder, change.programs.clone());
+    let lists = programs.parts.iter().chain([&programs.originations]).flat_map(|guard| guard.list_prefix_lists());
+    let origination_lists = properties.reads_originations().then(|| new.bound.translator.list_origination_lists());
+    let lists = lists.chain(origination_lists.into_iter().flatten()).unique().cloned().collect();
+    Some(ArcDifference { programs, guards, prefix_tests, properties, lists, node_count: initial_budget - budget.0 })
 }
 
 /// Returns for each arc whether its state, its inputs or its statements may differ.
@@ -90,13 +129,11 @@ fn find_candidate_arcs(&Change { old, translation, .. }: &Change, new: &Model) -
     if !old.network().shares_state_with(new.network()) {
         return vec![true; arc_count];
     }
+    // An arc with the same statements can be closed in only one of two layouts.
     let is_closed = |model: &Model, arc| model.get_extension(arc) == Extensions::CLOSED;
     let mut is_candidate = (0..arc_count as ArcId).map(|arc| is_closed(old, arc) != is_closed(new, arc)).collect_vec();
-    for (_, old, new) in new.functions.list_changed_parts(&old.functions, translation) {
-        let old_ids = new.statements.iter().map(|statement| old.statements.get_index_of(statement)).collect_vec();
-        for (is_candidate, &old_id, &id) in izip!(&mut is_candidate, &old.ids, &new.ids) {
-            *is_candidate |= old_ids[id as usize] != Some(old_id as usize);
-        }
+    for arc in new.functions.list_changed_arcs(&old.functions, translation) {
+        is_candidate[arc as usize] = true;
     }
     is_candidate
 }

@@ -4,19 +4,22 @@ mod arcs;
 mod class_filter;
 mod originations;
 
-use crate::compile::{Layout, PrefixInputs, PrefixTests, Test};
+use crate::compile::{Layout, PrefixInputs, Test};
 use crate::model::Change;
 use crate::simd::LaneMask;
 use crate::table::FIRST_ARC_SLOT;
 use crate::translation::Translation;
 use crate::{ClassId, LANE_COUNT, Model, Table};
+use arcs::ArcDifference;
+pub(crate) use arcs::ArcDifferenceCache;
 use class_filter::{Filter, OpenGuards};
 use itertools::Itertools;
 use metaroute_network::{DestinationId, Network, RouterId};
 use metaroute_policy::{Signatures, poll_cancellation};
 use smallvec::SmallVec;
+use std::sync::Arc;
 
-/// An index into [`Difference::guards`].
+/// An index into [`ArcDifference::guards`].
 type GuardId = u32;
 const UNCONDITIONAL: GuardId = 0;
 /// A rollout starts from empty tables if it changes more than one arc in this many for all routes.
@@ -44,9 +47,8 @@ struct Guard {
 /// The difference as it affects some destinations, each of which represents the class with its index.
 pub(crate) struct Difference<'a> {
     layout: &'a Layout,
-    guards: Vec<Guard>,
-    prefix_tests: PrefixTests,
-    /// Those of the classes, for the prefix lists that the guards read, and those of `originate` if a filter evaluates it.
+    arcs: Arc<ArcDifference>,
+    /// Those of the classes, for [`ArcDifference::lists`].
     signatures: Signatures,
     /// Those that have a change.
     open_guards: OpenGuards,
@@ -74,27 +76,26 @@ impl<'a> Difference<'a> {
         translation: &Translation,
         destinations: &[DestinationId],
     ) -> Option<Self> {
-        let change = Change::new(old, &new.bound, translation)?;
         let mut budget = Budget(MIN_BUDGET + new.network().arc_count() * destinations.len().div_ceil(LANE_COUNT));
-        let (guards, prefix_tests, properties) = arcs::compare_arcs(&change, new, &mut budget)?;
+        let arcs = ArcDifference::load(old, new, translation, &mut budget)?;
         let prefixes = destinations.iter().map(|&destination| new.network().get_prefix(destination)).collect_vec();
-        let programs = &change.programs;
-        let lists = programs.parts.iter().chain([&programs.originations]).flat_map(|guard| guard.list_prefix_lists());
-        let origination_lists = properties.reads_originations().then(|| new.bound.translator.list_origination_lists());
-        let signatures = Signatures::new(lists.chain(origination_lists.into_iter().flatten()).unique(), &prefixes);
-        let filters = guards
+        let signatures = Signatures::new(&arcs.lists, &prefixes);
+        let filters = arcs
+            .guards
             .iter()
             .zip(0..)
             .filter(|(guard, _)| !guard.changes.is_empty())
             .map(|(guard, id)| (&guard.filter, id));
-        let open_guards = OpenGuards::new(new, (filters, &properties), (destinations, &signatures), &mut budget)?;
+        let open_guards = OpenGuards::new(new, (filters, &arcs.properties), (destinations, &signatures), &mut budget)?;
+        let change = Change::new(old, &new.bound, translation, arcs.programs.clone());
         let origins = originations::compare_originations(&change, destinations, &signatures);
-        Some(Self { layout: &new.layout, guards, prefix_tests, signatures, open_guards, origins })
+        Some(Self { layout: &new.layout, arcs, signatures, open_guards, origins })
     }
 
     /// Whether so few of `arc_count` arcs have changed that a rollout should repair its tables.
     pub(crate) fn is_small(&self, arc_count: usize) -> bool {
-        self.guards[UNCONDITIONAL as usize].changes.len() <= arc_count / MAX_CHANGED_FRACTION + MAX_CHANGED_FRACTION
+        self.arcs.guards[UNCONDITIONAL as usize].changes.len()
+            <= arc_count / MAX_CHANGED_FRACTION + MAX_CHANGED_FRACTION
     }
 
     pub(crate) fn get_changed_origins(&self, class: ClassId) -> &[RouterId] {
@@ -103,7 +104,7 @@ impl<'a> Difference<'a> {
 
     /// Returns the number of changed arcs whose guard can pass for `class`.
     pub(crate) fn count_changed_arcs(&self, class: ClassId) -> u64 {
-        self.get_open_guards(class).iter().map(|&guard| self.guards[guard as usize].changes.len() as u64).sum()
+        self.get_open_guards(class).iter().map(|&guard| self.arcs.guards[guard as usize].changes.len() as u64).sum()
     }
 
     /// Whether a changed arc can affect `class`. If its old `table` is known, a failed arc that it does not use cannot.
@@ -114,7 +115,7 @@ impl<'a> Difference<'a> {
                 || table
                     .is_none_or(|table| table.get_slot(receiver as usize) == slot || table.is_tied_slot(receiver, slot))
         };
-        self.get_open_guards(class).iter().flat_map(|&guard| &self.guards[guard as usize].changes).any(is_relevant)
+        self.get_open_guards(class).iter().flat_map(|&guard| &self.arcs.guards[guard as usize].changes).any(is_relevant)
     }
 
     /// Whether a changed arc can affect `class`, which is `destination` of `network`, whatever fails.
@@ -123,7 +124,7 @@ impl<'a> Difference<'a> {
             let arc = network.get_incoming_arcs(change.receiver)[(change.slot - FIRST_ARC_SLOT) as usize];
             network.get_originations(destination).iter().any(|entry| entry.router == network.get_sender(arc))
         };
-        let mut guards = self.get_open_guards(class).iter().map(|&guard| &self.guards[guard as usize]);
+        let mut guards = self.get_open_guards(class).iter().map(|&guard| &self.arcs.guards[guard as usize]);
         guards.any(|guard| !guard.requires_origin || guard.changes.iter().any(leaves_origin))
     }
 
@@ -132,18 +133,18 @@ impl<'a> Difference<'a> {
     }
 
     pub(crate) fn get_guard(&self, change: &ArcChange) -> &Test {
-        &self.guards[change.guard as usize].test
+        &self.arcs.guards[change.guard as usize].test
     }
 
     /// Returns the inputs of the guards for a block, and each change with the lanes in which its guard can pass.
     pub(crate) fn list_block_changes(&self, classes: &[ClassId]) -> (PrefixInputs, Vec<(&ArcChange, LaneMask)>) {
-        let (mut inputs, mut guard_lanes) = (PrefixInputs::default(), vec![0; self.guards.len()]);
+        let (mut inputs, mut guard_lanes) = (PrefixInputs::default(), vec![0; self.arcs.guards.len()]);
         let signatures = classes.iter().map(|&class| self.signatures.get_signature(class as usize).as_slice());
-        inputs.load_signatures(&self.prefix_tests, self.layout, signatures);
+        inputs.load_signatures(&self.arcs.prefix_tests, self.layout, signatures);
         for (lane, &class) in classes.iter().enumerate() {
             self.get_open_guards(class).iter().for_each(|&guard| guard_lanes[guard as usize] |= 1 << lane);
         }
-        let guards = self.guards.iter().zip(guard_lanes).filter(|&(_, lanes)| lanes != 0);
+        let guards = self.arcs.guards.iter().zip(guard_lanes).filter(|&(_, lanes)| lanes != 0);
         (inputs, guards.flat_map(|(guard, lanes)| guard.changes.iter().map(move |change| (change, lanes))).collect())
     }
 }

@@ -8,6 +8,7 @@ use metaroute_network::{GeneratorOptions, Network, generate_network};
 use metaroute_policy::{Cancellation, Policy, Sources, compile};
 use metaroute_testing::{LongLists, create_rng, for_each_seed};
 
+use crate::history::compute_encoding_hash;
 use crate::{assert_stable_state, converge_simulation, derive_model, list_destinations};
 
 const COMPONENTS: &str = "
@@ -142,7 +143,9 @@ fn edits_of_lists_of_several_chunks_give_the_stable_state() {
                 &list_destinations(&network),
                 &Progress::default(),
             );
-            assert_eq!(simulation.totals().digest, converge_simulation(&edited, &network).totals().digest);
+            let expected = converge_simulation(&edited, &network);
+            assert_eq!(simulation.totals().digest, expected.totals().digest);
+            assert_eq!(compute_encoding_hash(simulation.model()), compute_encoding_hash(expected.model()));
         }
         assert_stable_state(&simulation);
     });

@@ -11,7 +11,7 @@ use rand::Rng;
 use crate::shard_driver::ShardDriver;
 use crate::{apply_model, assert_stable_state, converge_simulation, create_model, derive_model, list_destinations};
 
-fn compute_encoding_hash(model: &Arc<Model>) -> u64 {
+pub(crate) fn compute_encoding_hash(model: &Arc<Model>) -> u64 {
     ShardSetup::new(model.clone(), &vec![0; model.network().router_count()], 0, None).compute_encoding_hash()
 }
 

@@ -7,6 +7,7 @@ mod edits;
 mod history;
 mod regressions;
 mod route_changes;
+mod rule_changes;
 mod shard_driver;
 mod shards;
 mod simulation;

@@ -4,19 +4,21 @@
 //! their results, and what remains of it for another link selects the routes to repair.
 
 use foldhash::{HashMap, HashSet};
-use itertools::{EitherOrBoth, Itertools, izip};
+use itertools::{EitherOrBoth, Itertools};
 
 use super::alignment::align_items;
 use super::list::{List, Piece, list_middle_items};
+use super::rule_changes::find_rule_changes;
 use super::shared::{Fingerprint, compute_fingerprint};
 use super::site::Site;
 use super::term::{
-    ActionKind, ActionTerm, ConditionKind, ConditionTerm, InputMask, RuleOrder, UNKNOWN_ATTRIBUTE, UNKNOWN_INPUT,
-    get_input_bit, list_prefix_lists,
+    ActionKind, ActionTerm, ConditionKind, ConditionTerm, InputMask, RuleOrder, RuleTerm, UNKNOWN_ATTRIBUTE,
+    UNKNOWN_INPUT, conjoin, create_constant, create_differs, create_keep, disjoin, get_input_bit, join_operands,
+    list_prefix_lists, negate,
 };
 use super::term_builder::Terms;
 use super::{Shared, Translator};
-use crate::{Fact, Operand, Operation, PrefixList, Value, poll_cancellation};
+use crate::{Fact, Operand, PrefixList, Value, poll_cancellation};
 
 /// The guard of a changed default excludes the rules before it, unless there are more than this.
 const MAX_NEGATED_RULE_COUNT: usize = 4;
@@ -25,9 +27,6 @@ const MAX_NEGATED_RULE_COUNT: usize = 4;
 pub struct ProgramDifference {
     /// For the `extend` action of each component, then for the `deny` rules.
     pub parts: Vec<Guard>,
-    /// By part: whether a link with the same inputs has the same statement in both versions. A false guard shows only that
-    /// the statements are equivalent: they may test different members.
-    pub has_same_rules: Vec<bool>,
     pub originations: Guard,
 }
 
@@ -41,6 +40,22 @@ pub struct Guard {
 impl ProgramDifference {
     /// Returns `None` if the registers differ. `old_program` is that of `old`.
     pub fn new(old_program: &crate::Program, old: &Translator, new: &Translator) -> Option<Self> {
+        let mut differ = Differ::default();
+        Self::compare_programs(old_program, old, new, |old, new| differ.compare_actions(old, new))
+    }
+
+    /// As [`Self::new`], but a guard is false only for a link that has the same rules in both versions, and not just equivalent
+    /// ones. Only [`Guard::retain_sites`] may evaluate these guards.
+    pub fn from_rules(old_program: &crate::Program, old: &Translator, new: &Translator) -> Option<Self> {
+        Self::compare_programs(old_program, old, new, find_rule_changes)
+    }
+
+    fn compare_programs(
+        old_program: &crate::Program,
+        old: &Translator,
+        new: &Translator,
+        mut compare_actions: impl FnMut(&ActionTerm, &ActionTerm) -> ConditionTerm,
+    ) -> Option<Self> {
         if old.list_registers() != new.list_registers() {
             return None;
         }
@@ -49,7 +64,7 @@ impl ProgramDifference {
         let ids = old.attributes.iter().map(find_id).collect_vec();
         let renumbered =
             (!new.attributes.starts_with(&old.attributes)).then(|| Terms::new(old_program, &old.symbol_keys, &ids));
-        let (old_terms, mut differ) = (renumbered.as_ref().unwrap_or(&old.terms), Differ::default());
+        let old_terms = renumbered.as_ref().unwrap_or(&old.terms);
         let has_same_kind = |id: usize| old.components.get(id).is_none_or(|old| old.kind == new.components[id].kind);
         let has_same_order = old.has_same_order(new);
         let create_guard = |condition: Option<ConditionTerm>, operands: &[Operand], inputs: InputMask| {
@@ -66,21 +81,17 @@ impl ProgramDifference {
             let is_comparable = has_same_kind(part)
                 && old.known_members[part].map(|operand| operand.map_attribute(|id| ids[id]))
                     == new.known_members[part];
-            let condition =
-                is_comparable.then(|| differ.compare_actions(&old_terms.parts[part], &new.terms.parts[part]));
+            let condition = is_comparable.then(|| compare_actions(&old_terms.parts[part], &new.terms.parts[part]));
             let inputs = old.terms.parts[part].inputs | old.known_members[part].map_or(0, get_input_bit);
             create_guard(condition, &old.link_operands, inputs)
         };
         let parts = (0..new.terms.parts.len()).map(compare_part).collect_vec();
-        let has_same_rules = izip!(&parts, &old.terms.parts, &new.terms.parts)
-            .map(|(guard, old, new)| guard.is_false() && renumbered.is_none() && old == new)
-            .collect();
         let pairs = old_terms.originations.iter().zip(&new.terms.originations);
         let condition = (0..new.components.len())
             .all(has_same_kind)
-            .then(|| disjoin(pairs.map(|(old, new)| differ.compare_actions(old, new))));
+            .then(|| disjoin(pairs.map(|(old, new)| compare_actions(old, new))));
         let inputs = old.terms.originations.iter().fold(0, |inputs, action| inputs | action.inputs);
-        Some(Self { parts, has_same_rules, originations: create_guard(condition, &old.origin_operands, inputs) })
+        Some(Self { parts, originations: create_guard(condition, &old.origin_operands, inputs) })
     }
 }
 
@@ -107,25 +118,46 @@ impl Guard {
         Site::new(new, read, Some(facts)).decide_condition(&self.condition) != Some(false)
     }
 
+    /// Removes the `sites` of the new version whose attributes make it false. `read_site` gives the attributes of one.
+    pub fn retain_sites<R: Fn(Operand) -> Value>(
+        &self,
+        new: &Translator,
+        sites: &mut Vec<u32>,
+        read_site: impl Fn(u32) -> R,
+    ) {
+        // One pass for each conjunct has a short loop, and later passes visit few sites.
+        let mut pending = vec![(&self.condition, true)];
+        while let Some((term, result)) = pending.pop() {
+            poll_cancellation();
+            match &term.kind {
+                ConditionKind::Not(operand) => pending.push((operand, !result)),
+                ConditionKind::Junction { is_conjunction, operands: List::Short(operands) }
+                    if *is_conjunction == result =>
+                {
+                    pending.extend(operands.iter().rev().map(|operand| (operand, result)))
+                }
+                ConditionKind::In(operand, values) => sites.retain(|&site| {
+                    values.binary_search(&Site::new(new, &read_site(site), None).read_value(*operand)).is_ok() == result
+                }),
+                _ => {
+                    sites.retain(|&site| Site::new(new, &read_site(site), None).decide_condition(term) != Some(!result))
+                }
+            }
+        }
+    }
+
     /// Returns the prefix lists that it reads.
     pub fn list_prefix_lists(&self) -> Vec<&PrefixList> {
         list_prefix_lists(vec![&self.condition])
     }
 }
 
-type Rule = (ConditionTerm, ActionTerm);
-
-static NO_RULES: List<Rule> = List::Short(Vec::new());
+static NO_RULES: List<RuleTerm> = List::Short(Vec::new());
 
 #[derive(Default)]
 struct Differ {
     results: HashMap<(&'static str, [Fingerprint; 2]), ConditionTerm>,
     table_changes: HashMap<[PrefixList; 2], ConditionTerm>,
-}
-
-/// Returns a condition that holds wherever two actions differ.
-pub(super) fn compare_actions(old: &ActionTerm, new: &ActionTerm) -> ConditionTerm {
-    Differ::default().compare_actions(old, new)
 }
 
 impl Differ {
@@ -157,7 +189,7 @@ impl Differ {
                     .any(|step| new_steps.iter().flat_map(Piece::items).contains(step))
             };
             if (is_sequence(old) || is_sequence(new)) && (chains.iter().all(Option::is_none) || has_common_step()) {
-                let keep = Shared::new(ActionKind::Apply(Operation::Keep).into());
+                let keep = create_keep();
                 return differ.compare_rules(&old_steps, &new_steps, Some(&keep));
             }
             if chains.iter().all(Option::is_none) {
@@ -174,7 +206,7 @@ impl Differ {
                 .into_iter()
                 .filter(|rules| rules.len() <= MAX_NEGATED_RULE_COUNT)
                 .flatten();
-            let negations = rules.map(|rule| Shared::new(ConditionKind::Not(rule.0.clone()).into()));
+            let negations = rules.map(|rule| negate(&rule.0));
             let defaults = conjoin([differ.compare_actions(old, new)].into_iter().chain(negations));
             disjoin([
                 differ.compare_rules(
@@ -190,8 +222,8 @@ impl Differ {
     /// `replacement` is the action that a version runs in place of a rule that it lacks, if that is known.
     fn compare_rules(
         &mut self,
-        old: &[Piece<Rule>],
-        new: &[Piece<Rule>],
+        old: &[Piece<RuleTerm>],
+        new: &[Piece<RuleTerm>],
         replacement: Option<&ActionTerm>,
     ) -> ConditionTerm {
         let [old, new] = list_middle_items(old, new);
@@ -244,12 +276,7 @@ impl Differ {
         new: &ConditionTerm,
         is_conjunction: bool,
     ) -> Option<ConditionTerm> {
-        let [old, new] = [old, new].map(|term| match &term.kind {
-            ConditionKind::Junction { is_conjunction: other, operands } if *other == is_conjunction => {
-                operands.list_pieces()
-            }
-            _ => vec![Piece::Item(term.clone())],
-        });
+        let [old, new] = [old, new].map(|term| term.list_operands(is_conjunction));
         if let ([Piece::Item(_)], [Piece::Item(_)]) = (&old[..], &new[..]) {
             return None;
         }
@@ -295,7 +322,7 @@ fn have_similar_sizes(old: &PrefixList, new: &PrefixList) -> bool {
 }
 
 /// Returns the rules and the default of a first-match chain.
-fn get_chain(action: &ActionTerm) -> Option<(&List<Rule>, &ActionTerm)> {
+fn get_chain(action: &ActionTerm) -> Option<(&List<RuleTerm>, &ActionTerm)> {
     match &action.kind {
         ActionKind::Rules { order, rules, otherwise } if order.stops_at_match() => Some((rules, otherwise)),
         _ => None,
@@ -303,7 +330,7 @@ fn get_chain(action: &ActionTerm) -> Option<(&List<Rule>, &ActionTerm)> {
 }
 
 /// Returns `action` as steps, each with the condition under which it runs.
-fn list_steps(action: &ActionTerm) -> Vec<Piece<'_, Rule>> {
+fn list_steps(action: &ActionTerm) -> Vec<Piece<'_, RuleTerm>> {
     match &action.kind {
         ActionKind::Rules { order: RuleOrder::Steps, rules, .. } => {
             rules.iter().flat_map(|rule| list_steps(&rule.1)).collect()
@@ -315,42 +342,5 @@ fn list_steps(action: &ActionTerm) -> Vec<Piece<'_, Rule>> {
         }
         kind if kind.is_keep() => Vec::new(),
         _ => vec![Piece::Item((create_constant(true), action.clone()))],
-    }
-}
-
-fn create_constant(value: bool) -> ConditionTerm {
-    Shared::new(ConditionKind::Constant(value).into())
-}
-
-fn create_differs(left: &ConditionTerm, right: &ConditionTerm) -> ConditionTerm {
-    match (&left.kind, &right.kind) {
-        (ConditionKind::Constant(false), _) => right.clone(),
-        (ConditionKind::Constant(true), _) => Shared::new(ConditionKind::Not(right.clone()).into()),
-        (_, ConditionKind::Constant(_)) => create_differs(right, left),
-        _ => Shared::new(ConditionKind::Differs([left.clone(), right.clone()]).into()),
-    }
-}
-
-fn conjoin(operands: impl IntoIterator<Item = ConditionTerm>) -> ConditionTerm {
-    join_operands(operands, true)
-}
-
-fn disjoin(operands: impl IntoIterator<Item = ConditionTerm>) -> ConditionTerm {
-    join_operands(operands, false)
-}
-
-/// Folds constants, and drops repeated operands.
-fn join_operands(operands: impl IntoIterator<Item = ConditionTerm>, is_conjunction: bool) -> ConditionTerm {
-    let (mut items, mut fingerprints) = (Vec::new(), HashSet::default());
-    for operand in operands {
-        match operand.kind {
-            ConditionKind::Constant(value) if value == is_conjunction => {}
-            ConditionKind::Constant(_) => return operand,
-            _ => items.extend(fingerprints.insert(operand.fingerprint()).then_some(operand)),
-        }
-    }
-    match items.len() {
-        0 | 1 => items.pop().unwrap_or_else(|| create_constant(is_conjunction)),
-        _ => Shared::new(ConditionKind::Junction { is_conjunction, operands: List::new(items) }.into()),
     }
 }

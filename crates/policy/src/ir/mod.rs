@@ -9,6 +9,7 @@ mod invariant;
 mod list;
 mod origination;
 mod predicate;
+mod rule_changes;
 mod runs;
 mod shared;
 mod site;

@@ -8,12 +8,13 @@ use std::hash::{Hash, Hasher};
 use foldhash::HashSet;
 use smallvec::SmallVec;
 
-use super::list::List;
+use super::list::{List, Piece};
 use super::{Fingerprint, Shared, compute_fingerprint};
 use crate::{Comparison, ComponentId, Operand, Operation, PrefixList, Source, Value};
 
 pub(super) type ConditionTerm = Shared<Term<ConditionKind>>;
 pub(super) type ActionTerm = Shared<Term<ActionKind>>;
+pub(super) type RuleTerm = (ConditionTerm, ActionTerm);
 
 /// A superset of some operands, each of which has the bit of [`get_input_bit`].
 pub(super) type InputMask = u64;
@@ -66,7 +67,7 @@ pub(super) enum ConditionKind {
 #[derive(Debug, Hash)]
 pub(super) enum ActionKind {
     Apply(Operation),
-    Rules { order: RuleOrder, rules: List<(ConditionTerm, ActionTerm)>, otherwise: ActionTerm },
+    Rules { order: RuleOrder, rules: List<RuleTerm>, otherwise: ActionTerm },
 }
 
 /// Which of the matching rules run.
@@ -77,7 +78,7 @@ pub(super) enum RuleOrder {
     Every,
     /// All rules have the same action.
     Any,
-    /// Every action runs. A condition only says where its action can differ from `keep`, which is `otherwise`.
+    /// Every action runs. A condition is false only where its action specializes to `keep`, which is `otherwise`.
     Steps,
 }
 
@@ -160,5 +161,62 @@ pub(super) fn list_prefix_lists(mut pending: Vec<&ConditionTerm>) -> Vec<&Prefix
 impl ActionKind {
     pub(super) fn is_keep(&self) -> bool {
         matches!(self, Self::Apply(Operation::Keep))
+    }
+}
+
+impl ConditionTerm {
+    /// Returns the operands of this term as a conjunction or disjunction.
+    pub(super) fn list_operands(&self, is_conjunction: bool) -> Vec<Piece<'_, Self>> {
+        match &self.kind {
+            ConditionKind::Junction { is_conjunction: own, operands } if *own == is_conjunction => {
+                operands.list_pieces()
+            }
+            _ => vec![Piece::Item(self.clone())],
+        }
+    }
+}
+
+pub(super) fn create_keep() -> ActionTerm {
+    Shared::new(ActionKind::Apply(Operation::Keep).into())
+}
+
+pub(super) fn negate(operand: &ConditionTerm) -> ConditionTerm {
+    Shared::new(ConditionKind::Not(operand.clone()).into())
+}
+
+pub(super) fn create_constant(value: bool) -> ConditionTerm {
+    Shared::new(ConditionKind::Constant(value).into())
+}
+
+pub(super) fn create_differs(left: &ConditionTerm, right: &ConditionTerm) -> ConditionTerm {
+    match (&left.kind, &right.kind) {
+        (ConditionKind::Constant(false), _) => right.clone(),
+        (ConditionKind::Constant(true), _) => negate(right),
+        (_, ConditionKind::Constant(_)) => create_differs(right, left),
+        _ => Shared::new(ConditionKind::Differs([left.clone(), right.clone()]).into()),
+    }
+}
+
+pub(super) fn conjoin(operands: impl IntoIterator<Item = ConditionTerm>) -> ConditionTerm {
+    join_operands(operands, true)
+}
+
+pub(super) fn disjoin(operands: impl IntoIterator<Item = ConditionTerm>) -> ConditionTerm {
+    join_operands(operands, false)
+}
+
+/// Folds constants, and drops repeated operands.
+pub(super) fn join_operands(operands: impl IntoIterator<Item = ConditionTerm>, is_conjunction: bool) -> ConditionTerm {
+    let (mut items, mut fingerprints) = (Vec::new(), HashSet::default());
+    for operand in operands {
+        match operand.kind {
+            ConditionKind::Constant(value) if value == is_conjunction => {}
+            ConditionKind::Constant(_) => return operand,
+            _ => items.extend(fingerprints.insert(operand.fingerprint()).then_some(operand)),
+        }
+    }
+    match items.len() {
+        0 | 1 => items.pop().unwrap_or_else(|| create_constant(is_conjunction)),
+        _ => Shared::new(ConditionKind::Junction { is_conjunction, operands: List::new(items) }.into()),
     }
 }

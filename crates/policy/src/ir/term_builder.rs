@@ -7,8 +7,8 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::Shared;
-use super::difference::compare_actions;
 use super::list::{Chunk, Item, List};
+use super::rule_changes::find_rule_changes;
 use super::runs::{ListId, ListKind, Run, RunFinder, identify_list};
 use super::shared::compute_fingerprint;
 use super::source_rules::{SourceProgram, SourceRule, SourceStep, list_branch_rules, list_denial_rules, list_steps};
@@ -199,7 +199,7 @@ impl TermBuilder<'_> {
                             builder.build_rules(RuleOrder::Every, rules[0].1, rules, keep.clone())
                         }
                     };
-                    (always.clone().unwrap_or_else(|| compare_actions(&keep, &step)), step)
+                    (always.clone().unwrap_or_else(|| find_rule_changes(&keep, &step)), step)
                 });
                 self.intern_action(ActionKind::Rules { order: RuleOrder::Steps, rules, otherwise: keep })
             }
