@@ -892,11 +892,15 @@ fn sweep_counts_the_demands_of_a_removed_prefix_in_both_versions() {
 }
 
 #[test]
-fn unreachable_follows_a_removed_prefix_to_its_former_owner() {
+fn unreachable_follows_a_removed_prefix_to_any_covering_one_but_a_default_route() {
     let create_filtered = |row| create_star(row).add_rule("deny prefix in [10.0.0.0/24]");
     let (base, assertion) =
         (create_filtered("10.0.0.0/24,near 0.0.0.0/0,far"), "unreachable from name=source to 10.0.0.0/24");
-    for (rows, expected) in [("10.0.0.0/23,near 0.0.0.0/0,far", &["assertion"][..]), ("0.0.0.0/0,far", &[])] {
+    for (rows, expected) in [
+        ("10.0.0.0/23,near 0.0.0.0/0,far", &["assertion"][..]),
+        ("10.0.0.0/23,far", &["assertion"]),
+        ("0.0.0.0/0,far", &[]),
+    ] {
         assert_findings([&base, &create_filtered(rows)], assertion, &["--allow-loss", "--allow=diversion"], expected);
     }
 }
@@ -1099,4 +1103,90 @@ fn moving_the_origin_out_of_a_transit_region_is_a_new_violation() {
     let base =
         parse_version("name,region a,x t,y b,y", "router,neighbor,cost a,t,1 t,b,1", "prefix,router 10.0.0.0/24,b");
     assert_findings([&base, &base.replace_text("b,y", "b,z")], "survives region from name=a", &[], &["assertion"]);
+}
+
+#[test]
+fn aggregate_of_the_same_as_delivers_only_if_the_inventory_shows_that_it_leads_outside() {
+    for (class, border_as, expected) in
+        [("", "", &["assertion"][..]), ("customer", "7", &["assertion"]), ("customer", "8", &[])]
+    {
+        let create_chain = |backup| {
+            parse_version(
+                &format!("name,asn peer border,{border_as} access"),
+                &format!("router,neighbor,cost peer,border,1 peer,border,1 border,access,1 {backup}"),
+                &format!("prefix,router,origin_as,class 10.0.0.0/16,border,7,{class} 10.0.1.0/24,access,7,"),
+            )
+        };
+        let versions = [&create_chain("border,access,1"), &create_chain("")];
+        assert_findings(versions, "survives link from name=peer to 10.0.1.0/24", &[], expected);
+    }
+}
+
+#[test]
+fn destination_that_is_filtered_everywhere_is_not_lost_when_its_covering_route_moves() {
+    let base = create_star("10.0.0.0/16,far 10.0.0.0/16,near 10.0.1.0/24,far").add_rule("deny prefix in [10.0.1.0/24]");
+    let report = assert_findings([&base, &base.add_rule(r#"deny neighbor.name == "far""#)], "", &[], &[]);
+    assert_eq!(report["diff"]["unreachable_count"], 2);
+}
+
+#[test]
+fn packets_that_no_version_delivers_are_not_diverted() {
+    let changed = parse_version(
+        "name a1 a2 b c",
+        "router,neighbor,cost a1,b,1 a2,b,1 b,c,1",
+        "prefix,router 10.0.0.0/8,a1 10.0.0.0/8,a2 10.1.0.0/16,b 10.1.1.0/24,c",
+    )
+    .add_rule("deny prefix in [10.1.1.0/24 exact]");
+    let base = changed.add_rule(r#"deny prefix in [10.1.0.0/16 exact] and router.name == "a1""#);
+    assert_findings([&base, &changed], "", &[], &[]);
+}
+
+#[test]
+fn packets_of_a_removed_prefix_have_one_outcome() {
+    let changed = create_star("10.0.0.0/8,near").set_demands("source,10.1.0.1,10");
+    let assertions = "reachable\nreachable from name=source to 10.1.0.1\nunreachable from name=source to 10.1.0.1";
+    let report = assert_findings(
+        [&changed.add_destinations("10.1.0.0/16,far"), &changed],
+        assertions,
+        &[],
+        &["loss", "diversion"],
+    );
+    assert_eq!([0, 1, 2].map(|index| report["assertions"][index]["holds"] == true), [true, true, false]);
+    assert_eq!(
+        json!([report["diff"]["unreachable_count"], report["diff"]["traffic"]["newly_dropped_mbps"]]),
+        json!([0, 0.0])
+    );
+}
+
+#[test]
+fn announcing_the_prefix_of_a_demand_keeps_its_division() {
+    let (version, directory) = (
+        create_star("10.0.0.0/8,near 10.0.0.0/25,near").set_demands("source,10.0.0.0/24,100"),
+        TempDir::new().unwrap(),
+    );
+    let hijack = write_file(&directory, "events.txt", "announce 10.0.0.0/24 far");
+    let report = assert_findings([&version, &version], "", &["--events", hijack.to_str().unwrap()], &[]);
+    assert_eq!(report["phases"][1]["traffic"]["delivered_mbps"], 50.0);
+}
+
+#[test]
+fn prefix_that_the_change_admits_only_under_an_event_must_survive() {
+    let version = parse_version("name a b c", "router,neighbor,cost a,b,1 a,b,1 b,c,2", "prefix,router 10.0.0.0/8,a");
+    let [base, changed] =
+        ["", "and link.cost == 2"].map(|text| version.add_rule(&format!(r#"deny router.name == "c" {text}"#)));
+    let directory = TempDir::new().unwrap();
+    let events = write_file(&directory, "events.txt", "link-set b c cost=1");
+    assert_findings([&base, &changed], "survives link", &["--events", events.to_str().unwrap()], &["assertion"]);
+}
+
+#[test]
+fn sender_that_leaves_a_failing_region_had_no_violation() {
+    let base = parse_version(
+        "name,region a,west b,east c,east",
+        "router,neighbor,cost a,b,1 b,c,1",
+        "prefix,router 10.0.0.0/8,a",
+    );
+    let report =
+        assert_findings([&base, &base.replace_text("c,east", "c,north")], "survives region", &[], &["assertion"]);
+    assert_eq!(report["assertions"][0]["preexisting_count"], 0);
 }

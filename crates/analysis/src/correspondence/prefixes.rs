@@ -69,7 +69,15 @@ impl<'a> PrefixCorrespondence<'a> {
     pub(crate) fn is_checked(&self, index: usize, prefix: &PrefixPair) -> bool {
         let ([old, new], check) = (self.checks, &self.checks[NEW].items[index]);
         if check.judges_packets {
-            let is_followed = || !check.selects_all_prefixes() || self.find_match(NEW, prefix).is_some();
+            // An assertion that forbids a prefix does not forbid a default route that it does not select.
+            let is_followed = || match self.find_match(NEW, prefix) {
+                Some(id) => {
+                    !check.forbids_delivery()
+                        || self.networks[NEW].get_prefix(id).prefix_len() > 0
+                        || new.selects_packets(index, id)
+                }
+                None => !check.selects_all_prefixes(),
+            };
             return (self.selects_packets(NEW, index, prefix)
                 || self.selects_packets(OLD, index, prefix)
                 || self.is_fallback(NEW, index, prefix)
@@ -83,22 +91,6 @@ impl<'a> PrefixCorrespondence<'a> {
         // A removed route has a successor only for an address that now selects the covering destination.
         prefix.destinations[NEW].is_some()
             || (old.items[index].contains_prefix(prefix.prefix) && !self.was_listed(index, destination))
-    }
-
-    /// Returns whether `prefix` is removed, and the check at `index` still means the owner that it had. Otherwise it means
-    /// the owner of the longest match.
-    pub(crate) fn uses_former_owner(&self, index: usize, prefix: &PrefixPair) -> bool {
-        let check = &self.checks[NEW].items[index];
-        let is_within_block = || check.fallback.blocks.iter().any(|block| block.contains(&prefix.prefix));
-        let selects_match = || {
-            self.find_match(NEW, prefix).is_some_and(|id| {
-                self.checks[NEW].selects_packets(index, id)
-                    || (self.checks[NEW].is_fallback(index, id) && is_within_block())
-            })
-        };
-        prefix.destinations[NEW].is_none()
-            && !check.selects_all_prefixes()
-            && !(check.forbids_delivery() && (selects_match() || self.is_fallback(NEW, index, prefix)))
     }
 
     /// Returns whether a violation of the check at `index` is preexisting for `prefix` if the paths of the base have it too.

@@ -26,6 +26,17 @@ use smallvec::{SmallVec, smallvec};
 /// The arcs among which a router divides some packets equally, in row order.
 pub(crate) type Members = SmallVec<[ArcId; 4]>;
 
+/// What happens to a packet. Assertions, the diff, traffic and sweeps all use it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Outcome {
+    /// It ends at a router of its owner, or at a covering origination that hands it to its owner outside the model.
+    Delivered,
+    /// It ends at any other covering origination, such as an aggregate.
+    Discarded,
+    /// It ends at a router that has no match, or at an origination of its own prefix that is not its owner's.
+    Dropped,
+}
+
 /// The routes to one destination.
 #[derive(Clone, Copy)]
 pub(crate) struct TableView<'a> {
@@ -125,10 +136,31 @@ impl Forwarding<'_> {
         Some((index, self.tables[index].find_origin(endpoint)?))
     }
 
-    /// Returns whether the packets that end at `endpoint` are delivered.
+    /// Returns the outcome of the packets that end at `endpoint`.
+    #[inline]
+    pub(crate) fn find_outcome(&self, endpoint: RouterId) -> Outcome {
+        let Some((index, origin)) = self.find_origination(endpoint) else { return Outcome::Dropped };
+        let is_covering = index > 0;
+        let reaches_owner =
+            !is_covering || origin.is_external || self.owner.iter().any(|other| other.router == endpoint);
+        match origin.belongs_to(self.owner) && reaches_owner {
+            true => Outcome::Delivered,
+            false if is_covering => Outcome::Discarded,
+            false => Outcome::Dropped,
+        }
+    }
+
     #[inline]
     pub(crate) fn delivers_at(&self, endpoint: RouterId) -> bool {
-        self.find_origination(endpoint).is_some_and(|(_, origin)| origin.belongs_to(self.owner))
+        self.find_outcome(endpoint) == Outcome::Delivered
+    }
+
+    /// Returns whether the prefix is a destination, and no router learns its route.
+    pub(crate) fn is_filtered_everywhere(&self) -> bool {
+        self.is_destination && {
+            let is_selected = |origin: &&Origin| self.get_route(origin.router) == Selection::Originated;
+            self.tables[0].origins.iter().filter(is_selected).count() as u64 == self.tables[0].table.routed_count()
+        }
     }
 
     /// Follows the packets from one router. A [`PathForest`] is faster for many.

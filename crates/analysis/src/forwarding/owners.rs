@@ -7,6 +7,7 @@ use metaroute_network::{DestinationId, Network, Origination, RouterId, hash_text
 use metaroute_selector::PrefixTree;
 
 const ORIGIN_AS_COLUMN: &str = "origin_as";
+const ROUTER_AS_COLUMN: &str = "asn";
 pub(crate) const CLASS_COLUMN: &str = "class";
 /// These identify no AS (RFC 7607, RFC 6793 and RFC 7300).
 const RESERVED_ASNS: [u32; 4] = [0, 23_456, 65_535, u32::MAX];
@@ -28,6 +29,10 @@ fn parse_asn(cell: &str) -> Option<u32> {
     asn.filter(|asn| !RESERVED_ASNS.contains(asn))
 }
 
+fn read_router_asn(network: &Network, router: RouterId) -> Option<u32> {
+    parse_asn(network.get_router_attribute(router, ROUTER_AS_COLUMN)?)
+}
+
 /// A cell of `origin_as`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum OwnerLabel {
@@ -43,18 +48,34 @@ pub(crate) struct Origin {
     pub(crate) label: Option<OwnerLabel>,
     /// Whether the `class` says that the route was learned from a peer or provider.
     pub(crate) is_upstream: bool,
+    /// Whether the inventory shows that the router hands the packets to a network outside the model: the `class` names a
+    /// relation, and the origin AS is not the router's own.
+    pub(crate) is_external: bool,
 }
 
 impl Origin {
     pub(crate) fn new(network: &Network, origination: Origination) -> Self {
+        Self::read_profile(network, origination)
+            .move_to_router(origination.router, read_router_asn(network, origination.router))
+    }
+
+    /// Reads the cells of `origination`, and none of its router.
+    fn read_profile(network: &Network, origination: Origination) -> Self {
         let get_cell = |column| network.get_origination_attribute(origination, column);
-        let is_upstream = |cell: &str| cell.eq_ignore_ascii_case("peer") || cell.eq_ignore_ascii_case("provider");
+        let has_class = |name: &str| get_cell(CLASS_COLUMN).is_some_and(|cell| cell.eq_ignore_ascii_case(name));
+        let is_upstream = has_class("peer") || has_class("provider");
         Self {
             router: origination.router,
             label: get_cell(ORIGIN_AS_COLUMN)
                 .map(|cell| parse_asn(cell).map_or_else(|| OwnerLabel::Text(hash_text(cell)), OwnerLabel::Asn)),
-            is_upstream: get_cell(CLASS_COLUMN).is_some_and(is_upstream),
+            is_upstream,
+            is_external: is_upstream || has_class("customer"),
         }
+    }
+
+    fn move_to_router(self, router: RouterId, router_asn: Option<u32>) -> Self {
+        let has_router_asn = router_asn.is_some_and(|asn| self.label == Some(OwnerLabel::Asn(asn)));
+        Self { router, is_external: self.is_external && !has_router_asn, ..self }
     }
 
     /// Compares origin ASes where both originations name one, and otherwise routers.
@@ -71,7 +92,8 @@ impl Origin {
     /// have origins in several ASes. Emptying a cell of `origin_as` does not join them.
     pub(crate) fn has_owner_of(self, former: Self, origins: &[Self]) -> bool {
         let label = self.label.or_else(|| origins.iter().find(|other| other.router == self.router)?.label);
-        self == former || (self.belongs_to(origins) && label.zip(former.label).is_none_or(|(own, other)| own == other))
+        (self.router, self.label) == (former.router, former.label)
+            || (self.belongs_to(origins) && label.zip(former.label).is_none_or(|(own, other)| own == other))
     }
 }
 
@@ -107,11 +129,12 @@ impl Owners {
         let inventory_count = inventory.list_destinations().end;
         // Events only append origin sets and profiles, so the inventory's ids are valid in `network`.
         let (mut list_ids, mut profiles) = (vec![None; network.origin_set_count()], foldhash::HashMap::default());
+        let router_asns = (0..network.router_count() as RouterId).map(|id| read_router_asn(network, id)).collect_vec();
         let mut intern_origins = |source: &Network, destination| {
             *list_ids[source.get_origin_set(destination) as usize].get_or_insert_with(|| {
-                let origins = source.get_originations(destination).iter().map(|&entry| Origin {
-                    router: entry.router,
-                    ..*profiles.entry(entry.profile).or_insert_with(|| Origin::new(network, entry))
+                let origins = source.get_originations(destination).iter().map(|&entry| {
+                    let origin = profiles.entry(entry.profile).or_insert_with(|| Origin::read_profile(network, entry));
+                    origin.move_to_router(entry.router, router_asns[entry.router as usize])
                 });
                 lists.insert_full(origins.collect()).0 as OriginListId
             })

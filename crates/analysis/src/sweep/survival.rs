@@ -7,21 +7,23 @@ use super::groups::{Group, build_batches, list_destinations, retain_affected_des
 use super::members::{list_members, list_removed_destinations, match_prefixes};
 use super::routes::list_paths;
 use super::side::{BASE, CHANGE, Side, Version};
-use crate::assertions::{AssertionOutputs, Violation};
+use crate::assertions::{AssertionOutputs, Checks, Violation};
 use crate::correspondence::PrefixCorrespondence;
-use crate::derivation::is_model_of;
+use crate::derivation::{derive_model, is_model_of};
 use crate::diff::{NEW, OLD};
 use crate::error::Result;
-use crate::forwarding::Origin;
+use crate::forwarding::{Origin, PacketClasses};
 use crate::gate::{Exemptions, FindingCounter, PairSet};
 use crate::{Assertions, FailureKind, FindingKind, Progress};
+use fixedbitset::FixedBitSet;
 use itertools::Itertools;
-use metaroute_engine::Failure;
+use metaroute_engine::{Failure, Model, Simulation};
 use metaroute_network::RouterId;
 use metaroute_policy::poll_cancellation;
-use metaroute_selector::RouterTable;
+use metaroute_selector::{RouterTable, find_covering_destinations};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 
 /// A failure that stops the packets of a router. The lowest is the one to report.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -91,6 +93,8 @@ struct SurvivalChecker<'a> {
     base_failures: Vec<Failure>,
     /// The failures of the base that have several routers.
     base_groups: Vec<Case>,
+    /// The base without the events in force, unless its policy needs them.
+    base_inventory: OnceLock<Option<(Arc<Model>, Checks)>>,
     check_indexes: &'a [usize],
     exemptions: &'a Exemptions<'a>,
 }
@@ -121,6 +125,7 @@ impl<'a> SurvivalChecker<'a> {
             sides,
             prefixes,
             base_groups,
+            base_inventory: OnceLock::new(),
             cases: pairs.0,
             current_case_count,
             base_failures: pairs.1,
@@ -183,8 +188,7 @@ impl<'a> SurvivalChecker<'a> {
             let classes = stops.iter().filter_map(|stop| batch[stop.group_index].base_class);
             FailedSide::new(base, classes, cases.iter().map(|stops| &self.base_failures[stops[0].case_index]).collect())
         });
-        // A change may repair what an event broke. The state with no events shows whether it adds a violation.
-        let has_events = base.as_ref().is_some_and(|base| base.intact.network().has_events_in_force());
+        let mut inventory_deliveries = foldhash::HashMap::default();
         let mut outages = vec![BTreeMap::<RouterId, Outage>::new(); batch.len()];
         for (position, stops) in cases.into_iter().enumerate() {
             poll_cancellation();
@@ -197,14 +201,23 @@ impl<'a> SurvivalChecker<'a> {
                     let stopped = counterpart.filter(|(forwarding, router)| !forwarding.delivers_from(*router));
                     if stopped.is_none() || counts_if_preexisting {
                         let is_preexisting = stopped.zip(base.as_ref()).is_some_and(|((_, router), base)| {
-                            has_events
-                                || counts_in_base(
-                                    &self.sides[CHANGE],
-                                    &self.cases[case_index].failure,
-                                    base,
-                                    &batch[group_index],
-                                    router,
-                                )
+                            let (group, failure) = (&batch[group_index], &self.cases[case_index].failure);
+                            let was_delivered = group
+                                .base_class
+                                .is_some_and(|class| base.intact.get_forwarding(class).delivers_from(router));
+                            // A change may repair what an event broke. The state with no events shows whether it adds a violation.
+                            let mut is_repaired = || {
+                                inventory_deliveries
+                                    .entry(group_index)
+                                    .or_insert_with(|| self.list_inventory_deliveries(group))
+                                    .contains(router as usize)
+                            };
+                            base.is_router_live(router)
+                                && if was_delivered {
+                                    counts_in_base(&self.sides[CHANGE], failure, base, group)
+                                } else {
+                                    is_repaired()
+                                }
                         });
                         let outage = Outage { is_preexisting, case_index };
                         outages[group_index]
@@ -216,6 +229,39 @@ impl<'a> SurvivalChecker<'a> {
             }
         }
         outages
+    }
+
+    /// Returns the routers from which the base delivers the packets of `group` once the events in force end.
+    fn list_inventory_deliveries(&self, group: &Group) -> FixedBitSet {
+        let model = self.sides[BASE].classes.simulations[0].model();
+        let (network, progress) = (model.network().without_events(), &Progress::default());
+        let load_model = || {
+            let model = derive_model(model, model.policy(), &network).ok()?;
+            let checks = Checks::new(&Assertions::default(), &RouterTable::new(&model), None);
+            Some((model, checks))
+        };
+        // A rayon call inside `get_or_init` could run another batch that waits for the same value.
+        let inventory = model.network().has_events_in_force().then(|| {
+            self.base_inventory.get().unwrap_or_else(|| {
+                let inventory = load_model();
+                self.base_inventory.get_or_init(|| inventory)
+            })
+        });
+        let matches =
+            group.members.iter().map(|member| find_covering_destinations(&network, member.pair.prefix).next());
+        let (Some(Some((model, checks))), Some(matches)) = (inventory, matches.collect::<Option<Vec<_>>>()) else {
+            return FixedBitSet::new();
+        };
+        let destinations =
+            matches.iter().flat_map(|&id| checks.tree.list_matches(id)).sorted_unstable().dedup().collect_vec();
+        let simulations = vec![Simulation::converge(model.clone(), &destinations, progress)];
+        let classes = PacketClasses::new(simulations, &checks.tree, &checks.owners, |_| true);
+        let forwardings =
+            matches.iter().map(|&id| classes.get_class(id)).unique().map(|class| classes.get_forwarding(class, true));
+        let forwardings = forwardings.collect_vec();
+        let is_delivered =
+            |&router: &usize| forwardings.iter().all(|forwarding| forwarding.delivers_from(router as RouterId));
+        (0..network.router_count()).filter(is_delivered).collect()
     }
 
     /// Returns the selected routers whose packets the failure of `side` stops.
@@ -323,15 +369,15 @@ impl<'a> SurvivalChecker<'a> {
     }
 }
 
-/// Returns whether the packets from `router`, which `base` does not deliver under its failure, are a violation there.
+/// Returns whether packets of `group` that `base` delivers only without its failure are a violation there.
 /// So are those that stop with all of their origins if `side`, the change, keeps those and its `failure` stops them too:
 /// another origin makes nothing worse.
-fn counts_in_base(side: &Side, failure: &Failure, base: &FailedSide, group: &Group, router: RouterId) -> bool {
+fn counts_in_base(side: &Side, failure: &Failure, base: &FailedSide, group: &Group) -> bool {
     let Some(intact) = group.base_class.map(|class| base.intact.get_forwarding(class)) else { return false };
     let owner = side.get_forwarding(group.class).owner;
     let failed_origins = owner.iter().filter(|origin| failure.routers.contains(&origin.router));
     let is_kept =
         |old: &Origin| failed_origins.clone().any(|origin| side.find_counterpart(origin.router) == Some(old.router));
     let is_live = |old: &Origin| base.is_router_live(old.router);
-    intact.delivers_from(router) && (intact.owner.iter().any(is_live) || intact.owner.iter().all(is_kept))
+    intact.owner.iter().any(is_live) || intact.owner.iter().all(is_kept)
 }

@@ -45,10 +45,10 @@ pub(crate) struct DemandIndex {
 impl DemandIndex {
     /// Indexes the demands of `source`, if it has any, for the routers of `network`.
     pub(crate) fn new(source: &Network, network: &Network, tree: &PrefixTree) -> Option<Self> {
-        let (demands, mut shares) = (source.demands()?, Vec::new());
+        let (demands, inventory, mut shares) = (source.demands()?, network.without_events(), Vec::new());
         for (&target, target_index) in demands.targets().iter().zip(0..) {
             let mut start = 0;
-            divide_target(target, tree, |index, fraction| {
+            divide_target(target, inventory.find_destination(&target).is_some(), tree, |index, fraction| {
                 shares.push((index, Share { target_index, start, end: start + fraction }));
                 start += fraction;
             });
@@ -81,13 +81,13 @@ impl DemandIndex {
     }
 }
 
-/// Visits the index of each prefix that gets a part of the traffic to `target`, with that fraction. A destination with
-/// packets of its own gets all of it. Any other target divides it evenly over its addresses.
-fn divide_target(target: IpNet, tree: &PrefixTree, mut visit: impl FnMut(usize, u64)) {
+/// Visits the index of each prefix that gets a part of the traffic to `target`, with that fraction. A destination of the
+/// inventory with packets of its own gets all of it. Any other target divides it evenly over its addresses.
+fn divide_target(target: IpNet, is_in_inventory: bool, tree: &PrefixTree, mut visit: impl FnMut(usize, u64)) {
     let mut longer = tree.list_prefixes_within(target).peekable();
     let own_index = longer.next_if(|&(_, prefix)| prefix == target).map(|(index, _)| index);
     let longest_match = own_index.or_else(|| tree.find_longest_match(target));
-    if longer.peek().is_none() || own_index.is_some_and(|index| tree.has_packets[index]) {
+    if longer.peek().is_none() || own_index.is_some_and(|index| is_in_inventory && tree.has_packets[index]) {
         return longest_match.into_iter().for_each(|index| visit(index, WHOLE));
     }
     let mut fractions = BTreeMap::from([(longest_match, WHOLE)]);

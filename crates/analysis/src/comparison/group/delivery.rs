@@ -5,7 +5,7 @@ use crate::FindingKind;
 use crate::assertions::Violation;
 use crate::comparison::paths::PathCounts;
 use crate::diff::{NEW, OLD, RouterPair};
-use crate::forwarding::{Origin, PathForest};
+use crate::forwarding::{Forwarding, Origin, Outcome, PathForest};
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -26,7 +26,11 @@ impl GroupComparison<'_> {
         counts: &mut PathCounts,
     ) {
         let (pair, [old_forest, forest]) = (self.context.pair, forests);
-        let is_removed = self.members[0].destinations[NEW].is_none();
+        // Such packets follow a covering route, whose own packets show whether it has become worse.
+        let is_filtered = self.forwardings.iter().all(Forwarding::is_filtered_everywhere);
+        let is_discarded = |router| {
+            forest.get_endpoint(router).is_some_and(|end| self.forwardings[NEW].find_outcome(end) == Outcome::Discarded)
+        };
         let (mut lost, mut repaired, mut dropped, mut diverted) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         let (mut origin_changed_count, mut unreachable_count) = (0, 0);
         let (mut reassigned, mut owner_changes, mut last_result) = (Vec::new(), HashMap::default(), None);
@@ -39,7 +43,7 @@ impl GroupComparison<'_> {
             let is_repaired = !old_forest.is_delivered(old) && forest.is_delivered(router);
             if old_forest.has_route(old) && !forest.has_route(router) {
                 (if is_repaired { &mut repaired } else { &mut lost }).push(Violation::new(router));
-            } else if is_dropped {
+            } else if is_dropped && !(is_filtered && is_discarded(router)) {
                 dropped.push(Violation::new(router));
             }
             unreachable_count += u64::from(is_dropped);
@@ -52,11 +56,7 @@ impl GroupComparison<'_> {
             last_result = Some((endpoints, owner_change));
             match owner_change {
                 Some(OwnerChange::FromDefaultRoute) => reassigned.push(Violation::new(router)),
-                Some(OwnerChange::FromOtherPrefix) => {
-                    diverted.push(Violation::new(router));
-                    unreachable_count +=
-                        u64::from(is_removed && old_forest.is_delivered(old) && !self.had_owner_at(endpoints.1));
-                }
+                Some(OwnerChange::FromOtherPrefix) => diverted.push(Violation::new(router)),
                 None => {}
             }
         }
@@ -108,47 +108,32 @@ impl GroupComparison<'_> {
         count_idle(&idle_prefixes, violations);
     }
 
-    /// Returns whether the origination at `endpoint` of the change belongs to an owner in the base.
-    fn had_owner_at(&self, endpoint: RouterId) -> bool {
-        let [old, new] = &self.forwardings;
-        new.find_origination(endpoint)
-            .is_some_and(|(_, origin)| self.translate_origin(NEW, origin).belongs_to(old.owner))
-    }
-
     /// Returns `None` unless packets that ended at `old_endpoint` go to another owner at `endpoint`.
     pub(super) fn find_owner_change(&self, (old_endpoint, endpoint): (RouterId, RouterId)) -> Option<OwnerChange> {
         let [old, new] = &self.forwardings;
-        let ((old_index, old_origin), (index, origin)) =
-            (old.find_origination(old_endpoint)?, new.find_origination(endpoint)?);
+        let (_, origin) = new.find_origination(endpoint).filter(|_| new.delivers_at(endpoint))?;
+        let (old_index, old_origin) = old.find_origination(old_endpoint)?;
         let (origin, old_match) = (self.translate_origin(NEW, origin), &old.tables[old_index]);
         let classify_change = |is_default_route| {
             if is_default_route { OwnerChange::FromDefaultRoute } else { OwnerChange::FromOtherPrefix }
         };
         if old.delivers_at(old_endpoint) {
-            let is_diverted = new.delivers_at(endpoint)
-                && !origin.has_owner_of(old_origin, old.owner)
-                && !self.restores_default_route([old_origin, origin]);
-            return is_diverted.then(|| classify_change(!old.is_assigned));
+            let keeps_owner =
+                origin.has_owner_of(old_origin, old.owner) || self.restores_default_route([old_origin, origin]);
+            return (!keeps_owner).then(|| classify_change(!old.is_assigned));
         }
         // The base filters a longer destination, and the packets end at the owner of a covering one. Under events, that
         // is an outage, which a change may repair.
         if self.context.has_events || origin.has_owner_of(old_origin, old_match.origins) {
             return None;
         }
-        let is_diverted = match new.delivers_at(endpoint) {
-            // An owner that itself forwards these packets to the longer destination has delegated the addresses.
-            true => !old_match.origins.iter().any(|other| {
-                let path = old.trace_path(other.router, true).filter(|_| old.delivers_from(other.router));
-                let delegate = path.and_then(|path| old.find_origination(path.list_routers(old.network).next_back()?));
-                delegate.is_some_and(|(_, delegate)| origin.has_owner_of(delegate, old.owner))
-            }),
-            // Falling back to a shorter destination is a loss instead.
-            false => {
-                !new.tables[index].is_default_route
-                    && index + usize::from(old.is_destination) <= old_index + usize::from(new.is_destination)
-            }
-        };
-        is_diverted.then(|| classify_change(old_match.is_default_route))
+        // An owner that itself forwards these packets to the longer destination has delegated the addresses.
+        let is_delegated = old_match.origins.iter().any(|other| {
+            let path = old.trace_path(other.router, true).filter(|_| old.delivers_from(other.router));
+            let delegate = path.and_then(|path| old.find_origination(path.list_routers(old.network).next_back()?));
+            delegate.is_some_and(|(_, delegate)| origin.has_owner_of(delegate, old.owner))
+        });
+        (!is_delegated).then(|| classify_change(old_match.is_default_route))
     }
 
     /// Returns whether packets that an event took from the default route return to its origins in the inventory.
@@ -170,7 +155,7 @@ impl GroupComparison<'_> {
     }
 
     /// Returns `origin` of `side` in the ids of the other side. A router that is missing there equals no router.
-    pub(super) fn translate_origin(&self, side: usize, origin: Origin) -> Origin {
+    fn translate_origin(&self, side: usize, origin: Origin) -> Origin {
         Origin { router: self.context.pair.match_router(side, origin.router).unwrap_or(RouterId::MAX), ..origin }
     }
 }

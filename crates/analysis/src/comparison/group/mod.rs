@@ -18,7 +18,7 @@ use crate::gate::{FindingCounter, PairSet};
 use crate::path::list_names;
 use fixedbitset::FixedBitSet;
 use ipnet::IpNet;
-use itertools::Itertools;
+
 use metaroute_engine::Selection;
 use metaroute_network::RouterId;
 pub(super) use zones::list_heads;
@@ -116,7 +116,7 @@ impl<'a> GroupComparison<'a> {
         let results =
             checks.find_violations(&self.forwardings[NEW], forest, routers, |index| self.selected.contains(index));
         for (index, violations) in &results.violations {
-            self.count_violations(*index, false, old_results.get_violations(*index), violations, counts);
+            self.count_violations(*index, old_results.get_violations(*index), violations, counts);
         }
         self.count_relabeled_valleys(routers, [old_results, &results], forest, counts);
     }
@@ -130,28 +130,16 @@ impl<'a> GroupComparison<'a> {
         counts: &mut PathCounts,
     ) {
         let (checks, forwarding) = (&self.context.sides[NEW].state.checks, &self.forwardings[NEW]);
-        let owner = self.forwardings[OLD].owner.iter().map(|&origin| self.translate_origin(OLD, origin)).collect_vec();
-        for (owner, is_former_owner) in [(&owner[..], true), (forwarding.owner, false)] {
-            let (is_destination, tables) = (!forwarding.tables.is_empty(), forwarding.tables.iter().copied().collect());
-            let covering = Forwarding { owner, is_destination, tables, ..*forwarding };
-            forest.load_paths(&covering, routers);
-            let results = checks.find_violations(&covering, forest, routers, |index| self.selected.contains(index));
-            for (index, violations) in &results.violations {
-                self.count_violations(*index, is_former_owner, old_results.get_violations(*index), violations, counts);
-            }
+        let covering = Forwarding { is_destination: !forwarding.tables.is_empty(), ..forwarding.clone() };
+        forest.load_paths(&covering, routers);
+        let results = checks.find_violations(&covering, forest, routers, |index| self.selected.contains(index));
+        for (index, violations) in &results.violations {
+            self.count_violations(*index, old_results.get_violations(*index), violations, counts);
         }
         forest.load_paths(forwarding, routers);
     }
 
-    /// `is_former_owner` says whether `new` was found with the owner of the base.
-    fn count_violations(
-        &self,
-        check_index: usize,
-        is_former_owner: bool,
-        old: &[Violation],
-        new: &[Violation],
-        counts: &mut PathCounts,
-    ) {
+    fn count_violations(&self, check_index: usize, old: &[Violation], new: &[Violation], counts: &mut PathCounts) {
         let (preexisting, worse): (Vec<_>, Vec<_>) = new
             .iter()
             .copied()
@@ -160,7 +148,6 @@ impl<'a> GroupComparison<'a> {
             self.select_members(|member| {
                 self.context.prefixes.is_checked(check_index, member)
                     && self.context.prefixes.was_checked(check_index, member) == expected
-                    && self.context.prefixes.uses_former_owner(check_index, member) == is_former_owner
             })
         });
         self.count_new_violations(check_index, &added_prefixes, new, counts);

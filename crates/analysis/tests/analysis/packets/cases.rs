@@ -57,7 +57,8 @@ fn longer_prefixes_that_capture_a_destination_are_reported() {
 
 #[test]
 fn packets_are_dropped_if_their_endpoint_originates_the_match_of_another_owner() {
-    let destinations = "prefix,router,origin_as\n10.0.0.0/8,owner,1\n10.7.0.0/16,owner,2\n10.7.7.0/24,other,2";
+    let destinations =
+        "prefix,router,origin_as,class\n10.0.0.0/8,owner,1\n10.7.0.0/16,owner,2,peer\n10.7.7.0/24,other,2";
     let network = Network::from_csv(ROUTERS, LINKS, destinations).unwrap();
     let [base, policy] = [24, 16].map(|length| {
         let text = format!("policy test = distance(max = 9) {{ originate if prefix in [10.0.0.0/8 ge {length}] then prohibit else 0  extend add 1 }}");

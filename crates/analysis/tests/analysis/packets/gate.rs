@@ -41,8 +41,7 @@ fn record_rule(name: &'static str, applies: bool) -> bool {
 }
 
 fn is_diverted([old, new]: [&Walker; 2], address: IpAddr, router: &str) -> bool {
-    let Some(((old_match, old_origin), (new_match, origin))) =
-        old.find_end(address, router).zip(new.find_end(address, router))
+    let Some(((old_match, old_origin), (_, origin))) = old.find_end(address, router).zip(new.find_end(address, router))
     else {
         return false;
     };
@@ -53,12 +52,6 @@ fn is_diverted([old, new]: [&Walker; 2], address: IpAddr, router: &str) -> bool 
         origin == *former || (origin.belongs_to(origins) && cell.into_iter().chain(&former.1).all_equal())
     };
     let longest = new.list_prefixes().into_iter().filter(|prefix| prefix.contains(&address)).max();
-    let count_skipped = |walker: &Walker, found| {
-        list_matches(&walker.network, address)
-            .into_iter()
-            .filter(|&prefix| prefix >= found && Some(prefix) != longest)
-            .count()
-    };
     let mut demands = old.network.list_demands().chain(new.network.list_demands());
     // The default route is the only random prefix that fills a block.
     let counts_under_default_route = longest == Some(Default::default())
@@ -79,7 +72,22 @@ fn is_diverted([old, new]: [&Walker; 2], address: IpAddr, router: &str) -> bool 
         (false, true) => !old_origins.iter().any(|Origin(router, _)| {
             old.is_delivered(address, router) && keeps_owner(&old.find_end(address, router).unwrap().1, &old_owner)
         }),
-        (false, false) => new_match.prefix_len() > 0 && count_skipped(new, new_match) <= count_skipped(old, old_match),
+        (false, false) => false,
+    }
+}
+
+/// Returns whether the change does not deliver a packet, unless both versions filter its destination everywhere and a
+/// covering route discards it.
+fn is_lost(walkers @ [_, new]: [&Walker; 2], address: IpAddr, router: &str) -> bool {
+    let longest = new.list_prefixes().into_iter().filter(|prefix| prefix.contains(&address)).max();
+    let is_filtered = |walker: &Walker| {
+        let mut routes = walker.routes.iter().filter(|((prefix, _), _)| Some(*prefix) == longest).peekable();
+        routes.peek().is_some() && routes.all(|(_, path)| path.len() <= 1)
+    };
+    match new.find_outcome(address, router) {
+        Outcome::Delivered => false,
+        Outcome::Discarded => !walkers.into_iter().all(is_filtered),
+        Outcome::Dropped => true,
     }
 }
 
@@ -90,6 +98,7 @@ fn apply_events(network: &Network, events: &[String]) -> Network {
 }
 
 fn is_more_fragile([old, new]: [&Walker; 2], policies: &[Arc<Sources>; 2]) -> bool {
+    let old_inventory = Walker::new(&old.network.without_events(), &policies[0]);
     new.list_routers().into_iter().filter(|&router| router != "n02").any(|router| {
         let [old_failed, failed] = [(old, 0), (new, 1)].map(|(walker, side)| {
             Walker::new(&apply_events(&walker.network, &[format!("router-crash {router}")]), &policies[side])
@@ -107,7 +116,8 @@ fn is_more_fragile([old, new]: [&Walker; 2], policies: &[Arc<Sources>; 2]) -> bo
                 && (new_match == old_match
                     || (is_assigned && owner.iter().any(|origin| origin.belongs_to(&base_owner))));
             let has_live_owner = owner.iter().any(|origin| failed.list_routers().contains(&&*origin.0));
-            let counts_in_base = old.network.has_events_in_force()
+            let is_repaired = !old.is_delivered(address, "n02") && old_inventory.is_delivered(address, "n02");
+            let counts_in_base = is_repaired
                 || (old.is_delivered(address, "n02")
                     && (base_owner.iter().any(|origin| old_failed.list_routers().contains(&&*origin.0))
                         || base_owner.iter().all(|origin| owner.iter().any(|other| other.0 == origin.0))));
@@ -146,7 +156,7 @@ fn list_expected_findings(networks: &[Network; 2], policies: &[Arc<Sources>; 2],
             .iter()
             .any(|(key, kind, _)| *kind == ChangeKind::Lost && !record_rule("repair", is_repaired(walkers, key)))
         || list_packets(new)
-            .any(|(address, router)| old.is_delivered(address, router) && !new.is_delivered(address, router));
+            .any(|(address, router)| old.is_delivered(address, router) && is_lost(walkers, address, router));
     let removes_class = new.routes.keys().any(|(prefix, router)| {
         walkers.map(|walker| walker.find_class(*prefix, router)) == [Some("provider"), Some("")]
     });

@@ -46,12 +46,7 @@ fn count_delivery_changes([old, new]: [&Walker; 2]) -> [u64; 2] {
         let Some(address) = find_address(prefix, &prefixes) else { continue };
         let [old_endpoint, endpoint] = [old, new].map(|side| side.walk_packet(address, router).pop());
         counts[0] += u64::from(old_endpoint.is_some() && endpoint.is_some() && old_endpoint != endpoint);
-        let newest = if new.network.prefixes().contains(&prefix) { new } else { old };
-        let is_reachable = new.is_delivered(address, router)
-            && new.find_end(address, router).is_some_and(|(_, origin)| {
-                origin.belongs_to(&newest.find_owner(address)) || old.find_assignment(address).is_none()
-            });
-        counts[1] += u64::from(old.is_delivered(address, router) && !is_reachable);
+        counts[1] += u64::from(old.is_delivered(address, router) && !new.is_delivered(address, router));
     }
     counts
 }

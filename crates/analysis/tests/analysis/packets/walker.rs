@@ -30,6 +30,13 @@ pub(super) fn remove_preexisting(new: &Violations, old: &Violations) -> Violatio
     new.clone().into_iter().filter(|(key, (value, _))| old.get(key).is_none_or(|(old, _)| old < value)).collect()
 }
 
+#[derive(PartialEq)]
+pub(super) enum Outcome {
+    Delivered,
+    Discarded,
+    Dropped,
+}
+
 /// The router and the origin AS of an origination.
 #[derive(Clone, PartialEq)]
 pub(super) struct Origin(pub(super) String, pub(super) Option<String>);
@@ -162,8 +169,21 @@ impl Walker {
         }
     }
 
+    pub(super) fn find_outcome(&self, address: impl Into<IpNet> + Copy, router: &str) -> Outcome {
+        let Some((prefix, origin)) = self.find_end(address, router) else { return Outcome::Dropped };
+        let (owner, is_longest) = (self.find_owner(address), list_matches(&self.network, address)[0] == prefix);
+        let leaves_model = self.find_class(prefix, &origin.0).is_some_and(|class| !class.is_empty());
+        if origin.belongs_to(&owner) && (is_longest || leaves_model || owner.iter().any(|other| other.0 == origin.0)) {
+            Outcome::Delivered
+        } else if is_longest {
+            Outcome::Dropped
+        } else {
+            Outcome::Discarded
+        }
+    }
+
     pub(super) fn is_delivered(&self, address: impl Into<IpNet> + Copy, router: &str) -> bool {
-        self.find_end(address, router).is_some_and(|(_, origin)| origin.belongs_to(&self.find_owner(address)))
+        self.find_outcome(address, router) == Outcome::Delivered
     }
 
     /// Returns the load of each link direction under the demands of `source`.
@@ -268,7 +288,10 @@ impl Walker {
 
     /// Returns an address of the packets of `prefix`, if `line` judges them.
     fn find_checked_address(&self, line: u32, prefix: IpNet) -> Option<IpAddr> {
-        let is_followed = [2, 3, 7].contains(&line) || !list_matches(&self.network, prefix).is_empty();
+        let is_followed = match list_matches(&self.network, prefix).first() {
+            Some(&found) => line != 2 || found.prefix_len() > 0,
+            None => [2, 3, 7].contains(&line),
+        };
         let is_checked = is_followed && self.list_versions().any(|version| version.selects_match(line, prefix));
         find_address(prefix, &self.list_prefixes())
             .filter(|_| is_checked || self.is_fallback(self, line, prefix) || self.was_fallback(line, prefix))
@@ -340,13 +363,6 @@ impl Walker {
         self.judge_packets(line, &self.list_prefixes(), |prefix| self.find_checked_address(line, prefix))
     }
 
-    /// Returns whether `prefix` is no destination, and `line` does not select its longest match.
-    fn is_removed_from_selection(&self, line: u32, prefix: IpNet) -> bool {
-        list_matches(&self.network, prefix)
-            .first()
-            .is_none_or(|&found| found != prefix && !self.selects_packets(line, found))
-    }
-
     fn judge_packets(
         &self,
         line: u32,
@@ -364,10 +380,6 @@ impl Walker {
             };
             let is_violation = match line {
                 1 => is_outside_z && router != "n00" && !self.is_delivered(address, router),
-                2 if self.is_removed_from_selection(line, prefix) => {
-                    let owner = self.base.as_deref().unwrap_or(self).find_owner(address);
-                    self.find_end(address, router).is_some_and(|(_, origin)| origin.belongs_to(&owner))
-                }
                 2 => self.is_delivered(address, router),
                 3 => path.last().is_some_and(|endpoint| {
                     self.list_regions(endpoint).filter(|&region| region == "x").count() < self.list_versions().count()
