@@ -3,7 +3,8 @@
 //! `cargo run --release -p metaroute-analysis --example benchmark_reports -- NETWORK ASSERTIONS BASE_POLICY EDIT...`
 //!
 //! An edit is a policy or a network directory. The edits after `--sweep` also compare every failure. `SLICE_INDEX`
-//! and `SLICE_COUNT` select the slice. Each line has a hash of the report, and the wall time of each stage in milliseconds.
+//! and `SLICE_COUNT` select the worker's share, which has `RANGE_COUNT` ranges of the destinations.
+//! Each line has a hash of the report, and the wall time of each stage in milliseconds.
 
 use itertools::Itertools;
 use metaroute_analysis::*;
@@ -30,7 +31,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (assertions, mut sweep) = (Assertions::parse(assertions, &std::fs::read_to_string(assertions)?)?, None);
     let slice_count = std::env::var("SLICE_COUNT").map_or(Ok(8), |count| count.parse())?;
     let index = std::env::var("SLICE_INDEX").map_or(Ok(3 * slice_count / 8), |index| index.parse())?;
-    let slice = Slice { index, count: slice_count };
+    let range_count: u32 = std::env::var("RANGE_COUNT").map_or(Ok(8), |count| count.parse())?;
+    let slices = SliceSet::new((0..range_count).map(|range| range * slice_count + index), range_count * slice_count);
     for (path, epoch) in [base_path, base_path].into_iter().chain(edits).map(Path::new).zip(1..) {
         if path.as_os_str() == "--sweep" {
             sweep = Some(SweepQuery::default());
@@ -44,8 +46,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (base, assertions, sweep) = (Some(base.clone()), assertions.clone(), sweep.clone());
         let job = Job { policy, task: Task::DryRun { version: 2, base, events, assertions, overrides, sweep } };
         let start = read_cpu_milliseconds()?;
-        let (output, timings) =
-            Timings::record(|| executor.run_slice_against(&state, &network, &job, slice, &Progress::default()));
+        let (output, timings) = Timings::record(|| {
+            executor.run_slices(&state, &network, &job, (&slices, Retention::Shared), &Progress::default())
+        });
         let output = postcard::to_stdvec(&output?)?;
         let middle = read_cpu_milliseconds()?;
         let report = postcard::from_bytes::<JobOutput>(&output)?.finish(&job, &state.network)?;

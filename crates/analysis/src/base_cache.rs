@@ -4,44 +4,68 @@ use crate::cache::lock_computation;
 use crate::derivation::{build_model, derive_model, derive_simulation, is_model_of, is_simulation_of};
 use crate::error::Result;
 use crate::slice::list_base_destinations;
-use crate::{Base, BaseVersion, Slice};
+use crate::{Base, BaseVersion, SliceSet};
+use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{DestinationId, Network};
 use metaroute_policy::{Policy, Sources, poll_cancellation};
-use quick_cache::{Weighter, sync::Cache};
+use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-/// The (class, router) pairs of the cached tables, each of which takes about a byte.
-const CAPACITY: u64 = 512 << 20;
-/// However large the bases are, both states of a slice and of those of two failed workers fit.
-const MAX_WEIGHT: u64 = CAPACITY / 6;
+/// In each state of the network: all slices of a worker, those that it usually runs, and three sets that it repeats.
+const MAX_BASE_COUNT: usize = 5;
+/// The result of a rollout's dry run, and that of its parent.
+const MAX_PROPOSAL_COUNT: usize = 2;
+/// The number of destinations by which the overlap of two bases is estimated.
+const SAMPLE_COUNT: usize = 256;
 
-/// The last base of each slice, with and without the events in force.
-pub(crate) struct BaseCache {
-    bases: Cache<Key, Base, TableWeighter>,
-    /// The routes of the last dry run, which are the next base if its change is deployed.
-    last_result: Mutex<Option<Simulation>>,
+/// What a task leaves in the cache of bases, besides its own base.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Retention {
+    /// The other bases that may be needed again.
+    #[default]
+    Shared,
+    /// Also the routes of the change, which are the next base if it is deployed.
+    Proposal,
+    /// Only the bases of the same policy that have no other slices.
+    Exclusive,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Key {
-    slice: Slice,
-    has_events: bool,
+/// The last base of some sets of slices, with and without the events in force. The base of a subset shares the tables of
+/// a cached superset.
+#[derive(Default)]
+pub(crate) struct BaseCache {
+    /// From the oldest to the newest.
+    entries: Mutex<Vec<Entry>>,
 }
 
 #[derive(Clone)]
-struct TableWeighter;
-
-impl Weighter<Key, Base> for TableWeighter {
-    fn weight(&self, _: &Key, Base { simulation, .. }: &Base) -> u64 {
-        ((simulation.classes().len() * simulation.model().network().router_count()) as u64).clamp(1, MAX_WEIGHT)
-    }
+struct Entry {
+    slices: SliceSet,
+    base: Base,
+    /// Whether the policy may never be deployed. Such an entry displaces no other.
+    is_proposal: bool,
 }
 
-impl Default for BaseCache {
-    fn default() -> Self {
-        // An estimate of so few entries gives one shard, so the capacity is not divided.
-        Self { bases: Cache::with_weighter(16, CAPACITY, TableWeighter), last_result: Mutex::default() }
+impl Entry {
+    fn model(&self) -> &Arc<Model> {
+        self.base.simulation.model()
+    }
+
+    fn has_events(&self) -> bool {
+        self.model().network().has_events_in_force()
+    }
+
+    fn has_policy(&self, policy: &Arc<Policy>) -> bool {
+        Arc::ptr_eq(self.model().policy(), policy) || self.model().policy().sources == policy.sources
+    }
+
+    /// Returns true if `old` can be derived from this entry as cheaply as it can be updated.
+    fn supersedes(&self, old: &Self) -> bool {
+        match old.has_policy(self.model().policy()) {
+            true => old.slices == self.slices && old.has_events() == self.has_events(),
+            false => self.slices.includes(&old.slices),
+        }
     }
 }
 
@@ -51,78 +75,128 @@ impl BaseCache {
         &self,
         BaseVersion { policy, network }: &BaseVersion,
         changed_network: &Network,
-        slice: Slice,
+        slices: &SliceSet,
         destinations: &[DestinationId],
         progress: &Progress,
     ) -> Result<Base> {
-        let destinations = list_base_destinations(network, changed_network, destinations, slice);
-        let is_match = |simulation: &Simulation| is_simulation_of(simulation, policy, network, &destinations);
-        let key = Key { slice, has_events: network.has_events_in_force() };
-        let find_base = || self.bases.get(&key).filter(|base| is_match(&base.simulation));
-        let _lock =
-            find_base().is_none().then(|| lock_computation((std::ptr::from_ref(self), key, &policy.sources.files)));
+        let destinations = list_base_destinations(network, changed_network, destinations, slices.clone());
+        let is_match = |entry: &Entry| {
+            entry.slices == *slices && is_simulation_of(&entry.base.simulation, policy, network, &destinations)
+        };
+        let find_base = || self.list_entries().into_iter().find(is_match).map(|entry| entry.base);
         if let Some(base) = find_base() {
             return Ok(base);
         }
-        let nearest = self.find_nearest(key);
-        let last_result = self.lock_last_result().clone().filter(is_match);
-        let previous = last_result.as_ref().or(nearest.as_ref().map(|base| &base.simulation));
-        let model = match previous {
-            Some(previous) => derive_model(previous.model(), policy, network)?,
+        let _lock =
+            lock_computation((std::ptr::from_ref(self), slices, network.has_events_in_force(), &policy.sources.files));
+        if let Some(base) = find_base() {
+            return Ok(base);
+        }
+        let nearest = self.find_nearest(policy, network, &destinations);
+        let same_model = self.list_entries().into_iter().find(|entry| is_model_of(entry.model(), policy, network));
+        let model = match same_model.as_ref().or(nearest.as_ref()) {
+            Some(entry) => derive_model(entry.model(), policy, network)?,
             None => build_model(policy.clone(), network)?,
         };
-        let (simulation, _) = derive_simulation(previous, model, &destinations, progress);
-        let base = match &nearest {
-            Some(nearest) => nearest.derive(simulation),
-            None => Base::new(simulation),
-        };
+        let previous = nearest.as_ref().map(|entry| &entry.base.simulation);
+        let base = derive_base(nearest.as_ref(), derive_simulation(previous, model, &destinations, progress).0);
         poll_cancellation();
         // Another inventory divides the destinations differently, so the next verdict could not use its base.
         if network.shares_state_with(changed_network) {
-            self.bases.insert(key, base.clone());
-            // It would keep an old version in memory, and can be derived from `base`.
-            let sibling = Key { has_events: !key.has_events, ..key };
-            self.bases.remove_if(&sibling, |other| other.simulation.model().policy().sources != policy.sources);
+            self.insert_base(Entry { slices: slices.clone(), base: base.clone(), is_proposal: false });
         }
         Ok(base)
     }
 
-    /// Returns the base that has the most destinations of `key`, and among those one in the same state.
-    fn find_nearest(&self, key: Key) -> Option<Base> {
-        let get_rank = |other: &Key| {
-            (key.slice.measure_overlap(other.slice).to_bits(), other.has_events == key.has_events, other.slice.count)
-        };
-        let overlapping = self.bases.iter().filter(|(other, _)| key.slice.measure_overlap(other.slice) > 0.0);
-        overlapping.max_by_key(|(other, _)| get_rank(other)).map(|(_, base)| base)
+    fn insert_base(&self, entry: Entry) {
+        let mut entries = self.lock_entries();
+        entries.retain(|old| old.is_proposal || !entry.supersedes(old));
+        let has_same_state = |old: &Entry| !old.is_proposal && old.has_events() == entry.has_events();
+        let indexes = entries.iter().positions(has_same_state).collect_vec();
+        let smallest = indexes.iter().min_by_key(|&&index| entries[index].slices.indexes().len());
+        if let Some(&index) = smallest.filter(|_| indexes.len() >= MAX_BASE_COUNT) {
+            entries.remove(index);
+        }
+        entries.push(entry);
     }
 
-    /// Returns the model of a cached base, if possible one on `network`.
+    /// Keeps the routes of a change that may be deployed.
+    pub(crate) fn insert_proposal(&self, slices: &SliceSet, simulation: Simulation) {
+        let same_slices = self.list_entries().into_iter().rfind(|entry| entry.slices == *slices);
+        let base = derive_base(same_slices.as_ref(), simulation);
+        let mut entries = self.lock_entries();
+        entries.push(Entry { slices: slices.clone(), base, is_proposal: true });
+        if let Some(index) = entries.iter().positions(|entry| entry.is_proposal).nth_back(MAX_PROPOSAL_COUNT) {
+            entries.remove(index);
+        }
+    }
+
+    /// Turns the proposals of `policy`, which is deployed, into bases.
+    pub(crate) fn accept_proposals(&self, policy: &Arc<Policy>) {
+        let is_accepted = |entry: &mut Entry| entry.is_proposal && entry.has_policy(policy);
+        let accepted = self.lock_entries().extract_if(.., is_accepted).collect_vec();
+        accepted.into_iter().for_each(|entry| self.insert_base(Entry { is_proposal: false, ..entry }));
+    }
+
+    /// Implements [`Retention::Exclusive`] for a task that has loaded the base of `model`.
+    pub(crate) fn retain_subsets(&self, model: &Model, slices: &SliceSet) {
+        self.lock_entries().retain(|entry| {
+            entry.has_policy(model.policy())
+                && slices.includes(&entry.slices)
+                && (!entry.has_events() || model.network().has_events_in_force())
+        });
+    }
+
+    /// Returns the entry that has the most of `destinations`, and among those the most similar one.
+    fn find_nearest(&self, policy: &Arc<Policy>, network: &Network, destinations: &[DestinationId]) -> Option<Entry> {
+        self.list_entries().into_iter().max_by_key(|entry| {
+            let sample = destinations.iter().step_by(destinations.len() / SAMPLE_COUNT + 1);
+            (
+                sample.filter(|&&destination| entry.base.simulation.get_class(destination).is_some()).count(),
+                entry.has_events() == network.has_events_in_force(),
+                entry.has_policy(policy),
+                std::cmp::Reverse(entry.slices.indexes().len()),
+            )
+        })
+    }
+
+    /// Returns the newest model of a cached base, if possible one on `network`.
     pub(crate) fn find_model(&self, network: &Network) -> Option<Arc<Model>> {
-        let models = self.bases.iter().map(|(_, base)| base.simulation.model().clone());
-        models.max_by_key(|model| model.network().shares_attributes_with(network))
+        let get_rank = |entry: &Entry| {
+            let own = entry.model().network();
+            (own.shares_attributes_with(network), own.shares_state_with(network), !entry.is_proposal)
+        };
+        self.list_entries().into_iter().max_by_key(get_rank).map(|entry| entry.model().clone())
     }
 
     pub(crate) fn find_policy(&self, sources: &Sources) -> Option<Arc<Policy>> {
-        let simulations = self.bases.iter().map(|(_, base)| base.simulation).chain(self.lock_last_result().clone());
-        simulations.map(|simulation| simulation.model().policy().clone()).find(|policy| policy.sources == *sources)
-    }
-
-    pub(crate) fn set_last_result(&self, simulation: Simulation) {
-        *self.lock_last_result() = Some(simulation);
+        let policies = self.list_entries().into_iter().rev().map(|entry| entry.model().policy().clone());
+        policies.dedup_by(Arc::ptr_eq).find(|policy| policy.sources == *sources)
     }
 
     /// Lists the cached bases that have the policy and the network of `model`.
     pub(crate) fn list_simulations(&self, model: &Model) -> Vec<Simulation> {
-        let simulations = self.bases.iter().map(|(_, base)| base.simulation);
+        let simulations = self.list_entries().into_iter().map(|entry| entry.base.simulation);
         simulations.filter(|simulation| is_model_of(simulation.model(), model.policy(), model.network())).collect()
     }
 
     pub(crate) fn clear(&self) {
-        self.bases.clear();
-        *self.lock_last_result() = None;
+        self.lock_entries().clear();
     }
 
-    fn lock_last_result(&self) -> MutexGuard<'_, Option<Simulation>> {
-        self.last_result.lock().unwrap_or_else(PoisonError::into_inner)
+    fn list_entries(&self) -> Vec<Entry> {
+        self.lock_entries().clone()
+    }
+
+    fn lock_entries(&self) -> MutexGuard<'_, Vec<Entry>> {
+        self.entries.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Returns the base of `simulation`, which shares the indexes and the valid results of `ancestor`.
+fn derive_base(ancestor: Option<&Entry>, simulation: Simulation) -> Base {
+    match ancestor {
+        Some(ancestor) => ancestor.base.derive(simulation),
+        None => Base::new(simulation),
     }
 }

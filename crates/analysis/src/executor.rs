@@ -3,17 +3,22 @@
 use crate::base_cache::BaseCache;
 use crate::cache::get_or_compute;
 use crate::derivation::{build_model, derive_model, derive_simulation};
+use crate::dry_run::DryRunOutput;
 use crate::error::{AnalysisError, Result};
 use crate::explain::explain_route;
 use crate::job::TaskOutput;
-use crate::recheck::find_mismatch;
+use crate::recheck::Rechecker;
 use crate::slice::{SliceLayout, list_base_destinations};
 use crate::sweep::{FailureScope, LoadCache, SweepOutput, split_sweep_slice, sweep_slice};
-use crate::{Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, Slice, SweepQuery, Task, compare_simulations};
+use crate::{
+    Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, Retention, Slice, SliceSet, SweepQuery, Task,
+    compare_simulations,
+};
 use ipnet::IpNet;
+use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{DestinationId, Network};
-use metaroute_policy::{Policy, Sources, Timings, compile, poll_cancellation, time_stage};
+use metaroute_policy::{Policy, Sources, compile, poll_cancellation, time_stage};
 use metaroute_selector::list_destinations_within;
 use quick_cache::sync::Cache;
 use std::hash::{Hash, Hasher};
@@ -38,6 +43,7 @@ pub struct Executor {
     /// By epoch and prefix filter.
     layouts: Cache<(u64, Vec<IpNet>), Arc<SliceLayout>>,
     bases: BaseCache,
+    rechecker: Rechecker,
     swept_loads: LoadCache,
 }
 
@@ -63,6 +69,7 @@ impl Executor {
             models: Cache::new(CACHED_MODEL_COUNT),
             layouts: Cache::new(CACHED_LAYOUT_COUNT),
             bases: BaseCache::default(),
+            rechecker: Rechecker::default(),
             swept_loads: LoadCache::new(),
         }
     }
@@ -81,17 +88,28 @@ impl Executor {
         slice: Slice,
         progress: &Progress,
     ) -> Result<JobOutput> {
+        self.run_slices(state, base_network, job, (&slice.into(), Retention::Shared), progress)
+    }
+
+    /// As [`Self::run_slice_against`], for several slices at once. Those of a sweep must run one by one.
+    pub fn run_slices(
+        &self,
+        state: &NetworkState,
+        base_network: &Network,
+        job: &Job,
+        (slices, retention): (&SliceSet, Retention),
+        progress: &Progress,
+    ) -> Result<JobOutput> {
         poll_cancellation();
-        if slice.index >= slice.count {
-            return Err(AnalysisError::Internal(format!("{slice:?} is out of range")));
+        if slices.indexes().last().is_none_or(|&index| index >= slices.total_count()) {
+            return Err(AnalysisError::Internal(format!("{slices:?} is out of range")));
         }
         if job.task == Task::Compile {
-            return self.load_policy(&job.policy).map(|_| JobOutput(TaskOutput::Compile.into(), Timings::default()));
+            return self.load_policy(&job.policy).map(|_| TaskOutput::Empty.into());
         }
         let model = time_stage("worker: specialize for the links", || self.load_model(state, &job.policy))?;
         let output = match &job.task {
             Task::DryRun { version, base, events, assertions, overrides, sweep } => {
-                let destinations = self.list_destinations(state, &[], slice)?;
                 // A cached model may hold an older copy of the same network.
                 let network =
                     if base_network.shares_state_with(&state.network) { model.network() } else { base_network };
@@ -99,19 +117,32 @@ impl Executor {
                 let base = base.map(|policy| BaseVersion { policy, network: network.clone() });
                 let version = *version;
                 let dry_run = DryRun { model, version, base, events, assertions, overrides, progress, on_phase: &drop };
-                let sweep =
-                    sweep.as_ref().map(|query| self.sweep_change(&dry_run, query, slice, &destinations)).transpose()?;
-                let (mut output, simulation) = dry_run.run_slice(slice, destinations, &self.bases)?;
-                self.bases.set_last_result(simulation);
-                output.sweep = sweep.map(Box::new);
-                TaskOutput::DryRun(output)
+                TaskOutput::DryRun(self.run_dry_run(state, &dry_run, sweep.as_ref(), (slices, retention))?)
+            }
+            Task::Audit { version, assertions } => {
+                let (base, (events, overrides)) =
+                    (self.load_base(state, &model, slices, progress)?, &Default::default());
+                let version = *version;
+                let run =
+                    DryRun { model, version, base: None, events, assertions, overrides, progress, on_phase: &drop };
+                TaskOutput::DryRun(run.audit_base(slices, &base)?)
+            }
+            Task::WarmUp { assertions } => {
+                let (base, (events, overrides)) = (Some(BaseVersion::from(&*model)), &Default::default());
+                let run = DryRun { model, version: 0, base, events, assertions, overrides, progress, on_phase: &drop };
+                self.run_dry_run(state, &run, None, (slices, retention)).map(|_| TaskOutput::Empty)?
             }
             Task::Compile => unreachable!("it needs no model"),
-            Task::Recheck => self.recheck_slice(state, model, slice, progress).map(TaskOutput::Recheck)?,
+            &Task::Recheck { is_complete } => {
+                TaskOutput::Recheck(self.recheck_slices(state, &model, (slices, is_complete), progress)?)
+            }
             Task::Explain(query) => TaskOutput::Explain(explain_route(&model, query, progress)?),
             Task::Sweep { query, base, assertions } => {
+                let slice = slices.iter().exactly_one().map_err(|_| {
+                    AnalysisError::Internal(format!("a task of a sweep has several slices: {slices:?}"))
+                })?;
                 let (destination_slice, failure_slice) = split_sweep_slice(&state.network, slice);
-                let destinations = self.list_destinations(state, &[], destination_slice)?;
+                let destinations = self.list_destinations(state, &[], &destination_slice.into())?;
                 let simulation = Simulation::converge(model, &destinations, progress);
                 let converge_base = |sources| {
                     let base_model = match base_network.shares_state_with(&state.network) {
@@ -146,7 +177,7 @@ impl Executor {
                 TaskOutput::Sweep(output.into())
             }
             Task::FullDiff { base, filter } => {
-                let destinations = self.list_destinations(state, &filter.prefixes, slice)?;
+                let destinations = self.list_destinations(state, &filter.prefixes, slices)?;
                 let (base, destinations) = self.converge_affected(state, base, &model, &destinations, progress)?;
                 TaskOutput::FullDiff(DiffRows::new(
                     &base,
@@ -156,16 +187,53 @@ impl Executor {
                 )?)
             }
         };
-        Ok(JobOutput(Box::new(output), Timings::default()))
+        Ok(output.into())
     }
 
-    fn recheck_slice(&self, state: &NetworkState, model: Arc<Model>, slice: Slice, progress: &Progress) -> Result<u64> {
-        let cached = self.bases.list_simulations(&model);
-        // `model` may have been derived from a cached one.
-        let model = build_model(model.policy().clone(), model.network())?;
-        let recomputed = Simulation::converge(model, &self.list_destinations(state, &[], slice)?, progress);
-        poll_cancellation();
-        let Some(mismatch) = find_mismatch(&recomputed, &cached) else { return Ok(recomputed.totals().digest) };
+    /// Runs a dry run with `slices`, and caches its routes if `retention` asks for that.
+    fn run_dry_run(
+        &self,
+        state: &NetworkState,
+        dry_run: &DryRun,
+        sweep: Option<&SweepQuery>,
+        (slices, retention): (&SliceSet, Retention),
+    ) -> Result<DryRunOutput> {
+        let destinations = self.list_destinations(state, &[], slices)?;
+        // The base of a rollout may be an earlier one in the queue, which must not displace the deployed version.
+        if let Some(base) = dry_run.base.as_ref().filter(|_| retention != Retention::Proposal) {
+            self.bases.accept_proposals(&base.policy);
+        }
+        let sweep = sweep.map(|query| self.sweep_change(dry_run, query, slices, &destinations)).transpose()?;
+        let (mut output, simulation) = dry_run.run_slices(slices, destinations, &self.bases)?;
+        match retention {
+            Retention::Shared => {}
+            Retention::Proposal => self.bases.insert_proposal(slices, simulation),
+            Retention::Exclusive => self.bases.retain_subsets(&dry_run.model, slices),
+        }
+        output.sweep = sweep.map(Box::new);
+        Ok(output)
+    }
+
+    /// Returns the routes of `model`, which is deployed.
+    fn load_base(&self, state: &NetworkState, model: &Model, slices: &SliceSet, progress: &Progress) -> Result<Base> {
+        let (version, destinations) = (BaseVersion::from(model), self.list_destinations(state, &[], slices)?);
+        self.bases.accept_proposals(model.policy());
+        self.bases.load_base(&version, model.network(), slices, &destinations, progress)
+    }
+
+    /// Returns the digest of the base of `slices`, if the cached routes pass the recheck.
+    fn recheck_slices(
+        &self,
+        state: &NetworkState,
+        model: &Model,
+        (slices, is_complete): (&SliceSet, bool),
+        progress: &Progress,
+    ) -> Result<u64> {
+        let base = self.load_base(state, model, slices, progress)?.simulation;
+        let part = if is_complete { Slice::WHOLE } else { self.rechecker.get_next_part() };
+        let part = self.list_destinations(state, &[], &part.into())?;
+        let mismatch = self.rechecker.recheck_base(&base, &self.bases.list_simulations(model), &part, progress)?;
+        let Some(mismatch) = mismatch else { return Ok(base.totals().digest) };
         self.bases.clear();
         self.swept_loads.clear();
         self.models.clear();
@@ -177,17 +245,17 @@ impl Executor {
         &self,
         dry_run: &DryRun,
         query: &SweepQuery,
-        slice: Slice,
+        slices: &SliceSet,
         destinations: &[DestinationId],
     ) -> Result<SweepOutput> {
         let DryRun { model, assertions, progress, .. } = dry_run;
-        let load_base = |base| self.bases.load_base(base, model.network(), slice, destinations, progress);
+        let load_base = |base| self.bases.load_base(base, model.network(), slices, destinations, progress);
         let base = dry_run.base.as_ref().map(load_base).transpose()?.map(|base| base.simulation);
         let (simulation, _) = derive_simulation(base.as_ref(), model.clone(), destinations, progress);
         sweep_slice(
             &simulation,
             base.as_ref(),
-            FailureScope::Verdict(slice, &self.swept_loads),
+            FailureScope::Verdict(slices, &self.swept_loads),
             (&SweepQuery { compare: true, ..query.clone() }, assertions),
             progress,
         )
@@ -224,11 +292,16 @@ impl Executor {
         time_stage("worker: compile", || compile(sources)).map(Arc::new).map_err(AnalysisError::from_input)
     }
 
-    /// Returns `slice` of the destinations that `blocks` cover, or of all destinations if `blocks` is empty.
-    fn list_destinations(&self, state: &NetworkState, blocks: &[IpNet], slice: Slice) -> Result<Vec<DestinationId>> {
+    /// Returns `slices` of the destinations that `blocks` cover, or of all destinations if `blocks` is empty.
+    fn list_destinations(
+        &self,
+        state: &NetworkState,
+        blocks: &[IpNet],
+        slices: &SliceSet,
+    ) -> Result<Vec<DestinationId>> {
         let layout = get_or_compute(&self.layouts, (state.epoch, blocks.to_vec()), || {
             Ok(Arc::new(SliceLayout::new(&state.network, list_destinations_within(&state.network, blocks))))
         })?;
-        Ok(layout.list_destinations(slice))
+        Ok(layout.list_destinations(slices))
     }
 }

@@ -5,7 +5,8 @@ use crate::dry_run::DryRunOutput;
 use crate::error::{AnalysisError, Result};
 use crate::sweep::{SweepOutput, count_sweep_slices};
 use crate::{
-    Assertions, DiffFilter, DryRunReport, ExplainQuery, Explanation, Overrides, Slice, SweepQuery, SweepReport,
+    Assertions, DiffFilter, DryRunReport, ExplainQuery, Explanation, Overrides, Slice, SliceTimings, SweepQuery,
+    SweepReport,
 };
 use metaroute_network::{EventScript, Network};
 use metaroute_policy::{Sources, Timings};
@@ -19,6 +20,9 @@ const FULL_DIFF_SLICE_PAIRS: usize = 6_000_000;
 
 /// Beyond 8 slices of a dry run, each needs enough destinations to repay compiling the edit.
 const MIN_SLICE_DESTINATIONS: usize = 768;
+/// Each slice has a fixed cost for its worker and for the leader, so a large cluster runs several dry runs side by side
+/// instead of dividing each further.
+const MIN_WORKERS_PER_REPLICA: u32 = 128;
 
 /// A question about one policy on one network. The prover must have accepted `policy` and the task's `base`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,18 +49,25 @@ pub enum Task {
     Sweep { query: SweepQuery, base: Option<Arc<Sources>>, assertions: Assertions },
     /// Lists every route that differs from `base`.
     FullDiff { base: Arc<Sources>, filter: DiffFilter },
-    /// Converges from empty tables. Fails, and discards the executor's caches, if a cached base differs.
-    Recheck,
+    /// Checks the assertions and sums the traffic on the cached routes of the policy. The output is that of a dry run.
+    Audit { version: u64, assertions: Assertions },
+    /// Caches all that a dry run needs of the policy as its base.
+    WarmUp { assertions: Assertions },
+    /// Converges some classes from empty tables, or all if `is_complete`. Fails, and discards the executor's caches, if a
+    /// cached base differs.
+    Recheck { is_complete: bool },
     /// Only compiles the policy, which need not be proved yet, for a dry run that follows.
     Compile,
 }
 
 impl Job {
-    /// Divides the job. A dry run has one slice for each worker; a sweep or a full diff has many short ones.
+    /// Divides the job. A dry run has one slice for each worker that it uses; a sweep or a full diff has many short ones.
     pub fn plan_slices(&self, network: &Network, worker_count: u32) -> Vec<Slice> {
         let count = match &self.task {
-            Task::DryRun { .. } | Task::Recheck | Task::Compile => {
-                (network.destination_count() / MIN_SLICE_DESTINATIONS).max(8).min(worker_count as usize)
+            Task::DryRun { .. } | Task::Audit { .. } | Task::WarmUp { .. } | Task::Recheck { .. } | Task::Compile => {
+                let replica_count = (worker_count / MIN_WORKERS_PER_REPLICA).max(1);
+                let max_count = (network.destination_count() / MIN_SLICE_DESTINATIONS).max(8);
+                max_count.min((worker_count / replica_count) as usize)
             }
             Task::Explain(_) => 1,
             Task::Sweep { query, .. } => count_sweep_slices(network, query),
@@ -73,14 +84,14 @@ impl Job {
         std::iter::once(&mut self.policy).chain(match &mut self.task {
             Task::DryRun { base, .. } | Task::Sweep { base, .. } => base.as_mut(),
             Task::FullDiff { base, .. } => Some(base),
-            Task::Explain(_) | Task::Recheck | Task::Compile => None,
+            Task::Explain(_) | Task::Audit { .. } | Task::WarmUp { .. } | Task::Recheck { .. } | Task::Compile => None,
         })
     }
 }
 
 /// The result of some slices of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct JobOutput(pub(crate) Box<TaskOutput>, pub(crate) Timings);
+pub struct JobOutput(pub(crate) Box<TaskOutput>, Timings, Option<SliceTimings>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum TaskOutput {
@@ -90,7 +101,7 @@ pub(crate) enum TaskOutput {
     FullDiff(DiffRows),
     /// The digest of the slice's routes.
     Recheck(u64),
-    Compile,
+    Empty,
 }
 
 /// The result of a whole job.
@@ -102,9 +113,23 @@ pub enum JobReport {
     FullDiff(DiffRows),
 }
 
+impl From<TaskOutput> for JobOutput {
+    fn from(output: TaskOutput) -> Self {
+        Self(output.into(), Timings::default(), None)
+    }
+}
+
 impl JobOutput {
     pub fn with_timings(self, timings: Timings) -> Self {
-        Self(self.0, timings)
+        Self(self.0, timings, self.2)
+    }
+
+    pub fn with_slice_timings(self, timings: SliceTimings) -> Self {
+        Self(self.0, self.1, Some(timings))
+    }
+
+    pub fn slice_timings(&self) -> Option<&SliceTimings> {
+        self.2.as_ref()
     }
 
     /// The stages of the slice that was merged last.
@@ -131,7 +156,7 @@ impl JobOutput {
             (TaskOutput::DryRun(output), TaskOutput::DryRun(other)) => output.merge(other),
             (TaskOutput::Sweep(output), TaskOutput::Sweep(other)) => output.merge(*other),
             (TaskOutput::FullDiff(output), TaskOutput::FullDiff(other)) => output.merge(other),
-            (TaskOutput::Compile, TaskOutput::Compile) => {}
+            (TaskOutput::Empty, TaskOutput::Empty) => {}
             _ => return Err(AnalysisError::Internal("the outputs are not slices of one job".into())),
         }
         Ok(())
@@ -150,6 +175,9 @@ impl JobOutput {
                     sweep: sweep.transpose()?.map(Box::new),
                     ..output.finish(assertions, network)
                 }))
+            }
+            (TaskOutput::DryRun(output), Task::Audit { assertions, .. }) => {
+                JobReport::DryRun(Box::new(output.finish(assertions, network)))
             }
             (TaskOutput::Explain(explanation), Task::Explain(_)) => JobReport::Explain(explanation),
             (TaskOutput::Sweep(output), Task::Sweep { query, assertions, .. }) => {

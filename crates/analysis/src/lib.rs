@@ -30,6 +30,7 @@ mod sweep;
 mod traffic;
 
 pub use assertions::Assertions;
+pub use base_cache::Retention;
 pub use cache::mark_background_thread;
 pub use comparison::{Base, Comparison, ComparisonOutput, compare_simulations, compute_link_loads};
 pub use diff::{DIFF_CSV_HEADER, DiffRows};
@@ -41,7 +42,8 @@ pub use job::{Job, JobOutput, JobReport, Task};
 pub use metaroute_engine::Progress;
 pub use metaroute_report::*;
 pub use metaroute_selector::{PrefixItem, list_destinations_within};
+pub use recheck::RECHECK_PART_COUNT;
 pub use routes::{Lookup, list_routes, parse_lookups, parse_routes_csv, write_routes_csv};
 pub use scenario::Scenario;
-pub use slice::{Slice, list_base_destinations};
+pub use slice::{Slice, SliceSet, list_base_destinations};
 pub use traffic::write_loads_csv;

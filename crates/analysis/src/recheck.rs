@@ -1,27 +1,83 @@
 //! Checks incrementally derived routes against a run from empty tables, and that run against the reference evaluator.
 
+use crate::Slice;
+use crate::derivation::build_model;
+use crate::error::Result;
 use itertools::Itertools;
-use metaroute_engine::Simulation;
+use metaroute_engine::{Progress, Simulation};
 use metaroute_network::DestinationId;
+use metaroute_policy::poll_cancellation;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+/// This many consecutive rechecks cover every cached route.
+pub const RECHECK_PART_COUNT: u32 = 8;
 /// The reference evaluator visits every rule at each hop, so it checks only a sample.
 const SAMPLE_DESTINATION_COUNT: usize = 4;
 const SAMPLE_ROUTER_COUNT: usize = 32;
 
+/// Rechecks the tables that have changed, and in rotation those that a change may have missed.
+#[derive(Default)]
+pub(crate) struct Rechecker(Mutex<History>);
+
+#[derive(Clone, Default)]
+struct History {
+    next_part_index: u32,
+    /// The base of the last recheck.
+    base: Option<Simulation>,
+}
+
+impl Rechecker {
+    pub(crate) fn get_next_part(&self) -> Slice {
+        Slice { index: self.lock_history().next_part_index, count: RECHECK_PART_COUNT }
+    }
+
+    /// Describes the first wrong route of `cached`, which includes `base`. It checks the destinations of `part`, and those
+    /// whose table in `base` has changed since the last call.
+    pub(crate) fn recheck_base(
+        &self,
+        base: &Simulation,
+        cached: &[Simulation],
+        part: &[DestinationId],
+        progress: &Progress,
+    ) -> Result<Option<String>> {
+        let history = self.lock_history().clone();
+        let is_changed = |&destination: &DestinationId| {
+            let old_table = history.base.as_ref().and_then(|old| old.find_table(destination));
+            old_table.zip(base.find_table(destination)).is_none_or(|(old, new)| !Arc::ptr_eq(old, new))
+        };
+        let changed = base.classes().iter().flatten().copied().filter(is_changed);
+        let rotating = part.iter().copied().filter(|&id| cached.iter().any(|cached| cached.get_class(id).is_some()));
+        let destinations = changed.chain(rotating).sorted_unstable().dedup().collect_vec();
+        // The model of `base` may have been derived from another.
+        let model = build_model(base.model().policy().clone(), base.model().network())?;
+        let recomputed = Simulation::converge(model, &destinations, progress);
+        poll_cancellation();
+        let mismatch = find_compiler_mismatch(base).or_else(|| find_mismatch(&recomputed, cached));
+        let next_part_index = (history.next_part_index + 1) % RECHECK_PART_COUNT;
+        *self.lock_history() = History { next_part_index, base: mismatch.is_none().then(|| base.clone()) };
+        Ok(mismatch)
+    }
+
+    fn lock_history(&self) -> MutexGuard<'_, History> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// A compilation takes as much memory as the policy, so only the slice with the first destination repeats it.
+fn find_compiler_mismatch(base: &Simulation) -> Option<String> {
+    let first = base.model().network().list_destinations().next()?;
+    (base.get_class(first).is_some() && !base.model().policy().matches_sources()).then(|| {
+        metaroute_policy::memo::clear_cache();
+        "the compiled policy differs from a compilation with an empty cache".to_owned()
+    })
+}
+
 /// Describes the first fault of `recomputed`, or its first difference from one of `cached`, which have the same model.
-pub(crate) fn find_mismatch(recomputed: &Simulation, cached: &[Simulation]) -> Option<String> {
+fn find_mismatch(recomputed: &Simulation, cached: &[Simulation]) -> Option<String> {
     let network = recomputed.model().network();
     let format_route =
         |destination, router| format!("{} at {}", network.get_prefix(destination), network.get_router_name(router));
     let destinations: Vec<DestinationId> = recomputed.classes().iter().flatten().copied().collect();
-
-    // A compilation takes as much memory as the policy, so only the slice with the first destination does this.
-    if network.list_destinations().next().is_some_and(|first| recomputed.get_class(first).is_some())
-        && !recomputed.model().policy().matches_sources()
-    {
-        metaroute_policy::memo::clear_cache();
-        return Some("the compiled policy differs from a compilation with an empty cache".to_owned());
-    }
 
     let step = destinations.len().div_ceil(SAMPLE_DESTINATION_COUNT).max(1);
     // The digest varies the sample between versions.
@@ -49,7 +105,6 @@ pub(crate) fn find_mismatch(recomputed: &Simulation, cached: &[Simulation]) -> O
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::derivation::build_model;
     use metaroute_network::Network;
     use metaroute_policy::{Sources, compile};
 

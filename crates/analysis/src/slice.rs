@@ -4,6 +4,7 @@ use crate::diff::match_destination;
 use itertools::Itertools;
 use metaroute_network::{DestinationId, Network, OriginSetId, RouterId};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// Part `index` of `count` disjoint parts of the destinations. It depends on the network, not on the policy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -19,12 +20,48 @@ impl Slice {
     pub fn list_all(count: u32) -> Vec<Self> {
         (0..count).map(|index| Self { index, count }).collect()
     }
+}
 
-    /// Returns the approximate fraction of all destinations that are in both slices. It is negative if none is.
-    pub(crate) fn measure_overlap(self, other: Self) -> f64 {
-        let [own, other] =
-            [self, other].map(|slice| [0, 1].map(|end| f64::from(slice.index + end) / f64::from(slice.count)));
-        own[1].min(other[1]) - own[0].max(other[0])
+/// Slices that are computed as one, so that they share a model, blocks and an output.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SliceSet {
+    count: u32,
+    /// In ascending order.
+    indexes: Arc<[u32]>,
+}
+
+impl From<Slice> for SliceSet {
+    fn from(Slice { index, count }: Slice) -> Self {
+        Self::new([index], count)
+    }
+}
+
+impl SliceSet {
+    /// Returns the slices with `indexes` among `count`.
+    pub fn new(indexes: impl IntoIterator<Item = u32>, count: u32) -> Self {
+        Self { count, indexes: indexes.into_iter().sorted_unstable().dedup().collect() }
+    }
+
+    /// The number of slices into which the destinations are divided.
+    pub fn total_count(&self) -> u32 {
+        self.count
+    }
+
+    pub fn indexes(&self) -> &[u32] {
+        &self.indexes
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Slice> {
+        self.indexes.iter().map(|&index| Slice { index, count: self.count })
+    }
+
+    pub fn includes(&self, other: &Self) -> bool {
+        self.count == other.count && other.indexes.iter().all(|index| self.indexes.contains(index))
+    }
+
+    /// Returns whether this set is responsible for item `id` of those that are in no layout.
+    pub(crate) fn owns_item(&self, id: u32) -> bool {
+        self.indexes.contains(&(id % self.count))
     }
 }
 
@@ -55,35 +92,33 @@ impl SliceLayout {
         layout
     }
 
-    /// Returns the destinations of `slice` in ascending order.
-    pub(crate) fn list_destinations(&self, slice: Slice) -> Vec<DestinationId> {
+    /// Returns the destinations of `slices` in ascending order.
+    pub(crate) fn list_destinations(&self, slices: &SliceSet) -> Vec<DestinationId> {
         let find_start = |index: u32| {
-            let boundary = self.boundaries.get(self.boundaries.len() * index as usize / slice.count as usize);
+            let boundary = self.boundaries.get(self.boundaries.len() * index as usize / slices.count as usize);
             boundary.copied().unwrap_or(self.destinations.len())
         };
-        self.destinations[find_start(slice.index)..find_start(slice.index + 1)]
-            .iter()
-            .copied()
-            .sorted_unstable()
-            .collect()
+        let ranges = slices.indexes.iter().map(|&index| &self.destinations[find_start(index)..find_start(index + 1)]);
+        ranges.flatten().copied().sorted_unstable().collect()
     }
 }
 
-/// Returns, in ascending order, the destinations of `base_network` that `slice` compares: those with the prefixes of
-/// `destinations`, which are the slice's in `network`, and the slice's share of those that `network` lacks.
+/// Returns, in ascending order, the destinations of `base_network` that `slices` compare: those with the prefixes of
+/// `destinations`, which are theirs in `network`, and their share of those that `network` lacks.
 pub fn list_base_destinations(
     base_network: &Network,
     network: &Network,
     destinations: &[DestinationId],
-    slice: Slice,
+    slices: impl Into<SliceSet>,
 ) -> Vec<DestinationId> {
     if std::ptr::eq(base_network.prefixes(), network.prefixes()) {
         return destinations.iter().copied().sorted().collect();
     }
+    let slices = slices.into();
     let kept = destinations.iter().filter_map(|&destination| match_destination(network, destination, base_network));
     let removed = base_network.list_destinations().filter(|&destination| {
         match_destination(base_network, destination, network).is_none()
-            && list_origin_routers(base_network, destination).next().unwrap_or(0) % slice.count == slice.index
+            && slices.owns_item(list_origin_routers(base_network, destination).next().unwrap_or(0))
     });
     kept.chain(removed).sorted().collect()
 }

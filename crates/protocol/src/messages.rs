@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use metaroute_analysis::{Retention, SliceSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -149,8 +150,6 @@ pub struct HeldJobs {
     pub ids: Vec<JobId>,
     /// Those of `ids` that no longer delay the start of others.
     pub long_ids: Vec<JobId>,
-    /// The CPU time that the process has used. The worker's driver sets it.
-    pub cpu_time: Duration,
 }
 
 impl HeldJobs {
@@ -209,7 +208,7 @@ pub enum JobPriority {
     Background,
 }
 
-/// One slice of a dry run, sweep or other analysis. It does not depend on the worker's manifest.
+/// Some slices of a dry run, sweep or other analysis. It does not depend on the worker's manifest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobRequest {
     pub id: JobId,
@@ -220,8 +219,8 @@ pub struct JobRequest {
     /// The network to compare with, if it is not `network`.
     pub base_network: Option<NetworkReference>,
     pub job: EncodedJob,
-    pub slice_index: u32,
-    pub slice_count: u32,
+    pub slices: SliceSet,
+    pub retention: Retention,
 }
 
 impl JobRequest {

@@ -75,6 +75,23 @@ pub struct Verdict {
     /// The stages of a dry run, if its request had `timings`. They are not stored.
     #[serde(skip_serializing_if = "Timings::is_empty")]
     pub timings: Timings,
+    /// When the workers finished. It is present with `timings`, if a dry run took place.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub slice_timings: Option<SliceTimings>,
     #[serde(flatten)]
     pub report: DryRunReport,
+}
+
+/// The time from the start of a job on the workers until they had finished some of its slices.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SliceTimings {
+    pub half_seconds: f64,
+    pub ninety_percent_seconds: f64,
+    pub all_seconds: f64,
+    /// The worker that sent the last result.
+    pub last_worker: String,
+    /// The number of workers among which the job was divided.
+    pub worker_count: usize,
+    /// The number of those whose slices other workers finished first.
+    pub repeated_count: usize,
 }

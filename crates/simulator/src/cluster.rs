@@ -83,6 +83,10 @@ pub(crate) struct Cluster<L> {
     pub(crate) started_jobs: Vec<(WorkerId, JobRequest)>,
     /// The workers whose jobs take an hour.
     pub(crate) stalled_workers: BTreeSet<WorkerId>,
+    /// The time that each slice adds to the 20 ms of a dry run's task.
+    pub(crate) slice_milliseconds: u64,
+    /// The factor by which the jobs of a worker take longer.
+    pub(crate) slowdowns: BTreeMap<WorkerId, f64>,
     /// A fault that leaves consistent but wrong routes, like a repair that misses a change.
     pub(crate) routing_ignores_events: bool,
     /// The probability of each of loss, duplication and reordering.
@@ -116,6 +120,8 @@ impl<L: ControlModel> Cluster<L> {
             long_jobs: Vec::new(),
             started_jobs: Vec::new(),
             stalled_workers: BTreeSet::new(),
+            slice_milliseconds: 10,
+            slowdowns: BTreeMap::new(),
             routing_ignores_events: false,
             fault_probability: 0.0,
             convergences: BTreeMap::new(),
@@ -296,12 +302,7 @@ impl<L: ControlModel> Cluster<L> {
         outputs.into_iter().for_each(|output| self.handle_output(id, output));
     }
 
-    fn handle_output(&mut self, id: WorkerId, mut output: Output) {
-        if let Output::Controller(_, WorkerMessage::HeldJobs(held)) = &mut output
-            && !self.stalled_workers.contains(&id)
-        {
-            held.cpu_time = self.now;
-        }
+    fn handle_output(&mut self, id: WorkerId, output: Output) {
         match output {
             Output::Controller(controller, message) => {
                 self.send_lossy((id, controller), (message.get_lane(), encode_value(&message)), id, || {
@@ -333,8 +334,13 @@ impl<L: ControlModel> Cluster<L> {
                     Input::TaskFinished(task_id, self.processes[&id].runner.run_task(&task, &Progress::default()));
                 let is_long =
                     self.stalled_workers.contains(&id) || self.long_jobs.contains(&(id, task.request.job.clone()));
+                let milliseconds = match task.request.priority {
+                    _ if is_long => 3_600_000,
+                    JobPriority::Verdict => 20 + self.slice_milliseconds * task.request.slices.indexes().len() as u64,
+                    _ => 100,
+                };
                 self.started_jobs.push((id, task.request));
-                let duration = Duration::from_millis(if is_long { 3_600_000 } else { 100 });
+                let duration = Duration::from_millis(milliseconds).mul_f64(*self.slowdowns.get(&id).unwrap_or(&1.0));
                 self.schedule_delivery(self.now + duration, id, Delivery::Worker(Box::new(input)));
             }
             Output::CancelTask(task_id) => {

@@ -146,7 +146,7 @@ impl Cluster {
         let options = LeaderOptions { config, term, first_number: term << 32, environment };
         let leader = Leader::new(self.now, options, self.leader.position, self.leader.state.clone());
         self.leader.leaders.insert(controller, (term, leader));
-        self.tick_leader(term);
+        self.drive_leader(term, None);
         self.leader.clients.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.send_request(id));
     }
 
@@ -180,21 +180,19 @@ impl Cluster {
         self.drive_leader(self.leader.term, Some(Input::Request(id, request)));
     }
 
-    fn tick_leader(&mut self, term: u64) {
-        if let Some(timeout) = self.drive_leader(term, None) {
-            self.schedule_callback(timeout - self.now, move |cluster| cluster.tick_leader(term));
-        }
-    }
-
     /// Gives `input` to the leader of `term`, if it still runs, and returns its next timeout.
     pub(crate) fn drive_leader(&mut self, term: u64, input: Option<Input>) -> Option<Duration> {
         let (&controller, (_, leader)) = self.leader.leaders.iter_mut().find(|(_, leader)| leader.0 == term)?;
         let rollout_ids = self.leader.state.rollouts.iter().map(|rollout| &rollout.request_id);
         *self.leader.archive.rollout_ages.lock().unwrap() =
             rollout_ids.map(|id| (id.clone(), self.now - self.leader.submission_times[id])).collect();
+        let previous_timeout = leader.poll_timeout();
         input.into_iter().for_each(|input| leader.handle_input(self.now, input));
         let (outputs, timeout) = (leader.poll_outputs(self.now), leader.poll_timeout());
         outputs.into_iter().for_each(|output| self.handle_leader_output(controller, term, output));
+        if timeout != previous_timeout {
+            self.schedule_callback(timeout - self.now, move |cluster| _ = cluster.drive_leader(term, None));
+        }
         Some(timeout)
     }
 
@@ -217,6 +215,10 @@ impl Cluster {
             }
             Output::Resolve(task) => {
                 let input = task.resolve_edit(&self.leader.archive);
+                self.schedule_step(move |cluster| _ = cluster.drive_leader(term, Some(input)));
+            }
+            Output::Merge(task) => {
+                let input = task.merge_results();
                 self.schedule_step(move |cluster| _ = cluster.drive_leader(term, Some(input)));
             }
             Output::FenceWorker { id, boot_id } => self.fence_worker(term, id, boot_id),

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
-use metaroute_analysis::{AnalysisError, Executor, JobOutput, NetworkState, Slice};
+use metaroute_analysis::{AnalysisError, Executor, JobOutput, NetworkState};
 use metaroute_engine::Progress;
 use metaroute_policy::{Timings, catch_panic, time_stage};
 use metaroute_protocol::{
@@ -85,13 +85,13 @@ impl TaskRunner {
         progress: &Progress,
     ) -> anyhow::Result<JobOutput> {
         let job = time_stage("worker: apply the patch", || request.job.decode(blobs))?;
-        let slice = Slice { index: request.slice_index, count: request.slice_count };
         let state = self.load_state(&request.network, blobs)?;
         let base_network = match &request.base_network {
             Some(reference) => &self.networks.load_network(reference, blobs)?,
             None => &state.network,
         };
-        Ok(executor.run_slice_against(&state, base_network, &job, slice, progress)?.omit_repeated_parts(slice))
+        let output = executor.run_slices(&state, base_network, &job, (&request.slices, request.retention), progress)?;
+        Ok(output.omit_repeated_parts(request.slices.clone()))
     }
 
     fn load_state(&self, reference: &NetworkReference, blobs: &BlobStore) -> anyhow::Result<NetworkState> {

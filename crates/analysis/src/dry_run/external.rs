@@ -15,7 +15,7 @@ impl DryRun<'_> {
         }
         let network = self.model.network();
         self.validate_assertions()?;
-        let mut run = SliceRun::new(&self, Slice::WHOLE, Vec::new());
+        let mut run = SliceRun::new(&self, Slice::WHOLE.into(), Vec::new());
         let (bases, mut scenario) = (
             BaseCache::default(),
             self.base.clone().map(|base| Scenario::new(base.network, base.policy, self.version)),
@@ -34,7 +34,7 @@ impl DryRun<'_> {
                 let base = base.insert(bases.load_base(
                     &version,
                     model.network(),
-                    Slice::WHOLE,
+                    &run.slices,
                     &destinations,
                     self.progress,
                 )?);

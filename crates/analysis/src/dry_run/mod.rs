@@ -10,7 +10,7 @@ use crate::derivation::{derive_model, derive_simulation};
 use crate::error::{AnalysisError, Result};
 use crate::gate::list_new_unknown_names;
 use crate::slice::list_base_destinations;
-use crate::{Assertions, Base, DryRunReport, Overrides, PhaseReport, Scenario, Slice};
+use crate::{Assertions, Base, DryRunReport, Overrides, PhaseReport, Scenario, Slice, SliceSet};
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation, Totals};
 use metaroute_network::{DestinationId, EventScript, Network};
@@ -26,6 +26,12 @@ pub use validation::validate_new_assertions;
 pub struct BaseVersion {
     pub policy: Arc<Policy>,
     pub network: Network,
+}
+
+impl From<&Model> for BaseVersion {
+    fn from(model: &Model) -> Self {
+        Self { policy: model.policy().clone(), network: model.network().clone() }
+    }
 }
 
 /// The compiled inputs of a dry run. The prover must have accepted both policies.
@@ -47,7 +53,7 @@ impl DryRun<'_> {
         let network = self.model.network();
         self.validate_assertions()?;
         let destinations = network.list_destinations().collect();
-        let (output, simulation) = self.run_slice(Slice::WHOLE, destinations, &BaseCache::default())?;
+        let (output, simulation) = self.run_slices(&Slice::WHOLE.into(), destinations, &BaseCache::default())?;
         Ok((output.finish(self.assertions, network), simulation))
     }
 
@@ -57,16 +63,16 @@ impl DryRun<'_> {
             return Ok(self.run()?.0);
         }
         let network = self.model.network();
-        let mut run = SliceRun::new(&self, Slice::WHOLE, network.list_destinations().collect());
+        let mut run = SliceRun::new(&self, Slice::WHOLE.into(), network.list_destinations().collect());
         let totals = Simulation::compute_totals(&self.model, &run.destinations, self.progress);
         run.record_phase(totals, self.version, run.start, network)?;
         Ok(run.output.finish(self.assertions, network))
     }
 
-    /// Runs on `destinations`, which are those of `slice`, and on the slice's share of those that events add.
-    pub(crate) fn run_slice(
+    /// Runs on `destinations`, which are those of `slices`, and on their share of those that events add.
+    pub(crate) fn run_slices(
         &self,
-        slice: Slice,
+        slices: &SliceSet,
         destinations: Vec<DestinationId>,
         bases: &BaseCache,
     ) -> Result<(DryRunOutput, Simulation)> {
@@ -74,8 +80,8 @@ impl DryRun<'_> {
         self.events
             .validate(network, &[&self.model.policy().program], metaroute_prover::is_accepted)
             .map_err(AnalysisError::from_input)?;
-        let mut run = SliceRun::new(self, slice, destinations);
-        let load_base = |base| bases.load_base(base, network, slice, &run.destinations, self.progress);
+        let mut run = SliceRun::new(self, slices.clone(), destinations);
+        let load_base = |base| bases.load_base(base, network, slices, &run.destinations, self.progress);
         let base = time_stage("worker: converge the base", || self.base.as_ref().map(load_base)).transpose()?;
 
         let (start, previous) = (Instant::now(), base.as_ref().map(|base| &base.simulation));
@@ -93,6 +99,15 @@ impl DryRun<'_> {
         let simulation = run.run_phases(base, simulation, bases)?;
         run.output.shift_clock(-run.start.elapsed().as_secs_f64());
         Ok((run.output, simulation))
+    }
+
+    /// Checks the assertions and sums the traffic on the routes of `base`, which has the model of this run.
+    pub(crate) fn audit_base(&self, slices: &SliceSet, base: &Base) -> Result<DryRunOutput> {
+        let mut run = SliceRun::new(self, slices.clone(), Vec::new());
+        let totals = Totals { route_change_count: 0, ..base.simulation.totals().clone() };
+        run.record_phase(totals, self.version, run.start, self.model.network())?;
+        run.compare_state(Some(0), None, &base.simulation, 0)?;
+        Ok(run.output)
     }
 
     fn validate_assertions(&self) -> Result<()> {
@@ -124,19 +139,19 @@ impl DryRun<'_> {
 /// One slice of a dry run in progress.
 struct SliceRun<'a> {
     inputs: &'a DryRun<'a>,
-    slice: Slice,
+    slices: SliceSet,
     destinations: Vec<DestinationId>,
     start: Instant,
     output: DryRunOutput,
 }
 
 impl<'a> SliceRun<'a> {
-    fn new(inputs: &'a DryRun<'a>, slice: Slice, destinations: Vec<DestinationId>) -> Self {
+    fn new(inputs: &'a DryRun<'a>, slices: SliceSet, destinations: Vec<DestinationId>) -> Self {
         let mut output = DryRunOutput { warnings: inputs.list_warnings(), ..DryRunOutput::default() };
         if inputs.base.is_some() {
             output.refused_rollouts = validation::list_unjudged_rollouts(inputs.events, inputs.model.network());
         }
-        Self { inputs, slice, destinations, start: Instant::now(), output }
+        Self { inputs, slices, destinations, start: Instant::now(), output }
     }
 
     /// Compares the two inventories with no events, unless none is in force. Returns the base and changed models.
@@ -161,7 +176,7 @@ impl<'a> SliceRun<'a> {
         let version = BaseVersion { policy: models[0].policy().clone(), network: base_network };
         let mut destinations = self.destinations.clone();
         destinations.retain(|destination| network.list_destinations().contains(destination));
-        let base = bases.load_base(&version, &network, self.slice, &destinations, progress)?;
+        let base = bases.load_base(&version, &network, &self.slices, &destinations, progress)?;
         let model = derive_model(changed.model(), changed.model().policy(), &network);
         let Some(model) = self.record_error(None, "the policy does not fit", model)? else { return Ok(None) };
         let (simulation, totals) = derive_simulation(Some(&base.simulation), model.clone(), &destinations, progress);
@@ -184,7 +199,7 @@ impl<'a> SliceRun<'a> {
             let old_network = scenario.network.clone();
             scenario.apply_phase(&events.file, phase)?;
             let added = old_network.list_destinations().end..scenario.network.list_destinations().end;
-            self.destinations.extend(added.filter(|destination| destination % self.slice.count == self.slice.index));
+            self.destinations.extend(added.filter(|&destination| self.slices.owns_item(destination)));
 
             let start = Instant::now();
             let totals;
@@ -232,7 +247,7 @@ impl<'a> SliceRun<'a> {
             Some(BaseVersion { network: base.network.retain_required_events(&base.policy.program), ..base.clone() });
         let destinations = self.destinations.iter().copied().filter(|id| network.list_destinations().contains(id));
         let run = DryRun { model, base, events: &EventScript::default(), on_phase: &|_| (), ..*self.inputs };
-        let (mut output, _) = run.run_slice(self.slice, destinations.collect(), bases)?;
+        let (mut output, _) = run.run_slices(&self.slices, destinations.collect(), bases)?;
         let mut comparison = output.states.remove(&Some(0)).expect("a run with a base compares phase 0").comparison;
         comparison.discard_diff_details();
         self.output.rollouts.push((phase, comparison));
@@ -241,7 +256,8 @@ impl<'a> SliceRun<'a> {
 
     fn derive_base(&self, previous: &Simulation, scenario: &Scenario, changed_network: &Network) -> Result<Simulation> {
         let model = derive_model(previous.model(), &scenario.policy, &scenario.network)?;
-        let destinations = list_base_destinations(&scenario.network, changed_network, &self.destinations, self.slice);
+        let destinations =
+            list_base_destinations(&scenario.network, changed_network, &self.destinations, self.slices.clone());
         Ok(derive_simulation(Some(previous), model, &destinations, self.inputs.progress).0)
     }
 

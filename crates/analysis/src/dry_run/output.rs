@@ -41,9 +41,9 @@ pub(super) struct StateOutput {
 }
 
 impl crate::JobOutput {
-    /// Removes from this output of `slice` the large parts that the output of the first slice has too.
-    pub fn omit_repeated_parts(mut self, slice: crate::Slice) -> Self {
-        if let (crate::job::TaskOutput::DryRun(output), 1..) = (&mut *self.0, slice.index) {
+    /// Removes from this output of `slices` the large parts that the output of the first slice has too.
+    pub fn omit_repeated_parts(mut self, slices: impl Into<crate::SliceSet>) -> Self {
+        if let (crate::job::TaskOutput::DryRun(output), false) = (&mut *self.0, slices.into().owns_item(0)) {
             output.states.values_mut().for_each(|state| state.comparison.omit_capacities());
         }
         self

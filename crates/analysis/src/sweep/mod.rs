@@ -22,7 +22,7 @@ mod traffic;
 use crate::assertions::Checks;
 use crate::error::Result;
 use crate::traffic::DemandIndex;
-use crate::{Assertions, Progress, Slice, SweepQuery};
+use crate::{Assertions, Progress, Slice, SliceSet, SweepQuery};
 use batch::Sweep;
 pub(crate) use failures::{count_sweep_slices, list_missing_groups, split_sweep_slice};
 use failures::{list_cases, match_failures};
@@ -41,8 +41,8 @@ pub(crate) use survival::check_survival;
 #[derive(Clone, Copy)]
 pub(crate) enum FailureScope<'a> {
     Slice(Slice),
-    /// All of them, for a verdict on this slice of the destinations.
-    Verdict(Slice, &'a LoadCache),
+    /// All of them, for a verdict on these slices of the destinations.
+    Verdict(&'a SliceSet, &'a LoadCache),
 }
 
 /// Simulates each failure of `scope` on `simulation`. A comparison and `only-change` need a `base`.

@@ -13,7 +13,7 @@ use super::{FailureScope, Plan, SweepOutput};
 use crate::cache::lock_computation;
 use crate::derivation::derive_simulation;
 use crate::error::Result;
-use crate::{Slice, SweepQuery};
+use crate::{SliceSet, SweepQuery};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_engine::Simulation;
@@ -27,7 +27,7 @@ const MAX_PROBED_DESTINATION_COUNT: usize = 1024;
 /// A worker's own slice, and those of a failed worker.
 const CACHED_SLICE_COUNT: usize = 3;
 
-pub(crate) struct LoadCache(Cache<Slice, CachedLoads>);
+pub(crate) struct LoadCache(Cache<SliceSet, CachedLoads>);
 
 /// The loads of all destinations of `simulation` under the failures of `query`.
 #[derive(Clone)]
@@ -129,7 +129,7 @@ impl LoadSweep<'_> {
         let find_cached = || {
             let has_same_network =
                 |cached: &CachedLoads| cached.simulation.model().network().shares_state_with(base.model().network());
-            cache.0.get(&slice).filter(|cached| {
+            cache.0.get(slice).filter(|cached| {
                 cached.query == *query && cached.column_types == *column_types && has_same_network(cached)
             })
         };
@@ -140,7 +140,7 @@ impl LoadSweep<'_> {
                 let loads =
                     find_cached().map_or_else(|| compute_total(self.indexes), |cached| self.correct_loads(cached))?;
                 cache.0.insert(
-                    slice,
+                    slice.clone(),
                     CachedLoads {
                         query: query.clone(),
                         column_types: column_types.clone(),

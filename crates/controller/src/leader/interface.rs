@@ -11,7 +11,7 @@ use metaroute_protocol::{
 };
 use metaroute_transport::ClusterConfig;
 
-use super::{Intent, JobPlan, ResolveTask, Resolved, RunningState, Submission};
+use super::{Intent, JobPlan, MergeTask, MergedOutput, ResolveTask, Resolved, RunningState, Submission};
 use crate::history::ChangeIndex;
 use crate::state::{Command, Rollout, State};
 
@@ -66,6 +66,8 @@ pub enum Input {
     LeadershipConfirmed,
     /// The answer to [`Output::Resolve`].
     Resolved(Resolved),
+    /// The answer to [`Output::Merge`].
+    Merged(MergedOutput),
     Worker(WorkerId, WorkerMessage),
     /// Optional: the worker's newest connection closed. This saves the silence timeout.
     WorkerDisconnected(WorkerId),
@@ -85,6 +87,8 @@ pub enum Output {
     ConfirmLeadership,
     /// Call [`ResolveTask::resolve_edit`] on another thread.
     Resolve(Box<ResolveTask>),
+    /// Call [`MergeTask::merge_results`] on another thread.
+    Merge(Box<MergeTask>),
     /// May be dropped if the worker is not connected or does not read.
     Worker(WorkerId, ControllerMessage),
     /// Try to prove that this process has ended. On success, pass `WorkerMessage::Stopped` as if the worker sent it.

@@ -27,12 +27,14 @@ use std::time::Duration;
 
 pub use intent::{Intent, JobPlan};
 pub use interface::*;
+use metaroute_analysis::JobOutput;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{
     Incarnation, LogPosition, NetworkCache, SILENCE_TIMEOUT, WorkerId, WorkerMessage, WorkerStatus,
 };
 pub use reads::RunningState;
 pub use rollouts::{ResolveTask, Resolved};
+pub use scheduler::{MergeTask, MergedOutput};
 use serde::de::DeserializeOwned;
 pub use submission::Submission;
 
@@ -126,7 +128,7 @@ impl Leader {
 
     /// Returns the latest time for the next call of [`Self::poll_outputs`].
     pub fn poll_timeout(&self) -> Duration {
-        self.next_tick_time
+        self.next_tick_time.min(self.scheduler.poll_timeout())
     }
 
     /// Records one input. Handle all pending inputs before polling, which costs time for each worker.
@@ -135,6 +137,10 @@ impl Leader {
         match input {
             Input::Applied(position, state) => self.handle_state(position, state),
             Input::Resolved(resolved) => self.rollouts.handle_resolution(resolved),
+            Input::Merged(merged) => {
+                let result = self.scheduler.handle_merge(self.now, merged);
+                self.finish_job(result);
+            }
             Input::ProposalFailed => self.is_proposing = false,
             Input::LeadershipConfirmed => self.handle_confirmation(),
             Input::Worker(id, message) => self.handle_worker_message(id, message),
@@ -184,6 +190,7 @@ impl Leader {
             self.intent = intent.map(Arc::new);
         }
         (self.state, self.is_proposing) = (state, false);
+        self.scheduler.set_members(self.state.workers.keys().copied());
         let is_waiting = |&id: &WorkerId| self.registry.get_status(id).is_some_and(|status| !status.has_quorum);
         self.directives.recipients.extend(self.registry.list_ids().filter(is_waiting));
         self.publish_state(false);
@@ -218,7 +225,7 @@ impl Leader {
                         "the cluster is busy: {job_count} jobs are pending, {author_job_count} from {author}"
                     )));
                 }
-                self.scheduler.submit_job(Owner::Request(id), author, *plan);
+                self.scheduler.submit_job(self.now, Owner::Request(id), author, *plan);
             }
             Request::Read { query, timeout } => {
                 _ = self.reads.insert(id, PendingRead::new(query, self.state.epoch, self.now + timeout))
@@ -232,7 +239,7 @@ impl Leader {
         for items in self.confirming.iter_mut().chain([&mut self.unconfirmed]) {
             items.retain(|item| !matches!(item, Unconfirmed::Request(other, _) if *other == id));
         }
-        self.scheduler.cancel_job(&Owner::Request(id));
+        self.scheduler.cancel_job(self.now, &Owner::Request(id));
         self.reads.remove(&id);
         self.status_requests.retain(|&other| other != id);
         self.writes.retain(|pending| pending.id != id);
@@ -242,16 +249,12 @@ impl Leader {
         match message {
             WorkerMessage::Status(status) => self.handle_status(worker, *status),
             WorkerMessage::HeldJobs(held) if held.term != self.options.term => {}
-            WorkerMessage::HeldJobs(held) => {
-                self.scheduler.handle_held_jobs(self.now, worker, &held, &mut self.outputs)
-            }
+            WorkerMessage::HeldJobs(held) => self.scheduler.handle_held_jobs(self.now, worker, &held),
             WorkerMessage::FetchChunk(request) => self.send_chunk(worker, request),
-            WorkerMessage::JobResult { id, result } => match self.scheduler.handle_result(self.now, worker, id, result)
-            {
-                Some((Owner::Request(id), output)) => self.send_response(id, output.map(Response::Job)),
-                Some((Owner::Rollout(request_id), output)) => self.rollouts.handle_dry_run(&request_id, output),
-                None => {}
-            },
+            WorkerMessage::JobResult { id, result } => {
+                let failure = self.scheduler.handle_result(self.now, worker, id, result);
+                self.finish_job(failure);
+            }
             WorkerMessage::ReadResult { id, result } => self.handle_read_result(id, result),
             WorkerMessage::Stopped { boot_id } => self.registry.handle_stop(&self.state, worker, boot_id),
             WorkerMessage::Members { .. } => {}
@@ -265,7 +268,7 @@ impl Leader {
             self.directives.recipients.insert(worker);
         }
         if self.registry.handle_status(self.now, &self.state, worker, status) {
-            self.scheduler.handle_boot_id(worker, incarnation.boot_id);
+            self.registry.get_status(worker).inspect(|status| self.scheduler.handle_status(worker, status));
             self.unconfirmed.extend(is_new.then_some(Unconfirmed::Incarnation(worker, incarnation)));
         }
     }
@@ -291,24 +294,27 @@ impl Leader {
             match action {
                 Action::Resolve(task) => self.outputs.push(Output::Resolve(task)),
                 Action::StartDryRun { request_id, author, plan } => {
-                    self.scheduler.submit_job(Owner::Rollout(request_id), author, *plan)
+                    self.scheduler.submit_job(self.now, Owner::Rollout(request_id), author, *plan)
                 }
-                Action::CancelDryRun { request_id } => self.scheduler.cancel_job(&Owner::Rollout(request_id)),
+                Action::CancelDryRun { request_id } => self.scheduler.cancel_job(self.now, &Owner::Rollout(request_id)),
                 Action::Propose(changes) => self.propose_changes(changes),
             }
         }
     }
 
     fn dispatch_slices(&mut self) {
-        let responsive = self.list_responsive_workers();
-        self.scheduler.dispatch_slices(self.now, &self.state.rollouts, &responsive, &mut self.outputs);
-        if let Some(intent) = &self.intent {
-            self.scheduler.start_background_jobs(
-                self.now,
-                (intent, &self.state.rollouts),
-                &responsive,
-                &mut self.outputs,
-            );
+        self.scheduler.set_responsive(&self.list_responsive_workers());
+        if let Some(intent) = self.intent.as_ref().filter(|_| self.now >= self.next_tick_time) {
+            self.scheduler.start_background_jobs(self.now, intent, !self.state.rollouts.is_empty());
+        }
+        self.outputs.extend(self.scheduler.poll_outputs(self.now));
+    }
+
+    fn finish_job(&mut self, result: Option<(Owner, ApiResult<JobOutput>)>) {
+        match result {
+            Some((Owner::Request(id), output)) => self.send_response(id, output.map(Response::Job)),
+            Some((Owner::Rollout(request_id), output)) => self.rollouts.handle_dry_run(&request_id, output),
+            None => {}
         }
     }
 

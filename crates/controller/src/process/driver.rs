@@ -190,6 +190,7 @@ impl Driver {
                 self.resolutions.insert(task.request_id.clone(), CancelOnDrop(cancellation.clone()));
                 self.tasks.spawn_blocking(move || cancellation.run(|| task.resolve_edit(&controller)).ok());
             }
+            Output::Merge(task) => _ = self.tasks.spawn_blocking(move || Some(task.merge_results())),
             Output::FenceWorker { id, boot_id } => {
                 let input = Input::Worker(id, WorkerMessage::Stopped { boot_id });
                 self.tasks.spawn_blocking(move || controller.fence_worker(id, boot_id).then_some(input));

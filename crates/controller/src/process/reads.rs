@@ -4,7 +4,6 @@ use super::{Controller, service::expect_variant};
 use crate::leader::{Request, Response, RunningState};
 use metaroute_analysis::{Assertions, DryRunReport, ExplainQuery, Explanation, JobReport, LinkLoad, Task};
 use metaroute_api::{ApiError, ApiResult, Caller, run_computation};
-use metaroute_network::EventScript;
 use metaroute_protocol::{Query, ReadError, Timeout};
 
 impl Controller {
@@ -48,20 +47,23 @@ impl Controller {
         if intent.network.demands().is_none() {
             return Ok(Vec::new());
         }
-        let plan = intent.plan_job(intent.policy.clone(), create_dry_run(intent.version, Assertions::default()));
+        let plan = intent.plan_job(
+            intent.policy.clone(),
+            Task::Audit { version: intent.version, assertions: Assertions::default() },
+        );
         let output = self.run_slices(caller, &plan).await?;
         run_computation(move || Ok(output.list_link_loads(&plan.intent.network))).await
     }
 
     /// Checks the stored assertions and sums the traffic in `state`. Both need whole paths, which no worker's tables have, so a job
-    /// recomputes the routes, and the digest shows that they are the audited ones.
+    /// reads the cached bases, and the digest shows that they are the audited ones.
     pub(super) async fn audit_paths(&self, state: RunningState) -> ApiResult<DryRunReport> {
         let audited = state.local.report.to_phase_report(&state.local.network);
         let plan = run_computation(move || {
             let intent = state.to_intent()?;
             let (version, assertions) = (intent.version, intent.parse_assertions(None)?);
             let task = (!assertions.is_empty() || intent.network.demands().is_some())
-                .then(|| create_dry_run(version, assertions));
+                .then_some(Task::Audit { version, assertions });
             Ok(task.map(|task| intent.plan_job(intent.policy.clone(), task)))
         });
         let Some(plan) = plan.await? else { return Ok(Default::default()) };
@@ -73,17 +75,5 @@ impl Controller {
             )));
         }
         Ok(*report)
-    }
-}
-
-/// A dry run of the current state, with no base.
-fn create_dry_run(version: u64, assertions: Assertions) -> Task {
-    Task::DryRun {
-        sweep: None,
-        overrides: Default::default(),
-        version,
-        base: None,
-        events: EventScript::default(),
-        assertions,
     }
 }

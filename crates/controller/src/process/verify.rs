@@ -22,6 +22,7 @@ impl Controller {
             ..self.compute_verdict(caller, request).await?
         };
         let (start, mut timings) = (Instant::now(), std::mem::take(&mut verdict.timings));
+        let slice_timings = verdict.slice_timings.take();
         // Not `run_computation`: `Busy` would discard a finished dry run.
         let compression = tokio::task::spawn_blocking(|| (compress_verdict(&verdict), verdict));
         let (record, verdict) = compression.await.map_err(ApiError::internal)?;
@@ -31,7 +32,7 @@ impl Controller {
         self.confirm_durability().await?;
         timings.add_stages("leader: store the verdict", start, &Timings::default());
         record_timings(&timings);
-        Ok(if has_timings { Verdict { timings, ..verdict } } else { verdict })
+        Ok(if has_timings { Verdict { timings, slice_timings, ..verdict } } else { verdict })
     }
 
     async fn compute_verdict(self: &Arc<Self>, caller: &Caller, request: VerifyRequest) -> ApiResult<Verdict> {
@@ -76,10 +77,11 @@ impl Controller {
         let Some(plan) = plan else { return Ok(Verdict { timings, ..check }) };
         let (start, output) = (Instant::now(), self.run_slices(caller, &plan).await?);
         timings.add_stages("worker: queue and transfer", start, output.timings());
+        let slice_timings = output.slice_timings().cloned();
         // Not `run_computation`, in whose queue a finished dry run would wait for later ones to compile.
         let (start, verdict) =
             (Instant::now(), tokio::task::spawn_blocking(move || plan.build_verdict(check, output)).await);
         timings.add_stages("leader: judge", start, &Timings::default());
-        Ok(Verdict { timings, ..verdict.map_err(ApiError::internal)?? })
+        Ok(Verdict { timings, slice_timings, ..verdict.map_err(ApiError::internal)?? })
     }
 }

@@ -166,6 +166,7 @@ impl Cluster {
                 }
                 Output::ConfirmLeadership => inputs.push(Input::LeadershipConfirmed),
                 Output::Resolve(task) => inputs.push(task.resolve_edit(&ThreadEnvironment)),
+                Output::Merge(task) => inputs.push(task.merge_results()),
                 Output::Worker(id, message) => self.handle_message(id, message),
                 Output::Response(id, result) => self.handle_response(id, *result),
                 Output::FenceWorker { .. } | Output::Progress(..) => {}

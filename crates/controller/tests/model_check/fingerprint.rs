@@ -35,7 +35,7 @@ impl Hash for Cluster {
                 process.map(|process| self.summarize_process(id, process)).hash(hasher);
             }
             (&machine.reports, machine.is_connected, machine.is_fenced, machine.jobs.len()).hash(hasher);
-            machine.jobs.iter().for_each(|job| (job.slice_index, &job.network, &job.job).hash(hasher));
+            machine.jobs.iter().for_each(|job| (&job.slices, &job.network, &job.job).hash(hasher));
         }
     }
 }

@@ -58,8 +58,9 @@ fn edits_of_a_large_policy_arrive_intact_and_timings_are_not_stored() {
         let path = cluster.write_file("large.mr", &text);
         let verdict = cluster.run_json(0, &[&"verify", &path, &"--timings"]);
         assert_contains(&verdict["timings"], "worker: compare");
+        assert_contains(&verdict["slice_timings"]["last_worker"], "worker-");
         let stored = cluster.run_json(0, &[&"verdict", &verdict["request_id"].as_str().unwrap()]);
-        assert_eq!(stored.get("timings"), None);
+        assert_eq!(stored.get("timings").or(stored.get("slice_timings")), None);
         cluster.run_json(0, &[&"rollout", &path, &"--expect-version", &version.to_string()]);
         assert!(cluster.run_json(0, &[&"history"])["versions"][0]["source"]["files"]["large.mr"] == text);
     }

@@ -62,14 +62,14 @@ fn a_silence_of_all_workers_restarts_no_job() {
     cluster.cuts.clear();
     cluster.run_seconds(5);
     let mut starts = BTreeSet::new();
-    assert!(cluster.started_jobs.iter().all(|(worker, job)| starts.insert((worker, job.slice_index))));
+    assert!(cluster.started_jobs.iter().all(|(worker, job)| starts.insert((worker, &job.slices))));
     assert_eq!(cluster.count_running_tasks(), starts.len());
 }
 
 #[test]
-fn a_slice_that_is_much_larger_than_the_others_runs_once() {
+fn other_workers_finish_a_share_that_takes_an_hour_on_its_owner() {
     let mut cluster = start_busy_cluster(0);
     start_dry_run(&mut cluster, "ada", &[2]);
-    cluster.run_seconds(20);
-    assert_eq!(cluster.started_jobs.len(), 4);
+    cluster.run_for(Duration::from_millis(500));
+    assert_eq!((cluster.leader.count_clients(), cluster.count_running_tasks()), (0, 0));
 }

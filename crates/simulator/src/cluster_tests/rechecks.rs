@@ -45,7 +45,7 @@ fn correct_routes_cause_no_rebuild() {
 fn wrong_routes_hold_rollouts_until_a_rebuild_corrects_them() {
     let (mut cluster, mismatch) = inject_crash(true);
     let mismatch = mismatch.unwrap();
-    assert!(mismatch.contains("but a run from empty tables has"), "{mismatch}");
+    assert!(mismatch.contains("but the rechecked routes have"), "{mismatch}");
     let reason = cluster.roll_out_policy().reason.unwrap();
     assert!(reason.contains(&mismatch), "{reason}");
 

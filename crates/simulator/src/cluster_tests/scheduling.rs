@@ -1,62 +1,160 @@
 //! Which workers run dry runs and background jobs.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
+use metaroute_analysis::{RECHECK_PART_COUNT, Retention, SliceTimings};
 use metaroute_controller::leader::{Input, Request, Response};
-use metaroute_protocol::{JobError, JobPriority, VerdictState, WorkerMessage};
+use metaroute_protocol::{JobError, JobPriority, VerdictState, WorkerId, WorkerMessage};
 
 use crate::controllers::Cluster;
 use crate::fixtures::{create_network, load_policy};
 
-fn start_idle_cluster() -> Cluster {
-    let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 4);
+fn start_cluster(worker_count: u32) -> Cluster {
+    let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), worker_count);
     cluster.run_seconds(3);
     cluster
 }
 
-/// Runs `count` dry runs at once, checks their routes, and returns the index and the worker of each slice.
-fn run_dry_runs(cluster: &mut Cluster, count: usize) -> BTreeSet<(u32, u32)> {
+fn start_idle_cluster() -> Cluster {
+    start_cluster(4)
+}
+
+/// Runs `count` dry runs of different authors at once, checks their routes, and returns the timings of the slowest.
+fn run_dry_runs(cluster: &mut Cluster, count: usize) -> SliceTimings {
     let expected_digest = cluster.leader.history.verdicts[0].1.report.phases[0].forwarding_digest.clone();
     cluster.leader.sent_jobs.clear();
-    cluster.start_client(
-        || Request::GetIntent,
-        move |cluster, response| {
-            let Ok(Response::Intent(intent, _)) = response else { panic!("expected the intent: {response:?}") };
-            let (events, assertions) = Default::default();
-            let plan = intent.plan_dry_run(intent.policy.clone(), events, assertions, &Default::default(), None);
-            for (plan, expected_digest) in std::iter::repeat_n((plan, expected_digest), count) {
-                let request = Request::RunJob { author: "ada".to_owned(), plan: plan.clone().into() };
-                cluster.start_client(
-                    move || request.clone(),
-                    move |_, response| {
-                        let Ok(Response::Job(output)) = response else { panic!("expected an output: {response:?}") };
-                        let verdict = plan.build_verdict(Default::default(), output).unwrap();
-                        assert_eq!(verdict.state, VerdictState::Passed);
-                        assert_eq!(verdict.report.phases[0].forwarding_digest, expected_digest);
-                    },
-                );
-            }
-        },
-    );
+    let (sender, responses) = std::sync::mpsc::channel();
+    cluster.start_client(|| Request::GetIntent, move |_, response| sender.send(response).unwrap());
     cluster.wait_for_clients();
-    let jobs = cluster.leader.sent_jobs.iter().filter(|(_, request)| request.priority == JobPriority::Verdict);
-    jobs.map(|(worker, request)| (request.slice_index, *worker)).collect()
+    let Ok(Ok(Response::Intent(intent, _))) = responses.recv() else { panic!("expected the intent") };
+    let (events, assertions) = Default::default();
+    let plan = intent.plan_dry_run(intent.policy.clone(), events, assertions, &Default::default(), None);
+    let timings = Rc::new(RefCell::new(Vec::new()));
+    for (index, (plan, expected_digest)) in std::iter::repeat_n((plan, expected_digest), count).enumerate() {
+        let request = Request::RunJob { author: index.to_string(), plan: plan.clone().into() };
+        let timings = timings.clone();
+        cluster.start_client(
+            move || request.clone(),
+            move |_, response| {
+                let Ok(Response::Job(output)) = response else { panic!("expected an output: {response:?}") };
+                timings.borrow_mut().extend(output.slice_timings().cloned());
+                let verdict = plan.build_verdict(Default::default(), output).unwrap();
+                assert_eq!(verdict.state, VerdictState::Passed);
+                assert_eq!(verdict.report.phases[0].forwarding_digest, expected_digest);
+            },
+        );
+    }
+    cluster.wait_for_clients();
+    timings.take().into_iter().max_by(|left, right| left.all_seconds.total_cmp(&right.all_seconds)).unwrap()
+}
+
+/// Returns the slices that each worker was sent with `priority`.
+fn list_sent_slices(cluster: &Cluster, priority: JobPriority) -> BTreeMap<WorkerId, BTreeSet<u32>> {
+    let mut slices = BTreeMap::<_, BTreeSet<_>>::new();
+    for (worker, request) in cluster.leader.sent_jobs.iter().filter(|(_, request)| request.priority == priority) {
+        slices.entry(*worker).or_default().extend(request.slices.indexes());
+    }
+    slices
+}
+
+fn count_sent_slices(cluster: &Cluster) -> Vec<(WorkerId, usize)> {
+    let slices = list_sent_slices(cluster, JobPriority::Verdict);
+    slices.into_iter().map(|(worker, slices)| (worker, slices.len())).collect()
 }
 
 #[test]
-fn each_slice_always_runs_on_the_same_worker() {
+fn each_worker_runs_the_same_interleaved_slices_under_any_leader() {
     let mut cluster = start_idle_cluster();
+    let expected = BTreeMap::from_iter((1..=4).map(|worker| (worker, (worker - 1..32).step_by(4).collect())));
     for count in [1, 10] {
-        assert_eq!(run_dry_runs(&mut cluster, count), [(0, 1), (1, 2), (2, 3), (3, 4)].into());
+        assert_eq!(run_dry_runs(&mut cluster, count).repeated_count, 0);
+        assert_eq!(list_sent_slices(&cluster, JobPriority::Verdict), expected);
+        cluster.depose_leader(Duration::ZERO);
+        cluster.elect_leader();
+        cluster.run_seconds(2);
     }
 }
 
 #[test]
-fn one_substitute_takes_the_slices_of_a_paused_worker() {
+fn the_slices_of_a_lost_worker_go_to_all_that_cache_them() {
+    for fail_worker in [Cluster::pause_worker, Cluster::kill_worker] {
+        let mut cluster = start_cluster(8);
+        let cached = list_sent_slices(&cluster, JobPriority::Background);
+        fail_worker(&mut cluster, 2);
+        // Without the fault, the burst takes 2 s.
+        assert!(run_dry_runs(&mut cluster, 20).all_seconds < 3.0);
+        let sent = list_sent_slices(&cluster, JobPriority::Verdict);
+        assert!(sent.iter().all(|(worker, slices)| slices.is_subset(&cached[worker])), "{sent:?}");
+        assert!(sent.iter().all(|(&worker, slices)| worker == 2 || (9..=10).contains(&slices.len())), "{sent:?}");
+    }
+}
+
+#[test]
+fn a_very_slow_worker_delays_no_burst_and_gets_no_slices_for_two_minutes() {
+    let mut cluster = start_cluster(8);
+    cluster.slowdowns.insert(3, 6.0);
+    // That worker alone would need 12 s.
+    assert!(run_dry_runs(&mut cluster, 20).all_seconds < 3.0);
+    assert!(run_dry_runs(&mut cluster, 1).all_seconds < 0.13);
+    assert!(count_sent_slices(&cluster).iter().all(|&(worker, _)| worker != 3));
+    cluster.slowdowns.clear();
+    cluster.run_seconds(125);
+    run_dry_runs(&mut cluster, 1);
+    assert!(count_sent_slices(&cluster).contains(&(3, 8)));
+}
+
+#[test]
+fn a_slower_worker_gets_fewer_slices() {
+    let mut cluster = start_cluster(8);
+    cluster.slowdowns.insert(3, 1.7);
+    let [first, .., last] = [(); 5].map(|()| run_dry_runs(&mut cluster, 1));
+    assert_eq!(first.last_worker, "worker-3");
+    assert!(first.half_seconds < 0.11 && first.all_seconds > 0.16 && last.all_seconds < 0.13, "{first:?} {last:?}");
+    assert!(count_sent_slices(&cluster).contains(&(3, 5)), "{:?}", count_sent_slices(&cluster));
+}
+
+#[test]
+fn a_restarted_worker_gets_no_slices_until_it_has_converged_its_bases() {
     let mut cluster = start_idle_cluster();
-    cluster.pause_worker(2);
-    assert_eq!(run_dry_runs(&mut cluster, 10), [(0, 1), (1, 2), (1, 3), (2, 3), (3, 4)].into());
+    cluster.slowdowns.insert(2, 50.0);
+    cluster.start_worker(2);
+    cluster.run_seconds(3);
+    run_dry_runs(&mut cluster, 1);
+    assert!(count_sent_slices(&cluster).iter().all(|&(worker, _)| worker != 2));
+    cluster.slowdowns.clear();
+    cluster.run_seconds(10);
+    run_dry_runs(&mut cluster, 1);
+    assert!(count_sent_slices(&cluster).contains(&(2, 8)));
+}
+
+#[test]
+fn a_verdict_survives_a_stalled_worker_whose_substitute_stalls_too() {
+    let mut cluster = start_idle_cluster();
+    cluster.stalled_workers.extend([2, 3]);
+    assert!(run_dry_runs(&mut cluster, 1).all_seconds < 5.0);
+}
+
+#[test]
+fn several_owners_of_a_share_divide_a_burst_and_a_wide_edit() {
+    // The network is too small for more than 8 shares.
+    let mut cluster = start_cluster(40);
+    let timings = run_dry_runs(&mut cluster, 20);
+    assert!(timings.worker_count == 8 && timings.all_seconds < 0.5, "{timings:?}");
+    cluster.slice_milliseconds = 500;
+    // One owner would need 4 s.
+    assert!(run_dry_runs(&mut cluster, 1).all_seconds < 1.5);
+}
+
+#[test]
+fn rechecks_follow_each_other_until_they_have_covered_every_route() {
+    let mut cluster = start_idle_cluster();
+    cluster.run_seconds(20 * 60);
+    let jobs = cluster.leader.sent_jobs.iter().filter(|(worker, request)| *worker == 1 && request.is_idle);
+    let rechecks = jobs.filter(|(_, request)| request.retention != Retention::Exclusive);
+    assert_eq!(rechecks.count(), RECHECK_PART_COUNT as usize);
 }
 
 #[test]
@@ -85,7 +183,7 @@ fn status_shows_a_failed_recheck() {
     let find_recheck = |cluster: &Cluster| {
         let jobs = cluster.leader.sent_jobs.iter();
         let mut jobs = jobs.filter(|(worker, request)| (*worker, request.priority) == (1, JobPriority::Background));
-        jobs.nth(1).map(|(_, request)| request.id)
+        jobs.nth(2).map(|(_, request)| request.id)
     };
     for _ in 0..500 {
         if find_recheck(&cluster).is_none() {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use metaroute_analysis::{ExplainQuery, Job, Task};
+use metaroute_analysis::{ExplainQuery, Job, Retention, Slice, Task};
 use metaroute_protocol::{ControllerMessage, EncodedJob, JobError, JobId, JobPriority, JobRequest, WorkerMessage};
 use metaroute_worker::Input;
 
@@ -18,8 +18,16 @@ fn submit_job(cluster: &mut Cluster, id: JobId, priority: JobPriority, destinati
         &mut Default::default(),
     );
     let network = cluster.leader.get_active().network.clone();
-    let request =
-        JobRequest { id, priority, is_idle: false, network, base_network: None, job, slice_index: 0, slice_count: 1 };
+    let request = JobRequest {
+        id,
+        priority,
+        is_idle: false,
+        network,
+        base_network: None,
+        job,
+        slices: Slice::WHOLE.into(),
+        retention: Retention::Shared,
+    };
     cluster.send_input(1, Input::Controller(LEADER, ControllerMessage::RunJob(Box::new(request))));
 }
 

@@ -401,7 +401,7 @@ impl Worker {
     fn send_held_jobs(&mut self) {
         let Some(Leader { id, term_and_sequence: (term, _), last_job_id, .. }) = self.leader else { return };
         let (ids, long_ids) = self.jobs.list_job_ids(id);
-        let message = WorkerMessage::HeldJobs(HeldJobs { term, last_job_id, ids, long_ids, cpu_time: Duration::ZERO });
+        let message = WorkerMessage::HeldJobs(HeldJobs { term, last_job_id, ids, long_ids });
         self.outputs.push_back(Output::Controller(id, message));
     }
 }

@@ -85,7 +85,9 @@ impl Compute {
             self.newest_verdict = Some(id);
             self.throttle_tasks(THROTTLE_DURATION);
         }
-        let job_thread_count = self.thread_count.max(self.max_thread_count / task.request.slice_count as usize);
+        let slices = &task.request.slices;
+        let job_thread_count =
+            self.thread_count.max(self.max_thread_count * slices.indexes().len() / slices.total_count() as usize);
         let key = (pool, if pool == Pool::Job { job_thread_count } else { 1 }, task.request.is_idle);
         let threads = self.idle_threads.remove(&key).unwrap_or_else(|| Self::start_threads(key));
         // Their last task may have ended while it was throttled.

@@ -13,14 +13,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metaroute_transport::{ClusterConfig, DataDirectory, NodeId, Role, wait_for_termination};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use self::reader::{ReadReply, Reader};
 use self::{compute::Compute, connections::Connections, metrics::METRICS, storage::Storage};
 use crate::{Input, Output, Snapshot, Worker, WorkerOptions};
-use metaroute_protocol::{Blob, NetworkCache, ReadId, ReadRequest, WorkerMessage, WorkerStatus};
+use metaroute_protocol::{Blob, NetworkCache, ReadId, ReadRequest, WorkerStatus};
 
 /// Sockets and compute threads wait while this many inputs are pending.
 const INPUT_QUEUE_LENGTH: usize = 256;
@@ -140,12 +139,7 @@ impl Process {
 
     async fn handle_output(&mut self, output: Output) {
         match output {
-            Output::Controller(controller, mut message) => {
-                if let WorkerMessage::HeldJobs(held) = &mut message {
-                    held.cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-                }
-                self.connections.send_to_controller(controller, message);
-            }
+            Output::Controller(controller, message) => self.connections.send_to_controller(controller, message),
             Output::Peer { peer, address, message } => self.connections.send_to_peer(peer, address, message),
             Output::DisconnectPeer(peer) => self.connections.disconnect_peer(peer),
             Output::Store { snapshot, clears_stopped_mark } => self.start_write(snapshot, clears_stopped_mark).await,

@@ -1,49 +1,74 @@
-//! The background jobs that follow a change of the intent: each worker converges its bases, then rechecks them.
+//! The background jobs that follow a change of the intent or of the workers: each worker converges its bases, then
+//! rechecks them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_analysis::{JobOutput, Overrides, Slice, Task};
-use metaroute_network::EventScript;
+use metaroute_analysis::{JobOutput, RECHECK_PART_COUNT, Retention, SliceSet, Task};
 use metaroute_protocol::{Bytes, ControllerMessage, HeldJobs, JobError, JobId, JobPriority, WorkerId};
 
 use super::recheck::{Recheck, StateKey};
+use super::{slice_map::SliceMap, workers::Workers};
 use crate::leader::{Intent, JobPlan, Output};
 
 /// Changes that follow each other within this time share one round of jobs.
 const ROUND_DELAY: Duration = Duration::from_secs(1);
 /// The longest time for which rollouts can keep a round from finishing.
 const MAX_DEFERRAL: Duration = Duration::from_secs(60);
+/// The time between two rechecks of a worker, until they have covered all of its routes.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// If each responsive worker would have more shares than this, the others are expected back, and no bases are moved.
+const MAX_SHARES_PER_WORKER: usize = 3;
 
 /// The jobs for one intent.
-struct Round {
-    /// A dry run of the deployed policy against itself, which caches all that a verdict needs of its base.
+struct Plans {
     warm_up: JobPlan,
     recheck: JobPlan,
+    complete_recheck: JobPlan,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum BackgroundStage {
+#[derive(Clone, PartialEq)]
+struct CachedSlices {
+    /// What the worker runs of a dry run.
+    usual: SliceSet,
+    /// Those, and the second copies.
+    all: SliceSet,
+}
+
+#[derive(Clone)]
+struct Round {
+    plans: Arc<Plans>,
+    /// Of the workers.
+    revision: u64,
+    slices: BTreeMap<WorkerId, CachedSlices>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
     WarmUp,
+    WarmUpCopies,
     Recheck,
     Done,
 }
 
 #[derive(Clone)]
 struct WorkerProgress {
-    round: Arc<Round>,
-    stage: BackgroundStage,
+    plans: Arc<Plans>,
+    slices: CachedSlices,
+    stage: Stage,
     /// The job of `stage`.
     job: Option<JobId>,
-    /// Whether an earlier round has rechecked the same version.
-    is_rechecked: bool,
+    /// The version and the time of the last recheck.
+    last_recheck: Option<(u64, Duration)>,
+    /// The number of rechecks until they have covered the routes of `plans`.
+    remaining_recheck_count: u32,
 }
 
 #[derive(Clone, Default)]
 pub(super) struct BackgroundJobs {
-    round: Option<Arc<Round>>,
-    /// When the intent first differed from that of `round`.
+    round: Option<Round>,
+    /// When the intent or the workers first differed from those of `round`.
     change_time: Option<Duration>,
     /// When a rollout first deferred the jobs since a round last finished.
     deferral_time: Option<Duration>,
@@ -56,7 +81,12 @@ pub(super) struct BackgroundJobs {
 impl BackgroundJobs {
     /// Lists the plans whose blobs a worker may still fetch.
     pub(super) fn list_plans(&self) -> impl Iterator<Item = &JobPlan> {
-        self.workers.values().flat_map(|progress| [&progress.round.warm_up, &progress.round.recheck])
+        let plans = self.workers.values().filter(|progress| progress.job.is_some()).map(|progress| &*progress.plans);
+        plans.flat_map(|plans| [&plans.warm_up, &plans.recheck, &plans.complete_recheck])
+    }
+
+    pub(super) fn has_round(&self) -> bool {
+        self.round.is_some()
     }
 
     /// Cancels the jobs, since a rollout is about to replace their version. Returns false if they must run instead.
@@ -64,68 +94,65 @@ impl BackgroundJobs {
         if self.recheck.mismatch.is_some() || now >= *self.deferral_time.get_or_insert(now) + MAX_DEFERRAL {
             return false;
         }
-        self.workers.retain(|&worker, progress| {
-            outputs.extend(progress.job.map(|id| Output::Worker(worker, ControllerMessage::CancelJob(id))));
-            progress.job.is_none()
-        });
+        for (&worker, progress) in &mut self.workers {
+            outputs.extend(progress.job.take().map(|id| Output::Worker(worker, ControllerMessage::CancelJob(id))));
+        }
         true
     }
 
-    /// Starts the next job of each of `responsive` that has none. Each job takes the number after `last_id`.
+    /// Starts the next job of each responsive worker that has none. Each job takes the number after `last_id`.
     pub(super) fn start_jobs(
         &mut self,
         now: Duration,
         intent: &Arc<Intent>,
-        responsive: &[WorkerId],
+        workers: &Workers,
         last_id: &mut JobId,
         outputs: &mut Vec<Output>,
     ) {
-        self.workers.retain(|worker, _| intent.placement.members.contains_key(worker));
-        let Some(round) = self.update_round(now, intent) else { return };
-        let members = round.warm_up.intent.placement.members.keys().take(round.warm_up.slices.len());
-        self.recheck.select_state(round.get_key(), round.recheck.slices.len());
-        for (index, &worker) in members.enumerate().filter(|(_, worker)| responsive.binary_search(worker).is_ok()) {
-            let start_round = |is_rechecked| WorkerProgress {
-                round: round.clone(),
-                stage: BackgroundStage::WarmUp,
-                job: None,
-                is_rechecked,
-            };
-            let progress = self.workers.entry(worker).or_insert_with(|| start_round(false));
-            if progress.stage == BackgroundStage::Done && !Arc::ptr_eq(&progress.round, &round) {
-                *progress = start_round(progress.round.warm_up.intent.version == round.warm_up.intent.version);
+        self.update_round(now, intent, workers);
+        let Some(round) = &self.round else { return };
+        let mut is_finished = true;
+        for (&worker, slices) in round.slices.iter().filter(|&(&worker, _)| workers.is_responsive(worker)) {
+            let progress = self.workers.entry(worker).or_insert_with(|| WorkerProgress::new(&round.plans, slices));
+            if progress.job.is_none() {
+                progress.select_stage(now, (&round.plans, slices), &self.recheck);
+                if let Some((plan, is_idle, work)) = progress.select_job(self.recheck.mismatch.is_some()) {
+                    *last_id += 1;
+                    outputs.push(plan.create_request(worker, *last_id, (JobPriority::Background, is_idle), work));
+                    progress.job = Some(*last_id);
+                }
             }
-            if progress.stage == BackgroundStage::Done && self.recheck.needs_slice(now, index) {
-                (progress.stage, progress.is_rechecked) = (BackgroundStage::Recheck, false);
-            }
-            while progress.job.is_none() && progress.stage != BackgroundStage::Done {
-                let Some((plan, slice)) = progress.select_job(worker) else {
-                    progress.finish_step();
-                    continue;
-                };
-                *last_id += 1;
-                let is_idle = progress.stage != BackgroundStage::WarmUp;
-                outputs.push(plan.create_request(worker, *last_id, JobPriority::Background, is_idle, slice));
-                progress.job = Some(*last_id);
-            }
+            is_finished &= progress.job.is_none();
         }
-        if responsive.iter().filter_map(|worker| self.workers.get(worker)).all(|progress| progress.job.is_none()) {
+        if is_finished {
             self.deferral_time = None;
         }
     }
 
-    fn update_round(&mut self, now: Duration, intent: &Arc<Intent>) -> Option<Arc<Round>> {
-        // A new leader starts at once, since it does not know what the workers have cached and rechecked.
-        let is_outdated =
-            |round: &Arc<Round>| !round.is_for(intent) && now >= *self.change_time.get_or_insert(now) + ROUND_DELAY;
-        if self.round.as_ref().is_none_or(is_outdated) {
-            let (policy, assertions) = (&intent.policy, intent.parse_assertions(None).unwrap_or_default());
-            let warm_up =
-                intent.plan_dry_run(policy.clone(), EventScript::default(), assertions, &Overrides::default(), None);
-            let round = Round { warm_up, recheck: intent.plan_job(policy.clone(), Task::Recheck) };
-            (self.round, self.change_time) = (Some(round.into()), None);
+    fn update_round(&mut self, now: Duration, intent: &Arc<Intent>, workers: &Workers) {
+        let plans = self.round.as_ref().map(|round| &round.plans).filter(|plans| plans.is_for(intent));
+        if plans.is_some() && self.round.as_ref().is_some_and(|round| round.revision == workers.revision()) {
+            return;
         }
-        self.round.clone()
+        // A new leader starts at once, since it does not know what the workers have cached and rechecked.
+        let is_urgent = self.round.is_none() && workers.responsive().len() == workers.members().len();
+        if !is_urgent && now < *self.change_time.get_or_insert(now) + ROUND_DELAY {
+            return;
+        }
+        let plans = plans.cloned().unwrap_or_else(|| Plans::new(intent).into());
+        let share_count = plans.warm_up.slices.len();
+        let (map, mut slices) = (SliceMap { workers, share_count: share_count as u32 }, BTreeMap::new());
+        let mut usual = map.assign_slices(|_| 0);
+        self.recheck.select_state(plans.get_key(), usual.values().cloned().collect());
+        if workers.responsive().len() * MAX_SHARES_PER_WORKER >= share_count {
+            let mut held = map.list_held_slices();
+            slices.extend(workers.members().iter().enumerate().filter_map(|(index, worker)| {
+                let usual = usual.remove(&worker.id).unwrap_or_else(|| map.get_own_slices(index));
+                Some((worker.id, CachedSlices { usual, all: held.remove(&worker.id)? }))
+            }));
+        }
+        self.workers.retain(|&worker, _| workers.get(worker).is_some());
+        (self.round, self.change_time) = (Some(Round { plans, revision: workers.revision(), slices }), None);
     }
 
     pub(super) fn has_job(&self, worker: WorkerId, id: JobId) -> bool {
@@ -148,9 +175,9 @@ impl BackgroundJobs {
     pub(super) fn handle_result(
         &mut self,
         now: Duration,
-        worker: WorkerId,
-        id: JobId,
+        (worker, id): (WorkerId, JobId),
         result: &Result<Bytes, JobError>,
+        workers: &mut Workers,
     ) -> bool {
         let has_job = |progress: &&mut WorkerProgress| progress.job == Some(id);
         let Some(progress) = self.workers.get_mut(&worker).filter(has_job) else { return false };
@@ -158,8 +185,8 @@ impl BackgroundJobs {
             // The job is repeated as lost.
             return true;
         }
-        if let (BackgroundStage::Recheck, Some((_, slice))) = (progress.stage, progress.select_job(worker)) {
-            let key @ (version, _) = progress.round.get_key();
+        if progress.stage == Stage::Recheck {
+            let key @ (version, _) = progress.plans.get_key();
             self.mismatches.remove(&worker);
             if let Err(error) = result {
                 let message = format!("the recheck of version {version} failed: {error}");
@@ -169,43 +196,80 @@ impl BackgroundJobs {
                 self.mismatches.insert(worker, message);
             }
             let read_digest = |bytes: &Bytes| postcard::from_bytes::<JobOutput>(bytes).ok()?.get_recheck_digest();
-            self.recheck.record_slice(now, key, slice.index as usize, result.as_ref().ok().and_then(read_digest));
+            self.recheck.record_share(now, key, &progress.slices.usual, result.as_ref().ok().and_then(read_digest));
+            progress.last_recheck = Some((version, now));
+            progress.remaining_recheck_count = progress.remaining_recheck_count.saturating_sub(1);
         }
-        progress.finish_step();
+        let has_copies = progress.stage == Stage::WarmUp && progress.slices.all != progress.slices.usual;
+        (progress.job, progress.stage) = (None, if has_copies { Stage::WarmUpCopies } else { Stage::Done });
+        if !has_copies {
+            workers.set_cold(worker, false);
+        }
         true
     }
 }
 
-impl Round {
+impl Plans {
+    fn new(intent: &Arc<Intent>) -> Self {
+        let plan_task = |task| intent.plan_job(intent.policy.clone(), task);
+        Self {
+            warm_up: plan_task(Task::WarmUp { assertions: intent.parse_assertions(None).unwrap_or_default() }),
+            recheck: plan_task(Task::Recheck { is_complete: false }),
+            complete_recheck: plan_task(Task::Recheck { is_complete: true }),
+        }
+    }
+
     fn get_key(&self) -> StateKey {
         (self.recheck.intent.version, self.recheck.intent.epoch)
     }
 
     fn is_for(&self, intent: &Intent) -> bool {
         let own = &self.warm_up.intent;
-        (own.version, own.epoch, &own.reference, &own.assertions)
-            == (intent.version, intent.epoch, &intent.reference, &intent.assertions)
+        std::ptr::eq(&**own, intent)
     }
 }
 
 impl WorkerProgress {
-    /// Returns the job of the current stage, unless `worker` skips it.
-    fn select_job(&self, worker: WorkerId) -> Option<(&JobPlan, Slice)> {
-        let Round { warm_up, recheck } = &*self.round;
-        let members = &warm_up.intent.placement.members;
-        let slice = *warm_up.slices.get(members.keys().position(|&member| member == worker)?)?;
-        match self.stage {
-            BackgroundStage::WarmUp => Some((warm_up, slice)),
-            BackgroundStage::Recheck if !self.is_rechecked => Some((recheck, slice)),
-            BackgroundStage::Recheck | BackgroundStage::Done => None,
+    fn new(plans: &Arc<Plans>, slices: &CachedSlices) -> Self {
+        Self {
+            plans: plans.clone(),
+            slices: slices.clone(),
+            stage: Stage::WarmUp,
+            job: None,
+            last_recheck: None,
+            remaining_recheck_count: RECHECK_PART_COUNT,
         }
     }
 
-    fn finish_step(&mut self) {
-        self.job = None;
-        self.stage = match self.stage {
-            BackgroundStage::WarmUp => BackgroundStage::Recheck,
-            BackgroundStage::Recheck | BackgroundStage::Done => BackgroundStage::Done,
+    /// Moves on to a recheck or to the current round. Frequent events must keep neither from running.
+    fn select_stage(&mut self, now: Duration, (plans, slices): (&Arc<Plans>, &CachedSlices), recheck: &Recheck) {
+        let ((version, _), has_same_plans) = (self.plans.get_key(), Arc::ptr_eq(&self.plans, plans));
+        let (is_replaced, is_current) = (version != plans.get_key().0, has_same_plans && self.slices == *slices);
+        let is_due = |(rechecked_version, time)| {
+            rechecked_version != version || (self.remaining_recheck_count > 0 && now >= time + RECHECK_INTERVAL)
         };
+        if self.stage == Stage::Done
+            && !is_replaced
+            && (self.last_recheck.is_none_or(is_due) || (is_current && recheck.needs_share(now, &slices.usual)))
+        {
+            self.stage = Stage::Recheck;
+        } else if is_replaced || (self.stage == Stage::Done && !is_current) {
+            let remaining_recheck_count =
+                if has_same_plans { self.remaining_recheck_count } else { RECHECK_PART_COUNT };
+            *self = Self { last_recheck: self.last_recheck, remaining_recheck_count, ..Self::new(plans, slices) };
+        }
+    }
+
+    /// Returns the job of the current stage, whether it gets only idle cores, and its slices.
+    fn select_job(&self, has_mismatch: bool) -> Option<(&JobPlan, bool, (SliceSet, Retention))> {
+        let (Plans { warm_up, recheck, complete_recheck }, CachedSlices { usual, all }) = (&*self.plans, &self.slices);
+        let (plan, slices) = match self.stage {
+            Stage::WarmUp => (warm_up, usual),
+            Stage::WarmUpCopies => (warm_up, all),
+            Stage::Recheck => (if has_mismatch { complete_recheck } else { recheck }, usual),
+            Stage::Done => return None,
+        };
+        let retention = if slices == all { Retention::Exclusive } else { Retention::Shared };
+        Some((plan, self.stage != Stage::WarmUp, (slices.clone(), retention)))
     }
 }

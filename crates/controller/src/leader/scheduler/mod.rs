@@ -1,31 +1,35 @@
-//! Spreads the slices of jobs over the workers, redoes lost ones elsewhere, and merges the outputs.
+//! Spreads the slices of jobs over the workers, repeats late ones elsewhere, and collects the outputs.
+//!
+//! A message from a worker costs time only for that worker's tasks.
 
-mod activity;
-mod affinity;
 mod background;
-mod loads;
+mod job;
+mod merge;
+mod queue;
 mod recheck;
+mod slice_map;
+mod speed;
 mod stored_mismatch;
+mod workers;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use metaroute_analysis::{JobOutput, Slice, Task};
+pub use merge::{MergeTask, MergedOutput};
+use metaroute_analysis::{JobOutput, Retention, SliceSet, Task};
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{
     Bytes, Chunk, ChunkRequest, ControllerMessage, HeldJobs, JobError, JobId, JobPriority, JobRequest, WorkerId,
+    WorkerStatus,
 };
 
-use self::{activity::Activity, affinity::Affinity, background::BackgroundJobs, loads::Loads};
+use self::{background::BackgroundJobs, job::ScheduledJob, workers::Workers};
 use super::{Intent, JobPlan, Output, RequestId};
-use crate::state::Rollout;
 
-/// A slice is also given to another worker once it has taken this many times as long as the slowest completed slice of
-/// its job, and at least `MIN_HEDGE_DELAY`, unless its worker is computing. A stalled worker then delays no verdict.
-const HEDGE_FACTOR: u32 = 3;
-const MIN_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The reports of long tasks within this time are handled together.
+const LONG_REPORT_DELAY: Duration = Duration::from_millis(5);
 
 /// Who waits for a job.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,39 +47,17 @@ struct Rank {
     number: u64,
 }
 
-#[derive(Clone)]
-struct ScheduledJob {
-    owner: Owner,
-    author: Arc<str>,
-    plan: JobPlan,
-    /// The slices that no responsive worker holds.
-    pending_slices: Vec<Slice>,
-    completed_indexes: BTreeSet<u32>,
-    /// The longest time from an assignment to its result.
-    max_duration: Option<Duration>,
-    output: Option<JobOutput>,
-}
-
-#[derive(Clone)]
-struct Assignment {
-    rank: Rank,
-    slice: Slice,
-    time: Duration,
-    is_hedged: bool,
-    /// Whether the slice became pending again because the worker was unresponsive. The first result counts.
-    is_replaced: bool,
-    /// Whether the worker starts other slices beside this one.
-    is_long: bool,
-}
-
 #[derive(Clone, Default)]
 pub(super) struct Scheduler {
     next_number: u64,
     jobs: BTreeMap<Rank, ScheduledJob>,
-    assignments: BTreeMap<(WorkerId, JobId), Assignment>,
+    workers: Workers,
+    /// When to look for shares that must be assigned or repeated, and the revision of `workers` at the last look.
+    next_check_time: Option<Duration>,
+    checked_revision: u64,
     background: BackgroundJobs,
-    activity: Activity,
     boot_ids: BTreeMap<WorkerId, u64>,
+    outputs: Vec<Output>,
 }
 
 impl Scheduler {
@@ -89,23 +71,19 @@ impl Scheduler {
         (jobs.clone().count(), jobs.filter(|(_, job)| *job.author == *author).count())
     }
 
-    pub(super) fn submit_job(&mut self, owner: Owner, author: String, plan: JobPlan) {
+    pub(super) fn submit_job(&mut self, now: Duration, owner: Owner, author: String, plan: JobPlan) {
         let priority = get_priority(&plan);
         let mut jobs = self.jobs.iter().filter(|(rank, _)| rank.priority == priority);
         let first_round = jobs.clone().next().map_or(0, |(rank, _)| rank.round);
         let round = jobs.rfind(|(_, job)| *job.author == *author).map_or(first_round, |(rank, _)| rank.round + 1);
-        let pending_slices = plan.slices.clone();
         self.next_number += 1;
-        let job = ScheduledJob {
-            owner,
-            author: author.into(),
-            plan,
-            pending_slices,
-            completed_indexes: BTreeSet::new(),
-            max_duration: None,
-            output: None,
-        };
-        self.jobs.insert(Rank { priority, round, number: self.next_number }, job);
+        let rank = Rank { priority, round, number: self.next_number };
+        let job = ScheduledJob::new(now, rank, owner, author.into(), plan);
+        if job.has_unassigned_slices() {
+            self.workers.candidates.extend(self.workers.responsive().to_vec());
+        }
+        self.jobs.insert(rank, job);
+        self.next_check_time = Some(now);
     }
 
     pub(super) fn has_jobs(&self) -> bool {
@@ -116,13 +94,18 @@ impl Scheduler {
         self.next_number
     }
 
-    pub(super) fn cancel_job(&mut self, owner: &Owner) {
-        self.jobs.retain(|_, job| job.owner != *owner);
+    pub(super) fn cancel_job(&mut self, now: Duration, owner: &Owner) {
+        for (_, mut job) in self.jobs.extract_if(.., |_, job| job.owner == *owner) {
+            job.cancel_tasks(now, &mut self.workers, &mut self.outputs);
+        }
     }
 
-    /// Lists each job's numbers of completed slices and of all slices.
+    /// Lists each job's numbers of completed shares and of all shares.
     pub(super) fn list_progress(&self) -> impl Iterator<Item = (&Owner, usize, usize)> {
-        self.jobs.values().map(|job| (&job.owner, job.completed_indexes.len(), job.plan.slices.len()))
+        self.jobs.values().map(|job| {
+            let (completed_count, total_count) = job.get_progress();
+            (&job.owner, completed_count, total_count)
+        })
     }
 
     pub(super) fn read_chunk(&self, request: ChunkRequest) -> Option<Chunk> {
@@ -130,41 +113,39 @@ impl Scheduler {
         plans.find_map(|plan| plan.blobs.read_chunk(request))
     }
 
-    /// Takes back the slices whose request or result was lost, and repeats lost cancellations.
-    pub(super) fn handle_held_jobs(
-        &mut self,
-        now: Duration,
-        worker: WorkerId,
-        held: &HeldJobs,
-        outputs: &mut Vec<Output>,
-    ) {
-        self.activity.record_cpu_time(now, worker, held.cpu_time);
-        let is_needed = |id| self.assignments.contains_key(&(worker, id)) || self.background.has_job(worker, id);
-        let obsolete = held.ids.iter().filter(|&&id| !is_needed(id));
-        outputs.extend(obsolete.map(|&id| Output::Worker(worker, ControllerMessage::CancelJob(id))));
+    /// `ids` are in ascending order.
+    pub(super) fn set_members(&mut self, ids: impl Iterator<Item = WorkerId> + Clone) {
+        self.workers.set_members(ids);
+    }
+
+    /// Takes back the tasks whose request or result was lost, and repeats lost cancellations.
+    pub(super) fn handle_held_jobs(&mut self, now: Duration, worker: WorkerId, held: &HeldJobs) {
         self.background.handle_held_jobs(worker, held);
-        self.requeue_slices(worker, |id| held.is_lost(id));
-        for &id in &held.long_ids {
-            self.assignments.entry((worker, id)).and_modify(|assignment| assignment.is_long = true);
+        let Some(queue) = self.workers.update_queue(worker) else { return };
+        let obsolete = held.ids.iter().filter(|&&id| !queue.has_sent(id) && !self.background.has_job(worker, id));
+        self.outputs.extend(obsolete.map(|&id| Output::Worker(worker, ControllerMessage::CancelJob(id))));
+        queue.requeue_tasks(|id| held.is_lost(id));
+        for key in held.long_ids.iter().filter_map(|&id| queue.mark_long(id)) {
+            self.jobs.entry(key.rank).and_modify(|job| job.mark_long(key));
+            self.next_check_time = self.next_check_time.into_iter().chain([now + LONG_REPORT_DELAY]).min();
         }
     }
 
-    /// A worker with a new `boot_id` has lost its jobs and caches.
-    pub(super) fn handle_boot_id(&mut self, worker: WorkerId, boot_id: u64) {
-        if self.boot_ids.insert(worker, boot_id) != Some(boot_id) {
+    /// A worker with a new boot identifier has lost its jobs and caches.
+    pub(super) fn handle_status(&mut self, worker: WorkerId, status: &WorkerStatus) {
+        if let Some(worker) = self.workers.get_mut(worker) {
+            worker.is_converging =
+                status.active.iter().chain(&status.prepared).any(|table| table.convergence.is_none());
+        }
+        let boot_id = status.incarnation.boot_id;
+        if self.boot_ids.insert(worker, boot_id).is_some_and(|previous| previous != boot_id) {
+            self.workers.set_cold(worker, self.background.has_round());
             self.background.reset_worker(worker);
-            self.requeue_slices(worker, |_| true);
+            self.workers.update_queue(worker).into_iter().for_each(|queue| queue.requeue_tasks(|_| true));
         }
     }
 
-    fn requeue_slices(&mut self, worker: WorkerId, is_lost: impl Fn(JobId) -> bool) {
-        let lost = self.assignments.extract_if((worker, 0)..=(worker, JobId::MAX), |&(_, id), _| is_lost(id));
-        for (_, Assignment { rank, slice, .. }) in lost.filter(|(_, assignment)| !assignment.is_replaced) {
-            self.jobs.entry(rank).and_modify(|job| job.pending_slices.push(slice));
-        }
-    }
-
-    /// Returns the result of the job that this slice ends, if it does.
+    /// Returns the owner of the job and the error, if this result makes it fail.
     pub(super) fn handle_result(
         &mut self,
         now: Duration,
@@ -172,51 +153,62 @@ impl Scheduler {
         id: JobId,
         result: Result<Bytes, JobError>,
     ) -> Option<(Owner, ApiResult<JobOutput>)> {
-        if self.background.handle_result(now, worker, id, &result) {
+        if self.background.handle_result(now, (worker, id), &result, &mut self.workers) {
             return None;
         }
-        let output = match result {
-            // The slice is taken back as lost, which delays the retry.
+        let result = match result {
+            // The task is taken back as lost, which delays the retry.
             Err(JobError::Busy) => return None,
             Err(JobError::Input(message)) => Err(ApiError::bad_input(message)),
             Err(JobError::Failed(message) | JobError::Mismatch(message)) => {
                 Err(ApiError::internal(format!("worker-{worker}: {message}")))
             }
-            Ok(bytes) => postcard::from_bytes::<JobOutput>(&bytes).map_err(ApiError::internal),
+            Ok(bytes) => Ok(bytes),
         };
-        let Assignment { rank, slice, time, .. } = self.assignments.remove(&(worker, id))?;
-        let job = self.jobs.get_mut(&rank)?;
-        if !job.completed_indexes.insert(slice.index) {
-            return None;
+        let (key, duration) = self.workers.update_queue(worker)?.finish_task(now, id)?;
+        let bytes = match result {
+            Ok(bytes) => bytes,
+            Err(error) => return self.finish_job(now, key.rank, Err(error)),
+        };
+        let job = self.jobs.get_mut(&key.rank)?;
+        if job.record_result(now, (worker, key, duration), bytes, &mut self.workers, &mut self.outputs) {
+            self.next_check_time = Some(now);
         }
-        job.pending_slices.retain(|&pending| pending != slice);
-        job.max_duration = job.max_duration.max(Some(now - time));
-        let merged = output.and_then(|mut output| {
-            output.set_finish_time(now);
-            let Some(mut merged) = job.output.take() else { return Ok(output) };
-            metaroute_policy::catch_panic(|| merged.merge(output))?.map(|()| merged).map_err(ApiError::internal)
-        });
-        if merged.is_ok() && job.completed_indexes.len() < job.plan.slices.len() {
-            job.output = merged.ok();
-            return None;
-        }
-        Some((self.jobs.remove(&rank)?.owner, merged))
+        None
     }
 
-    /// Has the workers cache and recheck the bases of `intent`.
-    pub(super) fn start_background_jobs(
+    /// Returns the result of the job that this merge ends, if it does.
+    pub(super) fn handle_merge(
         &mut self,
         now: Duration,
-        (intent, rollouts): (&Arc<Intent>, &[Rollout]),
-        responsive: &[WorkerId],
-        outputs: &mut Vec<Output>,
-    ) {
-        if !rollouts.is_empty() && self.background.defer_jobs(now, outputs) {
+        MergedOutput { rank, output }: MergedOutput,
+    ) -> Option<(Owner, ApiResult<JobOutput>)> {
+        let job = self.jobs.get_mut(&rank)?;
+        let result = output.map(|output| job.finish_merge(output)).transpose()?;
+        job.record_speeds(now, &mut self.workers);
+        self.finish_job(now, rank, result)
+    }
+
+    fn finish_job(
+        &mut self,
+        now: Duration,
+        rank: Rank,
+        result: ApiResult<JobOutput>,
+    ) -> Option<(Owner, ApiResult<JobOutput>)> {
+        let mut job = self.jobs.remove(&rank)?;
+        job.cancel_tasks(now, &mut self.workers, &mut self.outputs);
+        Some((job.owner, result))
+    }
+
+    /// Has the workers cache and recheck the bases of `intent`. It takes time for each worker.
+    pub(super) fn start_background_jobs(&mut self, now: Duration, intent: &Arc<Intent>, has_rollouts: bool) {
+        self.workers.expire_reductions(now);
+        if has_rollouts && self.background.defer_jobs(now, &mut self.outputs) {
             return;
         }
-        // Between the dry runs of a chain, the committed version would displace the base that the next one needs.
+        // Between the dry runs of a chain, a warm-up would discard the base that the next one needs.
         if self.jobs.values().filter(|job| matches!(job.owner, Owner::Rollout(_))).count() < 2 {
-            self.background.start_jobs(now, intent, responsive, &mut self.next_number, outputs);
+            self.background.start_jobs(now, intent, &self.workers, &mut self.next_number, &mut self.outputs);
         }
     }
 
@@ -239,91 +231,49 @@ impl Scheduler {
         self.background.mismatches.get(&worker).cloned()
     }
 
-    /// Cancels the slices that no job needs, and requeues those of workers that are not `responsive`. Such a worker
-    /// keeps its slice, so that it does not start again if it was only slow.
-    fn update_assignments(&mut self, responsive: &[WorkerId], outputs: &mut Vec<Output>) {
-        self.assignments.retain(|&(worker, id), Assignment { rank, slice, is_replaced, .. }| {
-            let Some(job) = self.jobs.get_mut(rank).filter(|job| !job.completed_indexes.contains(&slice.index)) else {
-                outputs.push(Output::Worker(worker, ControllerMessage::CancelJob(id)));
-                return false;
-            };
-            let was_replaced = std::mem::replace(is_replaced, responsive.binary_search(&worker).is_err());
-            if *is_replaced && !was_replaced && !job.pending_slices.contains(slice) {
-                job.pending_slices.push(*slice);
+    /// Returns the latest time for the next call of [`Self::poll_outputs`].
+    pub(super) fn poll_timeout(&self) -> Duration {
+        self.next_check_time.unwrap_or(Duration::MAX)
+    }
+
+    /// `ids` are members, in ascending order.
+    pub(super) fn set_responsive(&mut self, ids: &[WorkerId]) {
+        self.workers.set_responsive(ids);
+    }
+
+    /// Assigns and repeats shares, fills the free slots of the workers, and merges results.
+    pub(super) fn poll_outputs(&mut self, now: Duration) -> Vec<Output> {
+        if now >= self.poll_timeout() || self.checked_revision != self.workers.revision() {
+            self.checked_revision = self.workers.revision();
+            self.next_check_time = self.jobs.values_mut().map(|job| job.assign_shares(now, &mut self.workers)).min();
+        }
+        let candidates = self.workers.candidates.iter().filter_map(|&id| self.workers.get(id));
+        let candidates = candidates.filter(|worker| worker.is_responsive);
+        let mut ids = candidates.sorted_by_key(|worker| worker.get_load()).map(|worker| worker.id).collect_vec();
+        while !ids.is_empty() {
+            ids.retain(|&id| self.start_task(now, id).is_some());
+        }
+        self.workers.candidates.clear();
+        let merges = self.jobs.values_mut().filter_map(ScheduledJob::poll_merge);
+        self.outputs.extend(merges.map(|task| Output::Merge(task.into())));
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// Sends `worker` one task, if it has a free slot for any.
+    fn start_task(&mut self, now: Duration, worker: WorkerId) -> Option<()> {
+        let (id, queue) = (self.next_number + 1, &mut self.workers.get_mut(worker)?.queue);
+        let key = match queue.poll_task(now, id) {
+            Some(key) => key,
+            None => {
+                let mut jobs = self.jobs.iter_mut().filter(|(_, job)| job.has_unassigned_slices());
+                let (_, job) = jobs.find(|(rank, job)| queue.has_free_slot(rank.priority, &job.author))?;
+                job.assign_next_slice(now, worker, &mut self.workers);
+                self.workers.get_mut(worker)?.queue.poll_task(now, id)?
             }
-            true
-        });
-        for Assignment { rank, slice, .. } in self.assignments.values().filter(|assignment| !assignment.is_replaced) {
-            self.jobs.entry(*rank).and_modify(|job| job.pending_slices.retain(|pending| pending != slice));
-        }
-    }
-
-    /// Assigns pending slices to the free slots of `responsive` workers.
-    ///
-    /// The result of a rollout's slice is the base of the next in `rollouts`, so each slice runs them in that order.
-    pub(super) fn dispatch_slices(
-        &mut self,
-        now: Duration,
-        rollouts: &[Rollout],
-        responsive: &[WorkerId],
-        outputs: &mut Vec<Output>,
-    ) {
-        self.update_assignments(responsive, outputs);
-        let mut loads = Loads::default();
-        for (&(worker, _), Assignment { rank, is_long, .. }) in &self.assignments {
-            loads.add_slice(worker, rank.priority, &self.jobs[rank].author, *is_long);
-        }
-        let mut assigned = Vec::new();
-        let ready_indexes = self.list_ready_indexes(rollouts);
-        for (&rank, job) in self.jobs.iter_mut().filter(|(_, job)| !job.pending_slices.is_empty()) {
-            let slices = if rank.priority == JobPriority::Verdict {
-                let affinity = Affinity::new(&job.plan.intent, responsive);
-                let is_ready = |slice: Slice| ready_indexes.get(&rank).is_none_or(|ready| ready.contains(&slice.index));
-                loads.assign_cached_slices(&mut job.pending_slices, is_ready, &job.author, &affinity)
-            } else {
-                loads.assign_slices(&mut job.pending_slices, rank.priority, &job.author, responsive)
-            };
-            assigned.extend(slices.into_iter().map(|(slice, worker)| (rank, slice, worker)));
-        }
-        let overdue = self.assignments.iter_mut().filter(|((worker, _), assignment)| {
-            let delay =
-                self.jobs[&assignment.rank].max_duration.map(|duration| MIN_HEDGE_DELAY.max(duration * HEDGE_FACTOR));
-            !self.activity.is_computing(now, *worker)
-                && !assignment.is_hedged
-                && !assignment.is_replaced
-                && delay.is_some_and(|delay| now >= assignment.time + delay)
-        });
-        for (&(stalled_worker, _), assignment) in overdue {
-            let (priority, job) = (assignment.rank.priority, &self.jobs[&assignment.rank]);
-            let affinity = Affinity::new(&job.plan.intent, responsive);
-            let substitute = affinity.find_substitute(assignment.slice, Some(stalled_worker));
-            let worker = match priority {
-                JobPriority::Verdict => substitute.filter(|&worker| loads.reserve_slot(worker, priority, &job.author)),
-                _ => loads.reserve_idle_worker(responsive, priority, &job.author),
-            };
-            if let Some(worker) = worker {
-                assignment.is_hedged = true;
-                assigned.push((assignment.rank, assignment.slice, worker));
-            }
-        }
-        outputs.extend(assigned.into_iter().map(|(rank, slice, worker)| self.start_slice(now, rank, slice, worker)));
-    }
-
-    /// Returns, for the job of each rollout but the first, the slices that the job before it has completed.
-    fn list_ready_indexes(&self, rollouts: &[Rollout]) -> BTreeMap<Rank, BTreeSet<u32>> {
-        let jobs = rollouts.iter().filter_map(|rollout| {
-            self.jobs.iter().find(|(_, job)| matches!(&job.owner, Owner::Rollout(id) if *id == rollout.request_id))
-        });
-        jobs.tuple_windows().map(|((_, previous), (&rank, _))| (rank, previous.completed_indexes.clone())).collect()
-    }
-
-    fn start_slice(&mut self, now: Duration, rank: Rank, slice: Slice, worker: WorkerId) -> Output {
-        self.next_number += 1;
-        self.assignments.insert(
-            (worker, self.next_number),
-            Assignment { rank, slice, time: now, is_hedged: false, is_replaced: false, is_long: false },
-        );
-        self.jobs[&rank].plan.create_request(worker, self.next_number, rank.priority, false, slice)
+        };
+        self.next_number = id;
+        self.outputs.push(self.jobs[&key.rank].create_request(worker, id, key));
+        Some(())
     }
 }
 
@@ -332,9 +282,8 @@ impl JobPlan {
         &self,
         worker: WorkerId,
         id: JobId,
-        priority: JobPriority,
-        is_idle: bool,
-        slice: Slice,
+        (priority, is_idle): (JobPriority, bool),
+        (slices, retention): (SliceSet, Retention),
     ) -> Output {
         let request = JobRequest {
             id,
@@ -343,8 +292,8 @@ impl JobPlan {
             network: self.intent.reference.clone(),
             base_network: self.intent.base_reference.clone(),
             job: self.encoded_job.clone(),
-            slice_index: slice.index,
-            slice_count: slice.count,
+            slices,
+            retention,
         };
         Output::Worker(worker, ControllerMessage::RunJob(Box::new(request)))
     }
@@ -352,9 +301,9 @@ impl JobPlan {
 
 fn get_priority(plan: &JobPlan) -> JobPriority {
     match plan.job.task {
-        Task::Recheck => JobPriority::Background,
+        Task::WarmUp { .. } | Task::Recheck { .. } => JobPriority::Background,
         Task::Explain(_) | Task::Compile => JobPriority::Read,
-        Task::DryRun { .. } => JobPriority::Verdict,
+        Task::DryRun { .. } | Task::Audit { .. } => JobPriority::Verdict,
         Task::Sweep { .. } | Task::FullDiff { .. } => JobPriority::Sweep,
     }
 }

@@ -1,9 +1,11 @@
-//! Compares the running network with a run from empty tables.
+//! Compares the running network with the cached bases, which the workers recheck against a run from empty tables.
 //!
 //! A dry run and a prepare derive their routes by the same code, so their equal digests cannot reveal a fault in it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+
+use metaroute_analysis::SliceSet;
 
 /// The shortest time between two comparisons of one version, and between two rebuilds.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(60);
@@ -24,9 +26,10 @@ pub(in crate::leader) struct Mismatch {
 #[derive(Clone, Default)]
 pub(in crate::leader) struct Recheck {
     key: StateKey,
-    slice_count: usize,
-    /// By slice index: its digest in the state `key`, or when to run it again.
-    results: BTreeMap<usize, Result<u64, Duration>>,
+    /// A partition of the slices.
+    shares: BTreeSet<SliceSet>,
+    /// The digest of some of `shares` in the state `key`, or when to run one again.
+    results: BTreeMap<SliceSet, Result<u64, Duration>>,
     /// The digest of the complete running network in the state `key`.
     running_digest: Option<u64>,
     /// The last state whose digests were equal, and when.
@@ -42,24 +45,27 @@ impl Recheck {
         self.stored_message = message;
     }
 
-    pub(super) fn select_state(&mut self, key: StateKey, slice_count: usize) {
+    pub(super) fn select_state(&mut self, key: StateKey, shares: BTreeSet<SliceSet>) {
         if self.key != key {
-            (self.key, self.slice_count, self.results, self.running_digest) = (key, slice_count, BTreeMap::new(), None);
+            (self.key, self.results, self.running_digest) = (key, BTreeMap::new(), None);
         }
+        self.results.retain(|share, _| shares.contains(share));
+        self.shares = shares;
     }
 
-    /// Whether a comparison is due, and lacks the result of slice `index`.
-    pub(super) fn needs_slice(&self, now: Duration, index: usize) -> bool {
+    /// Whether a comparison is due, and lacks the result of `share`.
+    pub(super) fn needs_share(&self, now: Duration, share: &SliceSet) -> bool {
         let is_outdated = |((version, _), time): (StateKey, _)| version != self.key.0 || now >= time + REPEAT_INTERVAL;
         self.running_digest.is_some()
             && (self.mismatch.is_some() || self.last_match.is_none_or(is_outdated))
-            && self.results.get(&index).is_none_or(|result| result.is_err_and(|retry_time| now >= retry_time))
+            && self.shares.contains(share)
+            && self.results.get(share).is_none_or(|result| result.is_err_and(|retry_time| now >= retry_time))
     }
 
-    /// Records the digest of a slice, or `None` for its failure.
-    pub(super) fn record_slice(&mut self, now: Duration, key: StateKey, index: usize, digest: Option<u64>) {
-        if key == self.key {
-            self.results.insert(index, digest.ok_or(now + RETRY_DELAY));
+    /// Records the digest of a share, or `None` for its failure.
+    pub(super) fn record_share(&mut self, now: Duration, key: StateKey, share: &SliceSet, digest: Option<u64>) {
+        if key == self.key && self.shares.contains(share) {
+            self.results.insert(share.clone(), digest.ok_or(now + RETRY_DELAY));
             self.compare_digests(now);
         }
     }
@@ -85,11 +91,15 @@ impl Recheck {
 
     fn compare_digests(&mut self, now: Duration) {
         let sum = self.results.values().try_fold(0_u64, |sum, result| Some(sum.wrapping_add(result.ok()?)));
-        match self.running_digest.zip(sum).filter(|_| self.results.len() == self.slice_count) {
+        match self
+            .running_digest
+            .zip(sum)
+            .filter(|_| !self.shares.is_empty() && self.results.len() == self.shares.len())
+        {
             Some((actual, expected)) if actual != expected => self.report_mismatch(
                 now,
                 &format!(
-                    "the running tables of version {} have digest {actual:016x}, but a run from empty tables has \
+                    "the running tables of version {} have digest {actual:016x}, but the rechecked routes have \
                      {expected:016x}",
                     self.key.0
                 ),

@@ -87,6 +87,18 @@ pub(super) fn render_verdict_text(verdict: &Verdict) -> String {
         text += "\nTimings, with those of the worker that finished last:\n";
         text.extend(verdict.timings.0.iter().map(|time| format!("{:>10.1} ms  {}\n", time.seconds * 1e3, time.stage)));
     }
+    if let Some(slices) = &verdict.slice_timings {
+        text += &format!(
+            "Slices: half after {:.1} ms, 90% after {:.1} ms, all after {:.1} ms, the last on {}.\n\
+             Workers: {}, of which others overtook {}.\n",
+            slices.half_seconds * 1e3,
+            slices.ninety_percent_seconds * 1e3,
+            slices.all_seconds * 1e3,
+            slices.last_worker,
+            slices.worker_count,
+            slices.repeated_count
+        );
+    }
     let footer =
         if text.lines().count() > TERMINAL_HEIGHT { render_outcome(verdict) } else { render_retry_hint(verdict) };
     text + &footer

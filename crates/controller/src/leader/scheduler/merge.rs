@@ -1,0 +1,47 @@
+//! Decodes and merges the results of a job as they arrive, which is too slow for the leader's thread.
+
+use std::time::Duration;
+
+use metaroute_analysis::JobOutput;
+use metaroute_api::{ApiError, ApiResult};
+use metaroute_policy::catch_panic;
+use metaroute_protocol::Bytes;
+use rayon::prelude::*;
+
+use super::Rank;
+use crate::leader::Input;
+
+/// An encoded [`JobOutput`], with the time of its arrival.
+pub(super) type TaskResult = (Duration, Bytes);
+
+/// Adds results to the output of a job. Each job has at most one such task at a time.
+#[derive(Clone, Debug)]
+pub struct MergeTask {
+    pub(super) rank: Rank,
+    pub(super) output: Option<JobOutput>,
+    /// At least one.
+    pub(super) results: Vec<TaskResult>,
+}
+
+/// The result of a [`MergeTask`].
+#[derive(Clone, Debug)]
+pub struct MergedOutput {
+    pub(super) rank: Rank,
+    pub(super) output: ApiResult<JobOutput>,
+}
+
+impl MergeTask {
+    pub fn merge_results(self) -> Input {
+        let merge_pair = |mut first: JobOutput, second| {
+            catch_panic(|| first.merge(second))?.map(|()| first).map_err(ApiError::internal)
+        };
+        let decode_result = |(time, bytes): TaskResult| {
+            let mut output = catch_panic(|| postcard::from_bytes::<JobOutput>(&bytes))?.map_err(ApiError::internal)?;
+            output.set_finish_time(time);
+            Ok(output)
+        };
+        let outputs = self.output.into_par_iter().map(Ok).chain(self.results.into_par_iter().map(decode_result));
+        let output = outputs.try_reduce_with(merge_pair).expect("a merge has a result");
+        Input::Merged(MergedOutput { rank: self.rank, output })
+    }
+}
