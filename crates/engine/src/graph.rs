@@ -18,6 +18,8 @@ pub(crate) type NodeIndex = u32;
 const MAX_RELOADED_FRACTION: usize = 4;
 /// An arc is *dense* if more than one in this many of its sender's sample routes pass it.
 const DENSE_ARC_FRACTION: u32 = 4;
+/// An arc is *permissive* if it refuses fewer than one in this many of them.
+const PERMISSIVE_ARC_FRACTION: u32 = 6;
 
 #[derive(Clone)]
 pub(crate) struct Graph {
@@ -35,6 +37,8 @@ pub(crate) struct Graph {
     roles: GroupRoles,
     /// By arc: the mean number of routers whose path has it. It is empty unless this graph has learned its schedule.
     pub(crate) mean_loads: Arc<[u32]>,
+    /// The permissive arcs, in ascending order. It is empty unless this graph has learned its schedule.
+    pub(crate) permissive_arcs: Arc<[ArcId]>,
     pub(crate) live_count: u64,
     /// The edges of each node are sorted by slot.
     pub(crate) incoming: Adjacency,
@@ -60,8 +64,12 @@ pub(crate) struct NodeProperties {
 impl Graph {
     /// Builds the graph that hosts every router, and learns its schedule.
     pub(crate) fn new_full(model: &Model) -> Self {
-        let (schedule, mean_loads) = Self::new_unscheduled(model).learn_schedule(model);
-        Self { mean_loads: mean_loads.into(), ..Self::build_full(model, schedule) }
+        let (schedule, mean_loads, permissive_arcs) = Self::new_unscheduled(model).learn_schedule(model);
+        Self {
+            mean_loads: mean_loads.into(),
+            permissive_arcs: permissive_arcs.into(),
+            ..Self::build_full(model, schedule)
+        }
     }
 
     /// Builds the graph that hosts every router, without running the policy.
@@ -180,12 +188,14 @@ impl Graph {
             groups,
             roles,
             mean_loads: Arc::default(),
+            permissive_arcs: Arc::default(),
             format,
         }
     }
 
-    /// Learns a schedule and the mean loads from a few destinations, spread evenly over those that have an origination.
-    fn learn_schedule(&self, model: &Model) -> (Schedule, Vec<u32>) {
+    /// Learns a schedule, the mean loads and the permissive arcs from a few destinations, spread evenly over those that have
+    /// an origination.
+    fn learn_schedule(&self, model: &Model) -> (Schedule, Vec<u32>, Vec<ArcId>) {
         let (network, count) = (model.network(), model.network().destination_count() as DestinationId);
         let find_sample = |start| (start..count).find(|&destination| !network.get_originations(destination).is_empty());
         let samples = (0..count).step_by(count as usize / SAMPLE_COUNT + 1).filter_map(find_sample).collect_vec();
@@ -194,7 +204,7 @@ impl Graph {
         block.load_classes(model, self, &classes, &classes.list_ids());
         block.converge(model, self);
         let mut trees = vec![vec![None; self.routers.len()]; classes.len()];
-        let mut dense_arcs = Vec::new();
+        let (mut dense_arcs, mut permissive_arcs) = (Vec::new(), Vec::new());
         for (node, &router) in (0..).zip(&self.routers) {
             let mut next_hops = [None; SAMPLE_COUNT];
             for (lane, (tree, next_hop)) in trees.iter_mut().zip(&mut next_hops).enumerate() {
@@ -206,15 +216,20 @@ impl Graph {
                 }
             }
             let (routed, offers) = block.list_offered_lanes((model, self), node);
-            for (edge, offered) in self.outgoing.edges[self.outgoing.get_range(node)].iter().zip(offers) {
-                let receiver = self.routers[edge.node as usize];
+            for (index, offered) in self.outgoing.get_range(node).zip(offers) {
+                let receiver = self.routers[self.outgoing.edges[index].node as usize];
+                let refused_count =
+                    iterate_lanes(routed & !offered).filter(|&lane| next_hops[lane] != Some(receiver)).count();
+                let is_permissive = refused_count as u32 * PERMISSIVE_ARC_FRACTION < offered.count_ones();
+                permissive_arcs.extend(is_permissive.then_some(self.outgoing.arcs[index]));
                 let useful_count = iterate_lanes(offered).filter(|&lane| next_hops[lane] != Some(receiver)).count();
                 let is_dense = useful_count as u32 * DENSE_ARC_FRACTION > routed.count_ones();
                 dense_arcs.extend(is_dense.then_some([router, receiver]));
             }
         }
         let mean_loads = compute_mean_loads(network, &trees);
-        (Schedule::learn(network, self.routers.clone(), trees, dense_arcs), mean_loads)
+        permissive_arcs.sort_unstable();
+        (Schedule::learn(network, self.routers.clone(), trees, dense_arcs), mean_loads, permissive_arcs)
     }
 
     #[inline(always)]

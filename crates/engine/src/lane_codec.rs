@@ -1,6 +1,6 @@
 //! The encoding of some lanes of a word.
 //!
-//! The first lane is sent whole. The others are sent as their differences from it, in only those *fields* of bits in which
+//! The first lane is sent without its outer zero bytes. The others are sent as their differences from it, in only those *fields* of bits in which
 //! some differ. Adjacent classes often have the same origins, so a lane that repeats the one before it takes one bit.
 
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, iterate_lanes, with_simd};
@@ -42,7 +42,7 @@ pub(crate) fn find_repeated_lanes(simd: impl Simd, word: &Word, bit_mask: u64, l
 /// Appends `lanes` of `word & bit_mask`. They must not be empty.
 pub(crate) fn encode_word(word: &Word, bit_mask: u64, lanes: LaneMask, bytes: &mut Vec<u8>) {
     let (first, mut others) = (word.0[lanes.trailing_zeros() as usize], lanes & (lanes - 1));
-    bytes.extend_from_slice(&(first & bit_mask).to_le_bytes());
+    encode_value(first & bit_mask, bytes);
     if others == 0 {
         return;
     }
@@ -77,6 +77,24 @@ pub(crate) fn encode_word(word: &Word, bit_mask: u64, lanes: LaneMask, bytes: &m
     })
 }
 
+/// Appends the range of the bytes of `value` that are not zero, and those bytes.
+#[inline(always)]
+fn encode_value(value: u64, bytes: &mut Vec<u8>) {
+    let offset = value.trailing_zeros() % u64::BITS / 8;
+    let length = size_of::<u64>() - (value >> (8 * offset)).leading_zeros() as usize / 8;
+    bytes.push((offset as u8) << 4 | length as u8);
+    bytes.extend_from_slice(&(value >> (8 * offset)).to_le_bytes());
+    bytes.truncate(bytes.len() + length - size_of::<u64>());
+}
+
+#[inline(always)]
+fn decode_value(bytes: &mut &[u8]) -> Option<u64> {
+    let header = *bytes.split_off_first()?;
+    let value =
+        bytes.split_off(..usize::from(header & 15))?.iter().rfold(0, |value, &byte| value << 8 | u64::from(byte));
+    value.checked_shl(8 * u32::from(header >> 4))
+}
+
 /// Returns the offset and the length of the first field of `bits`, for `lane_count` lanes.
 #[inline(always)]
 fn find_first_field(bits: u64, lane_count: u32) -> [u32; 2] {
@@ -106,7 +124,7 @@ fn pack_values(values: &Word, lanes: LaneMask, width: u32, bytes: &mut Vec<u8>) 
 /// Moves `lanes` of a word from the start of `bytes` to `word`. Returns `None` if they are malformed.
 pub(crate) fn decode_word(bytes: &mut &[u8], lanes: LaneMask, word: &mut Word) -> Option<()> {
     with_simd!(|_simd| {
-        let (first, others) = (bytes.try_get_u64_le().ok()?, lanes & (lanes - 1));
+        let (first, others) = (decode_value(bytes)?, lanes & (lanes - 1));
         let header = if others == 0 { 0 } else { *bytes.split_off_first()? };
         let repeated = if header & HAS_REPEATED_LANES == 0 { 0 } else { bytes.try_get_u32_le().ok()? };
         let (fields, _) = bytes.split_off(..2 * usize::from(header & !HAS_REPEATED_LANES))?.as_chunks();

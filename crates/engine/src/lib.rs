@@ -56,8 +56,8 @@ pub use model::Model;
 
 pub use progress::Progress;
 pub use shard::{
-    BlockBases, Checkpoint, CheckpointId, InitialState, MissingSessions, RepairCosts, RepairStrategy, Shard,
-    ShardAudit, ShardPlan, ShardRun, ShardSetup, UpdateError, WorkerIndex, Workload,
+    BlockBases, Checkpoint, CheckpointId, InitialState, MissingSessions, OpenGroup, RepairCosts, RepairStrategy, Shard,
+    ShardAudit, ShardPlan, ShardRun, ShardSetup, SweepMessages, UpdateError, WorkerIndex, Workload,
 };
 pub use simd::{LANE_COUNT, LaneMask, iterate_lanes};
 pub use simulation::Simulation;

@@ -1,5 +1,6 @@
 //! A policy compiled for one state of a network.
 
+use crate::Classes;
 use crate::compile::{ExtensionId, Extensions, Functions, Layout};
 use crate::difference::ArcDifferenceCache;
 use crate::graph::Graph;
@@ -19,6 +20,8 @@ pub struct Model {
     pub(crate) extensions: Arc<Extensions>,
     pub(crate) full_graph: OnceLock<Arc<Graph>>,
     pub(crate) arc_differences: ArcDifferenceCache,
+    /// The classes of all destinations.
+    pub(crate) all_classes: OnceLock<Arc<Classes>>,
 }
 
 /// A policy with the values that its attributes have in a network.
@@ -75,6 +78,7 @@ impl Model {
             layout,
             extensions,
             full_graph: OnceLock::new(),
+            all_classes: OnceLock::new(),
             arc_differences: Default::default(),
         })
     }

@@ -4,13 +4,10 @@ use super::kernel::{Kernel, Variant, dispatch_kernel};
 use super::{Block, SlotLanes};
 use crate::Model;
 use crate::adjacency::{Adjacency, Reach};
-use crate::compile::Layout;
+use crate::compile::{Extensions, Layout};
 use crate::graph::{Graph, NodeIndex};
-use crate::lane_codec::{decode_lanes, decode_word, encode_lanes, encode_word};
-use crate::lane_hashes::LaneHashes;
-use crate::simd::{LaneMask, Simd, Word, iterate_lanes, with_simd};
+use crate::simd::{LaneMask, Simd, Word, with_simd};
 use crate::table::PROHIBITED_SLOT;
-use crate::varint::{read_varint, write_varint};
 
 /// Returns true if the weight in `lane` of `left` ranks strictly before that of `right`, whatever their slots.
 #[inline]
@@ -25,7 +22,7 @@ pub(crate) fn ranks_before(layout: &Layout, left: &[Word], right: &[Word], lane:
 impl Block {
     /// Returns the lanes of `node` that the policy lets pass over an edge of `export` in `arcs`, among the `lanes` for that
     /// edge's [`Reach`]. The `node` of such an edge is the slot of its reverse arc, because a route is of no use to its own
-    /// next hop.
+    /// next hop. An edge without steps lets all other routes pass.
     pub(crate) fn find_exported_lanes(
         &mut self,
         (model, graph): (&Model, &Graph),
@@ -43,7 +40,9 @@ impl Block {
             for index in arcs.get_range(export) {
                 let lanes = lanes[usize::from(index >= first_deferred)] & routed & !exported;
                 let lanes = lanes & !kernel.find_slot_lanes(source, arcs.edges[index].node);
-                if lanes != 0 {
+                if arcs.edges[index].extension == Extensions::ADDITIVE {
+                    exported |= lanes;
+                } else if lanes != 0 {
                     exported |= kernel.extend(arcs, index, source, lanes, &mut state.scratch).lanes;
                 }
             }
@@ -125,59 +124,6 @@ impl Block {
         });
         self.state.worklist.insert(node, lanes);
     }
-
-    /// Appends the weights in `lanes` of `node`, which must not be empty: each word without the slot and the ids of sets,
-    /// then the members of each dynamic set.
-    pub(crate) fn encode_weights(&self, model: &Model, node: NodeIndex, lanes: LaneMask, bytes: &mut Vec<u8>) {
-        let (layout, row) = (&model.layout, self.get_routes(model, node));
-        for (index, word) in row.iter().enumerate() {
-            encode_word(word, get_portable_bits(layout, index), lanes, bytes);
-        }
-        for bits in &layout.dynamic_sets {
-            let sets = self.inputs.borrow_sets();
-            with_simd!(|simd| simd.for_each_value(&row[bits.word], bits.mask, lanes, |value, lanes| {
-                let members = sets.export_set((value >> bits.shift()) as u32);
-                encode_lanes(lanes, bytes);
-                [members.len() as u32].iter().chain(&members).for_each(|&value| write_varint(bytes, value));
-            }));
-        }
-    }
-
-    /// Adds to `hashes` what `encode_weights` sends.
-    pub(crate) fn hash_weights(&self, model: &Model, node: NodeIndex, lanes: LaneMask, hashes: &mut LaneHashes) {
-        let (layout, row) = (&model.layout, self.get_routes(model, node));
-        for (index, word) in row.iter().enumerate() {
-            hashes.add_word(word, get_portable_bits(layout, index));
-        }
-        for bits in &layout.dynamic_sets {
-            let (sets, mut word) = (self.inputs.borrow_sets(), row[bits.word]);
-            iterate_lanes(lanes).for_each(|lane| word.0[lane] = sets.hash_set(bits.read_lane(row, lane) as u32));
-            hashes.add_word(&word, u64::MAX);
-        }
-    }
-
-    /// Moves weights from the start of `bytes` to `lanes` of `row`. Returns `None` if they are malformed.
-    pub(crate) fn decode_weights(
-        &self,
-        model: &Model,
-        bytes: &mut &[u8],
-        lanes: LaneMask,
-        row: &mut [Word],
-    ) -> Option<()> {
-        row.iter_mut().try_for_each(|word| decode_word(bytes, lanes, word))?;
-        for bits in &model.layout.dynamic_sets {
-            let (mut sets, mut remaining) = (self.inputs.borrow_sets(), lanes);
-            while remaining != 0 {
-                let (matching, mut missing_count) =
-                    (decode_lanes(bytes, remaining.trailing_zeros())?, read_varint(bytes)?);
-                let set = sets
-                    .intern_set((0..missing_count).map_while(|_| read_varint(bytes)).inspect(|_| missing_count -= 1));
-                iterate_lanes(matching).for_each(|lane| bits.write_lane(row, lane, set.into()));
-                remaining = (missing_count == 0).then_some(remaining & !matching)?;
-            }
-        }
-        Some(())
-    }
 }
 
 impl<S: Simd, V: Variant> Kernel<'_, S, V> {
@@ -189,11 +135,4 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
             self.simd.copy_lanes(word, lanes, &self.simd.mask_and_add(source, bit_mask, 0));
         }
     }
-}
-
-/// Returns the bits of word `index` that mean the same in every shard.
-fn get_portable_bits(layout: &Layout, index: usize) -> u64 {
-    let slot_mask = if index + 1 == layout.key_word_count { layout.slot_mask } else { 0 };
-    let sets = layout.dynamic_sets.iter().filter(|bits| bits.word == index);
-    sets.fold(!slot_mask, |bit_mask, bits| bit_mask & !bits.mask)
 }

@@ -53,12 +53,13 @@ impl Inputs {
 }
 
 impl Block {
-    /// Loads the inputs of `class_ids`. Calls `on_origin` with the node and the lane of each hosted origination.
+    /// Loads the inputs of `class_ids`, with the originations of the first `node_count` nodes. Calls `on_origin` with the node
+    /// and the lane of each hosted one.
     pub(super) fn load_inputs(
         &mut self,
         (model, graph): (&Model, &Graph),
-        classes: &Classes,
-        class_ids: &[ClassId],
+        (classes, class_ids): (&Classes, &[ClassId]),
+        node_count: usize,
         mut on_origin: impl FnMut(&mut super::State, u32, usize),
     ) {
         let (network, extensions, word_count) = (model.network(), &model.extensions, model.layout.word_count);
@@ -70,15 +71,15 @@ impl Block {
         let sets = inputs.sets.get_mut();
         sets.truncate(model.layout.constant_sets.len());
 
-        inputs.origination_rows.fill(0);
+        inputs.origination_rows[..node_count].fill(0);
         inputs.originations.resize(word_count, NO_ROUTES);
         let (mut words, mut members) = (vec![0; word_count], Vec::new());
         for (lane, &class) in class_ids.iter().enumerate() {
             for origination in network.get_originations(classes.get_destinations(class)[0]) {
-                if !network.is_router_live(origination.router) {
+                let node = graph.get_path_node(origination.router);
+                if node as usize >= node_count || !network.is_router_live(origination.router) {
                     continue;
                 }
-                let node = graph.get_path_node(origination.router);
                 let (read, facts) = (model.bound.read_origination(*origination), classes.get_signature(class));
                 words.fill(0);
                 let encode_register = |register| {

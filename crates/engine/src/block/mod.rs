@@ -21,11 +21,13 @@ mod storage;
 mod tests;
 mod ties;
 mod undo;
+mod weight_codec;
 mod worklist;
 
 pub(crate) use export::ranks_before;
 pub(crate) use overlay::{SlotLanes, SlotTable};
 pub(crate) use repair::{Candidate, OutdatedTable};
+pub(crate) use weight_codec::{SetHashes, WeightReferences};
 pub(crate) use worklist::NodeLanes;
 
 use crate::compile::PROHIBITED_KEY;
@@ -111,7 +113,7 @@ impl Block {
         self.state.routes.resize(graph.routers.len() * model.layout.word_count, NO_ROUTES);
         self.state.reset(0);
         self.state.overlay = None;
-        self.load_inputs((model, graph), classes, class_ids, |state, node, lane| {
+        self.load_inputs((model, graph), (classes, class_ids), graph.routers.len(), |state, node, lane| {
             state.worklist.schedule_node(node).reselections |= 1 << lane;
         });
     }

@@ -11,6 +11,9 @@ pub(super) type TestId = u32;
 
 /// The number of rules, or of smaller runs of rules, behind one entry that skips them.
 const SKIP_FAN_OUT: usize = 8;
+/// Further entries that require the same prefix list are always active. Testing one costs less than activating it, and a shard
+/// runs few of them.
+const MAX_DEPENDENT_COUNT: usize = 16;
 
 /// A derived model appends to a clone, which shares the items.
 #[derive(Clone, Default)]
@@ -24,7 +27,7 @@ pub(crate) struct RuleLists {
 
 struct List {
     entries: Vec<(TestId, EntryAction<u32>)>,
-    /// The indexes of the entries that need no prefix list.
+    /// The indexes of the entries that are active in every block.
     unconditional: Vec<u32>,
 }
 
@@ -36,9 +39,13 @@ pub(crate) enum EntryAction<T> {
     SkipTo(u32),
 }
 
-/// For each rule list, the indexes of the entries that a block runs. It is empty if those are the unconditional ones.
 #[derive(Default)]
-pub(crate) struct ActiveRules(Vec<Vec<u32>>);
+pub(crate) struct ActiveRules {
+    /// For each rule list, the indexes of the entries that a block runs. It is empty if those are the unconditional ones.
+    indexes: Vec<Vec<u32>>,
+    /// The rule lists whose `indexes` are not empty.
+    lists: Vec<RuleListId>,
+}
 
 impl RuleLists {
     pub(super) fn insert_test(&mut self, test: Test) -> TestId {
@@ -60,7 +67,8 @@ impl RuleLists {
             self.append_entries(&mut entries, run);
         }
         for (index, &(test, _)) in (0..).zip(&entries) {
-            match self.find_required_list(test) {
+            let is_rare = |&list: &usize| self.dependents.get(list).is_none_or(|ids| ids.len() < MAX_DEPENDENT_COUNT);
+            match self.find_required_list(test).filter(is_rare) {
                 Some(prefix_list) => {
                     self.dependents.resize(self.dependents.len().max(prefix_list + 1), SmallVec::new());
                     self.dependents[prefix_list].push((id, index));
@@ -102,22 +110,23 @@ impl RuleLists {
 
     /// Activates the rules for a block whose prefixes are in `prefix_lists`, which must be distinct, and in no other list.
     pub(crate) fn activate_rules(&self, active: &mut ActiveRules, prefix_lists: &[PrefixListId]) {
-        active.0.resize(self.lists.len(), Vec::new());
-        active.0.iter_mut().for_each(Vec::clear);
+        active.lists.drain(..).for_each(|list| active.indexes[list as usize].clear());
+        active.indexes.resize(self.lists.len(), Vec::new());
         for &(list, index) in prefix_lists.iter().filter_map(|&prefix_list| self.dependents.get(prefix_list)).flatten()
         {
-            active.0[list as usize].push(index);
+            active.lists.extend(active.indexes[list as usize].is_empty().then_some(list));
+            active.indexes[list as usize].push(index);
         }
-        for (indexes, list) in active.0.iter_mut().zip(&self.lists).filter(|(indexes, _)| !indexes.is_empty()) {
-            indexes.extend(&list.unconditional);
-            indexes.sort();
+        for &list in &active.lists {
+            active.indexes[list as usize].extend(&self.lists[list as usize].unconditional);
+            active.indexes[list as usize].sort();
         }
     }
 
     /// Returns the ascending indexes of the entries of `list` that are active.
     #[inline(always)]
     pub(crate) fn get_active_indexes<'a>(&'a self, list: RuleListId, active: &'a ActiveRules) -> &'a [u32] {
-        let indexes = &active.0[list as usize];
+        let indexes = &active.indexes[list as usize];
         if indexes.is_empty() { &self.lists[list as usize].unconditional } else { indexes }
     }
 

@@ -67,9 +67,15 @@ impl SetTable {
         members.into_iter().fold(0, |set, member| self.append_member(set, member))
     }
 
+    /// As [`Self::intern_set`], but without a lookup, so the id differs from that of any equal set.
+    #[inline]
+    pub(crate) fn copy_set(&mut self, members: impl Iterator<Item = MemberIndex>) -> SetId {
+        members.fold(0, |set, member| self.push_set(set, member))
+    }
+
     /// Returns the members of `set`, the last inserted first.
     #[inline]
-    fn list_members(&self, mut id: SetId) -> impl Iterator<Item = MemberIndex> {
+    pub(crate) fn list_members(&self, mut id: SetId) -> impl Iterator<Item = MemberIndex> {
         std::iter::from_fn(move || {
             let set = (id != 0).then(|| self.sets[id as usize])?;
             id = set.parent;
@@ -78,7 +84,7 @@ impl SetTable {
     }
 
     /// Returns the members of `set` in the order in which `intern_set` takes them.
-    pub(crate) fn export_set(&self, set: SetId) -> Vec<MemberIndex> {
+    fn export_set(&self, set: SetId) -> Vec<MemberIndex> {
         let mut members = self.list_members(set).collect_vec();
         members.reverse();
         members
@@ -131,17 +137,22 @@ impl SetTable {
 
     #[inline]
     fn append_member(&mut self, parent: SetId, last_member: MemberIndex) -> SetId {
+        if let Some(&id) = self.ids.get(last_member as usize).and_then(|ids| ids.get(&parent)) {
+            return id;
+        }
+        let id = self.push_set(parent, last_member);
+        self.ids[last_member as usize].insert(parent, id);
+        id
+    }
+
+    #[inline]
+    fn push_set(&mut self, parent: SetId, last_member: MemberIndex) -> SetId {
         if self.ids.len() <= last_member as usize {
             self.ids.resize_with(last_member as usize + 1, HashMap::default);
             self.member_filters.resize(self.ids.len(), 0);
         }
-        let ids = &mut self.ids[last_member as usize];
-        if let Some(&id) = ids.get(&parent) {
-            return id;
-        }
         let (id, filter) = (self.sets.len() as SetId, self.sets[parent as usize].filter | get_filter_bit(last_member));
         self.sets.push(Set { parent, last_member, filter });
-        ids.insert(parent, id);
         self.member_filters[last_member as usize] = get_filter_bit(last_member);
         id
     }

@@ -10,6 +10,7 @@ use super::path_merger::PathMerger;
 use super::path_tracer::PathTracers;
 use super::sparse_masks::SparseMasks;
 use super::stored_block::{StoredBlock, StoredLane};
+use crate::block::SetHashes;
 use crate::lane_hashes::LaneHashes;
 use crate::simd::{LaneMask, iterate_lanes};
 use crate::table::Findings;
@@ -82,17 +83,15 @@ pub(super) fn add_checksums(sums: &mut Checksums, checksums: &Checksums) {
 /// The working memory for auditing one block at a time.
 pub(super) struct Auditor {
     merger: PathMerger,
-    hasher: PathHasher,
+    /// Only the audit of a block at rest needs it.
+    hasher: Option<PathHasher>,
     tracers: PathTracers,
 }
 
 impl Auditor {
     pub(super) fn with_pooled<T>(context: &Context, pool: &Pool<Self>, run: impl FnOnce(&mut Self) -> T) -> T {
-        let create_auditor = || Self {
-            merger: PathMerger::new(context),
-            hasher: PathHasher::new(context.border().owners.len()),
-            tracers: PathTracers::default(),
-        };
+        let create_auditor =
+            || Self { merger: PathMerger::new(context), hasher: None, tracers: PathTracers::default() };
         let mut auditor = pool.take_value().unwrap_or_else(create_auditor);
         let result = run(&mut auditor);
         pool.return_value(auditor);
@@ -132,9 +131,10 @@ impl Auditor {
         let updated =
             [[&exports.advertised, &exports.updated], [&imports.advertised, &imports.updated]].map(list_updated);
         self.tracers.reset(&context.border().hops);
+        let mut set_hashes = SetHashes::default();
         let checksums = compute_checksums(context, [&updated[0], &updated[1]], |router, lanes| {
             let mut hashes = LaneHashes::new(router);
-            block.hash_weights(model, graph.get_node(router), lanes, &mut hashes);
+            block.hash_weights(model, (graph.get_node(router), lanes), &mut set_hashes, &mut hashes);
             let paths = match context.border().find_import(router) {
                 Some(import) => imports.paths.get_row(import),
                 None => trace_hosted_paths(context, (block, imports), &mut self.tracers, (router, lanes)),
@@ -150,10 +150,9 @@ impl Auditor {
     pub(super) fn hash_stored_paths(&mut self, context: &Context, stored: &StoredBlock) -> Checksums {
         let exported = context.unpack_advertised(&context.border().exports, Some(&stored.exported));
         let imported = context.unpack_advertised(&context.border().imports, Some(&stored.imported));
-        self.hasher.clear();
-        compute_checksums(context, [&exported, &imported], |router, lanes| {
-            self.hasher.hash_paths(stored, router, lanes)
-        })
+        let hasher = self.hasher.get_or_insert_with(|| PathHasher::new(context.border().owners.len()));
+        hasher.clear();
+        compute_checksums(context, [&exported, &imported], |router, lanes| hasher.hash_paths(stored, router, lanes))
     }
 }
 

@@ -28,7 +28,7 @@ impl MissingSessions {
         border.peers.iter().map(|&peer| !self.contains([border.local, peer])).collect()
     }
 
-    fn contains(&self, [left, right]: [WorkerIndex; 2]) -> bool {
+    pub fn contains(&self, [left, right]: [WorkerIndex; 2]) -> bool {
         left != right && self.0.contains(&[left.min(right), left.max(right)])
     }
 

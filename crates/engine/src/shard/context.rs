@@ -41,6 +41,7 @@ impl Context {
                     && extension != Extensions::CLOSED
                     && !is_cut(arc)
                 {
+                    let extension = if setup.is_unfiltered(arc) { Extensions::ADDITIVE } else { extension };
                     let last_operand = model.get_operands(arc)[model.layout.key_word_count - 1];
                     edges.push((
                         export as NodeIndex,
@@ -76,6 +77,11 @@ impl Context {
     }
 
     #[inline]
+    pub(super) fn has_usable_arc(&self, export: usize) -> bool {
+        !self.export_arcs.get_range(export as NodeIndex).is_empty()
+    }
+
+    #[inline]
     pub(super) fn has_immediate_arc(&self, export: usize) -> bool {
         !self.export_arcs.get_part(export as NodeIndex, Reach::Immediate).is_empty()
     }
@@ -84,7 +90,7 @@ impl Context {
     /// the [`Reach`] of each arc.
     #[inline]
     pub(super) fn find_exported_lanes(&self, block: &mut Block, export: usize, lanes: [LaneMask; 2]) -> LaneMask {
-        if lanes == [0; 2] || self.export_arcs.get_range(export as NodeIndex).is_empty() {
+        if lanes == [0; 2] || !self.has_usable_arc(export) {
             return 0;
         }
         let node = self.graph.get_node(self.border().exports[export].router);

@@ -3,10 +3,11 @@
 use super::border::Advertiser;
 use super::context::Context;
 use super::imports::Imports;
-use super::message::{UpdateHeader, Updates, encode_paths};
+use super::message::{Sections, UpdateHeader};
 use super::path::Hop;
 use super::path_rows::PathRows;
 use super::path_tracer::PathTracers;
+use super::route_codec::RouteCodec;
 use super::stored_block::StoredBlock;
 use crate::block::Block;
 use crate::schedule::{ASCENT_PHASE, Phase};
@@ -62,9 +63,9 @@ impl Exports {
         &mut self,
         context: &Context,
         (block, imports): (&mut Block, &mut Imports),
-        tracers: &mut PathTracers,
-    ) -> Updates {
-        let (mut updates, mut last_header) = (Updates::default(), None);
+        (tracers, codec): (&mut PathTracers, &mut RouteCodec),
+    ) -> Sections {
+        let (mut sections, mut updates) = (Sections::default(), Vec::new());
         self.pending.sort_unstable();
         self.pending.dedup();
         for export in self.pending.drain(..).map(|export| export as usize) {
@@ -86,31 +87,24 @@ impl Exports {
             self.advertised[export] = advertised & !withdrawn | offered;
             self.updated[export] |= withdrawn | offered;
             let Advertiser { router, peer } = context.border().exports[export];
-            let header = UpdateHeader { router, withdrawn, offered };
-            if last_header.replace(header) == Some(header) {
-                updates.repeat_update(peer);
-                continue;
-            }
-            updates.push_update(peer, |bytes| {
-                header.encode(bytes);
-                if offered != 0 {
-                    encode_advertisements(context, (block, imports), tracers, (router, offered), bytes);
+            updates.push((peer, UpdateHeader { router, withdrawn, offered }));
+        }
+        updates.sort_by_key(|&(peer, _)| peer);
+        for updates in updates.chunk_by(|left, right| left.0 == right.0) {
+            codec.start_section(context.model());
+            sections.push_section(updates[0].0, |bytes| {
+                for &(_, header @ UpdateHeader { router, offered, .. }) in updates {
+                    header.encode(bytes);
+                    if offered != 0 {
+                        let paths = trace_hosted_paths(context, (block, imports), tracers, (router, offered));
+                        let node = context.graph.get_node(router);
+                        codec.encode_routes((context.model(), block, node), (paths, offered), bytes);
+                    }
                 }
             });
         }
-        updates
+        sections
     }
-}
-
-fn encode_advertisements(
-    context: &Context,
-    (block, imports): (&Block, &mut Imports),
-    tracers: &mut PathTracers,
-    (router, lanes): (RouterId, LaneMask),
-    bytes: &mut Vec<u8>,
-) {
-    block.encode_weights(context.model(), context.graph.get_node(router), lanes, bytes);
-    encode_paths(trace_hosted_paths(context, (block, imports), tracers, (router, lanes)), lanes, bytes);
 }
 
 /// Returns the paths in `lanes` of the hosted `router`: the chain of hosted next hops, then the path that the first remote

@@ -1,12 +1,13 @@
 //! The advertisements that an open block has received.
 
 use super::context::Context;
-use super::message::{UpdateHeader, decode_paths};
+use super::message::UpdateHeader;
 use super::path::Hop;
-use super::path_rows::{PathRows, RowBuffer, compare_paths};
+use super::path_rows::{PathRows, compare_paths, trim_row};
 use super::path_tracer::PathTracer;
+use super::route_codec::RouteCodec;
 use super::stored_block::StoredBlock;
-use crate::block::{Block, NO_ROUTES, SlotTable};
+use crate::block::{Block, SlotTable};
 use crate::simd::{LaneMask, Word, with_simd};
 use std::sync::Arc;
 
@@ -23,9 +24,6 @@ pub(super) struct Imports {
     pub(super) external: Vec<LaneMask>,
     /// The paths that have been updated or restored.
     pub(super) paths: PathRows,
-    /// The weights and the paths of the update in progress.
-    row: Vec<Word>,
-    buffer: RowBuffer,
 }
 
 impl Imports {
@@ -36,7 +34,6 @@ impl Imports {
         self.advertised = context.unpack_advertised(imports, stored.map(|stored| &stored.imported));
         [self.updated, self.suspended, self.external] = [(); 3].map(|()| vec![0; imports.len()]);
         self.paths.reset(imports.len());
-        self.row.resize(context.model().layout.word_count, NO_ROUTES);
     }
 
     /// Returns a row that has the paths in `lanes` of `import`, which must be advertised.
@@ -52,29 +49,43 @@ impl Imports {
         self.paths.get_row(import)
     }
 
-    /// Applies an `update` from `peer`. Returns `None` if it is malformed.
-    pub(super) fn receive_update(
+    /// Applies the `updates` of one section from `peer`. Returns `None` if they are malformed.
+    pub(super) fn receive_section(
         &mut self,
         context: &Context,
-        (block, tracer): (&mut Block, &mut PathTracer),
+        (block, tracer, codec): (&mut Block, &mut PathTracer, &mut RouteCodec),
         peer: usize,
-        mut update: &[u8],
+        mut updates: &[u8],
+    ) -> Option<()> {
+        codec.start_section(context.model());
+        while !updates.is_empty() {
+            self.receive_update(context, (block, tracer, codec), peer, &mut updates)?;
+        }
+        Some(())
+    }
+
+    fn receive_update(
+        &mut self,
+        context: &Context,
+        (block, tracer, codec): (&mut Block, &mut PathTracer, &mut RouteCodec),
+        peer: usize,
+        bytes: &mut &[u8],
     ) -> Option<()> {
         let (model, graph, border) = (context.model(), &context.graph, context.border());
-        let UpdateHeader { router, withdrawn, offered } = UpdateHeader::decode(&mut update)?;
+        let UpdateHeader { router, withdrawn, offered } = UpdateHeader::decode(bytes)?;
         let is_valid = |&import: &usize| border.imports[import].peer == peer && offered & !block.used_lanes() == 0;
         let import = border.find_import(router).filter(is_valid)?;
         let (node, named) = (graph.get_node(router), withdrawn | offered);
         let routed = block.restore_node(model, graph, node, named);
         let [mut repeated, mut worsened] = [0; 2];
         if offered != 0 {
-            block.decode_weights(model, &mut update, offered, &mut self.row)?;
+            codec.decode_routes((model, block), bytes, offered)?;
             if offered & routed != 0 {
-                [repeated, worsened] = block.compare_routes((model, graph), node, offered & routed, &self.row);
+                [repeated, worsened] = block.compare_routes((model, graph), node, offered & routed, codec.weights());
                 self.load_paths(tracer, import, repeated);
             }
-            let paths = decode_paths(&mut update, offered, &mut self.buffer)?;
             with_simd!(|simd| {
+                let paths = trim_row(simd, codec.paths(), offered);
                 if repeated != 0 {
                     repeated &= compare_paths(simd, self.paths.get_row(import), paths);
                 }
@@ -89,7 +100,7 @@ impl Imports {
             block.request_withdrawal(node, withdrawn & routed | worsened);
             block.spread_withdrawals(model, graph);
         }
-        block.import_routes((model, graph), node, offered & !repeated, &self.row);
-        update.is_empty().then_some(())
+        block.import_routes((model, graph), node, offered & !repeated, codec.weights());
+        Some(())
     }
 }

@@ -7,7 +7,7 @@
 //! 2. If all connected shards have the same one, the caller merges their [`Workload`]s. Otherwise peers exchange their
 //!    [`BlockBases`], and advertise a block again where those differ.
 //! 3. The caller merges their [`RepairCosts`]. The [`RepairStrategy`] starts the expensive classes from empty tables.
-//! 4. A [`ShardRun`] converges the blocks, in *groups*. The caller detects when a group is quiescent.
+//! 4. A [`ShardRun`] converges the blocks, in groups. The caller detects when an [`OpenGroup`] is quiescent.
 //!
 //! At rest a shard keeps paths but no weights. Every shard has the whole model and knows the [`MissingSessions`], so it
 //! recomputes a weight from its path, and only where a repair reads it.
@@ -18,6 +18,7 @@ mod border;
 mod checkpoint;
 mod context;
 mod exports;
+mod group;
 mod imports;
 mod message;
 mod open_block;
@@ -28,6 +29,7 @@ mod path_rows;
 mod path_tracer;
 mod plan;
 mod route_changes;
+mod route_codec;
 mod run;
 mod scan;
 mod seeds;
@@ -42,6 +44,7 @@ mod tests;
 
 pub use audit::ShardAudit;
 pub use checkpoint::{Checkpoint, CheckpointId, MissingSessions};
+pub use group::{OpenGroup, SweepMessages};
 pub use message::UpdateError;
 pub use plan::{BlockBases, ShardPlan, Workload};
 pub use run::{InitialState, ShardRun};

@@ -4,8 +4,9 @@ use super::UpdateError;
 use super::context::{Context, Pool};
 use super::exports::Exports;
 use super::imports::Imports;
-use super::message::Updates;
+use super::message::Sections;
 use super::path_tracer::PathTracers;
+use super::route_codec::RouteCodec;
 use super::seeds::Seeds;
 use super::stale_paths::StalePaths;
 use super::stored_block::StoredBlock;
@@ -13,6 +14,7 @@ use crate::ClassId;
 use crate::block::{Block, Candidate};
 use crate::schedule::{ASCENT_PHASE, LAST_PHASE, Phase};
 use crate::simd::LaneMask;
+use bytes::Bytes;
 use itertools::Itertools;
 use std::sync::Arc;
 
@@ -103,13 +105,13 @@ impl OpenBlock {
         }
     }
 
-    /// Applies `sections`, each given with its peer, converges, and returns the updates to send.
+    /// Applies `sections`, each given with its peer, converges, and returns the sections to send.
     pub(super) fn run_step(
         &mut self,
         context: &Context,
-        (phase, tracers): (Phase, &mut PathTracers),
-        sections: &[(usize, &[u8])],
-    ) -> Result<Updates, UpdateError> {
+        (phase, (tracers, codec)): (Phase, &mut (PathTracers, RouteCodec)),
+        sections: &[(usize, Bytes)],
+    ) -> Result<Sections, UpdateError> {
         let Self { block, imports, exports, active_lanes, stale_paths, unknown_lanes, is_listening, .. } = self;
         let (graph, border) = (&context.graph, context.border());
         if block.phase() != phase {
@@ -117,12 +119,12 @@ impl OpenBlock {
             exports.enter_phase(phase);
         }
         tracers.reset(&border.hops);
-        for &(peer, update) in sections {
-            let result = imports.receive_update(context, (block, &mut tracers.stored), peer, update);
+        for &(peer, ref updates) in sections {
+            let result = imports.receive_section(context, (block, &mut tracers.stored, codec), peer, updates);
             result.ok_or(UpdateError::Malformed(border.peers[peer]))?;
         }
         if *is_listening && phase < LAST_PHASE {
-            return Ok(Updates::default());
+            return Ok(Sections::default());
         } else if std::mem::take(is_listening) {
             block.converge_in_phases(context.model(), graph);
         }
@@ -141,7 +143,7 @@ impl OpenBlock {
             if !stale_paths.suspend_advertisements(context, (block, imports), &mut tracers.stored, inspected)
                 && !stale_paths.resume_advertisements(context, (block, imports))
             {
-                return Ok(exports.send_updates(context, (block, imports), tracers));
+                return Ok(exports.send_updates(context, (block, imports), (tracers, codec)));
             }
         }
     }

@@ -1,29 +1,32 @@
 //! One convergence of a shard. It modifies no earlier state, and the blocks that it has closed outlast it.
 
 use super::audit::{Auditor, Checksums, add_checksums};
-use super::context::Pool;
-use super::message::{MAX_SECTION_OVERHEAD, read_section, write_section};
+use super::context::{Context, Pool};
+use super::message::Sections;
 use super::open_block::OpenBlock;
 use super::path_tracer::PathTracers;
 use super::route_changes::count_route_changes;
+use super::route_codec::RouteCodec;
 use super::tasks::{BlockResult, ClosedBlock, Task, distribute_lanes, list_tasks};
 use super::{BlockBases, Checkpoint, CheckpointId, Shard, ShardAudit, ShardPlan, UpdateError, WorkerIndex, Workload};
 use crate::LANE_COUNT;
-use crate::schedule::{LAST_PHASE, Phase};
+use crate::schedule::{LAST_PHASE, Phase, TRANSIT_PHASE};
 use crate::simd::{LaneMask, Word, iterate_lanes};
-use itertools::{Itertools, izip};
+use bytes::Bytes;
+use itertools::Itertools;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
 
 /// The memory for the weights and sets of one open group, on the shard that has the most nodes. It grows with the number of
 /// shards, because each turn costs a message for each peer.
-const GROUP_BYTES_PER_SHARD: usize = 768 << 10;
-const MIN_GROUP_BYTES: usize = 6 << 20;
-const MAX_GROUP_BYTES: usize = 48 << 20;
+const GROUP_BYTES_PER_SHARD: usize = 1536 << 10;
+const MIN_GROUP_BYTES: usize = 12 << 20;
+const MAX_GROUP_BYTES: usize = 96 << 20;
 /// Bounds the memory of small shards, in which a block has more than weights. A repair also restores the paths of its imports.
-const MAX_BLOCKS_PER_GROUP: usize = 64;
-const MAX_REPAIRED_BLOCKS_PER_GROUP: usize = 32;
+const MAX_BLOCKS_PER_GROUP: usize = 96;
+const MAX_REPAIRED_BLOCKS_PER_GROUP: usize = 64;
 
 /// What the connected shards start a run from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,23 +47,21 @@ pub struct ShardRun {
     /// Consecutive ones form the groups.
     tasks: Vec<Task>,
     group_size: usize,
-    groups: Vec<Mutex<OpenGroup>>,
     /// The open blocks of restarts, which need less memory than those of the plan.
     restart_pool: Pool<Box<OpenBlock>>,
     auditors: Pool<Auditor>,
-    tracers: Pool<Box<PathTracers>>,
+    step_buffers: Pool<Box<(PathTracers, RouteCodec)>>,
     /// By block.
     results: Vec<BlockResult>,
     /// Of the updates in the closed groups.
     checksums: Mutex<Checksums>,
 }
 
-/// The blocks of a group while it is open. One that has a base stays closed until something changes in it.
-type OpenGroup = Vec<Option<Box<OpenBlock>>>;
-
 impl ShardRun {
     /// A group converges in the phases of the schedule, each until it is quiescent. Any but the last may be skipped.
     pub const PHASE_COUNT: usize = LAST_PHASE as usize + 1;
+    /// The phase that takes many round trips, each with little work.
+    pub const TRANSIT_PHASE: usize = TRANSIT_PHASE as usize;
 
     /// Converges every block. `peer_bases` has [`ShardPlan::list_bases`] of each connected peer.
     pub fn new(
@@ -92,15 +93,19 @@ impl ShardRun {
             peer_bases: Vec::new(),
             initial_state,
             group_size: compute_group_size(&plan, initial_state),
-            groups: tasks.iter().map(|_| Mutex::default()).collect(),
             tasks,
             checksums: vec![[0; 2]; plan.context.border().peers.len()].into(),
             restart_pool: Pool::default(),
             auditors: Pool::default(),
-            tracers: Pool::default(),
+            step_buffers: Pool::default(),
             results: plan.bases.iter().map(|_| BlockResult::default()).collect(),
             plan,
         }
+    }
+
+    /// Makes each group `divisor` times smaller, before any is open. All connected shards must do the same.
+    pub fn divide_groups(&mut self, divisor: usize) {
+        self.group_size = self.group_size.div_ceil(divisor);
     }
 
     /// Equal on all connected shards.
@@ -108,73 +113,40 @@ impl ShardRun {
         self.tasks.len().div_ceil(self.group_size)
     }
 
-    fn get_tasks(&self, group: usize) -> &[Task] {
-        self.tasks.chunks(self.group_size).nth(group).expect("group is below group_count")
+    pub(super) fn context(&self) -> &Context {
+        &self.plan.context
     }
 
-    fn lock_group(&self, group: usize) -> MutexGuard<'_, OpenGroup> {
-        self.groups[group].lock().expect("no thread panics with the lock")
+    /// Returns the indexes of the tasks of `group`.
+    pub(super) fn list_tasks(&self, group: usize) -> Range<usize> {
+        group * self.group_size..self.tasks.len().min((group + 1) * self.group_size)
     }
 
-    /// Opens `group` if it is not open, applies `messages`, and converges the hosted routers as far as `phase` goes. Returns
-    /// at most one message for each peer. After an error the run must be dropped.
-    pub fn run_group(
-        &self,
-        group: usize,
-        phase: usize,
-        messages: &[(WorkerIndex, impl AsRef<[u8]>)],
-    ) -> Result<Vec<(WorkerIndex, Vec<u8>)>, UpdateError> {
-        let (mut open_blocks, phase) = (self.lock_group(group), phase as Phase);
-        let (context, tasks, is_new) = (&*self.plan.context, self.get_tasks(group), open_blocks.is_empty());
-        let (peers, mut sections) = (&context.border().peers, vec![Vec::new(); tasks.len()]);
-        for &(worker, ref message) in messages {
-            let peer = peers.binary_search(&worker).ok().filter(|&peer| context.is_connected[peer]);
-            let (peer, mut message) = (peer.ok_or(UpdateError::NotConnected(worker))?, message.as_ref());
-            while !message.is_empty() {
-                let section = read_section(&mut message).filter(|&(position, _)| position < tasks.len());
-                let (position, updates) = section.ok_or(UpdateError::Malformed(worker))?;
-                sections[position].push((peer, updates));
-            }
-        }
-        open_blocks.resize_with(tasks.len(), || None);
-        let steps = izip!(0.., &mut *open_blocks, tasks, &sections).filter(|(_, open, _, sections)| {
-            is_new || !sections.is_empty() || open.as_ref().is_some_and(|open| open.block.phase() != phase)
-        });
-        let results = steps.collect_vec().into_par_iter().filter_map(|(position, open, task, sections)| {
-            *open = open.take().or_else(|| self.open_block(task, !sections.is_empty()));
-            let (open, mut tracers) = (open.as_mut()?, self.tracers.take_value().unwrap_or_default());
-            let result = open.run_step(context, (phase, &mut tracers), sections);
-            self.tracers.return_value(tracers);
-            Some(result.map(|updates| (position, updates)))
-        });
-        let (results, mut lengths) = (results.collect::<Result<Vec<_>, _>>()?, vec![0; peers.len()]);
-        for (peer, update) in results.iter().flat_map(|(_, updates)| updates.iter()) {
-            lengths[peer] += update.len() + MAX_SECTION_OVERHEAD;
-        }
-        let mut messages = lengths.into_iter().map(Vec::with_capacity).collect_vec();
-        for (position, updates) in results {
-            updates.iter().for_each(|(peer, update)| write_section(&mut messages[peer], position, update));
-        }
-        Ok(peers.iter().copied().zip(messages).filter(|(_, message)| !message.is_empty()).collect())
-    }
-
-    /// Returns `None` if the block has nothing to do.
-    fn open_block(&self, task: &Task, has_updates: bool) -> Option<Box<OpenBlock>> {
-        let context = &*self.plan.context;
-        let (index, base) = match *task {
-            Task::Continue(index) => (index, self.plan.bases[index].as_ref()),
-            Task::Restart(ref classes) => return Some(OpenBlock::new(context, &self.restart_pool, classes, None)),
-        };
-        // Two shards agree on their advertisements in a block if one run has closed it on both while they were connected.
-        let is_unsynchronized = |(peer, bases): (usize, &BlockBases)| {
+    /// Returns for each peer whether it must advertise block `index` again. Two shards agree on their advertisements in a block
+    /// if one run has closed it on both while they were connected.
+    fn list_unsynchronized(&self, index: usize) -> impl Iterator<Item = bool> {
+        let base = self.plan.bases[index].as_ref();
+        self.peer_bases.iter().enumerate().map(move |(peer, bases)| {
             let is_same = bases.get_base(index) == base.map(|base| base.checkpoint_id);
-            context.is_connected[peer] && !(is_same && base.is_none_or(|base| base.was_connected[peer]))
+            self.context().is_connected[peer] && !(is_same && base.is_none_or(|base| base.was_connected[peer]))
+        })
+    }
+
+    /// Whether `task` has nothing to do unless an update arrives.
+    pub(super) fn is_stable(&self, task: usize) -> bool {
+        let Task::Continue(index) = self.tasks[task] else { return false };
+        let Some(base) = &self.plan.bases[index] else { return false };
+        base.seeds.is_empty()
+            && base.was_connected == self.context().is_connected
+            && !self.list_unsynchronized(index).contains(&true)
+    }
+
+    pub(super) fn open_block(&self, task: usize) -> Box<OpenBlock> {
+        let context = self.context();
+        let (index, base) = match self.tasks[task] {
+            Task::Continue(index) => (index, self.plan.bases[index].as_ref()),
+            Task::Restart(ref classes) => return OpenBlock::new(context, &self.restart_pool, classes, None),
         };
-        let is_unsynchronized = self.peer_bases.iter().enumerate().map(is_unsynchronized).collect_vec();
-        let is_stable = base.is_some_and(|base| base.seeds.is_empty() && base.was_connected == context.is_connected);
-        if is_stable && !has_updates && !is_unsynchronized.contains(&true) {
-            return None;
-        }
         let mut open = OpenBlock::new(
             context,
             &self.plan.pool,
@@ -185,39 +157,49 @@ impl ShardRun {
         base.inspect(|base| open.apply_seeds(context, &base.seeds));
         open.unknown_lanes =
             if self.initial_state == InitialState::MixedCheckpoints { open.block.used_lanes() } else { 0 };
+        let is_unsynchronized = self.list_unsynchronized(index).collect_vec();
         if is_unsynchronized.contains(&true) {
             // A block with no routes first hears from all peers that have some, so its first selections are mostly final.
             open.is_listening = base.is_none();
             open.resynchronize_peers(context, &is_unsynchronized);
         }
-        Some(open)
+        open
     }
 
-    /// Audits `group`, and releases its weights. It must be quiescent in its last phase.
-    pub fn close_group(&self, group: usize) {
-        let open_blocks = std::mem::take(&mut *self.lock_group(group));
-        open_blocks.into_par_iter().zip(self.get_tasks(group)).for_each(|(open, task)| {
-            let setup = &self.plan.context.setup;
-            match *task {
-                Task::Continue(index) => {
-                    let closed =
-                        open.map_or_else(|| self.keep_base(index), |open| self.close_block(open, &self.plan.pool));
-                    match self.plan.strategy.get_restarted_lanes(index) {
-                        0 => _ = self.results[index].closed.set(closed),
-                        restarted => distribute_lanes(
-                            &self.results,
-                            setup,
-                            (closed.into(), setup.order.get_classes(index)),
-                            !restarted,
-                        ),
-                    }
-                }
-                Task::Restart(ref classes) => {
-                    let closed = self.close_block(open.expect("a restart is always opened"), &self.restart_pool);
-                    distribute_lanes(&self.results, setup, (closed.into(), classes), LaneMask::MAX);
+    /// Applies `sections`, converges the hosted routers as far as `phase` goes, and returns the sections to send.
+    pub(super) fn run_block(
+        &self,
+        open: &mut OpenBlock,
+        phase: Phase,
+        sections: &[(usize, Bytes)],
+    ) -> Result<Sections, UpdateError> {
+        let mut buffers = self.step_buffers.take_value().unwrap_or_default();
+        let result = open.run_step(self.context(), (phase, &mut buffers), sections);
+        self.step_buffers.return_value(buffers);
+        result
+    }
+
+    /// Stores the result of `task`, whose block must be quiescent if it is `open`.
+    pub(super) fn close_task(&self, task: usize, open: Option<Box<OpenBlock>>) {
+        let setup = &self.context().setup;
+        match self.tasks[task] {
+            Task::Continue(index) => {
+                let closed = open.map_or_else(|| self.keep_base(index), |open| self.close_block(open, &self.plan.pool));
+                match self.plan.strategy.get_restarted_lanes(index) {
+                    0 => _ = self.results[index].closed.set(closed),
+                    restarted => distribute_lanes(
+                        &self.results,
+                        setup,
+                        (closed.into(), setup.order.get_classes(index)),
+                        !restarted,
+                    ),
                 }
             }
-        });
+            Task::Restart(ref classes) => {
+                let closed = self.close_block(open.expect("a restart is always opened"), &self.restart_pool);
+                distribute_lanes(&self.results, setup, (closed.into(), classes), LaneMask::MAX);
+            }
+        }
     }
 
     fn close_block(&self, mut open: Box<OpenBlock>, pool: &Pool<Box<OpenBlock>>) -> ClosedBlock {

@@ -104,7 +104,7 @@ mod tests {
     use super::{MIN_SCRUB_COUNT, SCRUB_DIVISOR};
     use crate::shard::sparse_masks::SparseMasks;
     use crate::{CheckpointId, InitialState, MissingSessions, Model, Shard, ShardPlan, ShardRun, ShardSetup};
-    use crate::{Violation, ViolationKind};
+    use crate::{OpenGroup, Violation, ViolationKind};
     use itertools::Itertools;
     use metaroute_network::{Event, GeneratorOptions, Network, generate_network};
     use metaroute_testing::compile_policy;
@@ -117,8 +117,9 @@ mod tests {
         let plan = ShardPlan::new(setup, MissingSessions::default(), previous.map(Shard::checkpoint));
         let run = ShardRun::new(CheckpointId::default(), plan, [].into(), InitialState::MixedCheckpoints);
         for group in 0..run.group_count() {
-            run.run_group(group, ShardRun::PHASE_COUNT - 1, &[] as &[(_, Vec<u8>)]).unwrap();
-            run.close_group(group);
+            let mut group = OpenGroup::new(&run, group, ShardRun::PHASE_COUNT - 1);
+            group.run_blocks(&run, usize::MAX).unwrap();
+            assert!(group.close_blocks(&run, usize::MAX));
         }
         run.finish(previous)
     }

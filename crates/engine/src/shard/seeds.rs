@@ -12,7 +12,7 @@ use crate::ClassId;
 use crate::block::Candidate;
 use crate::difference::{ArcChange, Difference};
 use crate::graph::NodeIndex;
-use crate::simd::LaneMask;
+use crate::simd::{LANE_COUNT, LaneMask};
 use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT};
 use crate::translation::Translation;
 use itertools::Itertools;
@@ -29,6 +29,8 @@ pub(super) struct Transition<'a> {
     difference: Option<Difference<'a>>,
     /// The receiver and the slot of each arc whose session has been lost.
     lost_arcs: Vec<(RouterId, u32)>,
+    /// The arcs to other shards that have become unfiltered or the reverse, each with its export.
+    refiltered_arcs: Vec<(usize, ArcId)>,
     /// The number of arcs to hosted routers whose session has returned.
     pub(super) returned_arc_count: u64,
 }
@@ -77,7 +79,12 @@ impl<'a> Transition<'a> {
                 }
             }
         }
-        Some(Self { context, difference, lost_arcs, returned_arc_count })
+        let hosted_arcs = context.graph.format.routers.iter().flat_map(|&router| network.get_incoming_arcs(router));
+        let refiltered_arcs = (hosted_arcs.map(|arc| arc ^ 1))
+            .filter(|&arc| checkpoint.setup.is_unfiltered(arc) != context.setup.is_unfiltered(arc))
+            .filter_map(|arc| Some((border.find_export(network.get_sender(arc), network.get_receiver(arc))?, arc)))
+            .collect();
+        Some(Self { context, difference, lost_arcs, refiltered_arcs, returned_arc_count })
     }
 
     /// Returns the seeds of block `index`. It is opened only if they depend on weights.
@@ -92,42 +99,48 @@ impl<'a> Transition<'a> {
                 seeds.add_change(context, (router, slot, selected), [selected, 0]);
             }
         }
-        let Some(difference) = &self.difference else { return seeds };
-        for (lane, &class) in class_ids.iter().enumerate() {
-            for &router in difference.get_changed_origins(class) {
-                let selected = find_selected_lanes(router, ORIGINATED_SLOT) & 1 << lane;
-                seeds.add_change(context, (router, ORIGINATED_SLOT, 0), [selected, 1 << lane]);
+        let (mut open, mut exported_arcs) = (None, Vec::new());
+        let open_block = || OpenBlock::new(context, pool, class_ids, Some(stored));
+        if let Some(difference) = &self.difference {
+            for (lane, &class) in class_ids.iter().enumerate() {
+                for &router in difference.get_changed_origins(class) {
+                    let selected = find_selected_lanes(router, ORIGINATED_SLOT) & 1 << lane;
+                    seeds.add_change(context, (router, ORIGINATED_SLOT, 0), [selected, 1 << lane]);
+                }
+            }
+            let (prefixes, changes) = difference.list_block_changes(class_ids);
+            for (change @ &ArcChange { receiver, slot, .. }, lanes) in changes {
+                let arc = model.network().get_incoming_arcs(receiver)[(slot - FIRST_ARC_SLOT) as usize];
+                // An unfiltered arc lets the same routes pass whatever its rules are.
+                let export = border.find_export(model.network().get_sender(arc), receiver);
+                exported_arcs
+                    .extend(export.filter(|_| !context.setup.is_unfiltered(arc)).map(|export| (export, arc, lanes)));
+                // The arc of a remote router matters only where it is on a stored path.
+                let selected = lanes & find_selected_lanes(receiver, slot);
+                let lanes = if border.hops.get_hop(receiver).is_hosted { lanes } else { selected };
+                let edge = || graph.find_incoming_edge(graph.get_path_node(receiver), slot, model.layout.slot_mask);
+                let assessment = match lanes != 0 && edge().is_some() {
+                    true => {
+                        let block = &mut open.get_or_insert_with(open_block).block;
+                        block.assess_change((model, graph), (difference, &prefixes), change, lanes)
+                    }
+                    false => [selected, 0],
+                };
+                seeds.add_change(context, (receiver, slot, lanes), assessment);
             }
         }
-        let find_export = |change: &ArcChange| {
-            let sender = border.hops.follow_slot(border.hops.get_hop(change.receiver), change.slot)?;
-            border.find_export(sender.router, change.receiver)
-        };
-        // The arc of a remote router matters only where it is on a stored path.
-        let filter_lanes = |change: &ArcChange, lanes| match border.hops.get_hop(change.receiver).is_hosted {
-            true => lanes,
-            false => lanes & find_selected_lanes(change.receiver, change.slot),
-        };
-        let (prefixes, mut changes) = difference.list_block_changes(class_ids);
-        changes.retain(|&(change, lanes)| filter_lanes(change, lanes) != 0 || find_export(change).is_some());
-        if changes.is_empty() {
-            return seeds;
+        let refiltered_arcs = self.refiltered_arcs.iter().map(|&(export, arc)| (export, arc, LaneMask::MAX));
+        for (export, arc, lanes) in exported_arcs.into_iter().chain(refiltered_arcs) {
+            let lanes = lanes & LaneMask::MAX >> (LANE_COUNT - class_ids.len());
+            let exported = match context.has_usable_arc(export) {
+                true => context.find_exported_lanes(&mut open.get_or_insert_with(open_block).block, export, [lanes; 2]),
+                false => 0,
+            };
+            let differing = exported ^ stored.exported.get_mask(export) & lanes;
+            seeds.opened_arcs.extend((differing & exported != 0).then_some((arc, differing & exported)));
+            seeds.exports.extend((differing != 0).then_some((export, differing)));
         }
-        let mut open = OpenBlock::new(context, pool, class_ids, Some(stored));
-        let block = &mut open.block;
-        for (change, lanes) in changes {
-            if let Some(export) = find_export(change) {
-                let exported = context.find_exported_lanes(block, export, [lanes; 2]);
-                let differing = exported ^ stored.exported.get_mask(export) & lanes;
-                let arc = model.network().get_incoming_arcs(change.receiver)[(change.slot - FIRST_ARC_SLOT) as usize];
-                seeds.opened_arcs.extend((differing & exported != 0).then_some((arc, differing & exported)));
-                seeds.exports.extend((differing != 0).then_some((export, differing)));
-            }
-            let lanes = filter_lanes(change, lanes);
-            let assessment = block.assess_change((model, graph), (difference, &prefixes), change, lanes);
-            seeds.add_change(context, (change.receiver, change.slot, lanes), assessment);
-        }
-        pool.return_value(open);
+        open.into_iter().for_each(|open| pool.return_value(open));
         seeds
     }
 }

@@ -3,11 +3,12 @@
 use super::WorkerIndex;
 use super::block_order::BlockOrder;
 use super::border::Border;
+use crate::compile::Extensions;
 use crate::graph::Graph;
 use crate::translation::Translation;
 use crate::{Classes, Model};
 use itertools::Itertools;
-use metaroute_network::{DestinationId, Network};
+use metaroute_network::{ArcId, DestinationId, Network};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
@@ -17,31 +18,29 @@ pub struct ShardSetup {
     pub(super) border: Arc<Border>,
     /// Has the order of all routers. It may belong to an earlier model.
     pub(super) schedule: Arc<Graph>,
-    pub(super) classes: Classes,
+    pub(super) classes: Arc<Classes>,
     pub(super) order: BlockOrder,
 }
 
 impl ShardSetup {
     /// Sets up shard `local`. `owners` has the shard of each router. `previous` only saves time.
     pub fn new(model: Arc<Model>, owners: &[WorkerIndex], local: WorkerIndex, previous: Option<&Self>) -> Self {
-        let (network, destinations) = (model.network(), model.network().list_destinations().collect_vec());
+        let network = model.network();
         let previous = previous.filter(|previous| previous.has_border(network, owners, local));
         let border = match previous {
             Some(previous) => previous.border.clone(),
             None => Arc::new(Border::new(network, owners.into(), local)),
         };
-        let (classes, schedule) = match previous.filter(|old| old.model.layout.registers == model.layout.registers) {
-            Some(old) => {
-                let translation = Translation::new(old.model.network(), network);
-                let find_old_class =
-                    |destination| old.classes.get_class(translation.find_old_destination(destination)?);
-                (
-                    Classes::derive(&model, &old.schedule, &destinations, &old.model, &old.classes, find_old_class),
-                    old.schedule.clone(),
-                )
-            }
-            None => (Classes::new(&model, &destinations), model.full_graph().clone()),
+        let previous = previous.filter(|old| old.model.layout.registers == model.layout.registers);
+        let schedule = previous.map_or_else(|| model.full_graph().clone(), |old| old.schedule.clone());
+        let find_classes = || {
+            let destinations = network.list_destinations().collect_vec();
+            let Some(old) = previous else { return Classes::new(&model, &destinations) };
+            let translation = Translation::new(old.model.network(), network);
+            let find_old_class = |destination| old.classes.get_class(translation.find_old_destination(destination)?);
+            Classes::derive(&model, &schedule, &destinations, &old.model, &old.classes, find_old_class)
         };
+        let classes = model.all_classes.get_or_init(|| find_classes().into()).clone();
         Self { order: BlockOrder::new(network, owners, &classes), model, border, schedule, classes }
     }
 
@@ -66,9 +65,17 @@ impl ShardSetup {
         (&*self.border.owners, self.border.local) == (owners, local) && self.model.network().has_same_topology(network)
     }
 
+    /// Whether `arc` is usable, and so permissive that its rules run only at its receiver.
+    pub(super) fn is_unfiltered(&self, arc: ArcId) -> bool {
+        let extension = self.model.get_extension(arc);
+        self.model.network().is_arc_up(arc)
+            && extension != Extensions::CLOSED
+            && (extension == Extensions::ADDITIVE || self.schedule.permissive_arcs.binary_search(&arc).is_ok())
+    }
+
     /// Returns the block and the lane of `destination`.
     #[inline]
-    pub(super) fn find_position(&self, destination: DestinationId) -> Option<(usize, usize)> {
+    pub fn find_position(&self, destination: DestinationId) -> Option<(usize, usize)> {
         Some(self.order.get_position(self.classes.get_class(destination)?))
     }
 }

@@ -1,12 +1,13 @@
 //! Drives shards as workers do, but in one thread, and in a random order among all that the protocol permits.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
+use bytes::Bytes;
 use itertools::{Itertools, iproduct};
 use metaroute_engine::{
-    Checkpoint, CheckpointId, InitialState, MissingSessions, Model, RepairCosts, Shard, ShardAudit, ShardPlan,
-    ShardRun, ShardSetup, Totals, WorkerIndex, Workload,
+    Checkpoint, CheckpointId, InitialState, MissingSessions, Model, OpenGroup, RepairCosts, Shard, ShardAudit,
+    ShardPlan, ShardRun, ShardSetup, Totals, WorkerIndex, Workload,
 };
 use metaroute_testing::{Oracle, TestRng};
 use rand::Rng;
@@ -170,41 +171,49 @@ impl ShardDriver {
         self.group_count = runs[&members[0]].group_count();
         // The second half reuses the memory of the blocks that the first has closed.
         for groups in [0..self.group_count / 2, self.group_count / 2..self.group_count] {
-            for phase in 0..ShardRun::PHASE_COUNT {
-                if phase + 1 == ShardRun::PHASE_COUNT || !self.skips_phases || rng.random_bool(0.7) {
-                    self.run_phase(rng, &runs, groups.clone(), phase);
+            let is_run =
+                |phase: &usize| phase + 1 == ShardRun::PHASE_COUNT || !self.skips_phases || rng.random_bool(0.7);
+            let phases = (0..ShardRun::PHASE_COUNT).filter(is_run).collect_vec();
+            let mut groups: BTreeMap<_, _> = iproduct!(groups, &runs)
+                .map(|(group, (&worker, run))| ((group, worker), OpenGroup::new(run, group, phases[0])))
+                .collect();
+            for phase in phases {
+                groups.values_mut().for_each(|group| group.enter_phase(phase));
+                self.run_phase(rng, &runs, &mut groups);
+            }
+            for ((_, worker), mut group) in groups {
+                if rng.random_bool(closing_probability) {
+                    while !group.close_blocks(&runs[&worker], rng.random_range(1..10)) {}
                 }
             }
-            let closed = iproduct!(runs.values(), groups).filter(|_| rng.random_bool(closing_probability));
-            closed.for_each(|(run, group)| run.close_group(group));
         }
         runs
     }
 
-    /// Each step gives one group of one shard some of the messages that wait for it.
+    /// Each step gives one group of one shard some of the messages that wait for it, and advances some of its blocks.
     fn run_phase(
         &mut self,
         rng: &mut TestRng,
         runs: &BTreeMap<WorkerIndex, ShardRun>,
-        groups: Range<usize>,
-        phase: usize,
+        groups: &mut BTreeMap<(usize, WorkerIndex), OpenGroup>,
     ) {
-        let members = runs.keys().copied().collect_vec();
-        let mut inboxes: BTreeMap<_, BTreeMap<WorkerIndex, VecDeque<Vec<u8>>>> =
-            iproduct!(groups, members.iter().copied()).map(|task| (task, BTreeMap::new())).collect();
+        let mut inboxes: BTreeMap<_, BTreeMap<WorkerIndex, VecDeque<Bytes>>> =
+            groups.keys().map(|&key| (key, BTreeMap::new())).collect();
         for step_index in 0.. {
-            let Some(&(group, worker)) = inboxes.keys().choose(rng) else { break };
-            assert!(step_index < 100_000, "the component {members:?} does not quiesce");
-            let (mut inbox, mut messages) = (inboxes.remove(&(group, worker)).unwrap(), Vec::new());
+            let Some(&(index, worker)) = inboxes.keys().choose(rng) else { break };
+            assert!(step_index < 100_000, "the component {:?} does not quiesce", runs.keys());
+            let (mut inbox, run) = (inboxes.remove(&(index, worker)).unwrap(), &runs[&worker]);
+            let group = groups.get_mut(&(index, worker)).unwrap();
             inbox.retain(|&sender, queue| {
-                messages.extend(queue.drain(..rng.random_range(0..=queue.len())).map(|message| (sender, message)));
+                let messages = queue.drain(..rng.random_range(0..=queue.len()));
+                messages.for_each(|message| group.receive_message(run, sender, &message).unwrap());
                 !queue.is_empty()
             });
-            inboxes.extend((!inbox.is_empty()).then_some(((group, worker), inbox)));
-            for (peer, message) in runs[&worker].run_group(group, phase, &messages).unwrap() {
+            for (peer, message) in group.run_blocks(run, rng.random_range(1..100)).unwrap().unwrap_or_default() {
                 self.byte_count += message.len();
-                inboxes.entry((group, peer)).or_default().entry(worker).or_default().push_back(message);
+                inboxes.entry((index, peer)).or_default().entry(worker).or_default().push_back(message);
             }
+            inboxes.extend((!inbox.is_empty() || group.has_work()).then_some(((index, worker), inbox)));
         }
     }
 

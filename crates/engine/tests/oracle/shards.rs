@@ -285,7 +285,7 @@ fn interleaved_groups_match_a_simulation() {
 fn size_of_a_group_counts_the_tables_of_sets() {
     let routers = (0..1200).map(|router| format!("n{router},{},{}\n", router % 8, router / 2));
     let links = (1..1200).map(|router| format!("n{router},n{}\n", router / 3));
-    let destinations = (0..256).map(|router| format!("10.{router}.0.0/16,n{router}\n"));
+    let destinations = (0..512).map(|router| format!("10.{}.{}.0/24,n{router}\n", router / 256, router % 256));
     let network = Network::from_csv(
         &format!("name,region,asn\n{}", String::from_iter(routers)),
         &format!("router,neighbor\n{}", String::from_iter(links)),

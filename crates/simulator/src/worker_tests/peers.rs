@@ -211,7 +211,7 @@ fn updates_that_occupy_an_uplink_for_longer_than_the_failure_timeout_end_no_sess
     let mut cluster = Cluster::new(0, load_policy("rasmark"), create_network(200, 2_000), 2);
     cluster.run_seconds(2);
     let first_view = get_view(&cluster, 1).unwrap();
-    cluster.get_uplink(1).bytes_per_second = Some(100e3);
+    cluster.get_uplink(1).bytes_per_second = Some(30e3);
     cluster.leader.commit_epoch(|Intent { network, placement, .. }| {
         *placement = place_routers(network, 1..=2, &Vec::from_iter((0..200).map(|router| 1 + router % 2)));
     });

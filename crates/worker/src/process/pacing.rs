@@ -14,20 +14,20 @@ const INTERVAL_PER_PEER: Duration = Duration::from_micros(5);
 const MAX_BURST_TIME: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
-pub(super) struct MessagePacer {
+pub(crate) struct MessagePacer {
     peers: BTreeSet<WorkerId>,
     /// When the messages so far would have been sent at the limited rate.
     scheduled_time: Duration,
 }
 
 impl MessagePacer {
-    pub(super) fn record_message(&mut self, now: Duration, peer: WorkerId) {
+    pub(crate) fn record_message(&mut self, now: Duration, peer: WorkerId) {
         self.peers.insert(peer);
         self.scheduled_time = self.scheduled_time.max(now) + INTERVAL_PER_PEER * self.peers.len() as u32;
     }
 
     /// Returns how long to wait before the next turn.
-    pub(super) fn get_delay(&self, now: Duration) -> Duration {
+    pub(crate) fn get_delay(&self, now: Duration) -> Duration {
         self.scheduled_time.saturating_sub(now + MAX_BURST_TIME)
     }
 }

@@ -16,6 +16,7 @@ use metaroute_network::Network;
 use metaroute_protocol::{BlobId, Placement, WorkerId};
 
 use super::groups::Groups;
+use super::host_graph::HostGraph;
 use super::message::{Base, Body, Start};
 use super::peer_sessions::{PeerSessions, PeerState};
 use super::strategy::StrategyAgreement;
@@ -49,6 +50,7 @@ impl StableState {
 pub(super) struct Inputs<'a> {
     /// `None` on a worker with no routers.
     pub(super) setup: Option<&'a Arc<ShardSetup>>,
+    pub(super) placement: &'a Placement,
     /// Of abandoned runs, the newest first.
     pub(super) partial_checkpoints: &'a [Checkpoint],
     /// Of stable states, the table's own first.
@@ -75,13 +77,18 @@ enum Stage {
         plan: ShardPlan,
         initial_state: InitialState,
     },
-    /// Has no routers, and waits for the children that do.
-    Relaying,
     Running(Box<ShardRun>),
     /// Waits for the checksums of the peers.
     Comparing(Option<Shard>),
     /// Waits for the next view.
     Ended,
+}
+
+impl Stage {
+    fn from_run(mut run: ShardRun, sessions: &PeerSessions) -> Self {
+        run.divide_groups(sessions.sample_scale);
+        Self::Running(Box::new(run))
+    }
 }
 
 /// The blocks that a view converges.
@@ -116,11 +123,7 @@ impl ViewConvergence {
     pub(super) fn is_running(&self) -> bool {
         matches!(
             self.stage,
-            Stage::Estimating(..)
-                | Stage::Synchronizing { .. }
-                | Stage::Relaying
-                | Stage::Running(_)
-                | Stage::Comparing(_)
+            Stage::Estimating(..) | Stage::Synchronizing { .. } | Stage::Running(_) | Stage::Comparing(_)
         )
     }
 
@@ -136,10 +139,7 @@ impl ViewConvergence {
 
     pub(super) fn handle_message(&mut self, peer: WorkerId, body: Body) {
         match body {
-            Body::Proposal(proposal) => {
-                self.groups.children.extend(proposal.has_routers.then_some(peer));
-                self.proposals.push(proposal);
-            }
+            Body::Proposal(proposal) => self.proposals.push(proposal),
             Body::Decision(decision) => self.decision = Some(decision),
             Body::Bases(bases) => _ = self.peer_bases.insert(peer, bases),
             Body::Costs(costs) => self.agreement.add_costs(costs),
@@ -190,13 +190,21 @@ impl ViewConvergence {
         (plan, Scope::AllBlocks(initial_state))
     }
 
-    fn start_run(&mut self, (plan, scope): (Option<ShardPlan>, Scope), strategy: RepairStrategy, view: &View) -> Stage {
+    fn start_run(
+        &mut self,
+        (plan, scope): (Option<ShardPlan>, Scope),
+        strategy: RepairStrategy,
+        (view, sessions): (&View, &mut PeerSessions),
+    ) -> Stage {
         self.groups.first_phase = strategy.first_phase();
-        let Some(mut plan) = plan else { return Stage::Relaying };
+        let Some(mut plan) = plan else {
+            view.peers.iter().for_each(|&peer| sessions.send_message(peer, view.header, Body::Checksum(0)));
+            return Stage::Comparing(None);
+        };
         plan.set_strategy(strategy);
         match scope {
             Scope::Workload(workload) => {
-                Stage::Running(Box::new(ShardRun::with_workload(view.header.to_checkpoint_id(), plan, &workload)))
+                Stage::from_run(ShardRun::with_workload(view.header.to_checkpoint_id(), plan, &workload), sessions)
             }
             Scope::AllBlocks(initial_state) => Stage::Synchronizing { plan, initial_state },
         }
@@ -234,20 +242,22 @@ impl ViewConvergence {
                 Stage::Starting(decision)
             }
             Stage::Starting(decision) => {
+                if inputs.setup.is_some() {
+                    self.groups.hosts = HostGraph::new(inputs.placement, &decision.missing_sessions, sessions.local);
+                }
                 let (plan, scope) = self.plan_run(decision, inputs, (view, sessions));
                 self.agreement.add_costs(plan.as_ref().map(ShardPlan::estimate_costs).unwrap_or_default());
                 Stage::Estimating(plan, scope)
             }
             Stage::Estimating(plan, scope) if let Some(strategy) = self.agreement.poll_strategy(view, sessions) => {
-                self.start_run((plan, scope), strategy, view)
+                self.start_run((plan, scope), strategy, (view, sessions))
             }
             Stage::Synchronizing { plan, initial_state } if self.peer_bases.len() == view.peers.len() => {
                 let peer_bases = std::mem::take(&mut self.peer_bases);
-                Stage::Running(Box::new(ShardRun::new(view.header.to_checkpoint_id(), plan, peer_bases, initial_state)))
-            }
-            Stage::Relaying if self.groups.children.iter().all(|child| self.checksums.contains_key(child)) => {
-                view.peers.iter().for_each(|&peer| sessions.send_message(peer, view.header, Body::Checksum(0)));
-                Stage::Comparing(None)
+                Stage::from_run(
+                    ShardRun::new(view.header.to_checkpoint_id(), plan, peer_bases, initial_state),
+                    sessions,
+                )
             }
             Stage::Running(run) if self.groups.is_finished(&run) => {
                 let shard = run.finish(inputs.previous);
@@ -275,8 +285,7 @@ impl ViewConvergence {
             }
             stage => {
                 let has_progress = match &stage {
-                    Stage::Running(run) => self.groups.run_turn(Some(run), view, sessions)?,
-                    Stage::Relaying => self.groups.run_turn(None, view, sessions)?,
+                    Stage::Running(run) => self.groups.run_turn(run, view.header, sessions)?,
                     _ => false,
                 };
                 self.stage = stage;

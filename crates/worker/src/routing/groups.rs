@@ -1,60 +1,55 @@
-//! The exchange of updates within one view, and the detection of its end.
+//! The exchange of updates within one view, and the detection of the end of each phase.
 //!
-//! A worker applies updates as they arrive. Quiescence is detected for each phase of each group by Mattern's vector counters.
-//! The *balance* of a worker is the number of updates sent to it, minus those that it has applied. After applying updates and
-//! sending its own, a worker reports the changes of all balances up the spanning tree. When the root has a report of every
-//! worker and each balance is zero, no worker computes and no update is in transit: the first update to be applied after its
-//! receiver's last report would have been reported as sent, and nothing could have cancelled it in that balance.
+//! Each host enters a phase of a group with one unit of *credit*. Every message of updates takes some of its sender's credit to
+//! its receiver. A host that has nothing left to do passes its credit up the tree of the group. When the root has all units
+//! and nothing to do, no host computes and no update is in transit. Only the ends of chains of updates cost a report.
 //!
-//! In one *turn* a worker advances all groups, and then sends each peer at most one message.
+//! A *turn* advances the most urgent group by a few blocks. The phase with many short round trips goes first, and audits go
+//! last, since no peer waits for them. See `journal/supplying-the-cores.md`.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use metaroute_engine::{ShardRun, UpdateError};
+use metaroute_engine::{OpenGroup, ShardRun, UpdateError};
 use metaroute_protocol::WorkerId;
 use rayon::prelude::*;
 
-use super::message::{Body, GroupMessage};
+use super::credit::Credit;
+use super::host_graph::{HostGraph, TreePosition};
+use super::message::{Body, GroupMessage, Header};
 use super::peer_sessions::PeerSessions;
-use super::view::View;
 
 /// Some groups compute while others wait for messages. This also bounds how far a worker runs ahead of the slowest.
-const MAX_OPEN_GROUP_COUNT: usize = 8;
+const MAX_OPEN_GROUP_COUNT: usize = 4;
+/// The number of blocks that each thread advances in a turn.
+const BLOCKS_PER_TURN: usize = 4;
 
-/// Messages for a group may arrive before this worker has opened it, or has entered their phase.
+/// What has arrived for a group, which this worker may not have opened yet.
 #[derive(Default)]
-struct Group {
-    /// The phase that this worker is in, and the one that it knows to have begun. The one after the last closes the group.
+struct Inbox {
+    /// The last phase that is known to have begun. The one after the last closes the group.
     phase: usize,
-    announced_phase: usize,
-    /// Whether the routers have yet to act in this phase.
-    is_starting: bool,
-    inbox: Vec<(WorkerId, Bytes)>,
-    inbox_phase: usize,
-    /// The changes of balances that the parent does not have yet. The root has the balances themselves.
-    balances: BTreeMap<WorkerId, i32>,
-    /// The children that have not yet covered every worker of their subtree in this phase.
-    awaited_count: i64,
-    /// Whether the parent still awaits this subtree. The root awaits the end of the phase.
-    is_awaited: bool,
-    outbox: Vec<(WorkerId, GroupMessage)>,
+    /// The phases that the parent has announced, and the children have yet to hear of.
+    announced_phase: Option<usize>,
+    updates: Vec<(WorkerId, Bytes)>,
+    credit: Credit,
 }
 
-/// A worker's position in the spanning tree.
-#[derive(Clone, Copy)]
-struct TreePosition<'a> {
-    local: WorkerId,
-    parent: Option<WorkerId>,
-    children: &'a [WorkerId],
+struct Group {
+    blocks: OpenGroup,
+    position: TreePosition,
+    phase: usize,
+    credit: Credit,
+    outbox: Vec<(WorkerId, GroupMessage)>,
+    is_closed: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Groups {
-    /// The children whose subtrees host routers.
-    pub(super) children: Vec<WorkerId>,
+    pub(super) hosts: HostGraph,
     /// The phase in which each group starts.
     pub(super) first_phase: usize,
+    inboxes: BTreeMap<usize, Inbox>,
     groups: BTreeMap<usize, Group>,
     opened_count: usize,
     closed_count: usize,
@@ -82,124 +77,136 @@ impl Groups {
     }
 
     pub(super) fn handle_message(&mut self, peer: WorkerId, index: usize, message: GroupMessage) {
-        let group = self.groups.entry(index).or_default();
+        let inbox = self.inboxes.entry(index).or_default();
         match message {
-            GroupMessage::Updates { phase, updates } => {
-                group.inbox_phase = phase;
-                group.inbox.push((peer, updates));
+            GroupMessage::Updates { phase, updates, credit } => {
+                inbox.phase = inbox.phase.max(phase);
+                inbox.updates.push((peer, updates));
+                inbox.credit.merge(credit);
             }
-            GroupMessage::Report { changes, completes_subtree } => {
-                changes.into_iter().for_each(|(worker, change)| group.change_balance(worker, change));
-                group.awaited_count -= i64::from(completes_subtree);
-            }
-            GroupMessage::NextPhase => group.announced_phase += 1,
+            GroupMessage::Report(credit) => inbox.credit.merge(credit),
+            GroupMessage::Phase(phase) => (inbox.phase, inbox.announced_phase) = (inbox.phase.max(phase), Some(phase)),
         }
     }
 
-    /// Takes one turn, and returns false if it did nothing. A worker with no routers has no `run`: it only passes
-    /// reports up the tree, and the end of each phase down.
+    /// Takes one turn, and returns false if it did nothing.
     pub(super) fn run_turn(
         &mut self,
-        run: Option<&ShardRun>,
-        view: &View,
+        run: &ShardRun,
+        header: Header,
         sessions: &mut PeerSessions,
     ) -> Result<bool, UpdateError> {
-        let position = TreePosition { local: sessions.local, parent: view.parent, children: &self.children };
-        let open_count = match run {
-            Some(run) => run.group_count().min(self.closed_count + self.get_open_limit()),
-            None => self.groups.keys().last().map_or(0, |index| index + 1),
-        };
-        while self.opened_count < open_count {
-            let group = self.groups.entry(self.opened_count).or_default();
-            (group.phase, group.announced_phase) = (self.first_phase, self.first_phase);
-            group.start_phase(position);
-            self.opened_count += 1;
+        let open_count = run.group_count().min(self.closed_count + self.get_open_limit());
+        for index in self.opened_count..open_count {
+            let (phase, position) = (self.first_phase, self.hosts.find_position(index, sessions.local));
+            let (blocks, credit) = (OpenGroup::new(run, index, phase), Credit::from_units(1));
+            self.groups.insert(index, Group { blocks, position, phase, credit, outbox: Vec::new(), is_closed: false });
         }
-        let is_ready = |(_, group): &(_, &mut Group)| group.is_ready(position);
-        let mut ready: Vec<_> = self.groups.range_mut(..self.opened_count).filter(is_ready).collect();
-        ready.par_iter_mut().try_for_each(|(index, group)| group.run_turn(**index, run, position))?;
-        let (mut batches, has_progress) = (BTreeMap::<_, Vec<_>>::new(), !ready.is_empty());
-        for (&index, group) in ready {
+        self.opened_count = self.opened_count.max(open_count);
+        for (index, group) in &mut self.groups {
+            if let Some(inbox) = self.inboxes.remove(index) {
+                group.handle_inbox(run, inbox)?;
+            }
+        }
+        // Reports and announcements do not wait for a turn of computation.
+        if self.send_messages(header, sessions) {
+            return Ok(true);
+        }
+        let mut ready: Vec<_> = self.groups.values_mut().filter(|group| group.has_work()).collect();
+        ready.sort_by_key(|group| group.get_priority());
+        ready.truncate(rayon::current_num_threads());
+        let block_count =
+            BLOCKS_PER_TURN.div_ceil(sessions.sample_scale) * rayon::current_num_threads().div_ceil(ready.len().max(1));
+        ready.par_iter_mut().try_for_each(|group| group.run_blocks(run, block_count))?;
+        let has_progress = !ready.is_empty();
+        self.send_messages(header, sessions);
+        self.closed_count += self.groups.extract_if(.., |_, group| group.is_closed).count();
+        Ok(has_progress)
+    }
+
+    /// Sends each peer at most one message for all groups. Returns false if there is none.
+    fn send_messages(&mut self, header: Header, sessions: &mut PeerSessions) -> bool {
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        for (&index, group) in &mut self.groups {
+            group.return_credit(self.hosts.host_count());
             group.outbox.drain(..).for_each(|(peer, message)| batches.entry(peer).or_default().push((index, message)));
         }
-        batches.into_iter().for_each(|(peer, batch)| sessions.send_message(peer, view.header, Body::Groups(batch)));
-        self.closed_count += self.groups.extract_if(.., |_, group| group.phase == ShardRun::PHASE_COUNT).count();
-        Ok(has_progress)
+        let has_messages = !batches.is_empty();
+        batches.into_iter().for_each(|(peer, batch)| sessions.send_message(peer, header, Body::Groups(batch)));
+        has_messages
     }
 }
 
 impl Group {
-    fn start_phase(&mut self, position: TreePosition) {
-        (self.is_starting, self.is_awaited) = (true, true);
-        self.awaited_count += position.children.len() as i64;
+    fn handle_inbox(&mut self, run: &ShardRun, inbox: Inbox) -> Result<(), UpdateError> {
+        // An update may overtake the announcement of its phase.
+        if inbox.phase > self.phase {
+            self.enter_phase(inbox.phase);
+        }
+        inbox.announced_phase.inspect(|&phase| self.announce_phase(phase));
+        self.credit.merge(inbox.credit);
+        inbox.updates.iter().try_for_each(|(peer, updates)| self.blocks.receive_message(run, *peer, updates))
     }
 
-    fn change_balance(&mut self, worker: WorkerId, change: i32) {
-        let balance = self.balances.remove(&worker).unwrap_or(0) + change;
-        self.balances.extend((balance != 0).then_some((worker, balance)));
+    fn enter_phase(&mut self, phase: usize) {
+        self.phase = phase;
+        if !self.is_closing() {
+            self.credit.merge(Credit::from_units(1));
+            self.blocks.enter_phase(phase);
+        }
+    }
+
+    fn announce_phase(&mut self, phase: usize) {
+        self.outbox.extend(self.position.children.iter().map(|&child| (child, GroupMessage::Phase(phase))));
+    }
+
+    fn is_closing(&self) -> bool {
+        self.phase == ShardRun::PHASE_COUNT
     }
 
     fn has_work(&self) -> bool {
-        self.is_starting || !self.inbox.is_empty() && self.inbox_phase == self.phase
+        self.is_closing() || self.blocks.has_work()
     }
 
-    fn completes_subtree(&self) -> bool {
-        self.awaited_count == 0 && self.is_awaited
-    }
-
-    /// Whether there is a report for the parent, or the root has found the phase to be quiescent.
-    fn has_report(&self, position: TreePosition) -> bool {
-        match position.parent {
-            Some(_) => self.completes_subtree() || !self.balances.is_empty(),
-            None => self.completes_subtree() && self.balances.is_empty(),
+    /// The least is the most urgent. Among equals the oldest group goes first, which keeps the groups in different phases.
+    fn get_priority(&self) -> u8 {
+        match self.phase {
+            ShardRun::TRANSIT_PHASE => 0,
+            ShardRun::PHASE_COUNT => 2,
+            _ => 1,
         }
     }
 
-    fn is_ready(&self, position: TreePosition) -> bool {
-        self.has_work() || self.has_report(position) || self.announced_phase > self.phase
-    }
-
-    fn run_turn(&mut self, index: usize, run: Option<&ShardRun>, position: TreePosition) -> Result<(), UpdateError> {
-        if self.announced_phase > self.phase {
-            self.phase += 1;
-            self.start_phase(position);
-            if position.parent.is_some() {
-                self.announce_phase(position);
-            }
-        }
-        if self.phase == ShardRun::PHASE_COUNT {
-            run.inspect(|run| run.close_group(index));
+    fn run_blocks(&mut self, run: &ShardRun, block_count: usize) -> Result<(), UpdateError> {
+        if self.is_closing() {
+            self.is_closed = self.blocks.close_blocks(run, block_count);
             return Ok(());
         }
-        if let Some(run) = run.filter(|_| self.has_work()) {
-            self.apply_updates(index, run, position.local)?;
+        let mut messages = self.blocks.run_blocks(run, block_count)?.unwrap_or_default();
+        let keeps_credit = self.blocks.has_work() || self.position.parent.is_none();
+        while let Some((peer, updates)) = messages.pop() {
+            let credit = match messages.len() + usize::from(keeps_credit) {
+                0 => std::mem::take(&mut self.credit),
+                other_count => self.credit.split_off(other_count),
+            };
+            self.outbox.push((peer, GroupMessage::Updates { phase: self.phase, updates, credit }));
         }
-        self.is_starting = false;
-        if self.has_report(position) {
-            let (completes_subtree, changes) = (self.completes_subtree(), std::mem::take(&mut self.balances));
-            self.is_awaited &= !completes_subtree;
-            if let Some(parent) = position.parent {
-                self.outbox.push((parent, GroupMessage::Report { changes, completes_subtree }));
-            } else {
-                self.announced_phase += 1;
-                self.announce_phase(position);
+        Ok(())
+    }
+
+    /// Passes the credit of an idle group to the parent. The root starts the next phase once it has `host_count` units.
+    fn return_credit(&mut self, host_count: usize) {
+        while !self.credit.is_zero() && !self.has_work() {
+            match self.position.parent {
+                Some(parent) => self.outbox.push((parent, GroupMessage::Report(std::mem::take(&mut self.credit)))),
+                None if self.credit == Credit::from_units(host_count) => {
+                    self.credit = Credit::default();
+                    self.enter_phase(self.phase + 1);
+                    self.announce_phase(self.phase);
+                }
+                None => return,
             }
         }
-        Ok(())
-    }
-
-    fn announce_phase(&mut self, position: TreePosition) {
-        self.outbox.extend(position.children.iter().map(|&child| (child, GroupMessage::NextPhase)));
-    }
-
-    fn apply_updates(&mut self, index: usize, run: &ShardRun, local: WorkerId) -> Result<(), UpdateError> {
-        let inbox = std::mem::take(&mut self.inbox);
-        self.change_balance(local, -(inbox.len() as i32));
-        for (peer, updates) in run.run_group(index, self.phase, &inbox)? {
-            self.outbox.push((peer, GroupMessage::Updates { phase: self.phase, updates: updates.into() }));
-            self.change_balance(peer, 1);
-        }
-        Ok(())
     }
 }
 
@@ -210,11 +217,11 @@ mod tests {
     #[test]
     fn an_interrupted_exchange_halves_the_open_groups_and_each_closed_group_adds_one() {
         let mut groups = Groups::default();
-        let limits = [(0, 0), (8, 0), (4, 0), (0, 0), (2, 0), (1, 0), (3, 3), (9, 9)].map(|counts| {
+        let limits = [(0, 0), (4, 0), (0, 0), (2, 0), (1, 0), (2, 2), (9, 9)].map(|counts| {
             (groups.opened_count, groups.closed_count) = counts;
             groups = groups.create_successor();
             groups.get_open_limit()
         });
-        assert_eq!(limits, [8, 4, 2, 2, 1, 1, 4, 8]);
+        assert_eq!(limits, [4, 2, 2, 1, 1, 3, 4]);
     }
 }

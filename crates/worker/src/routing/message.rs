@@ -1,11 +1,11 @@
 //! Messages between the tables of neighboring workers.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use metaroute_engine::{BlockBases, CheckpointId, MissingSessions, RepairCosts, RepairStrategy, Workload};
 use metaroute_protocol::{BlobId, Query, ViewId, ViewReport, WorkerId};
 use serde::{Deserialize, Serialize};
+
+use super::credit::Credit;
 
 /// A message about the table of one version. It applies only in the view, and hence the epoch, that it names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,14 +124,12 @@ pub(super) enum GroupMessage {
     Updates {
         phase: usize,
         updates: Bytes,
+        credit: Credit,
     },
-    /// To the parent. `completes_subtree` is set once in a phase, when every worker of the subtree has been reported.
-    Report {
-        changes: BTreeMap<WorkerId, i32>,
-        completes_subtree: bool,
-    },
-    /// To the children: the group is quiescent in its phase.
-    NextPhase,
+    /// To the parent in the tree of the group: credit that the sender has no more use for.
+    Report(Credit),
+    /// To the children: the group is quiescent in the phases before this one.
+    Phase(usize),
 }
 
 /// The worker that started a read, and its number there.

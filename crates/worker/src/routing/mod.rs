@@ -4,7 +4,9 @@
 //! pending inputs before it polls never computes for a view that has already ended.
 
 mod convergence;
+mod credit;
 mod groups;
+mod host_graph;
 mod message;
 mod peer_sessions;
 mod reads;
@@ -95,6 +97,11 @@ impl Routing {
             change_count: 0,
             status: RoutingStatus::default(),
         }
+    }
+
+    /// For a benchmark in which each block represents `scale` blocks: makes the groups and the turns that many times smaller.
+    pub fn set_sample_scale(&mut self, scale: usize) {
+        self.sessions.sample_scale = scale;
     }
 
     /// Buffers one input, without computing.

@@ -32,13 +32,25 @@ pub(super) struct PeerSessions {
     pub(super) boot_id: u64,
     /// The greatest counter of any view that this process has entered.
     pub(super) view_counter: u64,
+    /// Counts the changes of the states and the joins.
+    pub(super) revision: u64,
+    /// See [`Routing::set_sample_scale`](super::Routing::set_sample_scale).
+    pub(super) sample_scale: usize,
     pub(super) outputs: VecDeque<RoutingOutput>,
     sessions: BTreeMap<WorkerId, PeerSession>,
 }
 
 impl PeerSessions {
     pub(super) fn new(local: WorkerId, boot_id: u64) -> Self {
-        Self { local, boot_id, view_counter: 0, outputs: VecDeque::new(), sessions: BTreeMap::new() }
+        Self {
+            local,
+            boot_id,
+            view_counter: 0,
+            revision: 0,
+            sample_scale: 1,
+            outputs: VecDeque::new(),
+            sessions: BTreeMap::new(),
+        }
     }
 
     pub(super) fn get_state(&self, peer: WorkerId) -> PeerState {
@@ -51,6 +63,7 @@ impl PeerSessions {
 
     /// Sets the state and discards the joins of the previous session.
     pub(super) fn set_state(&mut self, peer: WorkerId, state: PeerState) {
+        self.revision += 1;
         self.sessions.insert(peer, PeerSession { state, joins: BTreeMap::new() });
     }
 
@@ -59,10 +72,12 @@ impl PeerSessions {
     }
 
     pub(super) fn insert_join(&mut self, peer: WorkerId, header: Header, join: Join) {
+        self.revision += 1;
         self.sessions.entry(peer).or_default().joins.insert(header.version, (header.view, join));
     }
 
     pub(super) fn remove_join(&mut self, peer: WorkerId, version: u64) {
+        self.revision += 1;
         self.sessions.entry(peer).or_default().joins.remove(&version);
     }
 

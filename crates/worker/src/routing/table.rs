@@ -23,6 +23,8 @@ pub(super) struct VersionTable {
     /// A worker with no routers has none, and so compiles no policy.
     pub(super) setup: Option<Arc<ShardSetup>>,
     view: Option<View>,
+    /// The revision of the sessions at which no peer was in a greater view.
+    checked_revision: Option<u64>,
     convergence: ViewConvergence,
     /// The last stable state, which may be of an earlier view, epoch or version.
     pub(super) stable: Option<Arc<StableState>>,
@@ -89,6 +91,7 @@ impl VersionTable {
             identity,
             placement,
             view: None,
+            checked_revision: None,
             convergence: ViewConvergence::default(),
             starts_empty: false,
             convergence_start_time: None,
@@ -150,7 +153,9 @@ impl VersionTable {
         sessions: &mut PeerSessions,
     ) -> bool {
         self.admit_peers(sessions);
-        if let Some(view) = View::select_next(&self.identity, self.view.as_ref(), sessions) {
+        let is_checked =
+            self.checked_revision.replace(sessions.revision) == Some(sessions.revision) && self.view.is_some();
+        if !is_checked && let Some(view) = View::select_next(&self.identity, self.view.as_ref(), sessions) {
             view.send_joins(&self.identity, sessions);
             self.leave_view();
             self.view = Some(view);
@@ -166,6 +171,7 @@ impl VersionTable {
         let previous = states.clone().next();
         let inputs = Inputs {
             setup: self.setup.as_ref(),
+            placement: &self.placement,
             partial_checkpoints: &self.checkpoints,
             complete_checkpoints: states.filter(|_| !self.starts_empty).filter_map(StableState::checkpoint).collect(),
             checkpoint_before_outage: self.checkpoint_before_outage.as_ref(),
